@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
 func TestSendfileServerServesTheLibrary(t *testing.T) {

@@ -20,8 +20,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
-	"github.com/coralreel/coralreel/internal/loadgen/affinity"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/loadgen/affinity"
 )
 
 const (

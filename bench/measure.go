@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
-	"github.com/coralreel/coralreel/internal/loadgen/affinity"
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen/affinity"
 )
 
 // The peers' ports, as offsets from the base port. Coralreel takes those below.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
 // The systems.

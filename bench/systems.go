@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
 // nginxConfiguration is tuned for static files; its arguments are the worker count, tcp_nopush and the address.

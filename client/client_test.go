@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/clienttest"
-	"github.com/coralreel/coralreel/internal/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
 func TestNewValidatesOptions(t *testing.T) {

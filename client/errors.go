@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/problem"
+	"github.com/coralreel/coralreel/internal/platform/problem"
 )
 
 // Errors to test with errors.Is.

@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/problem"
-	"github.com/coralreel/coralreel/internal/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/platform/problem"
 )
 
 // requestLog records requests to a mock transport, on the simulated clock.

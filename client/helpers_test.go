@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/clienttest"
-	"github.com/coralreel/coralreel/internal/videoid"
-	"github.com/coralreel/coralreel/internal/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
 const chunkBytes = videoid.ChunkBytes

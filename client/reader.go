@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // Reader streams a range of a video. Every byte that it returns is verified, and

@@ -18,7 +18,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/coralreel/coralreel/internal/clienttest"
+	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
 func TestRangesReturnExactBytes(t *testing.T) {

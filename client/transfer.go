@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // pipelineDepth is the number of chunks queued between the network and the

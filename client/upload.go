@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // expectContinueBytes is the size above which an upload spends a round trip on

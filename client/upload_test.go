@@ -12,7 +12,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/clienttest"
+	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
 func TestUploadStoresExactBytes(t *testing.T) {

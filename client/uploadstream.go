@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // uploadStream is the request body of one upload attempt. A goroutine reads and

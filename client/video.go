@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 const videosPath = "/v1/videos"

@@ -33,4 +33,4 @@ BLAKE3-256 from `lukechampine.com/blake3`, with inputs above 64 KiB written in p
 AVX-512 it costs 9% more than `zeebo/blake3` on a chunk, and 1.3 µs more at 8,000 B. Both libraries
 give the same digests, which `TestGoldenDigests` checks, so no ID changed.
 
-`go test ./internal/videoid -run '^$' -bench ComputeDigest` times the current code.
+`go test ./internal/core/videoid -run '^$' -bench ComputeDigest` times the current code.

@@ -23,7 +23,7 @@ the two largest machines; with duplicates it needs a loop over pairs.
 The shortcut of always removing the two largest machines is wrong. The worst pair can be two small
 machines that share the only two copies of a fragment, while larger ones hold widely copied fragments.
 
-| `go test -bench IsDurable ./internal/durability` | Enumeration | Bit masks |
+| `go test -bench IsDurable ./internal/core/durability` | Enumeration | Bit masks |
 | --- | --- | --- |
 | 2+2+2 replicas | 436 to 565 ns | 227 to 334 ns |
 | 15-of-27 stripe | 35 to 40 µs | 289 to 409 ns |

@@ -8,7 +8,7 @@ The floor for a small read is one receive, one send and a share of one `epoll_wa
 
 ## Method
 
-`internal/gateway/gatewaybench` (last in commit `1c79045`; `bench/` has replaced it) ran the gateway over a real cache with no cluster, beside nginx 1.22 and the bare loop. Servers have 4 cores and the client 8 others. Reads are Zipf 1.0, one in four asks for the first eighth, and every byte is compared. Servers alternate; figures are the median (minimum-maximum) of 3 to 9 runs of 1 to 2 s. CPU is the scheduler's run time of all server threads.
+`internal/api/gateway/gatewaybench` (last in commit `1c79045`; `bench/` has replaced it) ran the gateway over a real cache with no cluster, beside nginx 1.22 and the bare loop. Servers have 4 cores and the client 8 others. Reads are Zipf 1.0, one in four asks for the first eighth, and every byte is compared. Servers alternate; figures are the median (minimum-maximum) of 3 to 9 runs of 1 to 2 s. CPU is the scheduler's run time of all server threads.
 
 The machine is a 32-core AMD EPYC guest (Linux 7.3, BBR) that was **shared with other heavy work**. Compare figures only inside one table.
 

@@ -15,7 +15,7 @@ deviation from its share of its region.
 ## Options
 
 **Weighted rendezvous hashing** needs no stored table: a group's holders are the nine best scores in
-its cell. It is in commit d1c36e2 (`internal/placement/rendezvous_test.go`), with the same cells and
+its cell. It is in commit d1c36e2 (`internal/core/placement/rendezvous_test.go`), with the same cells and
 12 groups per node.
 
 **A stored table** is planned by the controllers and sent to the nodes.
@@ -40,7 +40,7 @@ remaining group is always hit, so the quotas are met exactly even with 10 machin
 random order also avoids fixed pairs of owner and second candidate. The three candidate positions then
 go to the holders that lack them most.
 
-| `go test -bench CreateMap ./internal/placement` | Time | Imbalance | Encoded |
+| `go test -bench CreateMap ./internal/core/placement` | Time | Imbalance | Encoded |
 | --- | --- | --- | --- |
 | 30 equal nodes | 0.3 ms | 0% | 7.6 KB |
 | 2,400 mixed nodes on 120 machines | 45 ms | 1.8% | 839 KB |
@@ -51,7 +51,7 @@ slots move from the largest surplus to the largest deficit while the gap exceeds
 candidate per group and region moves voluntarily at a time, so large changes take several rounds. A
 blocked candidate move waits; substituting a fragment slot would leave new nodes without hot reads.
 
-| `go test -bench PlanChange ./internal/placement`, 2,400 mixed nodes | First plan | Moves per necessary move | Final imbalance |
+| `go test -bench PlanChange ./internal/core/placement`, 2,400 mixed nodes | First plan | Moves per necessary move | Final imbalance |
 | --- | --- | --- | --- |
 | Add one node | 13 ms | 1.00 | 1.8% |
 | Drain one node | 13 ms | 1.02 | 1.8% |

@@ -4,7 +4,7 @@
 The promises depend on interleavings that tests of real processes reach rarely and cannot inspect: a slot that moves back while an acknowledgement is in flight, a region lost between two steps of a demotion. Every figure here comes from a simulation, on a machine shared with other heavy work.
 
 ## Design
-`internal/simulation` runs the production `datapath.Node` in a `testing/synctest` bubble, on `memorystore`, the real planner, and a simulated transport with the real one's health states.
+`internal/datapath/simulation` runs the production `datapath.Node` in a `testing/synctest` bubble, on `memorystore`, the real planner, and a simulated transport with the real one's health states.
 
 | Test | What it does |
 | --- | --- |
@@ -16,7 +16,7 @@ The promises depend on interleavings that tests of real processes reach rarely a
 
 **Few groups.** Maps are cut to 1 to 5 groups, so that the few videos of a run meet the moves.
 
-**Replay.** `go test ./internal/simulation -run TestSeeds -seed N -count 20`. A seed fixes the topology and the schedule. It does not fix goroutine order within an instant, map iteration or the production code's random numbers. Two failing seeds, replayed 20 times each on one core, failed again 6 and 20 times. A failure therefore prints the video's whole trace; every bug below was diagnosed from traces and then pinned by a scenario. Seeding the Go runtime through an overlay was not tried.
+**Replay.** `go test ./internal/datapath/simulation -run TestSeeds -seed N -count 20`. A seed fixes the topology and the schedule. It does not fix goroutine order within an instant, map iteration or the production code's random numbers. Two failing seeds, replayed 20 times each on one core, failed again 6 and 20 times. A failure therefore prints the video's whole trace; every bug below was diagnosed from traces and then pinned by a scenario. Seeding the Go runtime through an overlay was not tried.
 
 ## Bugs found
 No run lost a video or returned a wrong byte. The first 1,200 seeds found no product bug at all, although reading the code had suggested six; directed scenarios confirmed all six. The schedules then gained failing writes, faults per method, uneven weights and a check of the restart gate, and found the rest, each in at most 3 of 4,000 seeds. Random search alone is weak here.
@@ -45,7 +45,7 @@ One check was wrong. Seeds 301 and 111 expected an empty repair queue and no wri
 Seeds from 1, in batches of 50 on 10 cores, built from commit 65a53b5 with any uncommitted work then in the tree: 10000 passed and 0 failed. They covered 172,230 acknowledged uploads, 1,275,611 successful reads, 32,986 deletes, 47,735 forced demotions, 266,642 slot moves, 232,181 crashes and 7,798 corruptions. A seed takes 0.2 to 0.4 s of CPU; `go test` runs 200, and `-seeds N` selects more.
 
 ## Removing each guard
-`go run ./internal/simulation/mutate` compiles the simulation without one guard at a time, through `go test -overlay`. All 23 mutants fail. "Promise" means that a promise or a rule of the oracle was broken. "Assertion" means that the scenario checks the guard's stated behavior directly, and says nothing about whether another guard would have prevented a loss.
+`go run ./internal/datapath/simulation/mutate` compiles the simulation without one guard at a time, through `go test -overlay`. All 23 mutants fail. "Promise" means that a promise or a rule of the oracle was broken. "Assertion" means that the scenario checks the guard's stated behavior directly, and says nothing about whether another guard would have prevented a loss.
 
 | Guard removed | Test that fails | By |
 | --- | --- | --- |

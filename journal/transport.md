@@ -18,9 +18,9 @@ call over all processes, including the load loop: median and range of three alte
 | --- | --- | --- |
 | gRPC 1.83 (raw codec, stream workers, fixed windows, a deadline per call) | 229 (225–243) | 264 (263–267) |
 | `net/rpc` (no deadlines) | 170 (147–185) | 211 (210–221) |
-| `internal/rpc` | **93** (87–97) | **150** (141–155) |
+| `internal/transport/rpc` | **93** (87–97) | **150** (141–155) |
 
-In one process, with warm caches (`go test ./internal/rpc -run '^$' -bench Call`):
+In one process, with warm caches (`go test ./internal/transport/rpc -run '^$' -bench Call`):
 
 | Client plus server CPU | `GOMAXPROCS=1` | `GOMAXPROCS=4` |
 | --- | --- | --- |

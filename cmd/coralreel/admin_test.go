@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/admin"
-	"github.com/coralreel/coralreel/internal/config"
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // newAdminFixture answers each path in responses with that value as JSON.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
-	"github.com/coralreel/coralreel/internal/loadgen"
-	"github.com/coralreel/coralreel/internal/loadgen/affinity"
-	"github.com/coralreel/coralreel/internal/loadgen/localrun"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen/affinity"
+	"github.com/coralreel/coralreel/internal/tools/loadgen/localrun"
 )
 
 const (

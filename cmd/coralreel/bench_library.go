@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
 // The values of --demote.

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/loadgen"
-	"github.com/coralreel/coralreel/internal/loadgen/loadgentest"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
+	"github.com/coralreel/coralreel/internal/tools/loadgen/loadgentest"
 )
 
 // runBench runs `coralreel bench` against a mock cluster.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/client"
-	"github.com/coralreel/coralreel/internal/config"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // clientFlags are the flags of the commands that use package client.

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/clienttest"
-	"github.com/coralreel/coralreel/internal/config"
-	"github.com/coralreel/coralreel/internal/problem"
-	"github.com/coralreel/coralreel/internal/videoid"
-	"github.com/coralreel/coralreel/internal/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
 // videoCommandFixture runs commands against a mock cluster, in an empty working directory.

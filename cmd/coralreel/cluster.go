@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/membership"
-	"github.com/coralreel/coralreel/internal/membership/protocol"
-	"github.com/coralreel/coralreel/internal/provision"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/control/provision"
 )
 
 // clusterFlags are the flags of every `cluster` subcommand.

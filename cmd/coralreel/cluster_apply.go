@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/coralreel/coralreel/internal/clustermap"
-	"github.com/coralreel/coralreel/internal/membership"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // maxReplanCount bounds the plans of one --yes while the controllers keep changing the map.

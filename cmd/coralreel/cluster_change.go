@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/clustermap"
-	"github.com/coralreel/coralreel/internal/membership"
-	"github.com/coralreel/coralreel/internal/membership/protocol"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // maxListedNodeCount bounds the nodes in text output; --json lists all.

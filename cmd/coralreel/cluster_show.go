@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/membership"
+	"github.com/coralreel/coralreel/internal/control/membership"
 )
 
 func (flags *clusterFlags) newShowCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/controller/controltest"
+	"github.com/coralreel/coralreel/internal/control/controller/controltest"
 )
 
 func TestClusterCommandPlansThenApplies(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 // addCompletions derives shell completion from the placeholders in the usage of command and of its

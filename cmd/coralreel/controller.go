@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/controller"
+	"github.com/coralreel/coralreel/internal/control/controller"
 )
 
 func newControllerCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/config"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 func TestEveryCommandFollowsTheConventions(t *testing.T) {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/demo"
+	"github.com/coralreel/coralreel/internal/tools/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
-	"github.com/coralreel/coralreel/internal/devcluster/netsim"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
 )
 
 // devFlags are the flags of every dev subcommand.

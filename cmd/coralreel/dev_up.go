@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 const stateRefreshInterval = time.Second

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/admin"
-	"github.com/coralreel/coralreel/internal/clustermap"
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 func newExplainCommand() *cobra.Command {

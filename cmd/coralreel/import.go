@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/admin"
+	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/archive"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/provision"
+	"github.com/coralreel/coralreel/internal/control/provision"
 )
 
 const authorityFlagUsage = "reuse the cluster key of another cluster's authority `DIR`, to import its videos; the CA and tokens are new"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/config"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // processFlags are the flags of the commands that run a node or a controller.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/provision"
-	"github.com/coralreel/coralreel/internal/secrets"
+	"github.com/coralreel/coralreel/internal/control/provision"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
 // rotationStep is one `secrets` subcommand.

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/config"
-	"github.com/coralreel/coralreel/internal/devcluster"
-	"github.com/coralreel/coralreel/internal/policy"
-	"github.com/coralreel/coralreel/internal/policysim"
-	"github.com/coralreel/coralreel/internal/policysim/replay"
+	"github.com/coralreel/coralreel/internal/core/policy"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/policysim"
+	"github.com/coralreel/coralreel/internal/tools/policysim/replay"
 )
 
 const (

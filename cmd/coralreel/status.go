@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 func newStatusCommand() *cobra.Command {

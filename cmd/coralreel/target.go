@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/config"
-	"github.com/coralreel/coralreel/internal/devcluster"
-	"github.com/coralreel/coralreel/internal/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 const discoveryTimeout = 5 * time.Second

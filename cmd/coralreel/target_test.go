@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/coralreel/coralreel/internal/config"
-	"github.com/coralreel/coralreel/internal/devcluster"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 func TestTargetResolution(t *testing.T) {

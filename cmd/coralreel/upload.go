@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/client"
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // A small upload is one round trip of waiting, so the default concurrency grows as the files shrink,

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/admin"
-	"github.com/coralreel/coralreel/internal/admin/admintest"
-	"github.com/coralreel/coralreel/internal/devcluster"
+	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/api/admin/admintest"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 const (

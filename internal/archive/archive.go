@@ -28,8 +28,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/coralreel/coralreel/internal/filesystem"
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/filesystem"
 )
 
 const (

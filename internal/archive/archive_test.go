@@ -16,8 +16,8 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/client"
-	"github.com/coralreel/coralreel/internal/videoid"
-	"github.com/coralreel/coralreel/internal/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 )
 
 // mockCluster is a Source and a Destination.

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/coralreel/coralreel/client"
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // Destination is the cluster of an import, as *admin.Importer provides it.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // Import stores body under an existing ID, and returns once it is durable. See upload.Uploader.Import.

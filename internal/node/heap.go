@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/coralreel/coralreel/internal/wait"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (

@@ -16,16 +16,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/coralreel/coralreel/internal/blobstore"
-	"github.com/coralreel/coralreel/internal/clustermap"
-	"github.com/coralreel/coralreel/internal/config"
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
-	"github.com/coralreel/coralreel/internal/membership"
-	"github.com/coralreel/coralreel/internal/rpc"
-	"github.com/coralreel/coralreel/internal/secrets"
-	"github.com/coralreel/coralreel/internal/status"
-	"github.com/coralreel/coralreel/internal/videoid"
-	"github.com/coralreel/coralreel/internal/wakeup"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/platform/wakeup"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
 // mapDirectoryName is the directory of each volume that holds a copy of the cluster map.

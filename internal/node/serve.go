@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"github.com/coralreel/coralreel/internal/admin"
+	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/api/gateway"
 	"github.com/coralreel/coralreel/internal/datapath"
-	"github.com/coralreel/coralreel/internal/gateway"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/coralreel/coralreel/internal/blobstore"
-	"github.com/coralreel/coralreel/internal/clustermap"
-	"github.com/coralreel/coralreel/internal/holder"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
 // openStore formats what options allow, and opens the store. An empty directory is never formatted

@@ -21,7 +21,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/secrets"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/rpc"
-	"github.com/coralreel/coralreel/internal/secrets"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 

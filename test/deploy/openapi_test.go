@@ -18,8 +18,8 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
-	"github.com/coralreel/coralreel/internal/secrets"
-	"github.com/coralreel/coralreel/internal/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 

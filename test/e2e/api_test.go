@@ -18,9 +18,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/admin"
-	"github.com/coralreel/coralreel/internal/membership"
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/control/membership"
 )
 
 const maxUploadBytes = 4 << 20

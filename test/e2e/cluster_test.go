@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 

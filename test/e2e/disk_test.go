@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 func TestFullDisks(t *testing.T) {

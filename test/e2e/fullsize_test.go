@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 func TestThirtyNodes(t *testing.T) {

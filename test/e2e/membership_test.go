@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/membership"
-	"github.com/coralreel/coralreel/internal/membership/protocol"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 )
 
 func (c cluster) getOverview() membership.Overview {

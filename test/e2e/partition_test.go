@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 func TestPartitions(t *testing.T) {

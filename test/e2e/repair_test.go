@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 func TestMachineAndRegionFailures(t *testing.T) {

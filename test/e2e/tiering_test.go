@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/status"
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 const crossRegionMetric = "coralreel_cross_region_sent_bytes_total"

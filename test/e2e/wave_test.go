@@ -19,9 +19,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/coralreel/coralreel/internal/devcluster"
-	"github.com/coralreel/coralreel/internal/status"
-	"github.com/coralreel/coralreel/internal/wire"
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (

@@ -1,0 +1,148 @@
+// Package admin serves the operator's HTTP API, which docs/admin-api.md describes. Everything but
+// /metrics and the dashboard's static files needs the admin token. Client is its Go client.
+package admin
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/coralreel/coralreel/internal/api/dashboard"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath"
+	"github.com/coralreel/coralreel/internal/platform/bearer"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+// Options are the dependencies of the admin API.
+type Options struct {
+	Node         *datapath.Node
+	Membership   *membership.Agent
+	Signer       *videoid.Signer
+	IsAdminToken func(token string) bool
+	Metrics      prometheus.Gatherer
+}
+
+type server struct {
+	Options
+	statuses *statusCache
+}
+
+// NewHandler returns the handler of the admin listener.
+func NewHandler(options Options) http.Handler {
+	server := server{Options: options, statuses: newStatusCache(options.collectStatus)}
+	protected := http.NewServeMux()
+	protected.Handle("GET /v1/status", gzhttp.GzipHandler(http.HandlerFunc(server.serveStatus)))
+	protected.HandleFunc("GET /v1/status/metrics", server.serveStatusMetrics)
+	protected.HandleFunc("GET /v1/node", func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, server.describeSelf()) })
+	protected.HandleFunc("GET /v1/discovery", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, GetDiscovery(options.Membership.GetMap()))
+	})
+	protected.HandleFunc("GET /v1/videos", server.serveList)
+	protected.HandleFunc("PUT /v1/videos/{id}", server.serveImport)
+	protected.HandleFunc("GET /v1/videos/{id}/placement", server.handleVideo(server.getPlacement))
+	protected.HandleFunc("GET /v1/videos/{id}/explanation", server.handleVideo(server.explainVideo))
+	protected.HandleFunc("POST /v1/videos/{id}/demote", server.handleVideo(server.demoteVideo))
+	protected.HandleFunc("POST /v1/promotions", server.servePromotion)
+	protected.Handle("/v1/cluster/", options.Membership.NewAdminHandler())
+	protected.HandleFunc("/debug/pprof/", pprof.Index)
+	protected.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	protected.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { refuseUnmatched(writer, request, protected) })
+
+	public := http.NewServeMux()
+	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	public.Handle("GET "+dashboard.Path, dashboard.NewHandler(func() string { return server.describeSelf().URL }))
+	api := server.requireToken(protected)
+	public.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/" && strings.Contains(request.Header.Get("Accept"), "text/html") {
+			http.Redirect(writer, request, dashboard.Path, http.StatusFound)
+			return
+		}
+		api.ServeHTTP(writer, request)
+	})
+	return public
+}
+
+// refuseUnmatched answers a request that only the catch-all pattern of routes matches.
+func refuseUnmatched(writer http.ResponseWriter, request *http.Request, routes *http.ServeMux) {
+	const hint = "videos are uploaded, read and deleted on the node's public URL"
+	var allowedMethods []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut} {
+		if _, pattern := routes.Handler(&http.Request{Method: method, URL: request.URL}); pattern != "/" {
+			allowedMethods = append(allowedMethods, method)
+		}
+	}
+	if len(allowedMethods) == 0 {
+		problem.Write(writer, http.StatusNotFound, "the admin API has no such path; "+hint)
+		return
+	}
+	allowed := strings.Join(allowedMethods, ", ")
+	writer.Header().Set("Allow", allowed)
+	problem.Write(writer, http.StatusMethodNotAllowed, fmt.Sprintf("method=%s allowedMethods=%q on this path of the admin API; %s", request.Method, allowed, hint))
+}
+
+func (server server) describeSelf() DiscoveredNode {
+	view := server.Node.Network.GetView()
+	return describeNode(view.Map, view.Nodes[view.Self])
+}
+
+func (server server) requireToken(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !server.IsAdminToken(bearer.GetToken(request.Header.Get("Authorization"))) {
+			problem.Write(writer, http.StatusUnauthorized, "missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
+			return
+		}
+		// An import may take longer than the server's read timeout. Only a test recorder lacks deadlines.
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// Discovery is the body of GET /v1/discovery.
+type Discovery struct {
+	Nodes []DiscoveredNode `json:"nodes"`
+}
+
+// DiscoveredNode tells a client where a node listens.
+type DiscoveredNode struct {
+	Name     string `json:"name"`
+	Region   string `json:"region"`
+	URL      string `json:"url"`
+	AdminURL string `json:"admin_url"`
+}
+
+// GetDiscovery lists the nodes that have not been removed.
+func GetDiscovery(clusterMap *clustermap.Map) (discovery Discovery) {
+	for _, node := range clusterMap.Nodes {
+		if node.State != clustermap.StateRemoved {
+			discovery.Nodes = append(discovery.Nodes, describeNode(clusterMap, node))
+		}
+	}
+	return discovery
+}
+
+func describeNode(clusterMap *clustermap.Map, node clustermap.Node) DiscoveredNode {
+	return DiscoveredNode{Name: node.Name, Region: clusterMap.Regions[node.Region], URL: node.URL, AdminURL: node.AdminURL}
+}
+
+func writeJSON(writer http.ResponseWriter, body any) {
+	writeJSONWithStatus(writer, http.StatusOK, body)
+}
+
+func writeJSONWithStatus(writer http.ResponseWriter, statusCode int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(body) // Only a disconnected client fails it.
+}

@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httpcall"
+)
+
+const (
+	// firstProbeDelay is how long Connect waits for the first endpoint before it probes others.
+	firstProbeDelay = 100 * time.Millisecond
+	probeTimeout    = 4 * time.Second
+	// maxProbeWave bounds the probes that start together. The waves double up to it.
+	maxProbeWave   = 64
+	requestTimeout = 2 * time.Minute
+)
+
+// Client calls the admin API of one node. An error response is a *client.StatusError.
+type Client struct{ endpoint, token string }
+
+// Connect returns a Client of the first of endpoints that answers. It does not wait for a dead or
+// paused node: every 100 ms, or once all probes have failed, it probes twice as many more.
+func Connect(ctx context.Context, endpoints []string, token string) (*Client, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type probe struct {
+		client *Client
+		err    error
+	}
+	probes := make(chan probe, len(endpoints))
+	ticker := time.NewTicker(firstProbeDelay)
+	defer ticker.Stop()
+	startedCount := 0
+	startWave := func() {
+		for end := min(startedCount+min(startedCount+1, maxProbeWave), len(endpoints)); startedCount < end; startedCount++ {
+			candidate := &Client{endpoint: endpoints[startedCount], token: token}
+			go func() {
+				probes <- probe{candidate, candidate.callJSON(ctx, probeTimeout, http.MethodGet, "/v1/node", nil, &DiscoveredNode{})}
+			}()
+		}
+	}
+	lastErr := errors.New("no admin endpoint is known")
+	for failedCount := 0; failedCount < len(endpoints); {
+		if failedCount == startedCount {
+			startWave()
+		}
+		select {
+		case <-ticker.C:
+			startWave()
+		case result := <-probes:
+			if result.err == nil {
+				return result.client, nil
+			}
+			if errors.Is(result.err, client.ErrUnauthorized) || ctx.Err() != nil {
+				return nil, result.err
+			}
+			failedCount, lastErr = failedCount+1, result.err
+		}
+	}
+	return nil, fmt.Errorf("none of %d admin endpoints answered: %w", len(endpoints), lastErr)
+}
+
+// FetchStatus returns a fresh status of the cluster.
+func (c *Client) FetchStatus(ctx context.Context) (status Status, err error) {
+	err = c.callJSON(ctx, requestTimeout, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
+}
+
+// Explain returns a video's placement and the policy's reasons for it.
+func (c *Client) Explain(ctx context.Context, id videoid.ID) (explanation Explanation, err error) {
+	err = c.callJSON(ctx, requestTimeout, http.MethodGet, "/v1/videos/"+id.String()+"/explanation", nil, &explanation)
+	return explanation, err
+}
+
+// Demote returns once the video is cold.
+func (c *Client) Demote(ctx context.Context, id videoid.ID) error {
+	return c.callJSON(ctx, requestTimeout, http.MethodPost, "/v1/videos/"+id.String()+"/demote", nil, &struct{}{})
+}
+
+// Promote gives at most MaxPromotionVideos videos replicas, whatever their heat.
+func (c *Client) Promote(ctx context.Context, request PromotionRequest) (response PromotionResponse, err error) {
+	err = c.callJSON(ctx, requestTimeout, http.MethodPost, "/v1/promotions", request, &response)
+	return response, err
+}
+
+func (c *Client) callJSON(ctx context.Context, timeout time.Duration, method, path string, input, output any) error {
+	return c.sendRequest(ctx, httpcall.Request{Method: method, Path: path, Timeout: timeout}, input, output)
+}
+
+// sendRequest is httpcall.SendJSON to this client's node, with the errors of package client.
+func (c *Client) sendRequest(ctx context.Context, request httpcall.Request, input, output any) error {
+	request.Endpoint, request.Token = c.endpoint, c.token
+	err := httpcall.SendJSON(ctx, request, input, output)
+	if status, isStatus := errors.AsType[*httpcall.StatusError](err); isStatus {
+		return &client.StatusError{Endpoint: c.endpoint, StatusCode: status.StatusCode, Detail: status.Detail}
+	}
+	return err
+}

@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+// bodyStallTimeout frees the staged replicas of a client that has stopped sending.
+const bodyStallTimeout = 30 * time.Second
+
+var errIncompleteBody = errors.New("the body is incomplete")
+
+// ImportResponse is the body of a successful PUT /v1/videos/{id}.
+type ImportResponse struct {
+	ID        string `json:"id"`
+	SizeBytes int64  `json:"size_bytes"`
+}
+
+func (server server) serveImport(writer http.ResponseWriter, request *http.Request) {
+	id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
+	if err != nil {
+		problem.Write(writer, http.StatusNotFound, err.Error()+"; an import needs a cluster with the same cluster key, which 'coralreel init --authority' creates")
+		return
+	}
+	if request.ContentLength >= 0 && request.ContentLength != id.GetSizeBytes() {
+		problem.Write(writer, http.StatusBadRequest, fmt.Sprintf("the body has %d bytes, but the ID names a video of %d bytes", request.ContentLength, id.GetSizeBytes()))
+		return
+	}
+	switch err := server.Node.Import(request.Context(), id, deadlineReader{request.Body, http.NewResponseController(writer)}); {
+	case err == nil:
+		writeJSONWithStatus(writer, http.StatusCreated, ImportResponse{ID: id.String(), SizeBytes: id.GetSizeBytes()})
+	case errors.Is(err, videoid.ErrDigestMismatch), errors.Is(err, errIncompleteBody):
+		problem.Write(writer, http.StatusBadRequest, err.Error())
+	case errors.Is(err, upload.ErrAlreadyStored):
+		problem.Write(writer, http.StatusConflict, err.Error())
+	case errors.Is(err, videoid.ErrDeleted):
+		problem.Write(writer, http.StatusGone, err.Error())
+	case errors.Is(err, upload.ErrUnknownGroup):
+		problem.Write(writer, http.StatusUnprocessableEntity, err.Error()+"; add nodes with 'coralreel cluster add --grow' until the cluster is as large as the one that issued the ID")
+	default:
+		problem.Write(writer, http.StatusServiceUnavailable, err.Error())
+	}
+}
+
+// deadlineReader bounds each read of a request body, and marks its errors as the client's.
+type deadlineReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (reader deadlineReader) Read(buffer []byte) (int, error) {
+	if err := reader.controller.SetReadDeadline(time.Now().Add(bodyStallTimeout)); err != nil {
+		return 0, err
+	}
+	byteCount, err := reader.body.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", errIncompleteBody, err)
+	}
+	return byteCount, err
+}

@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const (
+	maxImportAttempts = 5
+	importRetryDelay  = 200 * time.Millisecond
+	// An attempt may take importTimeout, plus the transfer at minImportBytesPerSecond.
+	importTimeout           = 15 * time.Second
+	minImportBytesPerSecond = 256 << 10
+	maxIdleClients          = 1024
+)
+
+// Importer spreads imports over admin endpoints, and fails over. It is safe for concurrent use.
+type Importer struct {
+	endpoints []string
+	token     string
+	idle      chan *Client // Those whose last import got an answer.
+}
+
+// NewImporter returns an Importer. It sends no request.
+func NewImporter(endpoints []string, token string) *Importer {
+	return &Importer{endpoints: endpoints, token: token, idle: make(chan *Client, maxIdleClients)}
+}
+
+// Import makes content durable under id. isNew is false if the cluster had the video already, and
+// then no bytes were sent. If every attempt fails, the error is client.ErrUnavailable.
+func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.ReaderAt) (isNew bool, err error) {
+	for attempt := range maxImportAttempts {
+		if attempt > 0 && !wait.Sleep(ctx, importRetryDelay<<(attempt-1)) {
+			return false, context.Cause(ctx)
+		}
+		var node *Client
+		if node, err = importer.takeClient(ctx); err == nil {
+			err = node.putVideo(ctx, id, content)
+		}
+		statusError, isAnswered := errors.AsType[*client.StatusError](err)
+		if err != nil && (!isAnswered || errors.Is(err, client.ErrUnavailable)) {
+			continue
+		}
+		if node != nil {
+			select {
+			case importer.idle <- node:
+			default:
+			}
+		}
+		if isAnswered && statusError.StatusCode == http.StatusConflict {
+			return false, nil
+		}
+		return err == nil, err
+	}
+	return false, fmt.Errorf("%w after %d attempts: %w", client.ErrUnavailable, maxImportAttempts, err)
+}
+
+func (importer *Importer) takeClient(ctx context.Context) (*Client, error) {
+	select {
+	case node := <-importer.idle:
+		return node, nil
+	default:
+	}
+	endpoints := slices.Clone(importer.endpoints)
+	rand.Shuffle(len(endpoints), func(left, right int) { endpoints[left], endpoints[right] = endpoints[right], endpoints[left] })
+	return Connect(ctx, endpoints, importer.token)
+}
+
+func (c *Client) putVideo(ctx context.Context, id videoid.ID, content io.ReaderAt) error {
+	sizeBytes := id.GetSizeBytes()
+	return c.sendRequest(ctx, httpcall.Request{
+		Method: http.MethodPut, Path: "/v1/videos/" + id.String(), Header: http.Header{"Expect": {"100-continue"}},
+		Body:    io.NewSectionReader(content, 0, sizeBytes),
+		Timeout: importTimeout + time.Duration(sizeBytes/minImportBytesPerSecond)*time.Second,
+	}, nil, &ImportResponse{})
+}

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+// metricsMaxAge lets redundant Prometheus servers share one collection.
+const metricsMaxAge = 10 * time.Second
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	status.Cluster
+	ControlPlane membership.ControllerStatus `json:"control_plane"`
+}
+
+// statusCache runs one collection at a time, because each calls every node.
+type statusCache struct {
+	collect func(context.Context) Status
+	lock    chan struct{} // A mutex that a canceled request stops waiting for. It guards the rest.
+
+	latest    Status
+	startedAt time.Time
+}
+
+func newStatusCache(collect func(context.Context) Status) *statusCache {
+	return &statusCache{collect: collect, lock: make(chan struct{}, 1)}
+}
+
+// getStatus returns a status whose collection started at most maxAge before the call. So a maxAge
+// of zero reflects all that happened earlier, and concurrent callers still share one collection.
+func (cache *statusCache) getStatus(ctx context.Context, maxAge time.Duration) (Status, error) {
+	oldestStart := time.Now().Add(-maxAge)
+	select {
+	case cache.lock <- struct{}{}:
+		defer func() { <-cache.lock }()
+	case <-ctx.Done():
+		return Status{}, ctx.Err()
+	}
+	if cache.startedAt.Before(oldestStart) {
+		cache.startedAt = time.Now()
+		// A canceled collection would report every node as unreachable to the other callers.
+		cache.latest = cache.collect(context.WithoutCancel(ctx))
+	}
+	return cache.latest, nil
+}
+
+func (options Options) collectStatus(ctx context.Context) (result Status) {
+	var calls sync.WaitGroup
+	calls.Go(func() { result.ControlPlane = options.Membership.GetControllerStatus(ctx) })
+	result.Cluster = status.Collect(ctx, options.Node.Network.GetView())
+	calls.Wait()
+	return result
+}
+
+func (server server) serveStatus(writer http.ResponseWriter, request *http.Request) {
+	var maxAge time.Duration
+	if text := request.URL.Query().Get("max_age"); text != "" {
+		var err error
+		if maxAge, err = time.ParseDuration(text); err != nil || maxAge < 0 || maxAge > time.Hour {
+			problem.Write(writer, http.StatusBadRequest, fmt.Sprintf("max_age=%q must be a duration from 0s to 1h, such as 10s", text))
+			return
+		}
+	}
+	if current, err := server.statuses.getStatus(request.Context(), maxAge); err == nil {
+		writeJSON(writer, current)
+	}
+}
+
+// serveStatusMetrics exports what no single node knows, for alerts.
+func (server server) serveStatusMetrics(writer http.ResponseWriter, request *http.Request) {
+	current, err := server.statuses.getStatus(request.Context(), metricsMaxAge)
+	if err != nil {
+		return
+	}
+	unreachableCount := 0
+	for _, region := range current.Regions {
+		unreachableCount += region.Nodes - region.ReachableNodes
+	}
+	convertFlag := map[bool]float64{true: 1}
+	registry := prometheus.NewRegistry()
+	for _, gauge := range []struct {
+		name, help string
+		value      float64
+	}{
+		{"hot_videos", "Videos without a committed stripe.", float64(current.HotVideos)},
+		{"committed_videos", "Cold and promoted videos.", float64(current.CommittedVideos)},
+		{"degraded_videos", "Videos whose reachable holders fall short of the target layout.", float64(current.DegradedVideos)},
+		{"at_risk_videos", "Videos that would not survive the further loss of a region plus two machines.", float64(current.AtRiskVideos)},
+		{"unassessed_groups", "Groups with too few reachable candidates to count their videos.", float64(current.UnassessedGroups)},
+		{"unreachable_nodes", "Nodes of the map that did not answer.", float64(unreachableCount)},
+		{"moving_slots", "Slots with a move in progress.", float64(current.MovingSlots)},
+		{"storage_ratio", "Bytes allocated to records per byte of video.", current.StorageRatio},
+		{"demotion_paused", "1 while an operator has paused demotion.", convertFlag[current.IsDemotionPaused]},
+		{"unreachable_controllers", "Controllers that did not answer.", float64(len(current.ControlPlane.Controllers) - current.ControlPlane.ReachableCount)},
+		{"controller_quorum", "1 if the controllers accept membership changes.", convertFlag[current.ControlPlane.HasQuorum]},
+	} {
+		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: "coralreel_cluster_" + gauge.name, Help: gauge.help}).Set(gauge.value)
+	}
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
+}

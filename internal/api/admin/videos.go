@@ -1,0 +1,197 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+const (
+	defaultPageSize = 1000
+	maxPageSize     = 10000
+	// MaxPromotionVideos bounds one request for promotion.
+	MaxPromotionVideos = 256
+	maxPromotionBytes  = 1 << 20
+	// MaxPinDuration bounds how long a promotion overrides the policy.
+	MaxPinDuration = 30 * 24 * time.Hour
+)
+
+// handleVideo authenticates the ID in the path, and maps the outcome of action to a response.
+func (server server) handleVideo(action func(context.Context, videoid.ID) (any, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
+		if err != nil {
+			problem.Write(writer, http.StatusNotFound, err.Error())
+			return
+		}
+		body, err := any(nil), server.Node.CheckNotDeleted(id)
+		if err == nil {
+			err = server.checkGroup(id)
+		}
+		if err == nil {
+			body, err = action(request.Context(), id)
+		}
+		switch {
+		case errors.Is(err, videoid.ErrDeleted):
+			problem.Write(writer, http.StatusGone, err.Error())
+		case err != nil:
+			problem.Write(writer, http.StatusServiceUnavailable, err.Error())
+		default:
+			writeJSON(writer, body)
+		}
+	}
+}
+
+// checkGroup fails if this node's map is behind, or if id comes from a larger cluster with the same key.
+func (server server) checkGroup(id videoid.ID) error {
+	if view := server.Node.Network.GetView(); !view.HasGroup(id.GetGroup()) {
+		return fmt.Errorf("this node's map lacks the video's placement group: group=%d groupCount=%d", id.GetGroup(), len(view.Groups))
+	}
+	return nil
+}
+
+func (server server) getPlacement(ctx context.Context, id videoid.ID) (any, error) {
+	return status.FindPlacement(ctx, server.Node.Network.GetView(), id)
+}
+
+func (server server) demoteVideo(ctx context.Context, id videoid.ID) (any, error) {
+	return map[string]string{"tier": status.TierCold}, server.Node.Migrator.Demote(ctx, id)
+}
+
+// Explanation is the body of GET /v1/videos/{id}/explanation.
+type Explanation struct {
+	status.Placement
+	IsDemotionPaused bool                          `json:"demotion_paused"`
+	Regions          []migration.RegionExplanation `json:"regions"`
+}
+
+func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, error) {
+	view := server.Node.Network.GetView()
+	placement, err := status.FindPlacement(ctx, view, id)
+	if err != nil {
+		return nil, err
+	}
+	return Explanation{Placement: placement, IsDemotionPaused: view.IsDemotionPaused, Regions: server.Node.Migrator.Explain(ctx, id)}, nil
+}
+
+func (server server) serveList(writer http.ResponseWriter, request *http.Request) {
+	var after videoid.ID
+	if cursor := request.URL.Query().Get("cursor"); cursor != "" {
+		position, err := base64.RawURLEncoding.DecodeString(cursor)
+		if err != nil || len(position) != len(after) {
+			problem.Write(writer, http.StatusBadRequest, "cursor must be empty, or the next_cursor of the previous page")
+			return
+		}
+		after = videoid.ID(position)
+	}
+	limit := defaultPageSize
+	if text := request.URL.Query().Get("limit"); text != "" {
+		var err error
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPageSize {
+			problem.Write(writer, http.StatusBadRequest, fmt.Sprintf("limit=%q must be an integer from 1 to %d", text, maxPageSize))
+			return
+		}
+	}
+	page, err := status.ListVideos(request.Context(), server.Node.Network.GetView(), after, limit)
+	if err != nil {
+		problem.Write(writer, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	body := struct {
+		IDs        []string `json:"ids"`
+		NextCursor string   `json:"next_cursor"`
+	}{IDs: make([]string, len(page.IDs))}
+	for index, id := range page.IDs {
+		body.IDs[index] = id.String()
+	}
+	if page.Next != nil {
+		body.NextCursor = page.Next.String()
+	}
+	writeJSON(writer, body)
+}
+
+// PromotionRequest is the body of POST /v1/promotions.
+type PromotionRequest struct {
+	IDs      []string `json:"ids"`
+	Regions  []string `json:"regions,omitempty"`  // Default: all.
+	Duration string   `json:"duration,omitempty"` // Default: heat.half_life.
+}
+
+// PromotionResponse lists the videos that do not have their replicas, each with the cause.
+type PromotionResponse struct {
+	PromotedCount int               `json:"promoted_count"`
+	Failures      map[string]string `json:"failures"`
+}
+
+func (server server) servePromotion(writer http.ResponseWriter, request *http.Request) {
+	ids, regions, duration, err := server.parsePromotion(http.MaxBytesReader(writer, request.Body, maxPromotionBytes))
+	if err != nil {
+		problem.Write(writer, http.StatusBadRequest, err.Error())
+		return
+	}
+	response := PromotionResponse{Failures: map[string]string{}}
+	for index, err := range server.Node.Migrator.Pin(request.Context(), ids, regions, duration) {
+		if err != nil {
+			response.Failures[ids[index].String()] = err.Error()
+		} else {
+			response.PromotedCount++
+		}
+	}
+	writeJSON(writer, response)
+}
+
+func (server server) parsePromotion(reader io.Reader) (ids []videoid.ID, regions []int, duration time.Duration, err error) {
+	var request PromotionRequest
+	body, err := io.ReadAll(reader)
+	if err == nil {
+		err = membership.DecodeStrictJSON(body, &request)
+	}
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	if len(request.IDs) == 0 || len(request.IDs) > MaxPromotionVideos {
+		return nil, nil, 0, fmt.Errorf("ids has %d elements, and must have 1 to %d", len(request.IDs), MaxPromotionVideos)
+	}
+	ids = make([]videoid.ID, len(request.IDs))
+	for index, text := range request.IDs {
+		if ids[index], err = server.Signer.Authenticate([]byte(strings.TrimSpace(text))); err == nil {
+			err = server.checkGroup(ids[index])
+		}
+		if err != nil {
+			return nil, nil, 0, fmt.Errorf("ids[%d]: %w", index, err)
+		}
+	}
+	regionNames := server.Membership.GetMap().Regions[:]
+	if len(request.Regions) == 0 {
+		request.Regions = regionNames
+	}
+	for _, name := range request.Regions {
+		region := slices.IndexFunc(regionNames, func(known string) bool { return strings.EqualFold(known, strings.TrimSpace(name)) })
+		if region < 0 {
+			return nil, nil, 0, fmt.Errorf("region=%q is not one of %q", name, regionNames)
+		}
+		if !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+	}
+	duration = server.Node.Migrator.HalfLife
+	if request.Duration != "" {
+		if duration, err = time.ParseDuration(strings.TrimSpace(request.Duration)); err != nil || duration <= 0 || duration > MaxPinDuration {
+			return nil, nil, 0, fmt.Errorf("duration=%q must be a positive duration such as 90m, of at most %v", request.Duration, MaxPinDuration)
+		}
+	}
+	return ids, regions, duration, nil
+}

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"context"
+	"io"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/cache"
+)
+
+// Stream reads the chunks of one range of one video.
+type Stream = cache.Stream
+
+// Backend stores and reads videos. It is given only authenticated IDs and is safe for concurrent use.
+// An error that wraps videoid.ErrDeleted becomes 410; any other becomes 503, with its text as the detail.
+type Backend interface {
+	// GetCachedChunk returns a chunk from memory and never blocks. It misses for a deleted video.
+	GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool)
+	// OpenStream is cheap. The range is inclusive, and read-ahead stays inside it.
+	// The gateway opens a stream at the first chunk that GetCachedChunk misses.
+	OpenStream(id videoid.ID, firstChunk, lastChunk int) Stream
+	// GetManifest returns the verified manifest, which is empty for a one-chunk video.
+	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
+	// CheckVideo returns nil if the video is readable. It serves responses that have no video bytes.
+	CheckVideo(ctx context.Context, id videoid.ID) error
+	// RecordRead is called once per GET that sent video bytes, when it ends. It is cheap.
+	RecordRead(id videoid.ID, servedBytes int64)
+	// Upload reads body to io.EOF and returns once the video is durable.
+	// Any other error of body publishes nothing and is returned wrapped.
+	Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error)
+	// Delete returns once the tombstone is durable.
+	Delete(ctx context.Context, id videoid.ID) error
+	// IsServing is false while the node drains.
+	IsServing() bool
+}

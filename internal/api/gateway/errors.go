@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// requestError is an error of the client, with the status that reports it.
+type requestError struct {
+	status int
+	detail string
+}
+
+func (err *requestError) Error() string { return err.detail }
+
+func newRequestError(status int, format string, arguments ...any) error {
+	return &requestError{status: status, detail: fmt.Sprintf(format, arguments...)}
+}
+
+// getErrorStatus maps every error to its status. Only an invalid ID is evidence of absence.
+func getErrorStatus(err error) int {
+	if clientError, ok := errors.AsType[*requestError](err); ok {
+		return clientError.status
+	}
+	if errors.Is(err, videoid.ErrDeleted) {
+		return http.StatusGone
+	}
+	return http.StatusServiceUnavailable
+}
+
+func (server *Server) authenticateID(text []byte) (videoid.ID, error) {
+	id, err := server.options.Signer.Authenticate(text)
+	if err != nil {
+		return id, newRequestError(http.StatusNotFound, "%v", err)
+	}
+	return id, nil
+}

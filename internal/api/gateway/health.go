@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+const healthyBody = `{"status":"serving"}` + "\n"
+
+func (server *Server) serveHealth(request *httpserver.ReadRequest, writer *httpserver.ResponseWriter) {
+	if !server.options.Backend.IsServing() {
+		server.metrics.countRequest(kindOther, http.StatusServiceUnavailable)
+		writer.WriteStatus(http.StatusServiceUnavailable)
+		finishResponse(request, writer, problem.Encode(http.StatusServiceUnavailable, "the node is draining", writer.WriteField))
+		return
+	}
+	server.metrics.countRequest(kindOther, http.StatusOK)
+	writer.WriteStatus(http.StatusOK)
+	writer.WriteField("Cache-Control", "no-store")
+	writer.WriteField("X-Content-Type-Options", "nosniff")
+	writer.WriteField("Content-Type", "application/json")
+	writer.WriteField("Content-Length", strconv.Itoa(len(healthyBody)))
+	finishResponse(request, writer, []byte(healthyBody))
+}

@@ -1,0 +1,173 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+// MaxHeaderBytes bounds the request line and the header fields together.
+const MaxHeaderBytes = 16 << 10
+
+// serveGeneralRequest serves one request that net/http parses.
+func (connection *connection) serveGeneralRequest() {
+	request, status, detail := connection.readGeneralRequest()
+	if request == nil {
+		connection.refuseRequest(status, detail)
+		return
+	}
+	writer := &connection.writer
+	writer.isClosing, writer.isHTTP10 = request.Close, request.ProtoMinor == 0
+	body := &requestBody{connection: connection, source: request.Body, isComplete: request.Body == http.NoBody}
+	body.needsContinue = !body.isComplete && !writer.isHTTP10 && request.Header.Get("Expect") != ""
+	if read, isRead := convertReadRequest(request, &connection.server.options); isRead {
+		connection.request = read
+		body.checkComplete()
+		connection.serveRead()
+	} else {
+		// WithContext copies the request, so the trailer must be a map that both copies share.
+		if request.Trailer == nil {
+			request.Trailer = http.Header{}
+		}
+		request = request.WithContext(connection.server.ctx)
+		request.Body, request.RemoteAddr = body, connection.accepted.RemoteAddr().String()
+		response := &bufferedResponse{header: http.Header{}}
+		connection.server.options.Handler.ServeHTTP(response, request)
+		body.checkComplete()
+		response.send(writer, request.Method == http.MethodHead)
+	}
+	writer.isHTTP10 = false
+}
+
+// readGeneralRequest returns a request, or the status and the detail of its refusal.
+func (connection *connection) readGeneralRequest() (*http.Request, int, string) {
+	timeout := connection.server.options.Timeouts.Header
+	connection.idleDeadlineAt = time.Time{}
+	_ = connection.stream.SetReadDeadline(time.Now().Add(timeout))
+	input := &connection.input
+	input.isLimited, input.remainingBytes, input.headerErr = true, MaxHeaderBytes-connection.reader.Buffered(), nil
+	request, err := parseGeneralRequest(connection.reader)
+	input.isLimited = false
+	switch {
+	case err != nil && errors.Is(input.headerErr, errHeaderTooLarge):
+		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("request line and header are too large: maxBytes=%d", MaxHeaderBytes)
+	case err != nil && errors.Is(input.headerErr, os.ErrDeadlineExceeded):
+		return nil, http.StatusRequestTimeout, fmt.Sprintf("request header is incomplete: timeout=%s", timeout)
+	case err != nil:
+		return nil, http.StatusBadRequest, fmt.Sprintf("malformed request: %.200v", err)
+	}
+	if expectation := request.Header.Get("Expect"); expectation != "" && !strings.EqualFold(expectation, "100-continue") {
+		return nil, http.StatusExpectationFailed, "the only supported expectation is 100-continue"
+	}
+	return request, 0, ""
+}
+
+// parseGeneralRequest is http.ReadRequest with the checks that only net/http's server makes.
+func parseGeneralRequest(reader *bufio.Reader) (*http.Request, error) {
+	request, err := http.ReadRequest(reader)
+	if err != nil {
+		return nil, err
+	}
+	if request.ProtoMajor != 1 {
+		return nil, fmt.Errorf("protocol=%s is not supported: use HTTP/1.1", request.Proto)
+	}
+	if (request.Host == "" && request.ProtoMinor > 0) || !httpguts.ValidHostHeader(request.Host) {
+		return nil, errors.New("missing or invalid Host header")
+	}
+	for name := range request.Header {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return nil, fmt.Errorf("invalid header field name %q", name)
+		}
+	}
+	return request, nil
+}
+
+// refuseRequest sends a problem document, after which the connection closes.
+func (connection *connection) refuseRequest(status int, detail string) {
+	connection.server.options.OnRefusal(status)
+	connection.writer.isClosing, connection.hasUnreadInput = true, true
+	response := &bufferedResponse{header: http.Header{}}
+	problem.Write(response, status, detail)
+	response.send(&connection.writer, false)
+}
+
+// requestBody sends "100 Continue" at its first Read, and gives each Read its own deadline.
+type requestBody struct {
+	connection    *connection
+	source        io.Reader
+	needsContinue bool
+	isComplete    bool
+}
+
+func (body *requestBody) Read(buffer []byte) (int, error) {
+	connection := body.connection
+	if body.needsContinue {
+		body.needsContinue = false
+		connection.writer.WriteText([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
+		connection.writer.flush()
+	}
+	_ = connection.stream.SetReadDeadline(time.Now().Add(connection.server.options.Timeouts.Transfer))
+	byteCount, err := body.source.Read(buffer)
+	if err != nil {
+		// net/http reports a truncated body once and returns io.EOF afterwards.
+		body.source, body.isComplete = failedReader{err}, err == io.EOF
+	}
+	return byteCount, err
+}
+
+// Close does nothing: unlike that of net/http's body, it must not read the remainder.
+func (body *requestBody) Close() error { return nil }
+
+// checkComplete makes the next response the last one if the body was not read to its end.
+func (body *requestBody) checkComplete() {
+	if !body.isComplete {
+		body.connection.writer.isClosing, body.connection.hasUnreadInput = true, true
+	}
+}
+
+type failedReader struct{ err error }
+
+func (reader failedReader) Read([]byte) (int, error) { return 0, reader.err }
+
+// bufferedResponse is the http.ResponseWriter of Options.Handler.
+type bufferedResponse struct {
+	status int
+	header http.Header
+	body   bytes.Buffer
+}
+
+func (response *bufferedResponse) Header() http.Header { return response.header }
+
+func (response *bufferedResponse) WriteHeader(status int) {
+	response.status = cmp.Or(response.status, status)
+}
+
+func (response *bufferedResponse) Write(data []byte) (int, error) { return response.body.Write(data) }
+
+func (response *bufferedResponse) send(writer *ResponseWriter, isHead bool) {
+	status := cmp.Or(response.status, http.StatusOK)
+	hasBody := status != http.StatusNoContent && status != http.StatusNotModified
+	if hasBody {
+		response.header.Set("Content-Length", strconv.Itoa(response.body.Len()))
+	}
+	writer.date = time.Now()
+	writer.WriteStatus(status)
+	writer.WriteText(encodeFields(response.header))
+	writer.EndHeader()
+	if hasBody && !isHead {
+		writer.WriteText(response.body.Bytes())
+	}
+	writer.flush()
+}

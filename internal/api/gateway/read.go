@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+// videoRead is the state of one GET or HEAD of a video. A cache hit allocates none of it.
+type videoRead struct {
+	server  *Server
+	request *httpserver.ReadRequest
+	writer  *httpserver.ResponseWriter
+	id      videoid.ID
+	tag     entityTag
+
+	stream      Stream // nil until the current range misses the cache
+	servedBytes int64
+}
+
+// serveRead returns an error only if the response is incomplete, which closes the connection.
+func (server *Server) serveRead(ctx context.Context, request *httpserver.ReadRequest, writer *httpserver.ResponseWriter) error {
+	if request.IsHealthCheck {
+		server.serveHealth(request, writer)
+		return nil
+	}
+	read := videoRead{server: server, request: request, writer: writer}
+	var err error
+	if read.id, err = server.authenticateID(request.Name); err != nil {
+		read.writeProblem(err)
+		return nil
+	}
+	read.tag = computeEntityTag(&read.id)
+	var rangeStorage [1]byteRange
+	status, ranges, err := planRead(rangeStorage[:0], request, &read.tag, read.id.GetSizeBytes())
+	if err != nil || request.IsHead || status == http.StatusNotModified {
+		read.serveHeader(ctx, status, ranges, err)
+		return nil
+	}
+	return read.serveBody(ctx, status, ranges)
+}
+
+// serveHeader sends a response without video bytes. A deleted or unavailable video takes precedence
+// over planErr, because preconditions apply only to a response that would succeed.
+func (read *videoRead) serveHeader(ctx context.Context, status int, ranges []byteRange, planErr error) {
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	if err := read.server.options.Backend.CheckVideo(ctx, read.id); err != nil {
+		read.writeProblem(err)
+	} else if planErr != nil {
+		read.writeProblem(planErr)
+	} else {
+		read.writeHeader(status, ranges)
+	}
+}
+
+func (read *videoRead) serveBody(ctx context.Context, status int, ranges []byteRange) error {
+	defer read.finish()
+	chunk, err := read.fetchChunk(ctx, ranges[0])
+	read.server.metrics.readLatency.Observe(time.Since(read.request.ReceivedAt).Seconds())
+	if err != nil {
+		read.writeProblem(err)
+		return nil
+	}
+	read.writeHeader(status, ranges)
+	if len(ranges) > 1 {
+		return read.sendParts(ctx, chunk, ranges)
+	}
+	return read.sendRange(ctx, chunk, ranges[0])
+}
+
+func (read *videoRead) finish() {
+	read.closeStream()
+	if read.servedBytes > 0 {
+		read.server.metrics.servedBytes.Add(float64(read.servedBytes))
+		read.server.options.Backend.RecordRead(read.id, read.servedBytes)
+	}
+}
+
+// writeHeader writes the header of a 200, a 206 or, with no ranges, a 304.
+func (read *videoRead) writeHeader(status int, ranges []byteRange) {
+	read.server.metrics.countRequest(kindRead, status)
+	writer := read.writer
+	writer.WriteStatus(status)
+	writer.WriteFieldBytes("ETag", read.tag[:])
+	writer.WriteField("Cache-Control", read.server.cacheControl)
+	writer.WriteField("Accept-Ranges", "bytes")
+	writer.WriteField("X-Content-Type-Options", "nosniff")
+	var scratch [64]byte
+	if len(ranges) > 1 {
+		writer.WriteField("Content-Type", "multipart/byteranges; boundary="+read.getBoundary())
+		writer.WriteFieldBytes("Content-Length", strconv.AppendInt(scratch[:0], read.computeMultipartBytes(ranges), 10))
+	} else if len(ranges) == 1 {
+		writer.WriteField("Content-Type", read.id.GetMediaType().String())
+		writer.WriteFieldBytes("Content-Length", strconv.AppendInt(scratch[:0], ranges[0].end-ranges[0].start, 10))
+		if status == http.StatusPartialContent {
+			writer.WriteFieldBytes("Content-Range", appendContentRange(scratch[:0], ranges[0], read.id.GetSizeBytes()))
+		}
+	}
+	writer.EndHeader()
+}
+
+func (read *videoRead) writeProblem(err error) {
+	status := getErrorStatus(err)
+	read.server.metrics.countRequest(kindRead, status)
+	read.writer.WriteStatus(status)
+	if status == http.StatusRequestedRangeNotSatisfiable {
+		read.writer.WriteField("Content-Range", fmt.Sprintf("bytes */%d", read.id.GetSizeBytes()))
+	}
+	finishResponse(read.request, read.writer, problem.Encode(status, err.Error(), read.writer.WriteField))
+}
+
+// finishResponse ends the header and, except for HEAD, adds body.
+func finishResponse(request *httpserver.ReadRequest, writer *httpserver.ResponseWriter, body []byte) {
+	writer.EndHeader()
+	if !request.IsHead {
+		writer.WriteText(body)
+	}
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/platform/bearer"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+)
+
+const (
+	videosPath      = "/v1/videos"
+	videoPathPrefix = videosPath + "/"
+	manifestSuffix  = "/manifest"
+	healthPath      = "/healthz"
+)
+
+// response is the successful result of any request other than a video read.
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// route describes one path. GET and HEAD of a video or of healthPath never reach it: they go to serveRead.
+type route struct {
+	methods []string
+	kind    requestKind
+	handle  func(request *http.Request) (response, error)
+}
+
+func (server *Server) findRoute(path string) (route, bool) {
+	readMethods := []string{http.MethodGet, http.MethodHead}
+	videoName, isVideoPath := strings.CutPrefix(path, videoPathPrefix)
+	videoName, isManifestPath := strings.CutSuffix(videoName, manifestSuffix)
+	isVideoPath = isVideoPath && !strings.Contains(videoName, "/")
+	switch {
+	case path == videosPath:
+		return route{[]string{http.MethodPost}, kindUpload, server.handleUpload}, true
+	case isVideoPath && isManifestPath:
+		return route{readMethods, kindOther, server.handleManifest}, true
+	case isVideoPath:
+		return route{append(readMethods, http.MethodDelete), kindDelete, server.handleDelete}, true
+	case path == "/v1/upload-urls" && len(server.options.UploadURLKey) > 0:
+		return route{[]string{http.MethodPost}, kindOther, server.handleUploadURL}, true
+	case path == "/v1/discovery" && server.options.GetDiscovery != nil:
+		return route{readMethods, kindOther, server.handleDiscovery}, true
+	case path == healthPath:
+		return route{methods: readMethods}, true
+	}
+	return route{}, false
+}
+
+func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	found, isFound := server.findRoute(request.URL.Path)
+	allowedMethods := strings.Join(append(found.methods, http.MethodOptions), ", ")
+	kind := kindOther
+	var result response
+	var err error
+	switch {
+	case !isFound:
+		err = newRequestError(http.StatusNotFound, "unknown path: videos are at %s{id}", videoPathPrefix)
+	case request.Method == http.MethodOptions:
+		result = newPreflightResponse(allowedMethods)
+	case !slices.Contains(found.methods, request.Method):
+		writer.Header().Set("Allow", allowedMethods)
+		err = newRequestError(http.StatusMethodNotAllowed, "method=%s allowedMethods=%q", request.Method, allowedMethods)
+	default:
+		kind = found.kind
+		result, err = found.handle(request)
+	}
+	if err != nil {
+		status := getErrorStatus(err)
+		server.metrics.countRequest(kind, status)
+		problem.Write(writer, status, err.Error())
+		return
+	}
+	server.metrics.countRequest(kind, result.status)
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	for name, values := range result.header {
+		writer.Header()[name] = values
+	}
+	writer.WriteHeader(result.status)
+	_, _ = writer.Write(result.body) // A write error means that the client has disconnected.
+}
+
+func newPreflightResponse(allowedMethods string) response {
+	return response{status: http.StatusNoContent, header: http.Header{
+		"Allow":                        {allowedMethods},
+		"Access-Control-Allow-Methods": {allowedMethods},
+		// The wildcard does not cover Authorization, and old browsers need the other names too.
+		"Access-Control-Allow-Headers": {"Authorization, Content-Digest, Content-Type, If-Match, If-None-Match, If-Range, Range, *"},
+		"Access-Control-Max-Age":       {"86400"},
+	}}
+}
+
+func newJSONResponse(status int, value any) (response, error) {
+	var body strings.Builder
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return response{}, fmt.Errorf("encode response: %w", err)
+	}
+	return response{status: status, header: http.Header{"Content-Type": {"application/json"}}, body: []byte(body.String())}, nil
+}
+
+func checkToken(request *http.Request, isValid func(token string) bool, tokenKind string) error {
+	token := bearer.GetToken(request.Header.Get("Authorization"))
+	if token == "" {
+		return newRequestError(http.StatusUnauthorized, "missing token: send the %s token as \"Authorization: Bearer TOKEN\"", tokenKind)
+	}
+	if !isValid(token) {
+		return newRequestError(http.StatusUnauthorized, "wrong token: this request needs the %s token", tokenKind)
+	}
+	return nil
+}
+
+func (server *Server) handleDiscovery(request *http.Request) (response, error) {
+	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
+		return response{}, err
+	}
+	return newJSONResponse(http.StatusOK, server.options.GetDiscovery())
+}
+
+func (server *Server) handleManifest(request *http.Request) (response, error) {
+	id, err := server.authenticateID([]byte(strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], manifestSuffix)))
+	if err != nil {
+		return response{}, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
+	defer cancel()
+	manifest, err := server.options.Backend.GetManifest(ctx, id)
+	header := http.Header{"Content-Type": {"application/octet-stream"}, "Cache-Control": {server.cacheControl}}
+	return response{status: http.StatusOK, header: header, body: manifest}, err
+}
+
+func (server *Server) handleDelete(request *http.Request) (response, error) {
+	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
+		return response{}, err
+	}
+	id, err := server.authenticateID([]byte(request.URL.Path[len(videoPathPrefix):]))
+	if err != nil {
+		return response{}, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
+	defer cancel()
+	return response{status: http.StatusNoContent}, server.options.Backend.Delete(ctx, id)
+}

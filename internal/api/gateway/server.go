@@ -1,0 +1,94 @@
+// Package gateway serves the public video API, which docs/api.md describes, over a Backend.
+//
+// Invariants:
+//   - An ID reaches the Backend only after its MAC is verified, so 404 needs no I/O.
+//   - A read sends its header only once its first chunk is in memory. A later failure closes the
+//     connection short of Content-Length.
+//   - A stalled client pins no chunk and no read-ahead.
+//   - The Backend sees io.EOF only at the end of a complete upload that passed every check.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	defaultMaxUploadBytes = 256 << 20
+	defaultMaxConnections = 10_000
+	// backendTimeout keeps a 503 within 5 s.
+	backendTimeout = 4500 * time.Millisecond
+)
+
+// Options configure a Server. Backend, Signer and the two token checks are required.
+type Options struct {
+	Backend Backend
+	Signer  *videoid.Signer
+	// IsUploadToken authorizes uploads and upload URLs; IsAdminToken authorizes deletes and discovery.
+	IsUploadToken, IsAdminToken func(token string) bool
+	// UploadURLKey signs upload URLs and is equal on every node. It may be the cluster key.
+	// Without it, upload URLs are neither issued nor accepted.
+	UploadURLKey []byte
+	// GetDiscovery returns the JSON body of GET /v1/discovery. If it is nil, that path does not exist.
+	GetDiscovery   func() any
+	MaxUploadBytes int64 // default 256 MiB
+	CacheMaxAge    time.Duration
+	MaxConnections int                 // default 10,000
+	Timeouts       httpserver.Timeouts // zero fields take their defaults
+	TLSConfig      *tls.Config         // nil serves plain HTTP
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Server serves the video API.
+type Server struct {
+	options      Options
+	cacheControl string
+	metrics      *metrics
+	connections  *httpserver.Server
+}
+
+// NewServer returns a Server that is ready to Serve.
+func NewServer(options Options) *Server {
+	options.MaxUploadBytes = cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	server := &Server{
+		options:      options,
+		cacheControl: fmt.Sprintf("public, max-age=%d, immutable", int64(options.CacheMaxAge.Seconds())),
+	}
+	server.connections = httpserver.New(httpserver.Options{
+		ReadPrefix: videoPathPrefix,
+		HealthPath: healthPath,
+		ServeRead:  server.serveRead,
+		Handler:    http.HandlerFunc(server.routeRequest),
+		CommonHeader: http.Header{
+			"Access-Control-Allow-Origin":   {"*"},
+			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},
+		},
+		OnRefusal:      func(status int) { server.metrics.countRequest(kindOther, status) },
+		MaxConnections: cmp.Or(options.MaxConnections, defaultMaxConnections),
+		Timeouts:       options.Timeouts,
+		TLSConfig:      options.TLSConfig,
+		Logger:         options.Logger,
+	})
+	server.metrics = newMetrics(options.Registerer, server.connections.GetConnectionCount)
+	return server
+}
+
+// Serve accepts connections until Shutdown, which closes listener, and then returns nil.
+func (server *Server) Serve(listener net.Listener) error { return server.connections.Serve(listener) }
+
+// Shutdown stops accepting connections and waits for the requests in progress. If ctx ends first, it
+// aborts them and returns the error of ctx. No Backend call is in progress once it returns.
+func (server *Server) Shutdown(ctx context.Context) error { return server.connections.Shutdown(ctx) }

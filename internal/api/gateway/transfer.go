@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/cache"
+)
+
+// fetchChunk returns the chunk in which remaining starts. After the first miss, the rest of the
+// range comes from one stream, which reads ahead.
+func (read *videoRead) fetchChunk(ctx context.Context, remaining byteRange) (cache.Chunk, error) {
+	backend := read.server.options.Backend
+	index := int(remaining.start / videoid.ChunkBytes)
+	if read.stream == nil {
+		if chunk, ok := backend.GetCachedChunk(read.id, index); ok {
+			return chunk, nil
+		}
+		read.stream = backend.OpenStream(read.id, index, int((remaining.end-1)/videoid.ChunkBytes))
+	}
+	return read.stream.ReadChunk(ctx, index)
+}
+
+// fetchLaterChunk is fetchChunk after the header, when the cause can no longer reach the client.
+func (read *videoRead) fetchLaterChunk(ctx context.Context, remaining byteRange) (cache.Chunk, error) {
+	chunk, err := read.fetchChunk(ctx, remaining)
+	if err != nil && ctx.Err() == nil {
+		read.server.metrics.abortedReads.Inc()
+		read.server.options.Logger.Warn("read aborted after its header", "video", read.id.GetLabel(), "offset", remaining.start, "error", err)
+	}
+	return chunk, err
+}
+
+func (read *videoRead) closeStream() {
+	if read.stream != nil {
+		read.stream.Close()
+		read.stream = nil
+	}
+}
+
+// sendRange sends remaining, which starts in chunk, and releases chunk.
+func (read *videoRead) sendRange(ctx context.Context, chunk cache.Chunk, remaining byteRange) error {
+	for {
+		writtenBytes, err := read.sendChunk(chunk, remaining)
+		remaining.start += writtenBytes
+		read.servedBytes += writtenBytes
+		if errors.Is(err, httpserver.ErrStalled) {
+			err = read.waitForClient()
+		}
+		if err != nil || remaining.start == remaining.end {
+			return err
+		}
+		if chunk, err = read.fetchLaterChunk(ctx, remaining); err != nil {
+			return err
+		}
+	}
+}
+
+// sendChunk sends the part of remaining that lies in chunk, and releases chunk.
+func (read *videoRead) sendChunk(chunk cache.Chunk, remaining byteRange) (int64, error) {
+	defer chunk.Release()
+	start := remaining.start % videoid.ChunkBytes
+	end := min(videoid.ChunkBytes, start+remaining.end-remaining.start)
+	if end > int64(len(chunk.Data)) {
+		panic(fmt.Sprintf("chunk is too short: video=%s offset=%d chunkBytes=%d", read.id.GetLabel(), remaining.start, len(chunk.Data)))
+	}
+	writtenBytes, err := read.writer.WriteChunk(chunk, int(start), int(end))
+	return int64(writtenBytes), err
+}
+
+// waitForClient blocks, with no chunk pinned and no read-ahead, until the client accepts bytes again.
+func (read *videoRead) waitForClient() error {
+	read.server.metrics.stalls.Inc()
+	if read.stream != nil {
+		read.stream.Suspend()
+	}
+	return read.writer.WaitWritable()
+}
+
+// sendParts sends a multipart/byteranges body, whose first range starts in chunk.
+func (read *videoRead) sendParts(ctx context.Context, chunk cache.Chunk, ranges []byteRange) (err error) {
+	for index, part := range ranges {
+		if index > 0 {
+			read.closeStream()
+			if chunk, err = read.fetchLaterChunk(ctx, part); err != nil {
+				return err
+			}
+		}
+		read.writer.WriteText(read.formatPartHeader(part))
+		if err := read.sendRange(ctx, chunk, part); err != nil {
+			return err
+		}
+	}
+	read.writer.WriteText(read.formatFinalBoundary())
+	return nil
+}
+
+func (read *videoRead) computeMultipartBytes(ranges []byteRange) int64 {
+	totalBytes := int64(len(read.formatFinalBoundary()))
+	for _, part := range ranges {
+		totalBytes += int64(len(read.formatPartHeader(part))) + part.end - part.start
+	}
+	return totalBytes
+}
+
+// getBoundary returns text that cannot occur in the video, because it is part of the video's digest.
+func (read *videoRead) getBoundary() string {
+	rootDigest := read.id.GetRootDigest()
+	return hex.EncodeToString(rootDigest[:16])
+}
+
+func (read *videoRead) formatPartHeader(part byteRange) []byte {
+	return fmt.Appendf(nil, "\r\n--%s\r\nContent-Type: %s\r\nContent-Range: %s\r\n\r\n",
+		read.getBoundary(), read.id.GetMediaType(), appendContentRange(nil, part, read.id.GetSizeBytes()))
+}
+
+func (read *videoRead) formatFinalBoundary() []byte {
+	return fmt.Appendf(nil, "\r\n--%s--\r\n", read.getBoundary())
+}

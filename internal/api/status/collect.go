@@ -1,0 +1,100 @@
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// maxRoundCount bounds the repeated summaries of a group that appears degraded. See summaryRounds.
+const maxRoundCount = 3
+
+// getCollectOptions waits for an overloaded node, whose records are not lost.
+func getCollectOptions() peer.Options {
+	return peer.Options{Timeout: callTimeout, WaitsUntilDown: true}
+}
+
+// collectReports asks the silent members twice: the first call to a node of another cell opens a
+// connection, and among thousands of simultaneous handshakes one to a healthy node can fail.
+func collectReports(ctx context.Context, view peer.View, members []clustermap.NodeIndex) map[clustermap.NodeIndex]Report {
+	reports := map[clustermap.NodeIndex]Report{}
+	requests := peer.Address(members, &wire.Empty{})
+	for range 2 {
+		for reply := range peer.Broadcast(ctx, view, wire.DescribeNode, maps.Clone(requests), getCollectOptions()) {
+			var report Report
+			if reply.Err == nil && json.Unmarshal(reply.Response.JSON, &report) == nil {
+				reports[reply.Node] = report
+				delete(requests, reply.Node)
+			}
+		}
+	}
+	return reports
+}
+
+// assessGroups returns the health of each group, by the reachable nodes' summaries. Each round after
+// the first repeats only the groups that appear degraded.
+func assessGroups(ctx context.Context, view peer.View, reachable map[clustermap.NodeIndex]Report) []groupHealth {
+	healths, summaries := make([]groupHealth, len(view.Groups)), make([]groupSummaries, len(view.Groups))
+	for round := range maxRoundCount {
+		var groups []uint32
+		for group, health := range healths {
+			if round == 0 || health.degradedCount != 0 {
+				groups = append(groups, uint32(group))
+			}
+		}
+		collectRound(ctx, view, groups, reachable, summaries)
+		for _, group := range groups {
+			healths[group] = assessGroup(view.Map, group, summaries[group])
+		}
+	}
+	return healths
+}
+
+// collectRound appends one round to the summaries of each of groups.
+func collectRound(ctx context.Context, view peer.View, groups []uint32, reachable map[clustermap.NodeIndex]Report, summaries []groupSummaries) {
+	groupsByNode, destinations := map[clustermap.NodeIndex][]uint32{}, map[clustermap.NodeIndex][]**wire.Summary{}
+	for _, group := range groups {
+		addRequest := func(node clustermap.NodeIndex, destination **wire.Summary) {
+			if _, isReachable := reachable[node]; isReachable {
+				groupsByNode[node], destinations[node] = append(groupsByNode[node], group), append(destinations[node], destination)
+			}
+		}
+		slots := view.Groups[group].Slots
+		current, previous := make([]*wire.Summary, len(slots)), make([]*wire.Summary, len(slots))
+		for slot, holders := range slots {
+			addRequest(holders.Node, &current[slot])
+			if hasIndependentPreviousHolder(view.Map, slots, slot) {
+				addRequest(holders.Previous, &previous[slot])
+			}
+		}
+		summaries[group] = groupSummaries{append(summaries[group].current, current), append(summaries[group].previous, previous)}
+	}
+	for node, answers := range peer.Summarize(ctx, view, groupsByNode, time.Now(), getCollectOptions()) {
+		for index, destination := range destinations[node] {
+			*destination = &answers[index]
+		}
+	}
+}
+
+// hasIndependentPreviousHolder reports whether a slot is moving from a machine that has no part in
+// the group's other slots. Only then does the loss of that machine cost no more than the slot.
+func hasIndependentPreviousHolder(clusterMap *clustermap.Map, slots []clustermap.Slot, slot int) bool {
+	previous := slots[slot].Previous
+	if previous == clustermap.NoNode {
+		return false
+	}
+	isOnSameMachine := func(node clustermap.NodeIndex) bool {
+		return node != clustermap.NoNode && clusterMap.Nodes[node].Machine == clusterMap.Nodes[previous].Machine
+	}
+	for otherSlot, holders := range slots {
+		if otherSlot != slot && (isOnSameMachine(holders.Node) || isOnSameMachine(holders.Previous)) {
+			return false
+		}
+	}
+	return true
+}

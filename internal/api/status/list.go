@@ -1,0 +1,118 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// maxGroupsPerPage bounds the calls for one page of a sparse library.
+const maxGroupsPerPage = 256
+
+// Page is part of the library, in ID order. It may be short, or even empty, before the last page.
+type Page struct {
+	IDs []videoid.ID
+	// Next is the position after which the next page starts, or nil after the last page.
+	Next *videoid.ID
+}
+
+// ListVideos returns up to limit videos that sort after the given position. It fails rather than
+// leave out an acknowledged video.
+func ListVideos(ctx context.Context, view peer.View, after videoid.ID, limit int) (Page, error) {
+	var page Page
+	firstGroup := int(after.GetGroup())
+	endGroup := min(firstGroup+maxGroupsPerPage, len(view.Groups))
+	// The groups are listed in growing waves, so a dense library reads one and a sparse one takes few round trips.
+	for group, waveSize := firstGroup, 1; group < endGroup; group, waveSize = group+waveSize, 4*waveSize {
+		groupPages := make([]Page, min(waveSize, endGroup-group))
+		var calls errgroup.Group
+		for offset := range groupPages {
+			calls.Go(func() (err error) {
+				groupPages[offset], err = listGroup(ctx, view, uint32(group+offset), after, limit-len(page.IDs))
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return Page{}, err
+		}
+		for _, groupPage := range groupPages {
+			if page.IDs = append(page.IDs, groupPage.IDs...); len(page.IDs) >= limit {
+				return Page{IDs: page.IDs[:limit], Next: &page.IDs[limit-1]}, nil
+			}
+			if groupPage.Next != nil {
+				return Page{IDs: page.IDs, Next: groupPage.Next}, nil
+			}
+		}
+	}
+	if endGroup < len(view.Groups) {
+		page.Next = new(videoid.GetBucketStart(uint32(endGroup), 0))
+	}
+	return page, nil
+}
+
+// listGroup merges the lists of the group's candidates. An acknowledged video has a replica or a
+// mark on at least one of them, if no more than a region plus two machines are missing.
+func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.ID, limit int) (page Page, err error) {
+	request := &wire.ListVideosRequest{Group: group, Limit: limit}
+	if after.GetGroup() == group {
+		request.After = after
+	}
+	isDeleted, answers := map[videoid.ID]bool{}, map[clustermap.NodeIndex]bool{}
+	for _, reply := range queryCandidates(ctx, view, request) {
+		if reply.Err != nil {
+			continue
+		}
+		answers[reply.Node] = reply.Response.IsSynced
+		videos := reply.Response.Videos
+		for _, video := range videos {
+			isDeleted[video.ID] = isDeleted[video.ID] || video.IsDeleted
+		}
+		// Beyond the end of a full list, that holder's videos are still unknown.
+		if len(videos) == limit && (page.Next == nil || videoid.Compare(videos[limit-1].ID, *page.Next) < 0) {
+			page.Next = &videos[limit-1].ID
+		}
+	}
+	if missing := findMissingSlots(view.Map, group, answers); !view.IsWithinFaultBudget(group, missing) {
+		return Page{}, fmt.Errorf("list group=%d: %d of %d replica candidates are unreachable or catching up",
+			group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
+	}
+	for id, hasTombstone := range isDeleted {
+		if !hasTombstone && (page.Next == nil || videoid.Compare(id, *page.Next) <= 0) {
+			page.IDs = append(page.IDs, id)
+		}
+	}
+	slices.SortFunc(page.IDs, videoid.Compare)
+	return page, nil
+}
+
+// queryCandidates asks the previous holders before the current ones, so that a record which is handed
+// off meanwhile is in one of the two replies.
+func queryCandidates(ctx context.Context, view peer.View, request *wire.ListVideosRequest) (replies []peer.Reply[wire.ListVideosResponse]) {
+	holders, currentCount := view.GetHolders(request.Group, view.GetCandidateSlots()), view.GetCandidateSlots().Count()
+	for _, nodes := range [][]clustermap.NodeIndex{holders[currentCount:], holders[:currentCount]} {
+		replies = slices.AppendSeq(replies, peer.Broadcast(ctx, view, wire.ListVideos, peer.Address(nodes, request), peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}))
+	}
+	return replies
+}
+
+// findMissingSlots takes, for each node that answered, whether it was synced. During a move, the slot's
+// two holders together have its videos, unless the previous one was given up as down.
+func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clustermap.NodeIndex]bool) (missing clustermap.SlotSet) {
+	for slot := range clusterMap.GetCandidateSlots().All() {
+		holders := clusterMap.Groups[group].Slots[slot]
+		isSynced, hasAnswered := answers[holders.Node]
+		_, hasPreviousAnswered := answers[holders.Previous]
+		if !hasAnswered || !isSynced && (!hasPreviousAnswered || clusterMap.Nodes[holders.Previous].State == clustermap.StateDown) {
+			missing = missing.With(slot)
+		}
+	}
+	return missing
+}

@@ -1,0 +1,192 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/coralreel/coralreel/internal/datapath"
+	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const hottestVideoCount = 10
+
+// Report is one node's account of itself, or the sum of several. Counters start with the process.
+type Report struct {
+	FastBytes          int64 `json:"fast_bytes"` // Allocated to records, as is CapacityBytes; without the index.
+	FastLimitBytes     int64 `json:"fast_limit_bytes"`
+	CapacityBytes      int64 `json:"capacity_bytes"`
+	CapacityLimitBytes int64 `json:"capacity_limit_bytes"`
+	FailedVolumes      int64 `json:"failed_volumes"`
+	Replicas           int64 `json:"replicas"`
+	ReplicaBytes       int64 `json:"replica_bytes"`
+	HotReplicaBytes    int64 `json:"hot_replica_bytes"` // Of videos without a committed stripe.
+	Fragments          int64 `json:"fragments"`
+	FragmentBytes      int64 `json:"fragment_bytes"`
+
+	UnreadyGroups        int64 `json:"unready_groups"`
+	RepairQueue          int64 `json:"repair_queue_records"`
+	RepairedRecords      int64 `json:"repaired_records"`
+	HandedOffRecords     int64 `json:"handed_off_records"`
+	DemotionQueue        int64 `json:"demotion_queue_replicas"`
+	Demotions            int64 `json:"demotions"`
+	Promotions           int64 `json:"promotions"`
+	Rebuilds             int64 `json:"rebuilds"`
+	CrossRegionSentBytes int64 `json:"cross_region_sent_bytes"`
+
+	Reads       int64 `json:"reads"`
+	FailedReads int64 `json:"failed_reads"` // Answered with 5xx.
+	Uploads     int64 `json:"uploads"`      // Acknowledged.
+	ServedBytes int64 `json:"served_bytes"`
+	// ReadLatency is the time from a request until its first chunk is in the gateway's memory.
+	ReadLatency Histogram `json:"read_latency,omitzero"`
+
+	HottestVideos []migration.HotVideo `json:"hottest_videos,omitempty"`
+}
+
+// getMetricFields returns the fields that copy a metric, by the metric's name.
+func (report *Report) getMetricFields() map[string]*int64 {
+	return map[string]*int64{
+		"coralreel_unready_groups":                &report.UnreadyGroups,
+		"coralreel_repair_queue_records":          &report.RepairQueue,
+		"coralreel_repaired_records_total":        &report.RepairedRecords,
+		"coralreel_handed_off_records_total":      &report.HandedOffRecords,
+		"coralreel_demotion_queue_videos":         &report.DemotionQueue,
+		"coralreel_demotions_total":               &report.Demotions,
+		"coralreel_promotions_total":              &report.Promotions,
+		"coralreel_http_served_bytes_total":       &report.ServedBytes,
+		"coralreel_rebuilds_total":                &report.Rebuilds,
+		"coralreel_cross_region_sent_bytes_total": &report.CrossRegionSentBytes,
+	}
+}
+
+func (report *Report) add(other Report) {
+	report.FastBytes += other.FastBytes
+	report.FastLimitBytes += other.FastLimitBytes
+	report.CapacityBytes += other.CapacityBytes
+	report.CapacityLimitBytes += other.CapacityLimitBytes
+	report.FailedVolumes += other.FailedVolumes
+	report.Replicas += other.Replicas
+	report.ReplicaBytes += other.ReplicaBytes
+	report.HotReplicaBytes += other.HotReplicaBytes
+	report.Fragments += other.Fragments
+	report.FragmentBytes += other.FragmentBytes
+	otherFields := other.getMetricFields()
+	for name, field := range report.getMetricFields() {
+		*field += *otherFields[name]
+	}
+	report.Reads += other.Reads
+	report.FailedReads += other.FailedReads
+	report.Uploads += other.Uploads
+	report.ReadLatency.add(other.ReadLatency)
+}
+
+// Histogram counts observations cumulatively: Counts[i] were at most BoundsSeconds[i]. Counts has
+// one more element, the total.
+type Histogram struct {
+	BoundsSeconds []float64 `json:"bounds_seconds"`
+	Counts        []uint64  `json:"counts"`
+}
+
+// add ignores a histogram with other bounds, which a node of another release may have.
+func (histogram *Histogram) add(other Histogram) {
+	if histogram.Counts == nil {
+		*histogram = Histogram{BoundsSeconds: other.BoundsSeconds, Counts: slices.Clone(other.Counts)}
+	} else if slices.Equal(histogram.BoundsSeconds, other.BoundsSeconds) && len(histogram.Counts) == len(other.Counts) {
+		for index, count := range other.Counts {
+			histogram.Counts[index] += count
+		}
+	}
+}
+
+func selectHottest(viewRates map[string]float64) (hottest []migration.HotVideo) {
+	for id, rate := range viewRates {
+		hottest = append(hottest, migration.HotVideo{ID: id, ViewsPerSecond: rate})
+	}
+	slices.SortFunc(hottest, func(left, right migration.HotVideo) int {
+		return cmp.Or(cmp.Compare(right.ViewsPerSecond, left.ViewsPerSecond), cmp.Compare(left.ID, right.ID))
+	})
+	return hottest[:min(len(hottest), hottestVideoCount)]
+}
+
+// RegisterHandler makes node answer other nodes' requests for its Report.
+func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer) {
+	peer.Handle(node.Network, wire.DescribeNode, func(context.Context, peer.Origin, *wire.Empty) (*wire.Document, error) {
+		report, err := describeNode(node, metrics)
+		if err != nil {
+			return nil, err
+		}
+		document, err := json.Marshal(report)
+		return &wire.Document{JSON: document}, err
+	})
+}
+
+func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (Report, error) {
+	usage := node.Holder.Store.GetUsage()
+	report := Report{
+		FastBytes: usage.Fast.AllocatedBytes, FastLimitBytes: usage.Fast.LimitBytes,
+		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
+		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),
+		Replicas:      usage.ReplicaCount, ReplicaBytes: usage.ReplicaBytes, Fragments: usage.FragmentCount, FragmentBytes: usage.FragmentBytes,
+		HottestVideos: node.Migrator.ListHottestVideos(hottestVideoCount),
+	}
+	for _, group := range node.Holder.ListReplicaGroups() {
+		node.Holder.VisitReplicas(group, func(replica holder.Replica) {
+			if !replica.IsCommitted {
+				report.HotReplicaBytes += replica.ID.GetSizeBytes()
+			}
+		})
+	}
+	families, err := metrics.Gather()
+	report.addMetrics(families)
+	return report, err
+}
+
+func (report *Report) addMetrics(families []*dto.MetricFamily) {
+	fields := report.getMetricFields()
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			switch name := family.GetName(); {
+			case fields[name] != nil:
+				*fields[name] += int64(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
+			case name == "coralreel_http_requests_total":
+				report.addRequests(metric)
+			case name == "coralreel_http_read_latency_seconds":
+				report.ReadLatency = convertHistogram(metric.GetHistogram())
+			}
+		}
+	}
+}
+
+func (report *Report) addRequests(metric *dto.Metric) {
+	labels := map[string]string{}
+	for _, label := range metric.GetLabel() {
+		labels[label.GetName()] = label.GetValue()
+	}
+	count := int64(metric.GetCounter().GetValue())
+	switch kind, class := labels["kind"], labels["status"]; {
+	case kind == "read" && class == "5xx":
+		report.Reads += count
+		report.FailedReads += count
+	case kind == "read":
+		report.Reads += count
+	case kind == "upload" && class == "2xx":
+		report.Uploads += count
+	}
+}
+
+func convertHistogram(source *dto.Histogram) (histogram Histogram) {
+	for _, bucket := range source.GetBucket() {
+		histogram.BoundsSeconds = append(histogram.BoundsSeconds, bucket.GetUpperBound())
+		histogram.Counts = append(histogram.Counts, bucket.GetCumulativeCount())
+	}
+	histogram.Counts = append(histogram.Counts, source.GetSampleCount())
+	return histogram
+}

@@ -1,0 +1,141 @@
+// Package status answers an operator's questions about the whole cluster: what is stored, what is
+// at risk, and which nodes can be stopped. It asks every node on demand, and keeps no state.
+package status
+
+import (
+	"context"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+)
+
+const callTimeout = 5 * time.Second
+
+// Cluster is the state of the cluster as seen from one node.
+type Cluster struct {
+	CollectedAt      time.Time `json:"collected_at"`
+	ClusterID        string    `json:"cluster_id"`
+	Epoch            uint64    `json:"epoch"`
+	ReportedBy       string    `json:"reported_by"`
+	StripeWidth      int       `json:"stripe_width"`
+	IsDemotionPaused bool      `json:"demotion_paused"`
+	MovingSlots      int       `json:"moving_slots"`
+
+	Videos          int `json:"videos"`
+	HotVideos       int `json:"hot_videos"`
+	CommittedVideos int `json:"committed_videos"` // Cold or promoted.
+	DeletedVideos   int `json:"deleted_videos"`
+	// DegradedVideos fall short of the target layout on the reachable holders.
+	DegradedVideos int `json:"degraded_videos"`
+	// AtRiskVideos would not survive the further loss of a region plus two machines.
+	AtRiskVideos int `json:"at_risk_videos"`
+	// UnassessedGroups have more than a region plus two machines of their candidates unreachable.
+	// They may hold videos that no count includes.
+	UnassessedGroups int `json:"unassessed_groups"`
+
+	Totals Report `json:"totals"`
+	// StorageRatio is the bytes allocated to records per byte of video, with the latter derived from
+	// the records. It leaves out the index.
+	StorageRatio float64  `json:"storage_ratio"`
+	Regions      []Region `json:"regions"`
+	Nodes        []Node   `json:"nodes"`
+}
+
+// Node is the state of one node.
+type Node struct {
+	Name        string `json:"name"`
+	Region      string `json:"region"`
+	Machine     string `json:"machine"`
+	State       string `json:"state"`
+	IsReachable bool   `json:"reachable"`
+	// IsSafeToStop means that every video still satisfies the durability rule without this machine.
+	IsSafeToStop bool `json:"safe_to_stop"`
+	Report
+}
+
+// Region is the sum of the reachable nodes of one region.
+type Region struct {
+	Name           string `json:"name"`
+	Nodes          int    `json:"nodes"`
+	ReachableNodes int    `json:"reachable_nodes"`
+	Report
+}
+
+// Collect asks every node for its report and its inventories.
+func Collect(ctx context.Context, view peer.View) Cluster {
+	cluster := Cluster{
+		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
+		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused,
+	}
+	var members []clustermap.NodeIndex
+	for index, node := range view.Nodes {
+		if node.State != clustermap.StateRemoved {
+			members = append(members, clustermap.NodeIndex(index))
+		}
+	}
+	reports := collectReports(ctx, view, members)
+	cluster.CollectedAt = time.Now()
+	isMachineCritical := cluster.addGroups(view, assessGroups(ctx, view, reports))
+	cluster.addNodes(view.Map, members, reports, isMachineCritical)
+	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount())/float64(view.GetAllSlots().Count()) +
+		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots().Count())
+	if videoBytes > 0 {
+		cluster.StorageRatio = float64(cluster.Totals.FastBytes+cluster.Totals.CapacityBytes) / videoBytes
+	}
+	return cluster
+}
+
+func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports map[clustermap.NodeIndex]Report, isMachineCritical map[int]bool) {
+	for _, name := range clusterMap.Regions {
+		cluster.Regions = append(cluster.Regions, Region{Name: name})
+	}
+	isDurable := cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == 0
+	viewRates := map[string]float64{}
+	for _, member := range members {
+		node := clusterMap.Nodes[member]
+		report, isReachable := reports[member]
+		region := &cluster.Regions[node.Region]
+		region.Nodes++
+		if isReachable {
+			region.ReachableNodes++
+		}
+		region.add(report)
+		cluster.Totals.add(report)
+		for _, video := range report.HottestVideos {
+			viewRates[video.ID] += video.ViewsPerSecond // Each region reports its own demand.
+		}
+		report.HottestVideos = nil
+		cluster.Nodes = append(cluster.Nodes, Node{
+			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], State: node.State.String(),
+			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report,
+		})
+	}
+	cluster.Totals.HottestVideos = selectHottest(viewRates)
+}
+
+func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMachineCritical map[int]bool) {
+	isMachineCritical = map[int]bool{}
+	for group, health := range healths {
+		cluster.HotVideos += health.hotCount
+		cluster.CommittedVideos += health.committedCount
+		cluster.DeletedVideos += health.deletedCount
+		cluster.DegradedVideos += health.degradedCount
+		cluster.AtRiskVideos += health.atRiskCount
+		if !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
+			cluster.UnassessedGroups++
+		}
+		for slot, holders := range view.Groups[group].Slots {
+			for _, node := range [...]clustermap.NodeIndex{holders.Node, holders.Previous} {
+				if node != clustermap.NoNode && health.critical.Has(slot) {
+					isMachineCritical[view.Nodes[node].Machine] = true
+				}
+			}
+			if holders.Previous != clustermap.NoNode {
+				cluster.MovingSlots++
+			}
+		}
+	}
+	cluster.Videos = cluster.HotVideos + cluster.CommittedVideos
+	return isMachineCritical
+}

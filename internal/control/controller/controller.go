@@ -1,0 +1,253 @@
+// Package controller is the control-plane process. It embeds an etcd member that
+// stores the cluster map, collects heartbeats, and, as the leader, changes the map
+// when moves end and when nodes fail or return.
+//
+// Invariants:
+//   - The map changes only by compare-and-swap on its epoch, and only committed maps are published.
+//   - The published map never goes back: it is the newest that etcd or any peer has supplied.
+//   - No change is committed before enough nodes have reported their epochs, or while
+//     any process is known to hold a newer map than etcd. So controllers that lost
+//     their state cannot start a second history under the same epochs.
+//   - Each generation of epochs belongs to one etcd cluster. A controller that learns
+//     of a higher generation stops its member and joins that generation's cluster.
+//   - A member whose log is empty or known to be outdated never votes: it rejoins as a learner.
+package controller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+const (
+	// retryInterval separates the attempts to start a member or to fetch a map.
+	retryInterval = 200 * time.Millisecond
+	// etcdTimeout bounds one etcd request. It covers an election.
+	etcdTimeout = 8 * time.Second
+)
+
+// RunOptions say how to treat an empty data directory. With neither set it is an error.
+type RunOptions struct {
+	// Initialize is for the first start of a new cluster. The directory must be empty.
+	Initialize bool
+	// Replace is for a lost disk: the controller rejoins the others and catches up.
+	Replace bool
+	// FormatOnly returns after formatting. The next start, which needs no option, completes the operation.
+	FormatOnly bool
+}
+
+type controller struct {
+	configuration config.Config
+	self          clustermap.Controller
+	incarnation   uint64 // random and not 0; identifies this run of the process
+	credentials   *secrets.Credentials
+	directory     *dataDirectory
+	store         *mapstore.Store
+	transport     *rpc.Transport
+	logger        *slog.Logger
+
+	heartbeats heartbeatTable
+	witness    witness
+	recoveries chan recoveryRequest // to the member's lifecycle
+	rounds     chan leaderRound     // from polling to the leader's work
+	mapChanges wait.Trigger         // etcd or the store may have a newer map
+
+	session   atomic.Pointer[session]   // nil while etcd is not running
+	lastRound atomic.Pointer[pollRound] // never nil
+	// waitReason says why session is nil.
+	waitReason atomic.Pointer[string]
+	// changeMutex serializes this process's map changes, which would otherwise conflict.
+	changeMutex sync.Mutex
+}
+
+// session is one run of the etcd member.
+type session struct {
+	*etcdmember.Member
+	generation uint64
+	// isBehind is true if the last check found a newer map in the cluster than in etcd.
+	isBehind atomic.Bool
+}
+
+// Run runs a controller until ctx ends. SIGHUP reloads its credentials.
+func Run(ctx context.Context, configuration config.Config, options RunOptions, logger *slog.Logger) error {
+	// Until this call, SIGHUP would end the process.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	c, err := openController(configuration, options, logger)
+	if err != nil {
+		return err
+	}
+	defer c.directory.close()
+	listener, err := net.Listen("tcp", configuration.Network.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen: network.listen_address=%q: %w", configuration.Network.ListenAddress, err)
+	}
+	if err := c.directory.format(); err != nil || options.FormatOnly {
+		_ = listener.Close()
+		return err
+	}
+	c.transport = rpc.NewTransport(rpc.Options{
+		Credentials:   c.credentials,
+		SourceAddress: configuration.Network.SourceAddress,
+		Resolve: func(peer string) (rpc.Route, bool) {
+			return protocol.ResolveRoute(c.store.GetMap(), c.self.Region, peer)
+		},
+		GetEpoch: func() uint64 { return uint64(c.store.GetMap().Epoch) },
+		Handler:  c.handleRPC,
+		Logger:   logger,
+	})
+	logger.Info("controller started", "address", listener.Addr().String(), "epoch", c.store.GetMap().Epoch)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		if err := c.transport.Serve(listener); ctx.Err() == nil {
+			return fmt.Errorf("serve RPC: %w", err)
+		}
+		return nil
+	})
+	tasks.Go(func() error { return c.runMember(ctx) })
+	tasks.Go(func() error { return c.serveMetrics(ctx) })
+	for _, run := range []func(context.Context){c.runPolling, c.runMapFetching, c.runLeader} {
+		tasks.Go(func() error { run(ctx); return nil })
+	}
+	tasks.Go(func() error { c.reloadCredentialsOnSignal(ctx, hangups); return nil })
+	tasks.Go(func() error { <-ctx.Done(); return c.transport.Close() })
+	return tasks.Wait()
+}
+
+func openController(configuration config.Config, options RunOptions, logger *slog.Logger) (*controller, error) {
+	if err := configuration.Require("name", "credentials_directory", "map_file", "network.listen_address",
+		"controller.data_directory", "controller.peer_listen_address"); err != nil {
+		return nil, err
+	}
+	credentials, err := secrets.LoadCredentials(configuration.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if credentials.GetName() != configuration.Name {
+		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q", configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
+	}
+	store, err := mapstore.Open(mapstore.Options{
+		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	current := store.GetMap()
+	index, ok := protocol.FindController(current, configuration.Name)
+	if !ok {
+		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)
+	}
+	directory, err := openDataDirectory(configuration.Controller.DataDirectory, identity{ClusterID: current.ClusterID, Name: configuration.Name}, options)
+	if err != nil {
+		return nil, err
+	}
+	c := &controller{
+		configuration: configuration, self: current.Controllers[index], incarnation: rand.Uint64() | 1,
+		credentials: credentials, directory: directory, store: store, logger: logger,
+		recoveries: make(chan recoveryRequest), rounds: make(chan leaderRound, 1), mapChanges: wait.NewTrigger(),
+		heartbeats: heartbeatTable{sources: wait.NewTrigger()},
+	}
+	store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
+	c.lastRound.Store(&pollRound{})
+	c.waitReason.Store(new("starting"))
+	return c, nil
+}
+
+func (c *controller) reloadCredentialsOnSignal(ctx context.Context, signals <-chan os.Signal) {
+	for {
+		select {
+		case <-signals:
+			if err := c.credentials.Reload(); err != nil {
+				c.logger.Error("cannot reload the credentials", "error", err)
+			} else {
+				c.logger.Info("reloaded certificates and tokens")
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]byte, error) {
+	switch incoming.Method {
+	case protocol.MethodHeartbeat:
+		return protocol.Serve(incoming, func(heartbeat protocol.Heartbeat) (protocol.HeartbeatReply, error) {
+			return c.handleHeartbeat(incoming.Peer, heartbeat), nil
+		})
+	case protocol.MethodGetState:
+		return protocol.Serve(incoming, func(struct{}) (protocol.ControllerState, error) { return c.getState(), nil })
+	case protocol.MethodChange:
+		return protocol.Serve(incoming, func(request protocol.ChangeRequest) (protocol.ChangeReply, error) {
+			return c.handleChange(ctx, request), nil
+		})
+	case protocol.MethodRecover:
+		return protocol.Serve(incoming, func(request protocol.Recovery) (protocol.EpochMessage, error) {
+			return c.handleRecovery(ctx, request)
+		})
+	case protocol.MethodPoll:
+		return protocol.Serve(incoming, func(request pollRequest) (pollReply, error) { return c.handlePoll(incoming.Peer, request), nil })
+	case protocol.MethodJoin:
+		return protocol.Serve(incoming, func(request joinRequest) (etcdmember.Admission, error) {
+			return c.handleJoin(ctx, incoming.Peer, request)
+		})
+	default:
+		return c.store.HandleRPC(incoming)
+	}
+}
+
+// getState describes this controller without using the network.
+func (c *controller) getState() protocol.ControllerState {
+	state := protocol.ControllerState{Epoch: c.store.GetMap().Epoch}
+	active := c.getSession()
+	if active == nil {
+		state.Role, state.Problem = protocol.RoleWaiting, *c.waitReason.Load()
+		return state
+	}
+	status, round := active.GetStatus(), c.lastRound.Load()
+	state.Role, state.Leader, state.NeedsRecovery = protocol.RoleFollower, status.Leader, active.isBehind.Load()
+	switch {
+	case status.IsLeader:
+		state.Role, state.SilentNodes, state.MassFailureRegions = protocol.RoleLeader, round.verdict.SilentNodes, round.verdict.MassFailureRegions
+	case status.IsLearner:
+		// A learner never campaigns, so it would name a leader long after the voters are lost.
+		state.Role, state.Leader, state.Problem = protocol.RoleLearner, "", "catching up"
+	}
+	switch {
+	case status.Leader == "":
+		state.Problem = "no quorum"
+	case state.NeedsRecovery:
+		state.Problem = errBehind.Error()
+	case !round.isSampleSufficient:
+		state.Problem = errUnverified.Error()
+	}
+	return state
+}
+
+// getSession returns nil unless etcd runs and belongs to the generation of the published map.
+func (c *controller) getSession() *session {
+	if active := c.session.Load(); active != nil && active.generation == c.store.GetMap().Epoch.GetGeneration() {
+		return active
+	}
+	return nil
+}

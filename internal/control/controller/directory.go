@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+)
+
+// The data directory holds these entries and mapstore.FileName.
+const (
+	identityFileName  = "controller.json"
+	lockFileName      = "controller.lock"
+	etcdDirectoryName = "etcd"
+
+	identityFormat = 1
+)
+
+// identity is the content of identityFileName.
+type identity struct {
+	Format    int    `json:"format"`
+	ClusterID string `json:"cluster_id"`
+	Name      string `json:"name"`
+	// HasMember is true if the etcd directory holds a log of Generation with which the controller may resume.
+	HasMember  bool   `json:"has_member"`
+	Generation uint64 `json:"generation"`
+	// IsFounder is true from formatting for a new cluster until the first attempt to bootstrap etcd.
+	IsFounder bool `json:"is_founder,omitempty"`
+}
+
+// dataDirectory is safe for concurrent use.
+type dataDirectory struct {
+	path string
+	lock *fileutil.LockedFile // nil before format
+
+	mutex    sync.Mutex
+	identity identity
+}
+
+// openDataDirectory checks that path belongs to owner, or is empty and may be formatted. It writes nothing.
+func openDataDirectory(path string, owner identity, options RunOptions) (*dataDirectory, error) {
+	if options.Initialize && options.Replace {
+		return nil, errors.New("--initialize and --replace exclude each other")
+	}
+	owner.Format = identityFormat
+	directory := &dataDirectory{path: path, identity: owner}
+	data, err := os.ReadFile(filepath.Join(path, identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		if !options.Initialize && !options.Replace {
+			return nil, fmt.Errorf("controller.data_directory=%q is not formatted: mount its disk, or pass --initialize for a new cluster, or --replace if the disk was lost", path)
+		}
+		if fileutil.Exist(directory.getEtcdPath()) {
+			return nil, fmt.Errorf("controller.data_directory=%q has no %s but is not empty: remove %q first", path, identityFileName, directory.getEtcdPath())
+		}
+		directory.identity.IsFounder = options.Initialize
+		return directory, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &directory.identity)
+	}
+	switch stored := directory.identity; {
+	case err != nil:
+		return nil, fmt.Errorf("read %s in controller.data_directory=%q (empty the directory and pass --replace if it is damaged): %w", identityFileName, path, err)
+	case stored.Format != identityFormat:
+		return nil, fmt.Errorf("controller.data_directory=%q has format=%d, expected format=%d", path, stored.Format, identityFormat)
+	case stored.ClusterID != owner.ClusterID || stored.Name != owner.Name:
+		return nil, fmt.Errorf("controller.data_directory=%q belongs to name=%q of clusterID=%q, not to name=%q of clusterID=%q",
+			path, stored.Name, stored.ClusterID, owner.Name, owner.ClusterID)
+	case options.Initialize:
+		return nil, fmt.Errorf("controller.data_directory=%q is already formatted: start without --initialize", path)
+	}
+	return directory, nil
+}
+
+// format creates and locks the directory, and writes its identity.
+func (d *dataDirectory) format() (err error) {
+	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		return fmt.Errorf("create controller.data_directory: %w", err)
+	}
+	if d.lock, err = fileutil.TryLockFile(filepath.Join(d.path, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return fmt.Errorf("lock controller.data_directory=%q: %w", d.path, err)
+	}
+	return d.updateIdentity(func(*identity) {})
+}
+
+func (d *dataDirectory) close() {
+	if d.lock != nil {
+		_ = d.lock.Close() // Nothing was written to it.
+	}
+}
+
+func (d *dataDirectory) getEtcdPath() string { return filepath.Join(d.path, etcdDirectoryName) }
+
+// takeFounderRole returns true at most once per directory, because a second bootstrap would discard votes.
+func (d *dataDirectory) takeFounderRole() (isFounder bool, err error) {
+	err = d.updateIdentity(func(stored *identity) { isFounder, stored.IsFounder = stored.IsFounder, false })
+	return isFounder, err
+}
+
+// hasMember reports whether the directory holds a usable member of generation.
+func (d *dataDirectory) hasMember(generation uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.identity.HasMember && d.identity.Generation == generation
+}
+
+// recordMember declares that the etcd directory holds a member of generation.
+func (d *dataDirectory) recordMember(generation uint64) error {
+	return d.updateIdentity(func(stored *identity) { stored.HasMember, stored.Generation = true, generation })
+}
+
+// invalidateMember prevents any later resumption from the etcd directory, but keeps its files.
+func (d *dataDirectory) invalidateMember() error {
+	return d.updateIdentity(func(stored *identity) { stored.HasMember = false })
+}
+
+// deleteMember removes the etcd directory.
+func (d *dataDirectory) deleteMember() error {
+	if err := d.invalidateMember(); err != nil {
+		return err
+	}
+	return os.RemoveAll(d.getEtcdPath())
+}
+
+func (d *dataDirectory) updateIdentity(update func(*identity)) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	update(&d.identity)
+	data, err := json.Marshal(d.identity)
+	if err == nil {
+		err = mapstore.WriteFile(d.path, identityFileName, data)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", identityFileName, err)
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/controller/liveness"
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+)
+
+// Every node fetches and fsyncs every map, so move ends are batched for longer in a larger cluster.
+const (
+	baseBatchInterval    = 500 * time.Millisecond
+	batchIntervalPerNode = time.Millisecond
+)
+
+var (
+	errBehind     = errors.New("the nodes hold a newer map than the controllers; run `coralreel cluster recover`")
+	errUnverified = errors.New("waiting for heartbeats from a third of the nodes, in two regions, to rule out a newer map")
+)
+
+// leaderRound is a pollRound that this controller made as the leader.
+type leaderRound struct {
+	*pollRound
+	session   *session
+	startedAt time.Time
+	reports   []moveReport
+}
+
+// leader is the state of runLeader.
+type leader struct {
+	*controller
+	// idleEpoch is the last epoch at which no deferred move could start.
+	idleEpoch   clustermap.Epoch
+	lastBatchAt time.Time
+}
+
+// runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
+func (c *controller) runLeader(ctx context.Context) {
+	l := leader{controller: c}
+	for {
+		select {
+		case round := <-c.rounds:
+			err := l.actOnRound(ctx, round)
+			if err != nil && ctx.Err() == nil && !errors.Is(err, errUnverified) && !errors.Is(err, errBehind) && !errors.Is(err, etcdmember.ErrConflict) {
+				c.logger.Warn("the leader's work failed and will be retried", "error", err)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
+	etcdContext, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	if err := errors.Join(
+		round.session.PromoteLearners(etcdContext, func(name string) bool { return round.replies[name].IsMember }),
+		round.session.CompactHistory(etcdContext),
+	); err != nil {
+		return err
+	}
+	l.changeMutex.Lock()
+	defer l.changeMutex.Unlock()
+	current, err := l.readVerifiedMap(ctx, round.session)
+	if err != nil {
+		return err
+	}
+	if time.Since(round.startedAt) > liveness.MaxObservationGap {
+		return nil // The verdict is outdated; the next round repeats it if it still holds.
+	}
+	next, err := l.planNextMap(current, round)
+	if err != nil || next == nil {
+		return err
+	}
+	return l.commitMap(ctx, round.session, current, next)
+}
+
+// planNextMap returns the most urgent change, or nil: state changes, then move ends, then deferred moves.
+func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
+	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
+		plan, err := placement.PlanChange(current, change)
+		if err == nil {
+			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
+		}
+		return plan.Map, err
+	}
+	if time.Since(l.lastBatchAt) >= baseBatchInterval+time.Duration(len(current.Nodes))*batchIntervalPerNode {
+		if next, hasChanged := placement.EndMoves(current, selectMoveEnds(current, round.reports)); hasChanged {
+			l.lastBatchAt = time.Now()
+			return next, nil
+		}
+	}
+	if l.idleEpoch == current.Epoch || len(round.verdict.MassFailureRegions) > 0 {
+		return nil, nil
+	}
+	plan, err := placement.PlanChange(current, placement.Change{})
+	if err != nil || plan.IsEmpty() {
+		l.idleEpoch = current.Epoch
+		return nil, err
+	}
+	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))
+	return plan.Map, nil
+}
+
+// selectStateChanges returns the part of verdict that current does not reflect yet.
+func selectStateChanges(current *clustermap.Map, verdict liveness.Verdict) placement.Change {
+	var change placement.Change
+	for _, name := range verdict.MarkDown {
+		index, ok := current.FindNode(name)
+		if !ok {
+			continue
+		}
+		// A drained node may be switched off, and has no slots to reassign.
+		state := current.Nodes[index].State
+		if state == clustermap.StateActive || (state == clustermap.StateDraining && len(current.GetNodeGroups(index)) > 0) {
+			change.MarkDown = append(change.MarkDown, name)
+		}
+	}
+	for _, name := range verdict.MarkUp {
+		if index, ok := current.FindNode(name); ok && current.Nodes[index].State == clustermap.StateDown {
+			change.MarkUp = append(change.MarkUp, name)
+		}
+	}
+	return change
+}
+
+// selectMoveEnds returns the reports that are valid under current, which may be newer than the map of their collection.
+func selectMoveEnds(current *clustermap.Map, reports []moveReport) []placement.MoveEnd {
+	var ends []placement.MoveEnd
+	for _, report := range reports {
+		if protocol.IsMoveEndValid(current, report.Reporter, report.End) {
+			ends = append(ends, report.End)
+		}
+	}
+	return ends
+}
+
+// readVerifiedMap returns the last committed map if a change may be based on it.
+func (c *controller) readVerifiedMap(ctx context.Context, active *session) (*clustermap.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	// These are read before etcd, so a map that this etcd cluster committed never looks newer than etcd.
+	isSampleSufficient, highestEpoch := c.lastRound.Load().isSampleSufficient, c.getHighestEpoch()
+	committedEpoch, err := active.ReadEpoch(ctx)
+	if err == nil && committedEpoch == 0 {
+		committedEpoch, err = c.seedMap(ctx, active)
+	}
+	if err != nil {
+		return nil, err
+	}
+	isBehind := highestEpoch > committedEpoch
+	if wasBehind := active.isBehind.Swap(isBehind); isBehind {
+		if !wasBehind {
+			c.logger.Error(errBehind.Error(), "committed_epoch", committedEpoch, "highest_epoch", highestEpoch)
+		}
+		return nil, errBehind
+	}
+	if !isSampleSufficient {
+		return nil, errUnverified
+	}
+	if err := c.publishLocalMap(ctx, active); err != nil {
+		return nil, err
+	}
+	return c.store.GetMap(), nil
+}
+
+// seedMap commits the bootstrap map to the empty etcd of a new cluster.
+func (c *controller) seedMap(ctx context.Context, active *session) (clustermap.Epoch, error) {
+	bootstrap, err := mapstore.ReadMapFile(c.configuration.MapFile)
+	if err != nil {
+		return 0, err
+	}
+	if err := active.SwapMap(ctx, 0, bootstrap); err != nil && !errors.Is(err, etcdmember.ErrConflict) {
+		return 0, err
+	}
+	return active.ReadEpoch(ctx)
+}
+
+// commitMap replaces current with next by compare-and-swap, and publishes next.
+func (c *controller) commitMap(ctx context.Context, active *session, current, next *clustermap.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	if err := active.SwapMap(ctx, current.Epoch, next); err != nil {
+		return err
+	}
+	c.logger.Info("committed a cluster map", "epoch", next.Epoch)
+	return c.store.Install(next)
+}

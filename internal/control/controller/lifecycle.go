@@ -1,0 +1,216 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// mapRefreshInterval is the period at which the local member is checked for a newer map. A watch
+// normally starts the check sooner, but unlike a poll it can hang or miss a compacted revision.
+const mapRefreshInterval = time.Second
+
+var (
+	errNoMajority = errors.New("waiting for a majority of the controllers to start")
+	errNoLeader   = errors.New("this controller has no usable log and reaches no leader; start the other controllers, " +
+		"or run `coralreel cluster recover` if a majority has lost its disks")
+)
+
+type joinRequest struct {
+	Generation uint64 `json:"generation"`
+}
+
+// runMember keeps an etcd member of the newest generation running until ctx ends.
+// It is the only goroutine that starts or stops one.
+func (c *controller) runMember(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, c.stopSession()) }()
+	isFounder, err := c.directory.takeFounderRole()
+	if err != nil {
+		return err
+	}
+	if isFounder {
+		current := c.store.GetMap()
+		if err := c.bootstrapSession(current.Epoch.GetGeneration(), current.Controllers); err != nil {
+			return fmt.Errorf("%w (if the cluster has run before, start with --replace instead of --initialize)", err)
+		}
+	}
+	for {
+		if active := c.session.Load(); active != nil {
+			err = c.superviseSession(ctx, active)
+		} else {
+			err = c.startSession(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		interval := mapRefreshInterval
+		if c.session.Load() == nil {
+			interval = retryInterval
+		}
+		select {
+		case <-time.After(interval):
+		case <-c.mapChanges:
+		case request := <-c.recoveries:
+			epoch, err := c.bootstrapGeneration(ctx)
+			request.result <- recoveryResult{epoch: epoch, err: err}
+			if errors.Is(err, etcdmember.ErrUnusable) {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// superviseSession publishes the member's map, and stops a member that is removed or superseded.
+func (c *controller) superviseSession(ctx context.Context, active *session) error {
+	select {
+	case <-active.NotifyStopped():
+		c.logger.Warn("this etcd member was removed from its cluster; rejoining")
+		return errors.Join(c.stopSession(), c.directory.invalidateMember())
+	default:
+	}
+	if generation := c.store.GetMap().Epoch.GetGeneration(); generation != active.generation {
+		c.logger.Warn("the controllers were recovered; joining the new generation", "generation", generation)
+		return c.stopSession()
+	}
+	if err := c.publishLocalMap(ctx, active); err != nil && ctx.Err() == nil {
+		c.logger.Error("cannot publish the cluster map", "error", err)
+	}
+	return nil
+}
+
+func (c *controller) publishLocalMap(ctx context.Context, active *session) error {
+	newer, err := active.ReadNewerMap(ctx, c.store.GetMap().Epoch)
+	if err != nil || newer == nil {
+		return err
+	}
+	return c.store.Install(newer)
+}
+
+// startSession makes one attempt to resume or to join. It returns only the errors that end the process.
+func (c *controller) startSession(ctx context.Context) error {
+	generation := c.store.GetMap().Epoch.GetGeneration()
+	replies := c.pollControllers(ctx, pollRequest{Generation: generation})
+	var err error
+	if c.directory.hasMember(generation) {
+		err = c.resumeSession(generation, replies)
+	} else {
+		err = c.joinSession(ctx, generation, replies)
+	}
+	if errors.Is(err, etcdmember.ErrUnusable) {
+		return err
+	}
+	if err != nil && ctx.Err() == nil && *c.waitReason.Swap(new(err.Error())) != err.Error() {
+		c.logger.Warn("etcd is not running", "reason", err)
+	}
+	return nil
+}
+
+func (c *controller) resumeSession(generation uint64, replies map[string]pollReply) error {
+	lastIndex, err := etcdmember.ReadLastIndex(c.directory.getEtcdPath())
+	if err != nil {
+		return errors.Join(fmt.Errorf("the log is unreadable, so this controller will rejoin: %w", err), c.directory.invalidateMember())
+	}
+	switch chooseStartAction(lastIndex, replies, len(c.store.GetMap().Controllers)) {
+	case actionWait:
+		return errNoMajority
+	case actionJoin:
+		return errors.Join(fmt.Errorf("the log ends at index=%d and is outdated, so this controller will rejoin", lastIndex), c.directory.invalidateMember())
+	default:
+		member, err := etcdmember.Resume(c.newMemberOptions())
+		if err != nil {
+			return fmt.Errorf("%w (if the disk is damaged, empty it and start with --replace): %w", etcdmember.ErrUnusable, err)
+		}
+		return c.openSession(member, generation)
+	}
+}
+
+func (c *controller) joinSession(ctx context.Context, generation uint64, replies map[string]pollReply) error {
+	// A follower is not asked: it would forward the request to its leader, which may be this controller's previous member.
+	admittingPeer := ""
+	for name, reply := range replies {
+		if reply.IsLeader {
+			admittingPeer = name
+		}
+	}
+	if admittingPeer == "" {
+		return errNoLeader
+	}
+	admission, err := protocol.Call[etcdmember.Admission](ctx, c.transport, admittingPeer, protocol.MethodJoin, etcdTimeout+time.Second, joinRequest{Generation: generation})
+	if err != nil {
+		return fmt.Errorf("join through controller=%s: %w", admittingPeer, err)
+	}
+	if err := c.directory.deleteMember(); err != nil {
+		return fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)
+	}
+	member, err := etcdmember.Join(ctx, c.newMemberOptions(), admission)
+	if err != nil {
+		return err
+	}
+	return c.openSession(member, generation)
+}
+
+func (c *controller) handleJoin(ctx context.Context, peer string, request joinRequest) (etcdmember.Admission, error) {
+	current, active := c.store.GetMap(), c.getSession()
+	index, ok := protocol.FindController(current, peer)
+	if !ok {
+		return etcdmember.Admission{}, fmt.Errorf("peer=%q is not a controller", peer)
+	}
+	if active == nil || active.generation != request.Generation {
+		return etcdmember.Admission{}, fmt.Errorf("no etcd member of generation=%d runs here", request.Generation)
+	}
+	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
+	defer cancel()
+	c.logger.Info("admitting a controller as a learner", "controller", peer)
+	return active.Admit(ctx, current.Controllers[index])
+}
+
+func (c *controller) bootstrapSession(generation uint64, founders []clustermap.Controller) error {
+	token := fmt.Sprintf("%s/%d", c.store.GetMap().ClusterID, generation)
+	member, err := etcdmember.Bootstrap(c.newMemberOptions(), token, founders)
+	if err != nil {
+		return err
+	}
+	return c.openSession(member, generation)
+}
+
+func (c *controller) openSession(member *etcdmember.Member, generation uint64) error {
+	c.session.Store(&session{Member: member, generation: generation})
+	c.waitReason.Store(new("restarting etcd"))
+	if err := c.directory.recordMember(generation); err != nil {
+		return fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)
+	}
+	c.logger.Info("etcd started", "generation", generation)
+	return nil
+}
+
+func (c *controller) stopSession() error {
+	if active := c.session.Swap(nil); active != nil {
+		return active.Stop()
+	}
+	return nil
+}
+
+func (c *controller) newMemberOptions() etcdmember.Options {
+	return etcdmember.Options{
+		Name:          c.self.Name,
+		Directory:     c.directory.getEtcdPath(),
+		ListenAddress: c.configuration.Controller.PeerListenAddress,
+		SourceAddress: c.configuration.Network.SourceAddress,
+		Controllers:   c.store.GetMap().Controllers,
+		Credentials:   c.credentials.GetPaths(),
+		Logger:        c.logger,
+		OnMapChange:   c.mapChanges.Fire,
+		// etcd panics on a log that no witness knew to be outdated, and on a damaged database.
+		// The next start then rejoins, so the panic does not repeat.
+		OnPanic: func() {
+			c.logger.Error("etcd panicked; after a restart this controller rejoins with an empty log", "error", c.directory.invalidateMember())
+		},
+	}
+}

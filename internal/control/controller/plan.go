@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+)
+
+// planChange returns the map that request leads to, and its summary. The map is current itself if nothing changes.
+func planChange(current *clustermap.Map, request protocol.ChangeRequest) (*clustermap.Map, protocol.ChangePlan, error) {
+	change, err := convertChange(current, request)
+	if err != nil {
+		return nil, protocol.ChangePlan{}, err
+	}
+	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow
+	if !changesPlacement && request.IsDemotionPaused == nil {
+		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, grow or is_demotion_paused")
+	}
+	next, plan := current, placement.Plan{}
+	if changesPlacement {
+		if plan, err = placement.PlanChange(current, change); err != nil {
+			return nil, protocol.ChangePlan{}, err
+		}
+		if !plan.IsEmpty() {
+			next = plan.Map
+		}
+	}
+	if request.IsDemotionPaused != nil && *request.IsDemotionPaused != current.IsDemotionPaused {
+		next = next.Clone()
+		next.Epoch, next.IsDemotionPaused = current.Epoch+1, *request.IsDemotionPaused
+	}
+	return next, summarizePlan(current, next, plan), nil
+}
+
+// convertChange normalizes the spaces and the letter case of the names in request.
+func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
+	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow}
+	nodeNames := make([]string, len(current.Nodes))
+	for index := range current.Nodes {
+		nodeNames[index] = current.Nodes[index].Name
+	}
+	for _, name := range request.Drain {
+		change.Drain = append(change.Drain, matchName(name, nodeNames))
+	}
+	for _, name := range request.Remove {
+		change.Remove = append(change.Remove, matchName(name, nodeNames))
+	}
+	for _, node := range request.Add {
+		spec := placement.NodeSpec{
+			Name: strings.TrimSpace(node.Name), Region: matchName(node.Region, current.Regions[:]), Machine: matchName(node.Machine, current.Machines),
+			Weight: node.Weight, URL: strings.TrimSpace(node.URL), AdminURL: strings.TrimSpace(node.AdminURL),
+			Endpoint: clustermap.Endpoint{Address: strings.TrimSpace(node.Address), ExternalAddress: strings.TrimSpace(node.ExternalAddress)},
+		}
+		if _, _, err := net.SplitHostPort(spec.Address); err != nil {
+			return change, fmt.Errorf("node=%q has address=%q, expected HOST:PORT", spec.Name, spec.Address)
+		}
+		if _, _, err := net.SplitHostPort(spec.ExternalAddress); err != nil && spec.ExternalAddress != "" {
+			return change, fmt.Errorf("node=%q has external_address=%q, expected HOST:PORT", spec.Name, spec.ExternalAddress)
+		}
+		change.Add = append(change.Add, spec)
+	}
+	return change, nil
+}
+
+// matchName returns the element of known that equals name apart from spaces and letter case, else the trimmed name.
+func matchName(name string, known []string) string {
+	name = strings.TrimSpace(name)
+	match := name
+	for _, candidate := range known {
+		if candidate == name {
+			return name
+		}
+		if strings.EqualFold(candidate, name) {
+			match = candidate
+		}
+	}
+	return match
+}
+
+func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.ChangePlan {
+	summary := protocol.ChangePlan{
+		Epoch: current.Epoch, NextEpoch: next.Epoch, Nodes: []protocol.NodeChange{},
+		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount,
+	}
+	slotCount := len(current.Groups) * clustermap.RegionCount * current.Width
+	summary.MovedShare = float64(summary.MoveCount+summary.DeferredMoveCount) / float64(slotCount)
+	changes := make([]protocol.NodeChange, len(next.Nodes))
+	for _, move := range plan.Moves {
+		changes[move.From].LostSlotCount++
+		changes[move.To].GainedSlotCount++
+	}
+	for index, change := range changes {
+		change.Name, change.NewState = next.Nodes[index].Name, next.Nodes[index].State.String()
+		if index < len(current.Nodes) {
+			change.OldState = current.Nodes[index].State.String()
+		}
+		if change.OldState != change.NewState || change.GainedSlotCount+change.LostSlotCount > 0 {
+			summary.Nodes = append(summary.Nodes, change)
+		}
+	}
+	return summary
+}

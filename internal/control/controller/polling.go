@@ -1,0 +1,169 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/controller/liveness"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+// Every controller polls every other. The interval plus the timeout is below relayWindow.
+const (
+	pollInterval = 500 * time.Millisecond
+	pollTimeout  = 1500 * time.Millisecond
+)
+
+type pollRequest struct {
+	IsLeader   bool   `json:"is_leader,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
+}
+
+type pollReply struct {
+	Incarnation  uint64           `json:"incarnation"`
+	Epoch        clustermap.Epoch `json:"epoch"`
+	HighestEpoch clustermap.Epoch `json:"highest_epoch"`
+	Responsive   liveness.NodeSet `json:"responsive,omitempty"`
+	MoveReports  []moveReport     `json:"move_reports,omitempty"` // only for the leader
+
+	// The remaining fields are set only if the responder runs a member of the requester's generation.
+	IsMember     bool   `json:"is_member,omitempty"`
+	IsLeader     bool   `json:"is_leader,omitempty"`
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	// RequiredIndex is the index that the requester's log must reach if its disk is current.
+	RequiredIndex uint64 `json:"required_index,omitempty"`
+}
+
+// pollRound is the immutable result of one poll of all controllers.
+type pollRound struct {
+	generation         uint64
+	replies            map[string]pollReply // of those that answered, this controller included
+	isSampleSufficient bool                 // see liveness.IsSampleSufficient; covers all rounds so far
+	verdict            liveness.Verdict     // empty unless this controller is the leader
+}
+
+func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
+	current := c.store.GetMap()
+	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch}
+	responsive, reports := c.heartbeats.collectReports(current)
+	reply.Responsive, reply.HighestEpoch = responsive, c.getHighestEpoch()
+	if request.Generation != current.Epoch.GetGeneration() {
+		return reply
+	}
+	if request.IsLeader {
+		c.heartbeats.recordLeaderPoll()
+		reply.MoveReports = reports
+	}
+	if active := c.getSession(); active != nil && active.generation == request.Generation {
+		status := active.GetStatus()
+		reply.IsMember, reply.IsLeader, reply.AppliedIndex = true, status.IsLeader, status.AppliedIndex
+		reply.RequiredIndex = c.witness.getRequiredIndex(peer, active.generation, status)
+		// The witness's estimate can include entries that were committed just after the peer stopped.
+		// Discarding an intact log for those could cost the quorum, and the leader knows better.
+		if matchIndex := active.GetMatchIndex(peer); matchIndex > 0 {
+			reply.RequiredIndex = min(reply.RequiredIndex, matchIndex)
+		}
+	}
+	return reply
+}
+
+// poller is the state of runPolling.
+type poller struct {
+	*controller
+	observedNodes liveness.NodeSet
+	detector      *liveness.Detector // nil unless this controller is the leader
+	detectorTerm  uint64
+}
+
+func (c *controller) runPolling(ctx context.Context) {
+	p := poller{controller: c}
+	for {
+		p.runRound(ctx)
+		if !wait.SleepUntilTick(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+func (p *poller) runRound(ctx context.Context) {
+	startedAt := time.Now()
+	active, status := p.getRaftStatus()
+	round := &pollRound{generation: p.store.GetMap().Epoch.GetGeneration()}
+	round.replies = p.pollControllers(ctx, pollRequest{IsLeader: status.IsLeader, Generation: round.generation})
+
+	current := p.store.GetMap()
+	_, statusAfterPoll := p.getRaftStatus()
+	observation := liveness.Observation{Time: startedAt}
+	var reports []moveReport
+	for _, controller := range current.Controllers {
+		reply := round.replies[controller.Name]
+		p.heartbeats.recordEpoch("", reply.HighestEpoch, current.Epoch)
+		p.heartbeats.recordEpoch(controller.Name, reply.Epoch, current.Epoch)
+		p.witness.observeReply(controller.Name, round.generation, reply, statusAfterPoll)
+		observation.Incarnations = append(observation.Incarnations, reply.Incarnation)
+		observation.Responsive.Merge(reply.Responsive)
+		reports = append(reports, reply.MoveReports...)
+	}
+	p.observedNodes.Merge(observation.Responsive)
+	previous := p.lastRound.Load()
+	round.isSampleSufficient = previous.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)
+	if status.IsLeader {
+		if p.detector == nil || p.detectorTerm != status.Term {
+			p.detector, p.detectorTerm = liveness.NewDetector(p.configuration.Repair.Delay), status.Term
+			p.logger.Info("elected leader", "term", status.Term, "epoch", current.Epoch)
+		}
+		round.verdict = p.detector.Observe(current, observation)
+	} else {
+		p.detector = nil
+	}
+	if regions := round.verdict.MassFailureRegions; !slices.Equal(regions, previous.verdict.MassFailureRegions) {
+		p.logger.Warn("the set of regions with a mass failure changed; their slots are not reassigned", "regions", regions)
+	}
+	p.lastRound.Store(round)
+	if status.IsLeader {
+		p.offerRound(leaderRound{pollRound: round, session: active, startedAt: startedAt, reports: reports})
+	}
+}
+
+// offerRound replaces any round that the leader has not taken yet.
+func (p *poller) offerRound(round leaderRound) {
+	select {
+	case <-p.rounds:
+	default:
+	}
+	p.rounds <- round
+}
+
+// getRaftStatus returns zero values if there is no session.
+func (c *controller) getRaftStatus() (*session, etcdmember.Status) {
+	if active := c.getSession(); active != nil {
+		return active, active.GetStatus()
+	}
+	return nil, etcdmember.Status{}
+}
+
+// pollControllers returns the replies of the controllers that answer, this one included.
+func (c *controller) pollControllers(ctx context.Context, request pollRequest) map[string]pollReply {
+	replies := map[string]pollReply{c.self.Name: c.handlePoll(c.self.Name, request)}
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, peer := range c.store.GetMap().Controllers {
+		if peer.Name == c.self.Name {
+			continue
+		}
+		requests.Go(func() {
+			if reply, err := protocol.Call[pollReply](ctx, c.transport, peer.Name, protocol.MethodPoll, pollTimeout, request); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				replies[peer.Name] = reply
+			}
+		})
+	}
+	requests.Wait()
+	return replies
+}

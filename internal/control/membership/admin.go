@@ -1,0 +1,164 @@
+package membership
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const (
+	maxRequestBytes = 16 << 20
+	// electionTimeout is how long a request waits for a controller that accepts changes.
+	electionTimeout = 10 * time.Second
+	retryInterval   = 250 * time.Millisecond
+	changeTimeout   = 60 * time.Second
+)
+
+// refusalError is a failure of an admin request, with its HTTP status.
+type refusalError struct {
+	status int
+	detail string
+}
+
+func (e *refusalError) Error() string { return e.detail }
+
+func newRefusal(status int, format string, arguments ...any) error {
+	return &refusalError{status: status, detail: fmt.Sprintf(format, arguments...)}
+}
+
+// NewAdminHandler returns the handler of the paths under /v1/cluster/. The caller checks the admin token.
+func (a *Agent) NewAdminHandler() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		switch request.Method + " " + request.URL.Path {
+		case "GET /v1/cluster/map":
+			a.serveMap(w, request)
+		case "GET /v1/cluster/controllers":
+			writeJSON(w, a.GetControllerStatus(request.Context()))
+		case "POST /v1/cluster/changes":
+			serveJSON(w, request, a.submitChange)
+		case "POST /v1/cluster/recover":
+			serveJSON(w, request, a.recoverControllers)
+		default:
+			problem.Write(w, http.StatusNotFound, fmt.Sprintf(
+				"no such operation: %s %s; expected GET map, GET controllers, POST changes or POST recover under /v1/cluster/", request.Method, request.URL.Path))
+		}
+	})
+}
+
+func (a *Agent) serveMap(w http.ResponseWriter, request *http.Request) {
+	switch format := request.URL.Query().Get("format"); strings.ToLower(format) {
+	case "", "json":
+		writeJSON(w, DescribeMap(a.GetMap()))
+	case "binary":
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = w.Write(a.GetMap().Encode()) // A failed write means that the client is gone.
+	default:
+		problem.Write(w, http.StatusBadRequest, fmt.Sprintf("format=%q is neither json nor binary", format))
+	}
+}
+
+func serveJSON[Request, Reply any](w http.ResponseWriter, httpRequest *http.Request, handle func(context.Context, Request) (Reply, error)) {
+	var request Request
+	body, err := io.ReadAll(http.MaxBytesReader(w, httpRequest.Body, maxRequestBytes))
+	if err == nil {
+		err = DecodeStrictJSON(body, &request)
+	}
+	if err != nil {
+		problem.Write(w, http.StatusBadRequest, "decode the JSON body: "+err.Error())
+		return
+	}
+	reply, err := handle(httpRequest.Context(), request)
+	if refusal, ok := errors.AsType[*refusalError](err); ok {
+		problem.Write(w, refusal.status, refusal.detail)
+	} else if err != nil {
+		problem.Write(w, http.StatusServiceUnavailable, err.Error())
+	} else {
+		writeJSON(w, reply)
+	}
+}
+
+// DecodeStrictJSON decodes one JSON value that an operator wrote. It accepts a byte order mark and rejects unknown fields.
+func DecodeStrictJSON(data []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return err
+	}
+	if decoder.More() {
+		return fmt.Errorf("unexpected data after offset=%d", decoder.InputOffset())
+	}
+	return nil
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(value) // A failed write means that the client is gone.
+}
+
+// submitChange sends request to one controller, once: a change whose outcome is unknown is never repeated.
+func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest) (protocol.ChangePlan, error) {
+	caller, err := a.getCaller()
+	if err != nil {
+		return protocol.ChangePlan{}, err
+	}
+	controller, err := a.waitForController(ctx)
+	if err != nil {
+		return protocol.ChangePlan{}, err
+	}
+	reply, err := protocol.Call[protocol.ChangeReply](ctx, caller, controller, protocol.MethodChange, changeTimeout, request)
+	if err != nil {
+		return protocol.ChangePlan{}, fmt.Errorf("controller=%s did not answer, so the outcome is unknown; check `coralreel cluster show`: %w", controller, err)
+	}
+	switch reply.Refusal {
+	case "":
+	case protocol.RefusalInvalid:
+		return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%s", reply.Detail)
+	case protocol.RefusalConflict:
+		return protocol.ChangePlan{}, newRefusal(http.StatusConflict, "%s", reply.Detail)
+	default:
+		return protocol.ChangePlan{}, errors.New(reply.Detail)
+	}
+	if reply.Plan.IsApplied {
+		// The operator's next request to this node must see the change.
+		if err := a.CatchUp(ctx, controller, reply.Plan.NextEpoch); err != nil {
+			a.logger.Warn("cannot fetch the map of an applied change", "error", err)
+		}
+	}
+	return reply.Plan, nil
+}
+
+// waitForController returns a controller that accepts changes, preferably the leader.
+func (a *Agent) waitForController(ctx context.Context) (string, error) {
+	deadline := time.Now().Add(electionTimeout)
+	for {
+		var selected string
+		var problems []string
+		for _, report := range a.GetControllerStatus(ctx).Controllers {
+			if report.Problem != "" {
+				problems = append(problems, report.Name+": "+report.Problem)
+			} else if selected == "" || report.Role == protocol.RoleLeader {
+				selected = report.Name
+			}
+		}
+		if selected != "" {
+			return selected, nil
+		}
+		if time.Now().After(deadline) {
+			return "", fmt.Errorf("no controller accepts changes (%s); start the controllers, or run `coralreel cluster recover` if their quorum is lost permanently", strings.Join(problems, "; "))
+		}
+		if !wait.Sleep(ctx, retryInterval) {
+			return "", ctx.Err()
+		}
+	}
+}

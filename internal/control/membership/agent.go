@@ -1,0 +1,147 @@
+// Package membership is the node side of the control plane: it keeps the node's
+// cluster map current, sends heartbeats, and serves the admin API under /v1/cluster/.
+//
+// Invariants:
+//   - A node needs no controller to start: it uses the newest persisted map.
+//   - The map's epoch never decreases, and a map is persisted before it is installed.
+//   - Every installed map lists this node, at the same index.
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+// The RPC methods FirstMethod to LastMethod belong to Agent.HandleRPC.
+const (
+	FirstMethod = protocol.FirstMethod
+	LastMethod  = protocol.LastMethod
+)
+
+var errNotRunning = errors.New("the membership agent has not started")
+
+// Options configures Open.
+type Options struct {
+	NodeName         string
+	BootstrapMapPath string
+	// StateDirectories each receive a copy of the map; the newest valid copy is used at startup.
+	// A missing directory is created if its parent exists.
+	StateDirectories []string
+	Logger           *slog.Logger          // nil discards
+	Registerer       prometheus.Registerer // may be nil
+}
+
+// Agent is safe for concurrent use.
+type Agent struct {
+	name   string
+	index  clustermap.NodeIndex
+	region int
+	store  *mapstore.Store
+	logger *slog.Logger
+
+	caller    atomic.Pointer[rpc.Caller] // nil before Run
+	moveEnds  atomic.Pointer[[]placement.MoveEnd]
+	isRelayed prometheus.Gauge
+}
+
+// Open loads the newest valid map from disk. It uses no network and writes nothing.
+func Open(options Options) (*Agent, error) {
+	agent := &Agent{name: options.NodeName, logger: options.Logger}
+	if agent.logger == nil {
+		agent.logger = slog.New(slog.DiscardHandler)
+	}
+	store, err := mapstore.Open(mapstore.Options{
+		BootstrapMapPath: options.BootstrapMapPath,
+		Directories:      options.StateDirectories,
+		CheckMap:         agent.checkMap,
+		Logger:           agent.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	current := store.GetMap()
+	index, ok := current.FindNode(options.NodeName)
+	if !ok {
+		return nil, fmt.Errorf("node name=%q is not in the cluster map of epoch=%d: run `coralreel cluster add`, then replace map_file=%q with the output of `coralreel cluster show --output-map`",
+			options.NodeName, current.Epoch, options.BootstrapMapPath)
+	}
+	agent.store, agent.index, agent.region = store, index, current.Nodes[index].Region
+	agent.registerMetrics(promauto.With(options.Registerer))
+	return agent, nil
+}
+
+func (a *Agent) registerMetrics(factory promauto.Factory) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_map_epoch", Help: "Epoch of the installed cluster map."},
+		func() float64 { return float64(a.GetMap().Epoch) })
+	a.isRelayed = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "coralreel_controller_connected", Help: "1 if the last heartbeat reached a controller that is connected to the leader.",
+	})
+}
+
+// checkMap rejects a map that lost this node's entry. That happens only if a
+// recovery could not reach any process that knew of the node's addition.
+func (a *Agent) checkMap(next *clustermap.Map) error {
+	if index, ok := next.FindNode(a.name); !ok || index != a.index {
+		return fmt.Errorf("node name=%q is no longer at index=%d: add it again and restart it with the new map as map_file", a.name, a.index)
+	}
+	return nil
+}
+
+// GetMap returns the installed map.
+func (a *Agent) GetMap() *clustermap.Map { return a.store.GetMap() }
+
+// WithMap runs action on the installed map; no newer map is installed until it returns.
+// The action must not call WithMap or CatchUp.
+func (a *Agent) WithMap(action func(*clustermap.Map) error) error { return a.store.WithMap(action) }
+
+// CatchUp returns once the installed map is at epoch or later, fetching it from peer if necessary.
+func (a *Agent) CatchUp(ctx context.Context, peer string, epoch clustermap.Epoch) error {
+	if a.GetMap().Epoch >= epoch {
+		return nil
+	}
+	caller, err := a.getCaller()
+	if err != nil {
+		return err
+	}
+	return a.store.CatchUp(ctx, caller, peer, epoch)
+}
+
+// Subscribe registers onChange, which is called after every later map change, in epoch order.
+// It must not block or call Subscribe or CatchUp.
+func (a *Agent) Subscribe(onChange func(*clustermap.Map)) { a.store.Subscribe(onChange) }
+
+// ReportMoveEnds replaces the set of finished moves that heartbeats carry.
+func (a *Agent) ReportMoveEnds(ends []placement.MoveEnd) {
+	ends = slices.Clone(ends)
+	a.moveEnds.Store(&ends)
+}
+
+// HandleRPC serves the methods FirstMethod to LastMethod.
+func (a *Agent) HandleRPC(_ context.Context, request rpc.Incoming) ([]byte, error) {
+	return a.store.HandleRPC(request)
+}
+
+// Resolve returns the route to the node or controller named peer.
+func (a *Agent) Resolve(peer string) (rpc.Route, bool) {
+	return protocol.ResolveRoute(a.GetMap(), a.region, peer)
+}
+
+func (a *Agent) getCaller() (rpc.Caller, error) {
+	if caller := a.caller.Load(); caller != nil {
+		return *caller, nil
+	}
+	return nil, errNotRunning
+}

@@ -1,0 +1,105 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+const heartbeatTimeout = 1500 * time.Millisecond
+
+// Run sends heartbeats and installs the maps that their replies announce, until ctx ends.
+func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
+	a.caller.Store(&caller)
+	// Fetches run apart from heartbeats, so a slow disk or a large map cannot make the node look dead.
+	announcements := make(chan announcement, 1)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		a.fetchAnnouncedMaps(ctx, announcements)
+	}()
+	defer func() { <-stopped }()
+	defer close(announcements)
+
+	for isActive := true; isActive; isActive = wait.SleepUntilTick(ctx, protocol.HeartbeatInterval) {
+		a.sendHeartbeat(ctx, caller, announcements)
+	}
+}
+
+// announcement says that controller holds the map at epoch.
+type announcement struct {
+	controller string
+	epoch      clustermap.Epoch
+}
+
+func (a *Agent) fetchAnnouncedMaps(ctx context.Context, announcements <-chan announcement) {
+	for announced := range announcements {
+		if err := a.CatchUp(ctx, announced.controller, announced.epoch); err != nil && ctx.Err() == nil {
+			a.logger.Warn("cannot update the cluster map", "error", err)
+		}
+	}
+}
+
+// sendHeartbeat tries the controllers in order of preference, until one relays the heartbeat to the leader.
+func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announcements chan<- announcement) {
+	current := a.GetMap()
+	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current)}
+	for _, controller := range orderControllers(current, a.index) {
+		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)
+		if err != nil {
+			a.logger.Debug("heartbeat failed", "controller", controller, "error", err)
+			continue
+		}
+		if reply.Epoch > current.Epoch {
+			select {
+			case announcements <- announcement{controller: controller, epoch: reply.Epoch}:
+			default: // A fetch is queued already; the next heartbeat announces again.
+			}
+		}
+		if reply.IsRelayed {
+			a.isRelayed.Set(1)
+			return
+		}
+	}
+	a.isRelayed.Set(0)
+}
+
+// selectMoveEnds returns the reported move ends that a controller would accept under current.
+func (a *Agent) selectMoveEnds(current *clustermap.Map) []placement.MoveEnd {
+	reported := a.moveEnds.Load()
+	if reported == nil {
+		return nil
+	}
+	var valid []placement.MoveEnd
+	for _, end := range *reported {
+		if protocol.IsMoveEndValid(current, a.index, end) {
+			valid = append(valid, end)
+		}
+	}
+	return valid
+}
+
+// orderControllers returns the controllers of the node's region, then the others.
+// Both lists are rotated by the node's index, which spreads the nodes evenly.
+func orderControllers(current *clustermap.Map, node clustermap.NodeIndex) []string {
+	var local, remote []string
+	for _, controller := range current.Controllers {
+		if controller.Region == current.Nodes[node].Region {
+			local = append(local, controller.Name)
+		} else {
+			remote = append(remote, controller.Name)
+		}
+	}
+	ordered := make([]string, 0, len(current.Controllers))
+	for _, names := range [][]string{local, remote} {
+		for offset := range names {
+			ordered = append(ordered, names[(int(node)+offset)%len(names)])
+		}
+	}
+	return ordered
+}

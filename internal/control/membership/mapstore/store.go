@@ -1,0 +1,106 @@
+// Package mapstore holds one process's copy of the cluster map: it persists the
+// map, serves it to peers and fetches newer versions from them.
+//
+// Invariants:
+//   - The epoch of the installed map never decreases, and its cluster ID never changes.
+//   - A map is fsynced before it is installed.
+//   - No map is installed while an action passed to WithMap runs.
+package mapstore
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// Options configures Open.
+type Options struct {
+	BootstrapMapPath string
+	// Directories each receive a copy of the map. With none, the map is kept in memory only.
+	Directories []string
+	// CheckMap, if set, can reject the installation of a newer map.
+	CheckMap func(*clustermap.Map) error
+	Logger   *slog.Logger
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	options Options
+	current atomic.Pointer[clustermap.Map]
+
+	installMutex sync.Mutex   // serializes Install; guards subscribers
+	useMutex     sync.RWMutex // held for reading by WithMap, for writing while current is replaced
+	subscribers  []func(*clustermap.Map)
+
+	historyMutex sync.Mutex
+	history      history
+
+	fetchMutex sync.Mutex
+	fetches    map[string]*fetch // in progress, by peer
+}
+
+// Open loads the newest valid map among the bootstrap file and the directories. It writes nothing.
+func Open(options Options) (*Store, error) {
+	newest, directories, err := loadNewestMap(options)
+	if err != nil {
+		return nil, err
+	}
+	options.Directories = directories
+	store := &Store{options: options, fetches: map[string]*fetch{}}
+	store.history = history{epoch: newest.Epoch, encodedMap: newest.Encode()}
+	store.current.Store(newest)
+	return store, nil
+}
+
+// GetMap returns the installed map.
+func (s *Store) GetMap() *clustermap.Map { return s.current.Load() }
+
+// WithMap runs action on the installed map, and delays any installation until it returns.
+// The action must not call WithMap, Install or CatchUp.
+func (s *Store) WithMap(action func(*clustermap.Map) error) error {
+	s.useMutex.RLock()
+	defer s.useMutex.RUnlock()
+	return action(s.current.Load())
+}
+
+// Subscribe registers onChange, which is called after every later installation, in epoch order.
+// It must not block or call Subscribe, Install or CatchUp.
+func (s *Store) Subscribe(onChange func(*clustermap.Map)) {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	s.subscribers = append(s.subscribers, onChange)
+}
+
+// Install persists and installs next, unless the installed map is at least as new.
+func (s *Store) Install(next *clustermap.Map) error {
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	previous := s.current.Load()
+	if next.ClusterID != previous.ClusterID {
+		return fmt.Errorf("install map: clusterID=%q differs from expectedClusterID=%q", next.ClusterID, previous.ClusterID)
+	}
+	if next.Epoch <= previous.Epoch {
+		return nil
+	}
+	if s.options.CheckMap != nil {
+		if err := s.options.CheckMap(next); err != nil {
+			return fmt.Errorf("install map: epoch=%d: %w", next.Epoch, err)
+		}
+	}
+	encodedMap := next.Encode()
+	if err := persistMap(s.options, encodedMap); err != nil {
+		return fmt.Errorf("install map: epoch=%d: %w", next.Epoch, err)
+	}
+	// The history advances first, so a peer that has seen the new epoch can always fetch it.
+	s.recordHistory(previous, next, encodedMap)
+	s.useMutex.Lock()
+	s.current.Store(next)
+	s.useMutex.Unlock()
+	for _, onChange := range s.subscribers {
+		onChange(next)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package membership
+
+import (
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// Overview is the JSON form of the cluster map: the body of GET /v1/cluster/map.
+type Overview struct {
+	ClusterID        string           `json:"cluster_id"`
+	Epoch            clustermap.Epoch `json:"epoch"`
+	Regions          []string         `json:"regions"`
+	StripeWidth      int              `json:"stripe_width"`
+	GroupCount       int              `json:"group_count"`
+	CellCount        int              `json:"cell_count"`
+	MoveCount        int              `json:"move_count"` // moves in progress
+	IsDemotionPaused bool             `json:"is_demotion_paused"`
+	Nodes            []NodeOverview   `json:"nodes"`
+}
+
+// NodeOverview describes one node of an Overview.
+type NodeOverview struct {
+	protocol.NewNode
+	State             string `json:"state"`
+	Cell              int    `json:"cell"`
+	SlotCount         int    `json:"slot_count"`
+	IncomingMoveCount int    `json:"incoming_move_count"`
+	OutgoingMoveCount int    `json:"outgoing_move_count"`
+}
+
+// DescribeMap summarizes current.
+func DescribeMap(current *clustermap.Map) Overview {
+	overview := Overview{
+		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.Width,
+		GroupCount: len(current.Groups), CellCount: current.GetCellCount(), IsDemotionPaused: current.IsDemotionPaused,
+	}
+	for _, node := range current.Nodes {
+		overview.Nodes = append(overview.Nodes, NodeOverview{
+			NewNode: protocol.NewNode{
+				Name: node.Name, Region: current.Regions[node.Region], Machine: current.Machines[node.Machine], Weight: node.Weight,
+				Address: node.Address, ExternalAddress: node.ExternalAddress, URL: node.URL, AdminURL: node.AdminURL,
+			},
+			State: node.State.String(), Cell: node.Cell,
+		})
+	}
+	for _, group := range current.Groups {
+		for _, slot := range group.Slots {
+			overview.Nodes[slot.Node].SlotCount++
+			if slot.Previous != clustermap.NoNode {
+				overview.MoveCount++
+				overview.Nodes[slot.Node].IncomingMoveCount++
+				overview.Nodes[slot.Previous].OutgoingMoveCount++
+			}
+		}
+	}
+	return overview
+}

@@ -1,0 +1,71 @@
+package protocol
+
+import "github.com/coralreel/coralreel/internal/core/clustermap"
+
+// NewNode describes a node to add.
+type NewNode struct {
+	Name            string `json:"name"`
+	Region          string `json:"region"`
+	Machine         string `json:"machine,omitempty"` // default: Name
+	Weight          uint32 `json:"weight,omitempty"`  // default: the mean weight of the existing nodes
+	Address         string `json:"address"`
+	ExternalAddress string `json:"external_address,omitempty"`
+	URL             string `json:"url"`
+	AdminURL        string `json:"admin_url"`
+}
+
+// ChangeRequest is an operator's change to the cluster map, and the body of POST /v1/cluster/changes.
+type ChangeRequest struct {
+	Add              []NewNode `json:"add,omitempty"`
+	Drain            []string  `json:"drain,omitempty"`
+	Remove           []string  `json:"remove,omitempty"`
+	RebuildRegion    string    `json:"rebuild_region,omitempty"`
+	Grow             bool      `json:"grow,omitempty"`
+	IsDemotionPaused *bool     `json:"is_demotion_paused,omitempty"`
+
+	// Apply commits the plan. Without it the request only returns the plan.
+	Apply bool `json:"apply,omitempty"`
+	// Epoch, if set, is the epoch that the map must have for the request to succeed.
+	Epoch *clustermap.Epoch `json:"epoch,omitempty"`
+}
+
+// ChangePlan summarizes the effect of a ChangeRequest.
+type ChangePlan struct {
+	Epoch     clustermap.Epoch `json:"epoch"`      // of the map on which the plan is based
+	NextEpoch clustermap.Epoch `json:"next_epoch"` // equals Epoch if nothing changes
+	IsApplied bool             `json:"is_applied"`
+
+	MoveCount         int `json:"move_count"`
+	DeferredMoveCount int `json:"deferred_move_count"`
+	AddedGroupCount   int `json:"added_group_count"`
+	// MovedShare is all moves, deferred ones included, divided by the number of slots:
+	// the share of the stored data that moves, if groups are equal in size.
+	MovedShare float64      `json:"moved_share"`
+	Nodes      []NodeChange `json:"nodes"`
+}
+
+// NodeChange is the effect of a plan on one node.
+type NodeChange struct {
+	Name            string `json:"name"`
+	OldState        string `json:"old_state,omitempty"` // empty for an added node
+	NewState        string `json:"new_state"`
+	GainedSlotCount int    `json:"gained_slot_count"`
+	LostSlotCount   int    `json:"lost_slot_count"`
+}
+
+// Refusal classifies a rejected ChangeRequest.
+type Refusal string
+
+// The reasons for which a ChangeRequest is rejected.
+const (
+	RefusalInvalid     Refusal = "invalid"
+	RefusalConflict    Refusal = "conflict" // the map is not at ChangeRequest.Epoch
+	RefusalUnavailable Refusal = "unavailable"
+)
+
+// ChangeReply holds either a plan, or a refusal and its cause.
+type ChangeReply struct {
+	Plan    ChangePlan `json:"plan"`
+	Refusal Refusal    `json:"refusal,omitempty"`
+	Detail  string     `json:"detail,omitempty"`
+}

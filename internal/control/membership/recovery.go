@@ -1,0 +1,173 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/durability"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+const (
+	surveyTimeout     = 4 * time.Second
+	surveyConcurrency = 512
+	// maxSurveyCount bounds the surveys of one recovery. A newer map can list more nodes, which must be asked too.
+	maxSurveyCount  = 4
+	maxStatusCount  = 5
+	recoveryTimeout = 90 * time.Second
+	// electionPeriod is the time within which a majority elects a leader, and a leader without one steps down.
+	// Each takes up to twice Raft's election timeout.
+	electionPeriod = 2*protocol.RaftElectionTimeout + 500*time.Millisecond
+)
+
+// RecoveryRequest is the body of POST /v1/cluster/recover.
+type RecoveryRequest struct {
+	// Apply performs the recovery. Without it the request only returns the plan.
+	Apply bool `json:"apply,omitempty"`
+	// Epoch, if set, must be the epoch of the newest map.
+	Epoch *clustermap.Epoch `json:"epoch,omitempty"`
+}
+
+// RecoveryPlan describes a recovery from a lost controller quorum.
+type RecoveryPlan struct {
+	Epoch     clustermap.Epoch `json:"epoch"`                // of the newest map that any reachable process holds
+	NextEpoch clustermap.Epoch `json:"next_epoch,omitempty"` // set once applied
+	IsApplied bool             `json:"is_applied"`
+	// Founder starts the new etcd cluster alone. The other controllers join it.
+	Founder            string   `json:"founder"`
+	ReachableNodeCount int      `json:"reachable_node_count"`
+	UnreachableNodes   []string `json:"unreachable_nodes"`
+}
+
+func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest) (RecoveryPlan, error) {
+	caller, err := a.getCaller()
+	if err != nil {
+		return RecoveryPlan{}, err
+	}
+	plan, err := a.planRecovery(ctx, caller)
+	if err != nil {
+		return RecoveryPlan{}, err
+	}
+	if request.Epoch != nil && *request.Epoch != plan.Epoch {
+		return RecoveryPlan{}, newRefusal(http.StatusConflict, "the newest map has epoch=%d, not expectedEpoch=%d: plan the recovery again", plan.Epoch, *request.Epoch)
+	}
+	if !request.Apply {
+		return plan, nil
+	}
+	reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, plan.Founder, protocol.MethodRecover, recoveryTimeout, protocol.Recovery{EncodedMap: a.GetMap().Encode()})
+	if err != nil {
+		return RecoveryPlan{}, fmt.Errorf("recover on controller=%s: %w", plan.Founder, err)
+	}
+	plan.NextEpoch, plan.IsApplied = reply.Epoch, true
+	return plan, a.CatchUp(ctx, plan.Founder, reply.Epoch)
+}
+
+// planRecovery installs the newest map that any reachable process holds, and selects the founder.
+func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller) (RecoveryPlan, error) {
+	status, err := a.waitForStableStatus(ctx)
+	if err != nil {
+		return RecoveryPlan{}, err
+	}
+	if status.HasQuorum {
+		return RecoveryPlan{}, newRefusal(http.StatusBadRequest, "the controllers have a quorum (leader=%s), so there is nothing to recover", status.Leader)
+	}
+	var founder *ControllerReport
+	for index := range status.Controllers {
+		if report := &status.Controllers[index]; report.IsReachable && (founder == nil || report.Epoch > founder.Epoch) {
+			founder = report
+		}
+	}
+	if founder == nil {
+		return RecoveryPlan{}, errors.New("no controller is reachable: start at least one, with --replace if its disk is lost")
+	}
+	if err := a.CatchUp(ctx, founder.Name, founder.Epoch); err != nil {
+		return RecoveryPlan{}, err
+	}
+	for range maxSurveyCount {
+		current := a.GetMap()
+		epochs := a.surveyNodes(ctx, caller, current)
+		for index, epoch := range epochs {
+			if err := a.CatchUp(ctx, current.Nodes[index].Name, epoch); err != nil {
+				return RecoveryPlan{}, err
+			}
+		}
+		if a.GetMap() == current {
+			return evaluateSurvey(current, epochs, founder.Name)
+		}
+	}
+	return RecoveryPlan{}, fmt.Errorf("the map changed during each of surveyCount=%d surveys, so a controller quorum is still at work", maxSurveyCount)
+}
+
+// waitForStableStatus returns the controllers' status once an election in progress has had time to end.
+// It asks again, up to maxStatusCount times, while no controller answers, and while a minority still
+// names a leader: Raft counts ticks, so a controller that is short of CPU notices a lost quorum late.
+func (a *Agent) waitForStableStatus(ctx context.Context) (ControllerStatus, error) {
+	status := a.GetControllerStatus(ctx)
+	mayChange := status.HasQuorum || isMajorityRunning(status)
+	for statusCount := 1; statusCount < maxStatusCount && (mayChange || status.ReachableCount == 0); statusCount++ {
+		if !wait.Sleep(ctx, electionPeriod) {
+			return status, ctx.Err()
+		}
+		status = a.GetControllerStatus(ctx)
+		mayChange = status.HasQuorum && !isMajorityRunning(status)
+	}
+	return status, nil
+}
+
+func isMajorityRunning(status ControllerStatus) bool {
+	count := 0
+	for _, report := range status.Controllers {
+		if report.IsReachable && report.Role != protocol.RoleWaiting {
+			count++
+		}
+	}
+	return count*2 > len(status.Controllers)
+}
+
+// surveyNodes returns the map epoch of each node of current; 0 for a removed or unreachable node.
+func (a *Agent) surveyNodes(ctx context.Context, caller rpc.Caller, current *clustermap.Map) []clustermap.Epoch {
+	epochs := make([]clustermap.Epoch, len(current.Nodes))
+	epochs[a.index] = current.Epoch
+	var requests errgroup.Group
+	requests.SetLimit(surveyConcurrency)
+	for index, node := range current.Nodes {
+		if node.State == clustermap.StateRemoved || node.Name == a.name {
+			continue
+		}
+		requests.Go(func() error {
+			if reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, node.Name, protocol.MethodGetEpoch, surveyTimeout, struct{}{}); err == nil {
+				epochs[index] = reply.Epoch
+			}
+			return nil
+		})
+	}
+	_ = requests.Wait() // No request returns an error.
+	return epochs
+}
+
+// evaluateSurvey refuses a recovery that too few nodes answered: the others may hold a newer map.
+func evaluateSurvey(current *clustermap.Map, epochs []clustermap.Epoch, founder string) (RecoveryPlan, error) {
+	plan := RecoveryPlan{Epoch: current.Epoch, Founder: founder, UnreachableNodes: []string{}}
+	var missing []durability.Holder
+	for index, node := range current.Nodes {
+		if epochs[index] != 0 {
+			plan.ReachableNodeCount++
+		} else if node.State.IsServing() {
+			plan.UnreachableNodes = append(plan.UnreachableNodes, node.Name)
+			missing = append(missing, durability.Holder{Region: node.Region, Machine: node.Machine})
+		}
+	}
+	if plan.ReachableNodeCount <= len(missing) && !durability.IsWithinFaultBudget(missing) {
+		return RecoveryPlan{}, fmt.Errorf("reachableNodeCount=%d against unreachableNodeCount=%d: the unreachable nodes may hold a newer map; start them or heal the network first",
+			plan.ReachableNodeCount, len(missing))
+	}
+	return plan, nil
+}

@@ -1,0 +1,103 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+// AddNodes writes the directory of every node of topology that has none in
+// outputDirectory. A bootstrap map must contain its node, so AddNodes first adds
+// to the running cluster those that its map lacks. It is safe to repeat.
+func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([]IssuedProcess, error) {
+	clusterPlan, err := buildPlan(topology)
+	if err != nil {
+		return nil, fmt.Errorf("invalid topology: %w", err)
+	}
+	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("adding nodes needs the output directory of the existing cluster: %w", err)
+	}
+	var newNodes, existingNodes []placement.NodeSpec
+	var newProcesses []processPlan
+	for _, node := range clusterPlan.cluster.Nodes {
+		process := clusterPlan.findProcess(node.Name)
+		switch _, err := os.Stat(filepath.Join(outputDirectory, process.directory)); {
+		case errors.Is(err, fs.ErrNotExist):
+			newNodes, newProcesses = append(newNodes, node), append(newProcesses, process)
+		case err != nil:
+			return nil, err
+		default:
+			existingNodes = append(existingNodes, node)
+		}
+	}
+	if len(newNodes) == 0 {
+		return []IssuedProcess{}, nil
+	}
+	contacts := existingNodes
+	if len(contacts) == 0 { // The operator has kept only the authority.
+		contacts = newNodes
+	}
+	clusterMap, err := registerNodes(ctx, authority.GetAdminToken(), contacts, newNodes)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeProcesses(authority, newProcesses, clusterMap.Encode(), outputDirectory); err != nil {
+		return nil, err
+	}
+	return listIssued(newProcesses, outputDirectory), nil
+}
+
+// FindNewNodes returns the nodes of topology that clusterMap lacks.
+func FindNewNodes(topology Topology, clusterMap *clustermap.Map) ([]protocol.NewNode, error) {
+	clusterPlan, err := buildPlan(topology)
+	if err != nil {
+		return nil, fmt.Errorf("invalid topology: %w", err)
+	}
+	missingNodes, err := findMissingNodes(clusterMap, clusterPlan.cluster.Nodes)
+	return describeNodes(missingNodes), err
+}
+
+func describeNodes(nodes []placement.NodeSpec) []protocol.NewNode {
+	described := make([]protocol.NewNode, len(nodes))
+	for index, node := range nodes {
+		described[index] = protocol.NewNode{
+			Name: node.Name, Region: node.Region, Machine: node.Machine, Weight: node.Weight,
+			Address: node.Address, ExternalAddress: node.ExternalAddress, URL: node.URL, AdminURL: node.AdminURL,
+		}
+	}
+	return described
+}
+
+func (p *plan) findProcess(name string) processPlan {
+	return p.processes[slices.IndexFunc(p.processes, func(process processPlan) bool { return process.name == name })]
+}
+
+// findMissingNodes returns those of nodes that clusterMap lacks. A different node under the same name is an error.
+func findMissingNodes(clusterMap *clustermap.Map, nodes []placement.NodeSpec) ([]placement.NodeSpec, error) {
+	var missingNodes []placement.NodeSpec
+	for _, node := range nodes {
+		index, isFound := clusterMap.FindNode(node.Name)
+		if !isFound {
+			missingNodes = append(missingNodes, node)
+			continue
+		}
+		existing := clusterMap.Nodes[index]
+		if existing.State == clustermap.StateRemoved {
+			return nil, fmt.Errorf("node %s was removed from the cluster, and its name cannot be used again: delete it from the topology", node.Name)
+		}
+		if region := clusterMap.Regions[existing.Region]; region != node.Region || existing.Endpoint != node.Endpoint {
+			return nil, fmt.Errorf("the cluster already has a different node %s: region=%s address=%s", node.Name, region, existing.Address)
+		}
+	}
+	return missingNodes, nil
+}

@@ -1,0 +1,60 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+// RotateSecrets applies step to the authority of outputDirectory, and then reissues the credentials
+// in the directory of every process. A nil step only reissues them. It returns the credentials directories.
+func RotateSecrets(outputDirectory string, step func(*secrets.Authority) error) ([]IssuedProcess, error) {
+	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("rotating secrets needs the output directory of the cluster: %w", err)
+	}
+	issued, err := listCredentialsDirectories(outputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if step != nil {
+		if err := step(authority); err != nil {
+			return nil, err
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentWrites)
+	for _, process := range issued {
+		group.Go(func() error { return authority.IssueCredentials(process.Name, process.Directory) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("the authority is up to date, but not every process directory; `coralreel secrets renew` completes them: %w", err)
+	}
+	return issued, nil
+}
+
+func listCredentialsDirectories(outputDirectory string) (processes []IssuedProcess, err error) {
+	for _, parentDirectory := range []string{GetControllerDirectory(outputDirectory, ""), GetNodeDirectory(outputDirectory, "")} {
+		entries, err := os.ReadDir(parentDirectory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+				directory := filepath.Join(parentDirectory, entry.Name(), credentialsDirectoryName)
+				processes = append(processes, IssuedProcess{Name: entry.Name(), Directory: directory})
+			}
+		}
+	}
+	if len(processes) == 0 {
+		return nil, fmt.Errorf("output directory %q has no directory under nodes or controllers", outputDirectory)
+	}
+	return processes, nil
+}

@@ -1,0 +1,116 @@
+package erasure
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	// vectorBytes is the widest SIMD register. The library codes any remainder byte by byte, which
+	// costs more than the rest of a small cell, so cells are padded to a multiple while in memory.
+	vectorBytes = 64
+	// maxPatternCount bounds the library's cache of inverted matrices, which never evicts.
+	maxPatternCount = 256
+)
+
+// Codec encodes and decodes the stripes of one width. It is safe for concurrent use.
+type Codec struct {
+	dataCount     int
+	fragmentCount int
+	workspaces    sync.Pool
+
+	mutex    sync.Mutex
+	encoder  reedsolomon.Encoder
+	patterns map[uint64]struct{} // The sets of present fragments that encoder has decoded from.
+}
+
+// workspace holds one padded cell per fragment.
+type workspace struct {
+	buffer []byte
+	shards [][]byte
+}
+
+// NewCodec returns the codec for width fragments per region. It panics on a width that no valid
+// cluster map has.
+func NewCodec(width int) *Codec {
+	codec := &Codec{dataCount: 2*width - 3, fragmentCount: 3 * width}
+	codec.resetEncoder()
+	codec.workspaces.New = func() any {
+		maxShardBytes := padToVector(codec.getCellBytes(videoid.ChunkBytes))
+		return &workspace{buffer: make([]byte, codec.fragmentCount*maxShardBytes), shards: make([][]byte, codec.fragmentCount)}
+	}
+	return codec
+}
+
+func (codec *Codec) resetEncoder() {
+	encoder, err := reedsolomon.New(codec.dataCount, codec.fragmentCount-codec.dataCount,
+		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1))
+	if err != nil {
+		panic(fmt.Sprintf("create codec: dataCount=%d fragmentCount=%d: %v", codec.dataCount, codec.fragmentCount, err))
+	}
+	codec.encoder, codec.patterns = encoder, map[uint64]struct{}{}
+}
+
+// getEncoder returns an encoder for decoding from the fragments in pattern.
+func (codec *Codec) getEncoder(pattern uint64) reedsolomon.Encoder {
+	codec.mutex.Lock()
+	defer codec.mutex.Unlock()
+	if len(codec.patterns) >= maxPatternCount {
+		codec.resetEncoder()
+	}
+	codec.patterns[pattern] = struct{}{}
+	return codec.encoder
+}
+
+// acquireWorkspace returns shards of at least cellBytes with arbitrary content. The code works on
+// each byte position alone, so the padding never affects a cell.
+func (codec *Codec) acquireWorkspace(cellBytes int) *workspace {
+	space := codec.workspaces.Get().(*workspace)
+	shardBytes := padToVector(cellBytes)
+	for index := range space.shards {
+		space.shards[index] = space.buffer[index*shardBytes : (index+1)*shardBytes : (index+1)*shardBytes]
+	}
+	return space
+}
+
+// encodeChunk returns a workspace that holds every cell of chunk.
+func (codec *Codec) encodeChunk(chunk []byte) (*workspace, error) {
+	cellBytes := codec.getCellBytes(len(chunk))
+	space := codec.acquireWorkspace(cellBytes)
+	for _, shard := range space.shards[:codec.dataCount] {
+		copiedBytes := copy(shard[:cellBytes], chunk)
+		clear(shard[copiedBytes:cellBytes])
+		chunk = chunk[copiedBytes:]
+	}
+	if err := codec.getEncoder(0).Encode(space.shards); err != nil {
+		return nil, fmt.Errorf("encode chunk: cellBytes=%d: %w", cellBytes, err)
+	}
+	return space, nil
+}
+
+// decodeChunk fills chunk from the cells in pattern. The cell of fragment i starts at cells[i][offset].
+func (codec *Codec) decodeChunk(chunk []byte, cells [][]byte, offset int, pattern uint64) error {
+	cellBytes := codec.getCellBytes(len(chunk))
+	space := codec.acquireWorkspace(cellBytes)
+	defer codec.workspaces.Put(space)
+	for index, shard := range space.shards {
+		if pattern&(1<<index) == 0 {
+			space.shards[index] = shard[:0]
+			continue
+		}
+		copy(shard, cells[index][offset:offset+cellBytes])
+	}
+	if err := codec.getEncoder(pattern).ReconstructData(space.shards); err != nil {
+		return fmt.Errorf("decode chunk: pattern=%b: %w", pattern, err)
+	}
+	for _, shard := range space.shards[:codec.dataCount] {
+		chunk = chunk[copy(chunk, shard[:cellBytes]):]
+	}
+	return nil
+}
+
+func padToVector(sizeBytes int) int { return (sizeBytes + vectorBytes - 1) / vectorBytes * vectorBytes }

@@ -1,0 +1,105 @@
+package erasure
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// Stripe accumulates selected fragments of one video, chunk by chunk.
+type Stripe struct {
+	// Fragments holds the payload of each selected fragment, and nil for the others.
+	Fragments [][]byte
+	// Checksums holds the CRC32C of the payload of every fragment, selected or not.
+	Checksums []uint32
+
+	codec *Codec
+}
+
+// ComputeChecksum returns the checksum that Stripe.Checksums holds for a fragment's payload.
+func ComputeChecksum(payload []byte) uint32 { return updateChecksum(0, payload) }
+
+func updateChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), data)
+}
+
+// StartStripe returns an empty stripe that keeps the fragments whose bits are set in selection.
+func (codec *Codec) StartStripe(id videoid.ID, manifest videoid.Manifest, selection uint64) *Stripe {
+	stripe := &Stripe{
+		Fragments: make([][]byte, codec.fragmentCount),
+		Checksums: make([]uint32, codec.fragmentCount),
+		codec:     codec,
+	}
+	manifestChecksum, fragmentBytes := ComputeChecksum(manifest), int(codec.GetFragmentBytes(id))
+	payloads := make([]byte, bits.OnesCount64(selection&(1<<codec.fragmentCount-1))*fragmentBytes)
+	for index := range stripe.Fragments {
+		stripe.Checksums[index] = manifestChecksum
+		if selection&(1<<index) != 0 {
+			stripe.Fragments[index] = append(payloads[:0:fragmentBytes], manifest...)
+			payloads = payloads[fragmentBytes:]
+		}
+	}
+	return stripe
+}
+
+// AppendChunk encodes the next chunk, and proves the parity by decoding the chunk from it.
+func (stripe *Stripe) AppendChunk(chunk []byte) error {
+	codec := stripe.codec
+	space, err := codec.encodeChunk(chunk)
+	if err != nil {
+		return err
+	}
+	defer codec.workspaces.Put(space)
+	cellBytes := codec.getCellBytes(len(chunk))
+	// The checksums precede the proof, so that no memory error can fall between the two unnoticed.
+	for index, shard := range space.shards {
+		stripe.Checksums[index] = updateChecksum(stripe.Checksums[index], shard[:cellBytes])
+		if stripe.Fragments[index] != nil {
+			stripe.Fragments[index] = append(stripe.Fragments[index], shard[:cellBytes]...)
+		}
+	}
+	// A narrow stripe has more parity cells than one decode uses.
+	for end := codec.fragmentCount; end > codec.dataCount; end -= codec.dataCount {
+		if err := codec.proveCells(chunk, space, uint64(1)<<end-uint64(1)<<(end-codec.dataCount)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// proveCells checks that the cells of encoded that are in pattern decode to chunk. It copies none of them.
+func (codec *Codec) proveCells(chunk []byte, encoded *workspace, pattern uint64) error {
+	cellBytes := codec.getCellBytes(len(chunk))
+	decoded := codec.acquireWorkspace(cellBytes)
+	defer codec.workspaces.Put(decoded)
+	for index, shard := range decoded.shards {
+		if decoded.shards[index] = shard[:0]; pattern&(1<<index) != 0 {
+			decoded.shards[index] = encoded.shards[index]
+		}
+	}
+	if err := codec.getEncoder(pattern).ReconstructData(decoded.shards); err != nil {
+		return fmt.Errorf("prove parity: pattern=%b: %w", pattern, err)
+	}
+	for _, shard := range decoded.shards[:codec.dataCount] {
+		length := min(cellBytes, len(chunk))
+		if !bytes.Equal(shard[:length], chunk[:length]) {
+			return fmt.Errorf("prove parity: pattern=%b: %w", pattern, videoid.ErrDigestMismatch)
+		}
+		chunk = chunk[length:]
+	}
+	return nil
+}
+
+// GetFingerprint returns a value that covers every fragment of the stripe.
+func (stripe *Stripe) GetFingerprint() uint64 {
+	checksums := make([]byte, 0, 4*len(stripe.Checksums))
+	for _, checksum := range stripe.Checksums {
+		checksums = binary.BigEndian.AppendUint32(checksums, checksum)
+	}
+	digest := videoid.ComputeDigest(checksums)
+	return binary.BigEndian.Uint64(digest[:])
+}

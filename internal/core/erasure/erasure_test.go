@@ -1,0 +1,135 @@
+package erasure
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+)
+
+func encodeVideo(t interface{ Fatal(...any) }, codec *Codec, id videoid.ID, video []byte) (*Stripe, videoid.Manifest) {
+	manifest, _ := videoid.ComputeManifest(video)
+	stripe := codec.StartStripe(id, manifest, 1<<codec.fragmentCount-1)
+	for chunk := range slices.Chunk(video, videoid.ChunkBytes) {
+		if err := stripe.AppendChunk(chunk); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return stripe, manifest
+}
+
+func selectCells(codec *Codec, stripe *Stripe, id videoid.ID, firstChunk, chunkCount int, fragments []int) [][]byte {
+	offset, length := codec.GetCellRange(id, firstChunk, chunkCount)
+	cells := make([][]byte, codec.fragmentCount)
+	for _, fragment := range fragments {
+		cells[fragment] = bytes.Clone(stripe.Fragments[fragment][offset : offset+length])
+	}
+	return cells
+}
+
+func listIndexes(first, end int) (indexes []int) {
+	for index := first; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func TestAnyDataCountFragmentsDecodeAnyRange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		codec := NewCodec(rapid.SampledFrom([]int{3, 4, 6, 9, 12, 21}).Draw(t, "width"))
+		sizeBytes := rapid.IntRange(0, 2).Draw(t, "fullChunkCount")*videoid.ChunkBytes + rapid.IntRange(1, videoid.ChunkBytes).Draw(t, "lastChunkBytes")
+		id, video := videotest.GenerateVideo(rapid.Uint64().Draw(t, "seed"), 0, sizeBytes)
+		stripe, manifest := encodeVideo(t, codec, id, video)
+		for index, fragment := range stripe.Fragments {
+			if int64(len(fragment)) != codec.GetFragmentBytes(id) || ComputeChecksum(fragment) != stripe.Checksums[index] {
+				t.Fatalf("fragment=%d: sizeBytes=%d expectedBytes=%d, or a wrong checksum", index, len(fragment), codec.GetFragmentBytes(id))
+			}
+		}
+		firstChunk := rapid.IntRange(0, id.GetChunkCount()-1).Draw(t, "firstChunk")
+		chunkCount := rapid.IntRange(1, id.GetChunkCount()-firstChunk).Draw(t, "chunkCount")
+		fragments := rapid.Permutation(listIndexes(0, codec.fragmentCount)).Draw(t, "fragments")[:codec.dataCount]
+		chunks, badCells, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectCells(codec, stripe, id, firstChunk, chunkCount, fragments))
+		expected := video[firstChunk*videoid.ChunkBytes : min(len(video), (firstChunk+chunkCount)*videoid.ChunkBytes)]
+		if err != nil || len(badCells) != 0 || !bytes.Equal(bytes.Join(chunks, nil), expected) {
+			t.Fatalf("decode: err=%v badCells=%v, or wrong bytes", err, badCells)
+		}
+		if _, _, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectCells(codec, stripe, id, firstChunk, chunkCount, fragments[1:])); !errors.Is(err, ErrTooFewFragments) {
+			t.Fatalf("decode with one fragment too few: err=%v", err)
+		}
+	})
+}
+
+func TestDecodeIdentifiesWrongFragment(t *testing.T) {
+	codec := NewCodec(9)
+	id, video := videotest.GenerateVideo(1, 0, 8300)
+	stripe, _ := encodeVideo(t, codec, id, video)
+	for wrongFragment := 10; wrongFragment < 25; wrongFragment++ {
+		cells := selectCells(codec, stripe, id, 0, 1, listIndexes(10, 27))
+		cells[wrongFragment][3] ^= 1
+		chunks, badCells, err := codec.Decode(id, nil, 0, 1, cells)
+		expectedCells := []BadCell{{Fragment: wrongFragment, ExpectedDigest: videoid.ComputeDigest(stripe.Fragments[wrongFragment])}}
+		if err != nil || !bytes.Equal(chunks[0], video) || !slices.Equal(badCells, expectedCells) {
+			t.Fatalf("wrongFragment=%d: err=%v badCells=%v", wrongFragment, err, badCells)
+		}
+		cells[25], cells[26] = nil, nil
+		if _, _, err := codec.Decode(id, nil, 0, 1, cells); !errors.Is(err, videoid.ErrDigestMismatch) {
+			t.Fatalf("wrongFragment=%d with no spare fragment: err=%v", wrongFragment, err)
+		}
+	}
+}
+
+// Stored fragments depend on this value: a library upgrade that changes it needs a new Profile.
+func TestEncodingMatchesGoldenFingerprint(t *testing.T) {
+	codec := NewCodec(9)
+	id, video := videotest.GenerateVideo(7, 0, videoid.ChunkBytes+12345)
+	stripe, _ := encodeVideo(t, codec, id, video)
+	const expected = "01010f1b 33191ed45ba3db57"
+	if actual := fmt.Sprintf("%08x %016x", codec.GetProfile(), stripe.GetFingerprint()); actual != expected {
+		t.Fatalf("actual=%q expected=%q", actual, expected)
+	}
+}
+
+func TestInversionCacheIsBounded(t *testing.T) {
+	codec := NewCodec(9)
+	firstEncoder := codec.getEncoder(0)
+	for pattern := range uint64(3 * maxPatternCount) {
+		codec.getEncoder(pattern)
+	}
+	if len(codec.patterns) > maxPatternCount || codec.getEncoder(0) == firstEncoder {
+		t.Fatalf("patternCount=%d, or the first encoder is still in use", len(codec.patterns))
+	}
+}
+
+func BenchmarkCodec(b *testing.B) {
+	codec := NewCodec(9)
+	for _, sizeBytes := range []int{8300, 16 * videoid.ChunkBytes} {
+		id, video := videotest.GenerateVideo(1, 0, sizeBytes)
+		stripe, manifest := encodeVideo(b, codec, id, video)
+		b.Run(fmt.Sprint("encode/", sizeBytes), func(b *testing.B) {
+			b.SetBytes(int64(sizeBytes))
+			for b.Loop() {
+				regionStripe := codec.StartStripe(id, manifest, 1<<9-1)
+				for chunk := range slices.Chunk(video, videoid.ChunkBytes) {
+					if err := regionStripe.AppendChunk(chunk); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+		})
+		cells := selectCells(codec, stripe, id, 0, id.GetChunkCount(), listIndexes(9, 24))
+		b.Run(fmt.Sprint("decode/", sizeBytes), func(b *testing.B) {
+			b.SetBytes(int64(sizeBytes))
+			for b.Loop() {
+				if _, _, err := codec.Decode(id, manifest, 0, id.GetChunkCount(), cells); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

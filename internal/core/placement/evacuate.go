@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// evacuateSlots moves slots away from the nodes that are not active, and returns
+// how many must wait. Failed nodes go first, because their slots lack data and
+// spare machines may be scarce.
+func (p *pool) evacuateSlots() (deferredCount int) {
+	for _, isServing := range [...]bool{false, true} {
+		for _, group := range p.groups {
+			for position, slot := range p.getSlots(group) {
+				if slot.Node == clustermap.NoNode || p.memberByNode[slot.Node] != nil ||
+					p.m.Nodes[slot.Node].State.IsServing() != isServing {
+					continue
+				}
+				if receiver := p.chooseReceiver(group, position); receiver != nil {
+					p.assignSlot(group, position, receiver)
+				} else {
+					deferredCount++
+				}
+			}
+		}
+	}
+	return deferredCount
+}
+
+// chooseReceiver returns the member that should take a slot from a node that is
+// not active, or nil if the move must wait.
+func (p *pool) chooseReceiver(group uint32, position int) *member {
+	slots := p.getSlots(group)
+	slot := slots[position]
+	if p.m.Nodes[slot.Node].State.IsServing() && !canStartVoluntaryMove(slots, position) {
+		return nil
+	}
+	// The new node of a move has failed. An active previous node still has most
+	// of the data, so the move is reversed.
+	if slot.Previous != clustermap.NoNode && p.memberByNode[slot.Previous] != nil {
+		return p.memberByNode[slot.Previous]
+	}
+	var best *member
+	bestNeed := math.Inf(-1)
+	offset := p.random.IntN(max(1, len(p.members)))
+	for index := range p.members {
+		candidate := p.members[(offset+index)%len(p.members)]
+		if need := p.computeNeed(candidate, getRole(position)); need > bestNeed && p.canReceive(slots, position, candidate) {
+			best, bestNeed = candidate, need
+		}
+	}
+	return best
+}
+
+// computeNeed ranks a member as the receiver of a slot with role.
+func (p *pool) computeNeed(m *member, role int) float64 {
+	return m.getDeficit() + p.getRoleDeficit(m, role)/float64(p.countRolePositions(role))
+}

@@ -1,0 +1,174 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+const noRegion = -1
+
+// applyMembership applies the node states, additions and growth of change to
+// next, which is a clone of current, and rejects a change that cannot succeed.
+// It returns the region to rebuild, or noRegion.
+func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegion int, err error) {
+	if err := applyStates(current, next, change); err != nil {
+		return noRegion, err
+	}
+	rebuiltRegion = noRegion
+	if change.RebuildRegion != "" {
+		if rebuiltRegion, err = removeRegion(next, change.RebuildRegion); err != nil {
+			return noRegion, err
+		}
+	}
+	added, err := addNodes(next, change.Add)
+	if err != nil {
+		return noRegion, err
+	}
+	hasDepartures := len(change.Drain) > 0 || len(change.Remove) > 0 || rebuiltRegion != noRegion
+	// Slots never move between cells, so nodes that a full cell excludes can only fill with new groups.
+	hasFullCell := !hasDepartures && needsNewCells(next, added, current.GetCellCount(), change.Grow)
+	if hasFullCell {
+		createCells(next, added, current.GetCellCount())
+	} else {
+		hasFullCell = joinCells(current, next, added)
+	}
+	if hasDepartures {
+		if err := checkSpareMachines(next); err != nil {
+			return noRegion, err
+		}
+	}
+	if len(change.Remove) > 0 {
+		if err := checkRemovalIsSafe(current, next); err != nil {
+			return noRegion, err
+		}
+	}
+	if change.Grow || hasFullCell {
+		addGroups(next, growthUploadWeight)
+	}
+	return rebuiltRegion, nil
+}
+
+func applyStates(current, next *clustermap.Map, change Change) error {
+	requestedStates := make(map[clustermap.NodeIndex]clustermap.NodeState)
+	for state, names := range [...][]string{
+		clustermap.StateActive:   change.MarkUp,
+		clustermap.StateDraining: change.Drain,
+		clustermap.StateDown:     change.MarkDown,
+		clustermap.StateRemoved:  change.Remove,
+	} {
+		state := clustermap.NodeState(state)
+		for _, name := range names {
+			index, ok := current.FindNode(strings.TrimSpace(name))
+			if !ok {
+				return fmt.Errorf("node %q is not in the cluster map", name)
+			}
+			if other, ok := requestedStates[index]; ok && other != state {
+				return fmt.Errorf("node %q cannot become both %s and %s", name, other, state)
+			}
+			requestedStates[index] = state
+			if err := checkTransition(current.Nodes[index], state); err != nil {
+				return err
+			}
+			next.Nodes[index] = changeState(current.Nodes[index], state)
+		}
+	}
+	return nil
+}
+
+// changeState returns node in state, except that a drain outlasts a period of being down.
+func changeState(node clustermap.Node, state clustermap.NodeState) clustermap.Node {
+	if state == clustermap.StateActive && node.ResumesDraining {
+		state = clustermap.StateDraining
+	}
+	node.ResumesDraining = state == clustermap.StateDown && (node.ResumesDraining || node.State == clustermap.StateDraining)
+	node.State = state
+	return node
+}
+
+func checkTransition(node clustermap.Node, state clustermap.NodeState) error {
+	switch {
+	case node.State == clustermap.StateRemoved && state != clustermap.StateRemoved:
+		return fmt.Errorf("node %q was removed and cannot become %s: add a node with a new name", node.Name, state)
+	case node.State == clustermap.StateDown && state == clustermap.StateDraining:
+		return fmt.Errorf("node %q is down and cannot be drained: remove it, or wait until it returns", node.Name)
+	}
+	return nil
+}
+
+func removeRegion(m *clustermap.Map, name string) (int, error) {
+	region, err := findRegion(m, name)
+	if err != nil {
+		return noRegion, fmt.Errorf("rebuild region: %w", err)
+	}
+	for index := range m.Nodes {
+		if m.Nodes[index].Region == region {
+			m.Nodes[index] = changeState(m.Nodes[index], clustermap.StateRemoved)
+		}
+	}
+	return region, nil
+}
+
+// isStaying reports whether a node belongs to the cluster's long-term capacity.
+// A node that is down may return.
+func isStaying(node clustermap.Node) bool {
+	return node.State == clustermap.StateActive || node.State == clustermap.StateDown && !node.ResumesDraining
+}
+
+// checkSpareMachines verifies that every slot of a draining or removed node can
+// move later. A slot never moves within a machine, so the node's cell needs
+// Width other machines in that region.
+func checkSpareMachines(m *clustermap.Map) error {
+	stayingMachines := make([][clustermap.RegionCount][]int, countCells(m))
+	for _, node := range m.Nodes {
+		if machines := &stayingMachines[node.Cell][node.Region]; isStaying(node) && !slices.Contains(*machines, node.Machine) {
+			*machines = append(*machines, node.Machine)
+		}
+	}
+	for _, group := range m.Groups {
+		for _, slot := range group.Slots {
+			node := m.Nodes[slot.Node]
+			if isStaying(node) {
+				continue
+			}
+			machines := stayingMachines[node.Cell][node.Region]
+			machineCount := len(machines)
+			if slices.Contains(machines, node.Machine) {
+				machineCount--
+			}
+			if machineCount < m.Width {
+				return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
+					"but stripe width %d needs %d: add %d more in the same change",
+					node.Name, node.Cell, machineCount, m.Regions[node.Region], m.Width, m.Width, m.Width-machineCount)
+			}
+		}
+	}
+	return nil
+}
+
+// checkRemovalIsSafe rejects the removal of a serving node if that leaves a
+// group without the data of more than one region plus two machines.
+func checkRemovalIsSafe(current, next *clustermap.Map) error {
+	for index, group := range next.Groups {
+		var missing clustermap.SlotSet
+		removedName := ""
+		for slotIndex, slot := range group.Slots {
+			for _, holder := range [...]clustermap.NodeIndex{slot.Node, slot.Previous} {
+				if holder == clustermap.NoNode || next.Nodes[holder].State.IsServing() {
+					continue
+				}
+				missing = missing.With(slotIndex)
+				if next.Nodes[holder].State == clustermap.StateRemoved && current.Nodes[holder].State.IsServing() {
+					removedName = next.Nodes[holder].Name
+				}
+			}
+		}
+		if removedName != "" && !current.IsWithinFaultBudget(uint32(index), missing) {
+			return fmt.Errorf("removing node %q could lose videos: group %d would lack %d holders, "+
+				"more than one region plus two machines: drain the node first", removedName, index, missing.Count())
+		}
+	}
+	return nil
+}

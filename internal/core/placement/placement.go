@@ -1,0 +1,208 @@
+// Package placement plans cluster maps. It is pure and deterministic: the same
+// input yields the same map, and the caller stores and distributes it.
+//
+// Beyond the invariants of package clustermap, every plan upholds these:
+//   - Only an active node receives a slot.
+//   - A slot has one move at a time. Its new node is replaced only if that node
+//     is down or removed, and the node that held the data stays listed.
+//   - A move from a serving node starts on a replica candidate only while no
+//     other candidate of that group and region is moving, so that a group's
+//     unsynced candidates stay within the fault budget.
+//   - A move that cannot start now is deferred. The planner keeps no state: an
+//     empty Change derives the remaining moves from the map.
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// NodeSpec describes a node to add to a map.
+type NodeSpec struct {
+	// Machine names the failure domain. Empty means a machine of its own.
+	Name, Region, Machine string
+	// Weight is the capacity in any unit that all nodes share. Zero means the
+	// mean weight of the other nodes.
+	Weight uint32
+	clustermap.Endpoint
+	URL, AdminURL string
+}
+
+// ClusterSpec describes a new cluster.
+type ClusterSpec struct {
+	ClusterID   string
+	Width       int
+	Regions     [clustermap.RegionCount]string
+	Nodes       []NodeSpec
+	Controllers []clustermap.Controller
+}
+
+// Change is a membership change. A node may appear in one list only.
+type Change struct {
+	Add []NodeSpec
+	// Drain moves the slots of serving nodes away. Remove is final, and leaves
+	// any remaining slots to repair. MarkUp cancels the drain of a serving
+	// node; one that was marked down while draining goes on draining.
+	Drain, Remove, MarkDown, MarkUp []string
+	// RebuildRegion names a lost region. All its nodes are removed, and the
+	// nodes in Add take over all its slots.
+	RebuildRegion string
+	// Grow adds groups as the size warrants. An Add that meets a full cell implies it.
+	Grow bool
+}
+
+// Move is the reassignment of one slot.
+type Move struct {
+	Group    uint32
+	Slot     int
+	From, To clustermap.NodeIndex
+}
+
+// Plan is the result of a Change.
+type Plan struct {
+	// Map has the next epoch, even if the plan is empty.
+	Map *clustermap.Map
+	// Moves start in Map, in ascending order of group and slot.
+	Moves []Move
+	// ChangedNodeCount counts added nodes and changes of state.
+	ChangedNodeCount                int
+	AddedGroupCount, AddedCellCount int
+	// DeferredMoveCount counts the moves that wait for another move to end or
+	// for a machine to become available. For rebalancing it is an estimate.
+	DeferredMoveCount int
+}
+
+// IsEmpty reports whether Map differs from the current map only in its epoch.
+func (p Plan) IsEmpty() bool {
+	return len(p.Moves) == 0 && p.ChangedNodeCount == 0 && p.AddedGroupCount == 0
+}
+
+// MoveEnd reports that a move is complete, as observed at a group version.
+type MoveEnd struct {
+	Group   uint32
+	Slot    int
+	Version clustermap.Epoch
+}
+
+// CreateMap returns the first map of a cluster, at epoch 1.
+func CreateMap(spec ClusterSpec) (*clustermap.Map, error) {
+	m, err := createMap(spec)
+	if err != nil {
+		return nil, fmt.Errorf("create cluster map: %w", err)
+	}
+	return m, nil
+}
+
+func createMap(spec ClusterSpec) (*clustermap.Map, error) {
+	m := &clustermap.Map{ClusterID: spec.ClusterID, Epoch: 1, Width: spec.Width, Controllers: slices.Clone(spec.Controllers)}
+	if m.Width < clustermap.MinWidth || m.Width > clustermap.MaxWidth {
+		return nil, fmt.Errorf("stripe width %d is outside [%d, %d]", m.Width, clustermap.MinWidth, clustermap.MaxWidth)
+	}
+	for region, name := range spec.Regions {
+		name = strings.TrimSpace(name)
+		if _, err := findRegion(m, name); err == nil || name == "" {
+			return nil, fmt.Errorf("regions %q must be %d distinct, non-empty names", spec.Regions, clustermap.RegionCount)
+		}
+		m.Regions[region] = name
+	}
+	added, err := addNodes(m, spec.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	for region, nodes := range added {
+		if machineCount := countMachines(m, nodes); machineCount < m.Width {
+			return nil, fmt.Errorf("region %q has %d machines, but stripe width %d needs at least %d: add machines or lower stripe.width",
+				m.Regions[region], machineCount, m.Width, m.Width)
+		}
+	}
+	createCells(m, added, 0)
+	addGroups(m, baseUploadWeight)
+	for _, pool := range buildPools(m) {
+		pool.fillGroups(pool.unassignedGroups)
+		pool.rebalanceSlots() // Corrects the rounding of quotas; no data exists yet.
+	}
+	return m, m.Validate()
+}
+
+// PlanChange returns the plan that applies change to current. It also starts
+// the deferred moves that have become possible, so an empty Change continues
+// earlier ones.
+func PlanChange(current *clustermap.Map, change Change) (Plan, error) {
+	plan, err := planChange(current, change)
+	if err != nil {
+		return Plan{}, fmt.Errorf("plan membership change: %w", err)
+	}
+	return plan, nil
+}
+
+func planChange(current *clustermap.Map, change Change) (Plan, error) {
+	next := current.Clone()
+	next.Epoch++
+	rebuiltRegion, err := applyMembership(current, next, change)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan := Plan{Map: next}
+	for _, pool := range buildPools(next) {
+		if pool.region == rebuiltRegion {
+			pool.fillGroups(pool.groups)
+			continue
+		}
+		plan.DeferredMoveCount += pool.evacuateSlots()
+		pool.fillGroups(pool.unassignedGroups)
+		plan.DeferredMoveCount += pool.rebalanceSlots()
+	}
+	plan.recordDifferences(current)
+	return plan, next.Validate()
+}
+
+// recordDifferences derives the summary of the plan from its map, and advances
+// the version of every group with a move.
+func (p *Plan) recordDifferences(current *clustermap.Map) {
+	next := p.Map
+	p.AddedGroupCount = len(next.Groups) - len(current.Groups)
+	p.AddedCellCount = countCells(next) - current.GetCellCount()
+	for index, node := range next.Nodes {
+		if index >= len(current.Nodes) || node.State != current.Nodes[index].State {
+			p.ChangedNodeCount++
+		}
+	}
+	for index, group := range current.Groups {
+		for slot, before := range group.Slots {
+			if after := next.Groups[index].Slots[slot]; after.Node != before.Node {
+				p.Moves = append(p.Moves, Move{Group: uint32(index), Slot: slot, From: before.Node, To: after.Node})
+				next.Groups[index].Version = next.Epoch
+			}
+		}
+	}
+}
+
+// EndMoves returns the next map, with Previous cleared in each slot of ends
+// whose group still has the reported version. If no end applies, it returns
+// current and false.
+func EndMoves(current *clustermap.Map, ends []MoveEnd) (*clustermap.Map, bool) {
+	next := current
+	for _, end := range ends {
+		if !isMoveInProgress(current, end) {
+			continue
+		}
+		if next == current {
+			next = current.Clone()
+			next.Epoch++
+		}
+		next.Groups[end.Group].Slots[end.Slot].Previous = clustermap.NoNode
+	}
+	return next, next != current
+}
+
+func isMoveInProgress(m *clustermap.Map, end MoveEnd) bool {
+	if int(end.Group) >= len(m.Groups) {
+		return false
+	}
+	group := m.Groups[end.Group]
+	return group.Version == end.Version && end.Slot >= 0 && end.Slot < len(group.Slots) &&
+		group.Slots[end.Slot].Previous != clustermap.NoNode
+}

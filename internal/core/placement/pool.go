@@ -1,0 +1,188 @@
+package placement
+
+import (
+	"math/rand/v2"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// A role is a class of positions that is balanced separately: each replica
+// candidate position is its own role, and the other positions share one.
+const (
+	fragmentRole = clustermap.CandidateCount
+	roleCount    = fragmentRole + 1
+)
+
+func getRole(position int) int { return min(position, fragmentRole) }
+
+// member is an active node of a pool.
+type member struct {
+	node    clustermap.NodeIndex
+	machine int
+	weight  float64
+	// target is the number of slots that the node's weight warrants.
+	target     float64
+	slotCount  int
+	roleCounts [roleCount]int
+	// quota is the number of slots that fillGroups has yet to assign to the node.
+	quota int
+}
+
+func (m *member) getDeficit() float64 { return m.target - float64(m.slotCount) }
+
+func (m *member) countSlots(position, delta int) {
+	m.slotCount += delta
+	m.roleCounts[getRole(position)] += delta
+}
+
+// pool is one region of one cell: the unit within which slots are assigned.
+// Pools are independent of each other.
+type pool struct {
+	m      *clustermap.Map
+	region int
+	random *rand.Rand
+
+	members      []*member
+	machines     [][]*member // members, grouped by machine
+	memberByNode []*member   // indexed by NodeIndex; nil unless the node is active
+
+	groups           []uint32
+	unassignedGroups []uint32 // the groups that have no holders yet
+}
+
+func buildPools(m *clustermap.Map) []*pool {
+	pools := make([]*pool, countCells(m)*clustermap.RegionCount)
+	memberByNode := make([]*member, len(m.Nodes))
+	for index := range pools {
+		random := rand.New(rand.NewPCG(uint64(m.Epoch), uint64(index)))
+		pools[index] = &pool{m: m, region: index % clustermap.RegionCount, random: random, memberByNode: memberByNode}
+	}
+	for index, node := range m.Nodes {
+		if node.State == clustermap.StateActive {
+			pools[node.Cell*clustermap.RegionCount+node.Region].addMember(clustermap.NodeIndex(index))
+		}
+	}
+	for index, group := range m.Groups {
+		for region := range clustermap.RegionCount {
+			pools[group.Cell*clustermap.RegionCount+region].addGroup(uint32(index))
+		}
+	}
+	for _, pool := range pools {
+		pool.computeTargets()
+	}
+	return pools
+}
+
+func (p *pool) addMember(index clustermap.NodeIndex) {
+	added := &member{node: index, machine: p.m.Nodes[index].Machine, weight: float64(p.m.Nodes[index].Weight)}
+	p.members = append(p.members, added)
+	p.memberByNode[index] = added
+	for machine, siblings := range p.machines {
+		if siblings[0].machine == added.machine {
+			p.machines[machine] = append(siblings, added)
+			return
+		}
+	}
+	p.machines = append(p.machines, []*member{added})
+}
+
+func (p *pool) addGroup(group uint32) {
+	p.groups = append(p.groups, group)
+	slots := p.getSlots(group)
+	if slots[0].Node == clustermap.NoNode {
+		p.unassignedGroups = append(p.unassignedGroups, group)
+		return
+	}
+	for position, slot := range slots {
+		if holder := p.memberByNode[slot.Node]; holder != nil {
+			holder.countSlots(position, 1)
+		}
+	}
+}
+
+// computeTargets divides the slots by weight. A machine holds at most one slot
+// of each group, however heavy it is.
+func (p *pool) computeTargets() {
+	machineWeights := p.sumByMachine(func(m *member) float64 { return m.weight })
+	shares := computeShares(machineWeights, float64(len(p.groups)*p.m.Width), float64(len(p.groups)))
+	for machine, members := range p.machines {
+		for _, member := range members {
+			member.target = shares[machine] * member.weight / machineWeights[machine]
+		}
+	}
+}
+
+func (p *pool) sumByMachine(getValue func(*member) float64) []float64 {
+	sums := make([]float64, len(p.machines))
+	for machine, members := range p.machines {
+		for _, member := range members {
+			sums[machine] += getValue(member)
+		}
+	}
+	return sums
+}
+
+// getSlots returns the pool's slots of group, indexed by position.
+func (p *pool) getSlots(group uint32) []clustermap.Slot {
+	return p.m.Groups[group].Slots[p.region*p.m.Width:][:p.m.Width]
+}
+
+func (p *pool) countRolePositions(role int) int {
+	if role == fragmentRole {
+		return p.m.Width - clustermap.CandidateCount
+	}
+	return 1
+}
+
+func (p *pool) getRoleDeficit(m *member, role int) float64 {
+	return m.target*float64(p.countRolePositions(role))/float64(p.m.Width) - float64(m.roleCounts[role])
+}
+
+// assignSlot makes receiver the current holder. The node that has the data
+// stays listed: the previous one if a move is in progress, else the current one.
+func (p *pool) assignSlot(group uint32, position int, receiver *member) {
+	slot := &p.getSlots(group)[position]
+	if slot.Node != clustermap.NoNode && p.memberByNode[slot.Node] != nil {
+		p.memberByNode[slot.Node].countSlots(position, -1)
+	}
+	hasData := p.m.Groups[group].Created != p.m.Epoch
+	if hasData && (slot.Previous == clustermap.NoNode || slot.Previous == receiver.node) {
+		slot.Previous = slot.Node
+	}
+	slot.Node = receiver.node
+	receiver.countSlots(position, 1)
+}
+
+// canReceive reports whether the holders of a group stay on distinct machines
+// if receiver takes position.
+func (p *pool) canReceive(slots []clustermap.Slot, position int, receiver *member) bool {
+	for index, slot := range slots {
+		isMoving := slot.Previous != clustermap.NoNode
+		if isMoving && p.m.Nodes[slot.Previous].Machine == receiver.machine {
+			return false
+		}
+		// The new node of a move leaves the list when it is replaced.
+		isReplaced := isMoving && index == position
+		if !isReplaced && p.m.Nodes[slot.Node].Machine == receiver.machine {
+			return false
+		}
+	}
+	return true
+}
+
+// canStartVoluntaryMove reports whether position may leave a serving node now.
+func canStartVoluntaryMove(slots []clustermap.Slot, position int) bool {
+	if position < clustermap.CandidateCount {
+		return !hasMove(slots[:clustermap.CandidateCount])
+	}
+	return slots[position].Previous == clustermap.NoNode
+}
+
+func hasMove(slots []clustermap.Slot) bool {
+	for _, slot := range slots {
+		if slot.Previous != clustermap.NoNode {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,94 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/heat"
+)
+
+// Times in this file are in half-lives and rates in views per half-life.
+const (
+	// hysteresisFactor is the promotion threshold divided by the release threshold.
+	hysteresisFactor = 1.5
+	// minPromotionViews is the long-scale count below which nothing is promoted:
+	// above two scans or the range requests of two views, and below ten views.
+	minPromotionViews = 6
+	// startupTime is how long after its start the engine releases nothing.
+	startupTime = 1
+	// A new replica is kept for maxResidenceTime, divided by the price factor
+	// but at least minResidenceTime, so that its demand can show.
+	maxResidenceTime = 2
+	minResidenceTime = 0.25
+	// idleTimePerView extends the idle timeout per long-scale view. At this
+	// value a video that times out before heat.ExpiryTime has at most 3.5 views
+	// left, so two more reads stay under minPromotionViews.
+	idleTimePerView = 4
+)
+
+// decision is an outcome together with its cause.
+type decision uint8
+
+const (
+	decisionPinned decision = iota
+	decisionStartup
+	decisionNewReplica
+	decisionHighRate
+	// The decisions below need no replicas.
+	decisionLowRate
+	decisionIdle
+	decisionFewViews
+)
+
+func (d decision) needsReplicas() bool {
+	return d <= decisionHighRate
+}
+
+func (e *Engine) decidePromotion(video Video, now time.Time) decision {
+	if e.isPinned(video, now) {
+		return decisionPinned
+	}
+	videoHeat := e.getHeat(video, now)
+	switch {
+	case videoHeat.Counts[heat.ScaleLong] < minPromotionViews:
+		return decisionFewViews
+	case e.predictRate(video, videoHeat, now) < e.getPromotionThreshold(video):
+		return decisionLowRate
+	default:
+		return decisionHighRate
+	}
+}
+
+func (e *Engine) decideRelease(video Video, replica Replica, now time.Time) decision {
+	switch {
+	case e.isPinned(video, now):
+		return decisionPinned
+	case e.convertTime(now) < startupTime:
+		return decisionStartup
+	case e.countHalfLives(replica.StoredAt, now) < max(minResidenceTime, maxResidenceTime/e.pressure.priceFactor):
+		return decisionNewReplica
+	}
+	videoHeat := e.getHeat(video, now)
+	views := videoHeat.Counts[heat.ScaleLong]
+	switch {
+	case views == 0 || videoHeat.IdleTime >= maxResidenceTime+idleTimePerView*views:
+		return decisionIdle
+	case e.predictRate(video, videoHeat, now) < e.getReleaseThreshold(video, replica.IsCommitted):
+		return decisionLowRate
+	default:
+		return decisionHighRate
+	}
+}
+
+func (e *Engine) predictRate(video Video, videoHeat heat.Heat, now time.Time) float64 {
+	age := e.countHalfLives(video.CreatedAt, now)
+	return predictViewRate(videoHeat.Counts, min(age, e.convertTime(now)-e.observedSince))
+}
+
+func (e *Engine) getReleaseThreshold(video Video, isCommitted bool) float64 {
+	pricedBytes := pricedMeanBytes * e.meanSize.getRelativeSize(video.SizeBytes)
+	return e.pressure.priceFactor * e.config.Prices.computeBreakEvenRate(pricedBytes, isCommitted)
+}
+
+func (e *Engine) getPromotionThreshold(video Video) float64 {
+	return hysteresisFactor * e.pressure.admissionFactor * e.getReleaseThreshold(video, true)
+}

@@ -1,0 +1,157 @@
+// Package policy decides, per video and region, whether replicas are worth
+// their fast-tier bytes: it compares the predicted view rate (demand.go) with
+// the rate at which replicas cost as much as the rebuilds that they avoid
+// (prices.go), at a price of fast bytes that rises under pressure (pressure.go).
+//
+// Invariants:
+//   - Decisions affect cost and latency only. Durability is checked elsewhere.
+//   - Every time constant is a multiple of the half-life, and sizes count
+//     relative to their mean, so scaling time or sizes changes no decision.
+//   - Nothing is released within one half-life of the engine's start.
+//   - The promotion threshold is above the release threshold.
+//   - Memory is bounded.
+//
+// The package is pure: time is an input, and the caller serializes access.
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/heat"
+)
+
+const (
+	// DefaultHalfLife is the default of Config.HalfLife.
+	DefaultHalfLife = 2 * time.Hour
+	// MaxPinCount is the number of videos that an engine can have pinned at once.
+	MaxPinCount = 1 << 16
+
+	maxHeatEntryCount = 1 << 18
+)
+
+// Video identifies a video and holds the properties that the policy uses.
+type Video struct {
+	Key       uint64 // the hash of the video ID
+	SizeBytes int64
+	CreatedAt time.Time
+}
+
+// Reads is a batch of reads of one video in one region.
+type Reads struct {
+	Count uint32
+	Views float32 // sum over the reads of min(1, servedBytes/sizeBytes)
+}
+
+// Replica describes the local replica of a video.
+type Replica struct {
+	StoredAt    time.Time // when it was written, or the process start
+	IsCommitted bool      // the video has a committed stripe
+}
+
+// Config holds the parameters of an Engine. A zero field takes its default.
+type Config struct {
+	HalfLife time.Duration
+	Prices   Prices
+}
+
+// Engine is the tiering policy of one node, for its region.
+type Engine struct {
+	config    Config
+	startedAt time.Time // the origin of heat.Time
+	// observedSince is when the counts began to accumulate: 0, or negative after RestoreSnapshot.
+	observedSince heat.Time
+	latestTime    time.Time // of the latest reads or pressure; the time of a snapshot
+	table         *heat.Table
+	meanSize      meanSize
+	pressure      pressure
+	pins          map[uint64]time.Time // at most MaxPinCount
+}
+
+// NewEngine returns an engine without heat that starts at now.
+func NewEngine(config Config, now time.Time) *Engine {
+	config.HalfLife = cmp.Or(config.HalfLife, DefaultHalfLife)
+	config.Prices = config.Prices.WithDefaults()
+	return &Engine{
+		config:     config,
+		startedAt:  now,
+		latestTime: now,
+		table:      heat.NewTable(maxHeatEntryCount),
+		pressure:   pressure{priceFactor: 1, admissionFactor: 1},
+		pins:       map[uint64]time.Time{},
+	}
+}
+
+// RecordReads adds a batch of reads to the heat of video.
+func (e *Engine) RecordReads(video Video, reads Reads, now time.Time) {
+	if reads.Count == 0 {
+		return
+	}
+	e.latestTime = now
+	if e.table.AddViews(video.Key, weighReads(reads), e.convertTime(now)) {
+		e.meanSize.addSample(video.SizeBytes)
+	}
+}
+
+// ShouldPromote reports whether this region should store replicas of a video that it has none of.
+func (e *Engine) ShouldPromote(video Video, now time.Time) bool {
+	return e.decidePromotion(video, now).needsReplicas()
+}
+
+// ShouldRelease reports whether this region no longer needs its replicas of video.
+func (e *Engine) ShouldRelease(video Video, replica Replica, now time.Time) bool {
+	return !e.decideRelease(video, replica, now).needsReplicas()
+}
+
+// ObservePressure adapts the thresholds so that usedBytes stays under
+// budgetBytes; a budget of 0 is unlimited. Call it before each poll of the
+// replicas, about four times per half-life. It also removes expired pins.
+func (e *Engine) ObservePressure(usedBytes, budgetBytes int64, now time.Time) {
+	e.latestTime = now
+	e.pressure.observeUsage(usedBytes, budgetBytes, e.convertTime(now))
+	maps.DeleteFunc(e.pins, func(_ uint64, until time.Time) bool { return !now.Before(until) })
+}
+
+// Reset discards the heat and the pin of video.
+func (e *Engine) Reset(video Video) {
+	e.table.RemoveKey(video.Key)
+	delete(e.pins, video.Key)
+}
+
+// Pin makes the region promote video and keep its replicas until the given
+// time, whatever its heat. It replaces an earlier pin of the video. It returns
+// false, and has no effect, if MaxPinCount other videos are pinned.
+func (e *Engine) Pin(video Video, until time.Time) bool {
+	return e.pinKey(video.Key, until)
+}
+
+// GetViewRate returns the predicted views per second of video in this region.
+func (e *Engine) GetViewRate(video Video, now time.Time) float64 {
+	return e.predictRate(video, e.getHeat(video, now), now) / e.config.HalfLife.Seconds()
+}
+
+func (e *Engine) pinKey(key uint64, until time.Time) bool {
+	if _, ok := e.pins[key]; !ok && len(e.pins) >= MaxPinCount {
+		return false
+	}
+	e.pins[key] = until
+	return true
+}
+
+func (e *Engine) isPinned(video Video, now time.Time) bool {
+	until, ok := e.pins[video.Key]
+	return ok && now.Before(until)
+}
+
+func (e *Engine) getHeat(video Video, now time.Time) heat.Heat {
+	return e.table.GetHeat(video.Key, e.convertTime(now))
+}
+
+func (e *Engine) convertTime(now time.Time) heat.Time {
+	return e.countHalfLives(e.startedAt, now)
+}
+
+func (e *Engine) countHalfLives(from, to time.Time) float64 {
+	return float64(to.Sub(from)) / float64(e.config.HalfLife)
+}

@@ -1,0 +1,82 @@
+package policy
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/heat"
+)
+
+// Explanation says why one region does or does not keep replicas of a video.
+// Rates and thresholds are in views per half-life.
+type Explanation struct {
+	// Action is "keep" or "release" with a replica, and "promote" or "none" without.
+	Action             string  `json:"action"`
+	Reason             string  `json:"reason"`
+	HalfLifeSeconds    float64 `json:"half_life_seconds"`
+	ViewRate           float64 `json:"views_per_half_life"`
+	PromotionThreshold float64 `json:"promotion_threshold"`
+	ReleaseThreshold   float64 `json:"release_threshold"`
+	// PriceFactor is 1 unless the fast tier is near its budget.
+	PriceFactor float64 `json:"price_factor"`
+	// DecayedViews are the view counts that halve every 1, 4 and 16 half-lives.
+	DecayedViews heat.Counts `json:"decayed_views"`
+	PinnedUntil  time.Time   `json:"pinned_until,omitzero"`
+}
+
+// Explain describes the result of ShouldRelease, or of ShouldPromote if replica is nil.
+func (e *Engine) Explain(video Video, replica *Replica, now time.Time) Explanation {
+	videoHeat := e.getHeat(video, now)
+	explanation := Explanation{
+		HalfLifeSeconds:    e.config.HalfLife.Seconds(),
+		ViewRate:           e.predictRate(video, videoHeat, now),
+		PromotionThreshold: e.getPromotionThreshold(video),
+		ReleaseThreshold:   e.getReleaseThreshold(video, replica == nil || replica.IsCommitted),
+		PriceFactor:        e.pressure.priceFactor,
+		DecayedViews:       videoHeat.Counts,
+	}
+	if e.isPinned(video, now) {
+		explanation.PinnedUntil = e.pins[video.Key]
+	}
+	if replica == nil {
+		result := e.decidePromotion(video, now)
+		explanation.Action = selectAction(result, "promote", "none")
+		explanation.Reason = e.formatReason(result, videoHeat, explanation, "promotion", explanation.PromotionThreshold)
+	} else {
+		result := e.decideRelease(video, *replica, now)
+		explanation.Action = selectAction(result, "keep", "release")
+		explanation.Reason = e.formatReason(result, videoHeat, explanation, "release", explanation.ReleaseThreshold)
+	}
+	return explanation
+}
+
+func selectAction(result decision, withReplicas, withoutReplicas string) string {
+	if result.needsReplicas() {
+		return withReplicas
+	}
+	return withoutReplicas
+}
+
+func (e *Engine) formatReason(result decision, videoHeat heat.Heat, explanation Explanation, thresholdName string, threshold float64) string {
+	const rateFormat = "The predicted rate of %.3g views per half-life is %s the %s threshold of %.3g."
+	views := videoHeat.Counts[heat.ScaleLong]
+	switch result {
+	case decisionPinned:
+		return fmt.Sprintf("The video is pinned until %s.", explanation.PinnedUntil.UTC().Format(time.RFC3339))
+	case decisionStartup:
+		return fmt.Sprintf("The node started less than one half-life (%s) ago and releases nothing yet.", e.config.HalfLife)
+	case decisionNewReplica:
+		return "The replica is too new for its demand to be known."
+	case decisionHighRate:
+		return fmt.Sprintf(rateFormat, explanation.ViewRate, "at or above", thresholdName, threshold)
+	case decisionLowRate:
+		return fmt.Sprintf(rateFormat, explanation.ViewRate, "below", thresholdName, threshold)
+	case decisionFewViews:
+		return fmt.Sprintf("Recent views in this region: %.3g. Promotion needs at least %d.", views, minPromotionViews)
+	case decisionIdle:
+		if views > 0 {
+			return fmt.Sprintf("The video has had no read in this region for %.3g half-lives.", videoHeat.IdleTime)
+		}
+	}
+	return "The video has no recent reads in this region."
+}

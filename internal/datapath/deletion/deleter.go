@@ -1,0 +1,67 @@
+// Package deletion deletes videos, and notifies every cache.
+//
+// A delete is acknowledged once its tombstone satisfies the durability rule on the group's replica
+// candidates. The Feed then carries it to all nodes within seconds. Its log is kept in memory only:
+// a node that restarts has an empty cache, and pulls its groups' tombstones before it serves. The
+// neighbors that were lagging when it stopped are instructed to empty their caches.
+package deletion
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	deleteTimeout   = 4 * time.Second
+	maxAttemptCount = 4
+	retryDelay      = 250 * time.Millisecond
+)
+
+// ErrNotDurable reports a delete that too few holders stored. It may still take effect.
+var ErrNotDurable = errors.New("too few holders are reachable to make the deletion durable; it may still take effect")
+
+// Delete returns once the video's tombstone is durable.
+func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	for range maxAttemptCount {
+		if feed.storeTombstone(ctx, id) {
+			feed.Publish([]videoid.ID{id})
+			return nil
+		}
+		if !wait.Sleep(ctx, retryDelay) {
+			break
+		}
+	}
+	return ErrNotDurable
+}
+
+// Abort deletes a video whose upload was refused, without waiting. Its ID was never revealed.
+func (feed *Feed) Abort(id videoid.ID) {
+	view := feed.Network.GetView()
+	for _, node := range view.GetHolders(id.GetGroup(), view.GetCandidateSlots()) {
+		peer.Notify(view, node, wire.PutTombstones, &wire.IDList{IDs: []videoid.ID{id}}, peer.Options{Timeout: deleteTimeout})
+	}
+}
+
+// storeTombstone writes to every candidate, and reports whether the acknowledgements are durable.
+func (feed *Feed) storeTombstone(ctx context.Context, id videoid.ID) bool {
+	view := feed.Network.GetView()
+	var stored clustermap.SlotSet
+	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: deleteTimeout}) {
+		if status == wire.StatusOK {
+			stored = stored.With(target.Slot)
+		}
+		if view.AreReplicasDurable(id.GetGroup(), stored) {
+			return true
+		}
+	}
+	return false
+}

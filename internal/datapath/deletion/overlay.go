@@ -1,0 +1,40 @@
+package deletion
+
+import (
+	"math"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// listNeighbors returns the at most 14 nodes to which self announces deletions.
+//
+// Each region is a ring in map order. A node reaches 1, 2, n^(1/3) and n^(2/3) positions either way,
+// so a region of 800 is crossed in about 14 hops, and three nodes in each of the other regions, so
+// that every node receives announcements from both directly, with any two machines down.
+func listNeighbors(clusterMap *clustermap.Map, self clustermap.NodeIndex) []clustermap.NodeIndex {
+	var rings [clustermap.RegionCount][]clustermap.NodeIndex
+	for index, node := range clusterMap.Nodes {
+		if node.State != clustermap.StateRemoved || clustermap.NodeIndex(index) == self {
+			rings[node.Region] = append(rings[node.Region], clustermap.NodeIndex(index))
+		}
+	}
+	ownRegion := clusterMap.Nodes[self].Region
+	position := slices.Index(rings[ownRegion], self)
+	var neighbors []clustermap.NodeIndex
+	for region, ring := range rings {
+		size := len(ring)
+		offsets := []int{0, size / 3, 2 * size / 3}
+		if region == ownRegion {
+			stride := int(math.Ceil(math.Cbrt(float64(size))))
+			offsets = []int{1, -1, 2, -2, stride, -stride, stride * stride, -stride * stride}
+		}
+		for _, offset := range offsets[:min(len(offsets), size*len(offsets))] {
+			index := ((position*size/len(rings[ownRegion])+offset)%size + size) % size
+			if node := ring[index]; node != self && !slices.Contains(neighbors, node) {
+				neighbors = append(neighbors, node)
+			}
+		}
+	}
+	return neighbors
+}

@@ -1,0 +1,97 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+const (
+	// scrubCursorName holds the binary ID of the last verified video, so that restarts do not starve
+	// the end of the cycle.
+	scrubCursorName    = "scrub"
+	cursorSaveInterval = 10 * time.Minute
+	// scrubCycleShare finishes a cycle early, which leaves a margin for downtime and growth.
+	scrubCycleShare = 0.75
+	maxScrubPage    = 1024
+)
+
+// runScrub verifies the records in ID order, at the even pace that covers all within ScrubInterval.
+// The store reports each corrupt record as lost, which starts its repair.
+func (repairer *Repairer) runScrub(ctx context.Context) {
+	store := repairer.Holder.Store
+	var cursor videoid.ID
+	if value, _ := store.GetValue(scrubCursorName); len(value) == len(cursor) { // Without it, the cycle starts again.
+		cursor = videoid.ID(value)
+	}
+	credit, tickedAt, savedAt := 0.0, time.Now(), time.Now()
+	wait.RunPeriodically(ctx, min(max(repairer.ScrubInterval/32, 10*time.Millisecond), 10*time.Second), func() {
+		usage := store.GetUsage()
+		// At least the number of videos here. A mark without a fragment awaits repair, and is rare.
+		recordCount := float64(usage.ReplicaCount + usage.FragmentCount + usage.TombstoneCount)
+		credit = min(credit+recordCount*float64(time.Since(tickedAt))/(scrubCycleShare*float64(repairer.ScrubInterval)), recordCount)
+		tickedAt = time.Now()
+		for credit >= 1 && ctx.Err() == nil {
+			var verifiedCount int
+			cursor, verifiedCount = repairer.scrubPage(cursor, min(int(credit), maxScrubPage))
+			if credit -= float64(verifiedCount); verifiedCount == 0 {
+				break
+			}
+		}
+		if time.Since(savedAt) > cursorSaveInterval {
+			savedAt = time.Now()
+			_ = store.SetValue(scrubCursorName, cursor[:]) // A failure only repeats some work.
+		}
+	})
+}
+
+// scrubPage verifies up to limit videos after cursor. At the end it returns the zero ID and no count.
+func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.ID, verifiedCount int) {
+	groups := repairer.Holder.Store.ListGroups()
+	slices.Sort(groups)
+	firstIndex, _ := slices.BinarySearch(groups, cursor.GetGroup())
+	for _, group := range groups[firstIndex:] {
+		if group != cursor.GetGroup() {
+			cursor = videoid.ID{}
+		}
+		entries, err := repairer.Holder.Store.ListEntries(group, cursor, limit)
+		if err != nil {
+			repairer.Logger.Error("scrub", "group", group, "error", err)
+		}
+		for _, entry := range entries {
+			repairer.verifyEntry(entry)
+			repairer.Holder.DetectStrayRecords(entry) // A crash may have followed their write.
+		}
+		if len(entries) > 0 {
+			return entries[len(entries)-1].ID, len(entries)
+		}
+	}
+	return videoid.ID{}, 0
+}
+
+func (repairer *Repairer) verifyEntry(entry blobstore.Entry) {
+	var keys []blobstore.Key
+	for fragment := range clustermap.SlotSet(entry.Fragments).All() {
+		keys = append(keys, holder.GetFragmentKey(entry.ID, fragment))
+	}
+	if entry.IsCommitted {
+		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindMark})
+	}
+	if entry.IsDeleted {
+		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindTombstone})
+	}
+	for _, key := range keys {
+		_ = repairer.Holder.Store.Verify(key)
+	}
+	repairer.scrubbedCount.Add(float64(len(keys)))
+	if entry.HasReplica {
+		_ = repairer.Holder.VerifyReplica(entry.ID)
+		repairer.scrubbedCount.Inc()
+	}
+}

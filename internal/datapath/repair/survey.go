@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const summarizeTimeout = 5 * time.Second
+
+// survey is the outcome of one round of summaries.
+type survey struct {
+	view    peer.View
+	takenAt time.Time
+	groups  []uint32
+	answers map[uint32][]answer // By group, local nodes first.
+	// isStale holds the groups whose slot list a peer knows to have changed since view.
+	isStale map[uint32]bool
+	// medianLatency is over the peers that answered.
+	medianLatency time.Duration
+}
+
+type answer struct {
+	node    clustermap.NodeIndex
+	summary wire.Summary
+}
+
+// takeSurvey collects summaries with one call per peer.
+func (repairer *Repairer) takeSurvey(ctx context.Context, view peer.View) *survey {
+	result := &survey{view: view, takenAt: time.Now(), groups: repairer.listGroups(view), answers: map[uint32][]answer{}, isStale: map[uint32]bool{}}
+	groupsByNode := map[clustermap.NodeIndex][]uint32{}
+	for _, group := range result.groups {
+		slots := repairer.chooseSlotsToAsk(view, group)
+		if slot, isHolder := view.FindSlot(group, view.Self); isHolder && view.Groups[group].Slots[slot].Previous != clustermap.NoNode {
+			slots = slots.With(slot) // The previous holder's answer tells whether to wait for its handoff.
+		}
+		for _, node := range view.GetHolders(group, slots) {
+			groupsByNode[node] = append(groupsByNode[node], group)
+		}
+	}
+	var latencies []time.Duration // Ascending.
+	for node, summaries := range peer.Summarize(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: summarizeTimeout}) {
+		latencies = append(latencies, time.Since(result.takenAt))
+		result.medianLatency = latencies[len(latencies)/2]
+		for index, group := range groupsByNode[node] {
+			// The candidates of an outdated map may have handed their tombstones off.
+			if summaries[index].IsStale {
+				result.isStale[group] = true
+				continue
+			}
+			position := len(result.answers[group])
+			if view.Nodes[node].Region == view.Region {
+				position = 0
+			}
+			result.answers[group] = slices.Insert(result.answers[group], position, answer{node: node, summary: summaries[index]})
+		}
+	}
+	return result
+}
+
+// chooseSlotsToAsk keeps routine comparisons inside the region, except among the candidates.
+func (repairer *Repairer) chooseSlotsToAsk(view peer.View, group uint32) clustermap.SlotSet {
+	localCandidates := view.GetRegionCandidates(view.Region)
+	switch {
+	case view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region)):
+		// The tombstone of a refused delete may survive only on a holder that is not a candidate.
+		return view.GetCandidateSlots() | view.GetRegionSlots(view.Region)
+	case !repairer.Holder.Groups.IsReady(group) || view.HoldsSlotIn(group, localCandidates):
+		return view.GetCandidateSlots()
+	case !view.HoldsSlotIn(group, view.GetAllSlots()) && !repairer.hasLiveRecords(group):
+		return 0
+	case view.GetResponsiveSlots(group, localCandidates) == 0:
+		return view.GetCandidateSlots()
+	}
+	return localCandidates
+}
+
+// hasLiveRecords reports whether a tombstone could delete anything of the group on this node.
+func (repairer *Repairer) hasLiveRecords(group uint32) bool {
+	summary := repairer.Holder.Summarize(group, time.Now())
+	return summary.Fragments.Count+summary.Marks.Count+summary.HotCount > 0
+}

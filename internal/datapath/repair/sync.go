@@ -1,0 +1,83 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+func (repairer *Repairer) countUnreadyGroups() int {
+	return len(slices.DeleteFunc(repairer.listGroups(repairer.Network.GetView()), repairer.Holder.Groups.IsReady))
+}
+
+// syncTombstones runs one round, and returns the number of groups that this node may still not serve.
+func (repairer *Repairer) syncTombstones(ctx context.Context) int {
+	view := repairer.Network.GetView()
+	observation := repairer.Holder.Groups.Observe(view)
+	current := repairer.takeSurvey(ctx, view)
+	hasQuorum := make([]bool, len(current.groups))
+	forEach(ctx, current.groups, maxConcurrentGroups, func(index int, group uint32) {
+		hasQuorum[index] = hasTombstoneQuorum(view.Map, group, repairer.pullTombstones(ctx, view, group, current.answers[group]))
+	})
+	var readyGroups []uint32
+	for index, group := range current.groups {
+		// A quorum of an outdated slot list need not meet the one that acknowledged a tombstone.
+		if hasQuorum[index] && !current.isStale[group] && !repairer.Holder.Groups.IsReady(group) {
+			readyGroups = append(readyGroups, group)
+		}
+	}
+	observation.MarkReady(readyGroups)
+	repairer.latestSurvey.Store(current)
+	return repairer.countUnreadyGroups()
+}
+
+// pullTombstones returns the nodes whose tombstones this node now has, and whether each was synced.
+func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, group uint32, answers []answer) map[clustermap.NodeIndex]bool {
+	isHolder := view.HoldsSlotIn(group, view.GetAllSlots())
+	isMissing := func(entry blobstore.Entry) bool {
+		// A node without a slot keeps only the tombstones that delete something.
+		return isHolder || holder.HasLiveRecord(entry)
+	}
+	pulled := map[clustermap.NodeIndex]bool{}
+	pulledDigests := []wire.Digest{repairer.Holder.GetDigest(group, blobstore.KindTombstone), {}}
+	for _, answer := range answers {
+		if !slices.Contains(pulledDigests, answer.summary.Tombstones) {
+			comparison := comparison{group: group, node: answer.node, inventory: wire.InventoryTombstones, own: wire.InventoryTombstones, isMissing: isMissing}
+			compared, err := repairer.compareInventories(ctx, view, comparison, func(ids []videoid.ID) error { return errors.Join(repairer.Holder.PutTombstones(ids)...) })
+			// Since its summary, a current holder has only gained tombstones. A previous one may have handed them off.
+			if _, isCurrentHolder := view.FindSlot(group, answer.node); err != nil || !isCurrentHolder && compared != answer.summary.Tombstones {
+				continue
+			}
+			pulledDigests = append(pulledDigests, compared)
+		}
+		pulled[answer.node] = answer.summary.IsSynced
+	}
+	return pulled
+}
+
+// hasTombstoneQuorum reports whether the nodes in pulled, each with whether it was synced, must
+// include a holder of every acknowledged tombstone. A tombstone survives the loss of any region plus
+// two machines, so it is enough that no more than those are missing.
+func hasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]bool) bool {
+	var missing, silent clustermap.SlotSet
+	for slot := range clusterMap.GetCandidateSlots().All() {
+		holders := clusterMap.Groups[group].Slots[slot]
+		isSynced, hasAnswered := pulled[holders.Node]
+		if !hasAnswered {
+			silent = silent.With(slot)
+		}
+		// During a move, the slot's two holders together have its tombstones, unless the previous one has lost some.
+		if !hasAnswered || !isSynced && !pulled[holders.Previous] {
+			missing = missing.With(slot)
+		}
+	}
+	// If every candidate has answered, waiting would bring no more, whatever has been lost.
+	return silent == 0 || clusterMap.IsWithinFaultBudget(group, missing)
+}

@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// simulateWideStripe runs action at width 5, where a rebuild needs two remote fragments.
+func simulateWideStripe(t *testing.T, action func(*cluster)) {
+	t.Helper()
+	settings := getScenarioSettings()
+	settings.width, settings.machinesPerRegion = 5, 7
+	simulate(t, settings, action)
+}
+
+func (cluster *cluster) createColdVideoOfSize(sizeBytes int) *video {
+	cluster.t.Helper()
+	created, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, sizeBytes)
+	cluster.requireSuccess(err)
+	cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), created))
+	return created
+}
+
+func TestLargeColdReadUsesNoRelay(t *testing.T) {
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold := cluster.createColdVideoOfSize(3 * videoid.ChunkBytes)
+		cluster.failSteps(func(current step) bool { return current.write == nil && current.method == uint8(wire.GatherCells) })
+		for _, gateway := range cluster.listNodes() {
+			cluster.requireSuccess(cluster.readVideo(gateway, cold))
+		}
+	})
+}
+
+func TestLargeColdReadLeavesIsolatedRegion(t *testing.T) {
+	for _, region := range []int{1, 2} {
+		t.Run(fmt.Sprint(region), func(t *testing.T) {
+			t.Parallel()
+			simulateWideStripe(t, func(cluster *cluster) {
+				cold := cluster.createColdVideoOfSize(3 * videoid.ChunkBytes)
+				defer cluster.isolateRegion(region)()
+				requireReadWithin(cluster, cluster.getHolder(0), cold, 500*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestSingleChunkReadDoesNotWaitForOnePausedRemoteHolder(t *testing.T) {
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold := cluster.createColdVideoOfSize(videoid.ChunkBytes)
+		defer cluster.pauseNode(cluster.getHolder(5))()
+		defer cluster.pauseNode(cluster.getHolder(10))()
+		requireReadWithin(cluster, cluster.getHolder(0), cold, 150*time.Millisecond)
+	})
+}
+
+func TestUploadKeepsTargetWhoseForwarderFails(t *testing.T) {
+	const chunkCount = 4
+	simulateScenario(t, func(cluster *cluster) {
+		failing, sibling := cluster.getHolder(3), cluster.getHolder(4)
+		var stepCount atomic.Int32
+		crash := sync.OnceFunc(func() { cluster.crashNodes(failing) })
+		failingProcess, siblingProcess := cluster.getProcess(failing), cluster.getProcess(sibling)
+		cluster.setInterceptor(func(current step) error {
+			switch {
+			case current.write != nil || current.method != uint8(wire.WriteReplica) || current.isResponse:
+			case current.process == failingProcess:
+				crash()
+				return errInjected
+			case current.process == siblingProcess:
+				stepCount.Add(1)
+			}
+			return nil
+		})
+		_, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, chunkCount*videoid.ChunkBytes)
+		cluster.requireSuccess(err)
+		if actualCount := stepCount.Load(); actualCount != chunkCount+1 {
+			cluster.t.Errorf("stepCount=%d at the other target, expected chunkCount=%d and the seal", actualCount, chunkCount)
+		}
+	})
+}
+
+// requireFetchCount reads only the first chunk of a hot video, whose fetches each take fetchDelay longer.
+func requireFetchCount(t *testing.T, fetchDelay time.Duration, expectedCount int32) {
+	t.Helper()
+	simulateScenario(t, func(cluster *cluster) {
+		gateway := cluster.getSpareNode(0)
+		hot, err := cluster.uploadVideo(gateway, 1, 3*videoid.ChunkBytes)
+		cluster.requireSuccess(err)
+		var fetchCount atomic.Int32
+		cluster.delaySteps(fetchDelay, func(current step) bool {
+			isFetch := current.write == nil && current.method == uint8(wire.ReadChunks) && !current.isResponse
+			if isFetch {
+				fetchCount.Add(1)
+			}
+			return isFetch
+		})
+		cluster.requireSuccess(cluster.runOperation("read", gateway, func(running *process) error {
+			stream := running.dataPath.OpenStream(hot.id, 0, hot.id.GetChunkCount()-1)
+			defer stream.Close()
+			chunk, err := stream.ReadChunk(running.ctx, 0)
+			chunk.Release()
+			return err
+		}))
+		time.Sleep(100 * time.Millisecond)
+		if actualCount := fetchCount.Load(); actualCount != expectedCount {
+			cluster.t.Errorf("fetchDelay=%v: fetchCount=%d, expectedCount=%d", fetchDelay, actualCount, expectedCount)
+		}
+	})
+}
+
+func TestReadAheadWaitsForFastFirstChunk(t *testing.T) { requireFetchCount(t, 0, 1) }
+
+func TestReadAheadDoesNotWaitForSlowFirstChunk(t *testing.T) {
+	requireFetchCount(t, 40*time.Millisecond, 2)
+}

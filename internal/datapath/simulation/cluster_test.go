@@ -1,0 +1,279 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/datapath"
+	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/storage/cache"
+)
+
+const (
+	// longHalfLife keeps the policy from releasing anything during a run.
+	longHalfLife  = time.Hour
+	scrubInterval = 40 * time.Second
+	// shutdownTime exceeds every timeout and delay, so that all goroutines of a run end within it.
+	shutdownTime = 5 * time.Minute
+)
+
+// settings describe a simulated cluster.
+type settings struct {
+	seed              uint64
+	width             int
+	machinesPerRegion int
+	nodesPerMachine   int
+	groupCount        int // Far below a real map's, so that a few videos and moves meet in one group.
+	halfLife          time.Duration
+	cacheBytes        int64
+}
+
+// cluster is the simulated nodes, network and history of one run.
+type cluster struct {
+	settings
+	t         *testing.T
+	startedAt time.Time
+	ctx       context.Context
+	signer    *videoid.Signer
+
+	// mutex guards the fields below, and the mutable fields of every node, process and video. It is
+	// never held while the clock must advance, nor across a call into the data path.
+	mutex            sync.Mutex
+	random           *rand.Rand // For latencies and losses. The schedule has its own generator.
+	bootstrapMap     *clustermap.Map
+	currentMap       *clustermap.Map
+	isControllerDown bool
+	nodes            []*node // By clustermap.NodeIndex.
+	caches           []*cache.Cache
+	network
+	interceptor func(step) error
+	history
+}
+
+// node is what outlives a process: an identity, a disk, and the map on that disk.
+type node struct {
+	index           clustermap.NodeIndex
+	name            string
+	region, machine int
+	disk            *memorystore.Store
+	storedMap       *clustermap.Map
+	process         *process // Nil while the node is stopped.
+	isPoweredOff    bool     // Connections to the stopped node time out instead of being refused.
+	isMapStale      bool     // The node misses the controllers' updates, and learns maps from peers only.
+	hasFailed       bool     // The node has been marked down, or has lost records.
+}
+
+// process is one run of a node.
+type process struct {
+	*node
+	cluster   *cluster
+	ctx       context.Context
+	cancel    context.CancelFunc
+	maps      *mapSource
+	dataPath  *datapath.Node // Nil until the process has opened its store.
+	startedAt time.Time
+	isPaused  bool
+	peers     map[*node]*peerState
+	moveEnds  []placement.MoveEnd
+}
+
+// simulate runs scenario on a started cluster, in its own bubble.
+func simulate(t *testing.T, settings settings, scenario func(*cluster)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cluster := &cluster{
+			settings: settings, t: t, startedAt: time.Now(), ctx: ctx, signer: videotest.NewSigner(),
+			random: rand.New(rand.NewPCG(settings.seed, 1)), network: newNetwork(), history: newHistory(),
+		}
+		defer cluster.shutDown(cancel)
+		cluster.bootstrapMap = createMap(t, settings)
+		cluster.withLock(func() { cluster.publishMapLocked(cluster.bootstrapMap) })
+		cluster.startNodes(cluster.listNodes()...)
+		go cluster.runController()
+		time.Sleep(time.Second)
+		scenario(cluster)
+	})
+}
+
+func (cluster *cluster) shutDown(cancel context.CancelFunc) {
+	cluster.withLock(cluster.checkAllVideosLocked)
+	cluster.reportViolation()
+	cancel()
+	cluster.crashNodes(cluster.listNodes()...)
+	time.Sleep(shutdownTime)
+	for _, opened := range cluster.caches {
+		opened.Close()
+	}
+}
+
+func createMap(t *testing.T, settings settings) *clustermap.Map {
+	spec := placement.ClusterSpec{ClusterID: "simulation", Width: settings.width, Regions: [...]string{"east", "central", "west"}}
+	for _, region := range spec.Regions {
+		for index := range settings.machinesPerRegion * settings.nodesPerMachine {
+			spec.Nodes = append(spec.Nodes, describeNode(region, index, index/settings.nodesPerMachine))
+		}
+	}
+	created, err := placement.CreateMap(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	created = created.Clone()
+	created.Groups = created.Groups[:settings.groupCount]
+	return created
+}
+
+func describeNode(region string, index, machineIndex int) placement.NodeSpec {
+	name := fmt.Sprintf("%s-%d", region, index)
+	return placement.NodeSpec{
+		Name: name, Region: region, Machine: fmt.Sprintf("%s-machine-%d", region, machineIndex),
+		Endpoint: clustermap.Endpoint{Address: name + ":1"},
+	}
+}
+
+func (cluster *cluster) withLock(action func()) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	action()
+}
+
+func (cluster *cluster) getMap() *clustermap.Map {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	return cluster.currentMap
+}
+
+// selectNodes returns the nodes that have not been removed and satisfy isSelected, which runs under the mutex.
+func (cluster *cluster) selectNodes(isSelected func(*node) bool) []*node {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(cluster.nodes), func(candidate *node) bool {
+		return cluster.currentMap.Nodes[candidate.index].State == clustermap.StateRemoved || !isSelected(candidate)
+	})
+}
+
+func (cluster *cluster) listNodes() []*node {
+	return cluster.selectNodes(func(*node) bool { return true })
+}
+
+func (cluster *cluster) listRegionNodes(region int) []*node {
+	return cluster.selectNodes(func(candidate *node) bool { return candidate.region == region })
+}
+
+func (cluster *cluster) listMachineNodes(machine int) []*node {
+	return cluster.selectNodes(func(candidate *node) bool { return candidate.machine == machine })
+}
+
+// getProcess returns the node's process, or nil unless it accepts requests.
+func (cluster *cluster) getProcess(target *node) *process {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if target.process == nil || !target.process.isRunningLocked() {
+		return nil
+	}
+	return target.process
+}
+
+func (process *process) isRunningLocked() bool {
+	return process.ctx.Err() == nil && process.dataPath != nil && !process.isPaused
+}
+
+// addNodeLocked creates the enrolled, empty disk of a node that has joined the map.
+func (cluster *cluster) addNodeLocked(index clustermap.NodeIndex) {
+	member := cluster.currentMap.Nodes[index]
+	disk := memorystore.New(memorystore.Options{})
+	if err := holder.Enroll(disk); err != nil {
+		cluster.failLocked(nil, "enroll node=%s: %v", member.Name, err)
+	}
+	cluster.nodes = append(cluster.nodes, &node{
+		index: index, name: member.Name, region: member.Region, machine: member.Machine, disk: disk, storedMap: cluster.currentMap,
+	})
+}
+
+// startNodes starts those of targets that are stopped, wired as package node wires a real process.
+func (cluster *cluster) startNodes(targets ...*node) {
+	for _, target := range targets {
+		if started, disk := cluster.createProcess(target); started != nil {
+			started.open(disk)
+		}
+	}
+}
+
+func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Store) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if target.process != nil || cluster.ctx.Err() != nil || cluster.currentMap.Nodes[target.index].State == clustermap.StateRemoved {
+		return nil, nil
+	}
+	cluster.traceLocked(nil, "start %s at epoch %d", target.name, target.storedMap.Epoch)
+	created := &process{node: target, cluster: cluster, startedAt: time.Now(), peers: map[*node]*peerState{}}
+	created.ctx, created.cancel = context.WithCancel(cluster.ctx)
+	created.maps = newMapSource(created, target.storedMap)
+	target.disk = target.disk.Clone(memorystore.Options{
+		OnWrite: created.handleWrite,
+		OnLoss:  func(keys []blobstore.Key) { created.dataPath.HandleLoss(keys) },
+	})
+	target.process = created
+	return created, target.disk
+}
+
+func (process *process) open(disk *memorystore.Store) {
+	cluster, metrics := process.cluster, prometheus.NewRegistry()
+	dataPath, err := datapath.Open(process.ctx, datapath.Options{
+		Name: process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
+		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
+		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
+		Logger: slog.New(slog.DiscardHandler), Registerer: metrics,
+	})
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if err != nil {
+		if process.ctx.Err() == nil {
+			cluster.failLocked(nil, "open node=%s: %v", process.name, err)
+		}
+		return
+	}
+	status.RegisterHandler(dataPath, metrics)
+	process.dataPath, process.isPoweredOff = dataPath, false
+	cluster.caches = append(cluster.caches, dataPath.Cache)
+	cluster.handleTopologyChangeLocked()
+	go dataPath.Run()
+}
+
+// handleWrite runs before and after every write of the process's store.
+func (process *process) handleWrite(write memorystore.Write) error {
+	cluster := process.cluster
+	// The other operations run under mutexes, and a goroutine that waits for a mutex stops the fake clock.
+	canBlock := write.Operation == memorystore.OperationPut || write.Operation == memorystore.OperationDrop
+	if canBlock && len(write.Keys) == 0 {
+		return nil
+	}
+	if write.IsApplied {
+		cluster.withLock(func() { cluster.observeWriteLocked(process.node, write) })
+	}
+	if !canBlock {
+		return nil
+	}
+	time.Sleep(cluster.drawDiskLatency())
+	if err := cluster.intercept(step{process: process, write: &write}); err != nil {
+		return err
+	}
+	cluster.waitUntil(func() bool { return !process.isPaused || process.ctx.Err() != nil })
+	return nil
+}

@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const (
+	controllerInterval = 500 * time.Millisecond
+	// methodFetchMap is the step.method of a process that is about to install a newer map.
+	methodFetchMap = 100
+)
+
+// mapSource implements peer.MapSource. It waits on a sync.Cond, which lets the fake clock advance.
+type mapSource struct {
+	process *process
+	current atomic.Pointer[clustermap.Map]
+
+	mutex     sync.Mutex
+	idle      *sync.Cond
+	userCount int
+}
+
+func newMapSource(owner *process, stored *clustermap.Map) *mapSource {
+	source := &mapSource{process: owner}
+	source.idle = sync.NewCond(&source.mutex)
+	source.current.Store(stored)
+	return source
+}
+
+func (source *mapSource) GetMap() *clustermap.Map { return source.current.Load() }
+
+func (source *mapSource) WithMap(action func(*clustermap.Map) error) error {
+	source.addUsers(1)
+	defer source.addUsers(-1)
+	return action(source.GetMap())
+}
+
+func (source *mapSource) addUsers(count int) {
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	source.userCount += count
+	source.idle.Broadcast()
+}
+
+func (source *mapSource) CatchUp(_ context.Context, name string, epoch clustermap.Epoch) error {
+	if epoch <= source.GetMap().Epoch {
+		return nil
+	}
+	owner, cluster := source.process, source.process.cluster
+	time.Sleep(owner.GetRoundTrip(name) + cluster.drawDiskLatency())
+	var fetched *clustermap.Map
+	cluster.withLock(func() {
+		if supplier := owner.findNodeLocked(name); cluster.isReachableLocked(owner.node, supplier) {
+			fetched = supplier.storedMap
+		}
+	})
+	if fetched != nil {
+		source.install(fetched)
+	}
+	if actualEpoch := source.GetMap().Epoch; actualEpoch < epoch {
+		return fmt.Errorf("fetch map: peer=%s actualEpoch=%d expectedEpoch=%d", name, actualEpoch, epoch)
+	}
+	return nil
+}
+
+func (source *mapSource) install(next *clustermap.Map) {
+	owner, cluster := source.process, source.process.cluster
+	if cluster.intercept(step{process: owner, method: methodFetchMap}) != nil || !cluster.waitUntilRunning(owner) {
+		return
+	}
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	for source.userCount > 0 {
+		source.idle.Wait()
+	}
+	previous, isNewer := source.GetMap(), false
+	cluster.withLock(func() {
+		if isNewer = next.Epoch > previous.Epoch && owner.ctx.Err() == nil; isNewer {
+			owner.storedMap = next
+		}
+	})
+	if isNewer {
+		source.current.Store(next)
+		owner.dataPath.HandleMapChange(previous)
+	}
+}
+
+// runController does what the elected controller does on its own: it ends finished moves, starts
+// deferred ones, and distributes the map.
+func (cluster *cluster) runController() {
+	var idleEpoch clustermap.Epoch
+	wait.RunPeriodically(cluster.ctx, controllerInterval, func() {
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		cluster.checkRestartedNodesLocked()
+		if cluster.isControllerDown {
+			return
+		}
+		if next, hasChanged := placement.EndMoves(cluster.currentMap, cluster.collectMoveEndsLocked()); hasChanged {
+			cluster.publishMapLocked(next)
+		} else if epoch := cluster.currentMap.Epoch; epoch != idleEpoch {
+			idleEpoch = epoch
+			if err := cluster.changeMapLocked(placement.Change{}); err != nil {
+				cluster.failLocked(nil, "start deferred moves: %v", err)
+			}
+		}
+		for _, target := range cluster.nodes {
+			running, current := target.process, cluster.currentMap
+			if running != nil && running.isRunningLocked() && !target.isMapStale && target.storedMap != current {
+				time.AfterFunc(cluster.drawDurationLocked(controllerInterval), func() { running.maps.install(current) })
+			}
+		}
+	})
+}
+
+func (cluster *cluster) collectMoveEndsLocked() (ends []placement.MoveEnd) {
+	for _, reporter := range cluster.nodes {
+		if reporter.process == nil {
+			continue
+		}
+		for _, end := range reporter.process.moveEnds {
+			if protocol.IsMoveEndValid(cluster.currentMap, reporter.index, end) {
+				ends = append(ends, end)
+			}
+		}
+	}
+	return ends
+}
+
+// changeMap applies a membership change unless the planner rejects it, and starts the added nodes.
+func (cluster *cluster) changeMap(change placement.Change) (err error) {
+	var addedNodes []*node
+	cluster.withLock(func() {
+		nodeCount := len(cluster.nodes)
+		err = cluster.changeMapLocked(change)
+		addedNodes = cluster.nodes[nodeCount:]
+	})
+	cluster.startNodes(addedNodes...)
+	return err
+}
+
+func (cluster *cluster) changeMapLocked(change placement.Change) error {
+	plan, err := placement.PlanChange(cluster.currentMap, change)
+	if err == nil && !plan.IsEmpty() {
+		cluster.traceLocked(nil, "change: added=%d drain=%v remove=%v down=%v up=%v rebuild=%q",
+			len(change.Add), change.Drain, change.Remove, change.MarkDown, change.MarkUp, change.RebuildRegion)
+		cluster.counts["slot moves"] += len(plan.Moves)
+		cluster.publishMapLocked(plan.Map)
+	}
+	return err
+}
+
+func (cluster *cluster) publishMapLocked(next *clustermap.Map) {
+	cluster.currentMap = next
+	for index, member := range next.Nodes {
+		if index == len(cluster.nodes) {
+			cluster.addNodeLocked(clustermap.NodeIndex(index))
+		}
+		cluster.nodes[index].hasFailed = cluster.nodes[index].hasFailed || member.State == clustermap.StateDown
+	}
+	cluster.events = append(cluster.events, event{elapsed: time.Since(cluster.startedAt), publishedMap: next})
+	cluster.checkAllVideosLocked()
+}

@@ -1,0 +1,129 @@
+package main
+
+// guard is one check in the production code, the edit that removes it, and a test that depends on it.
+type guard struct {
+	description           string
+	path                  string
+	original, replacement string
+	test                  string
+}
+
+func listGuards() []guard {
+	return []guard{
+		{
+			"an upload is acknowledged only when durable", "internal/datapath/upload/transfer.go",
+			"}\n\treturn ErrNotDurable", "}\n\treturn nil",
+			"TestUploadOnFourReplicasIsRefused",
+		},
+		{
+			"an upload is aborted only after a refusal, not after a disconnect", "internal/datapath/upload/uploader.go",
+			"context.WithoutCancel(ctx)", "ctx",
+			"TestUploadOfDisconnectedClientIsKept",
+		},
+		{
+			"an acknowledgement needs the caller's slot version", "internal/datapath/holder/holder.go",
+			"return holder.checkGroupVersion(id.GetGroup(), epoch)", "return nil",
+			"TestGatewayWithOldMapGetsNoAcknowledgement",
+		},
+		{
+			"a commit needs a durable stripe", "internal/datapath/migration/demote.go",
+			"!view.IsStripeDurable(video.id.GetGroup(), merged[index].Stored)", "index < 0",
+			"TestIncompleteStripeIsNotCommitted",
+		},
+		{
+			"a release needs a durable mark", "internal/datapath/migration/demote.go",
+			"!view.AreReplicasDurable(video.id.GetGroup(), video.marks)", "false",
+			"TestReplicasStayUntilMarkIsDurable",
+		},
+		{
+			"a release needs the holder's own mark", "internal/datapath/holder/drop.go",
+			"case !entry.IsCommitted:", "case false:",
+			"TestHolderThatLostItsMarkKeepsReplica",
+		},
+		{
+			"a release needs a durable stripe", "internal/datapath/holder/drop.go",
+			"case !view.IsStripeDurable(group, evidence.Slots&view.GetAllSlots()):", "case false:",
+			"TestReplicasStayWhileStripeIsCorrupt",
+		},
+		{
+			"a release counts verified fragments only", "internal/datapath/holder/holder.go",
+			"if request.VerifyFragments {", "if false {",
+			"TestReplicasStayWhileStripeIsCorrupt",
+		},
+		{
+			"a release needs an unchanged slot version", "internal/datapath/holder/drop.go",
+			"case !view.IsUnchangedSince(group, epoch):", "case false:",
+			"TestReleaseUnderOldSlotListDropsNothing",
+		},
+		{
+			"a release needs a fresh lease", "internal/datapath/holder/drop.go",
+			"if !holder.leases.isValid(lease) {", "if false {",
+			"TestReleaseWithOldEvidenceDropsNothing",
+		},
+		{
+			"a handoff drops a fragment only after its acknowledgement", "internal/datapath/repair/handoff.go",
+			"stored[index]|censuses[index].Fragments != 0", "index < len(stored)",
+			"TestFragmentStaysUntilNewHolderAcknowledges",
+		},
+		{
+			"a handoff waits while the new holder has another slot's fragment", "internal/datapath/repair/handoff.go",
+			"censuses[index].StrayFragments != 0", "false",
+			"TestHandoffWaitsWhileNewHolderHasAnotherFragment",
+		},
+		{
+			"a handoff waits until the new holder serves the group", "internal/datapath/repair/handoff.go",
+			"handoff.isNewHolderSynced(ctx) && ", "",
+			"TestHandoffWaitsUntilNewHolderServes",
+		},
+		{
+			"a handoff drops only under the acknowledgement's slot version", "internal/datapath/holder/drop.go",
+			"if !view.IsUnchangedSince(group, epoch) {", "if false {",
+			"TestFragmentSurvivesSlotMovingBack",
+		},
+		{
+			"a handoff needs a fresh lease", "internal/datapath/holder/drop.go",
+			"if !holder.leases.isValid(handoffLease) {", "if false {",
+			"TestHandoffWithOldAcknowledgementDropsNothing",
+		},
+		{
+			"a handoff drops a replica only when the primaries are durable", "internal/datapath/repair/handoff.go",
+			"view.AreReplicasDurable(group, stored[index]) && ", "",
+			"TestThirdReplicasStayUntilPrimariesAreDurable",
+		},
+		{
+			"a handoff drops a mark or a tombstone only when the candidates are durable", "internal/datapath/repair/handoff.go",
+			"view.AreReplicasDurable(handoff.group, stored[index])", "stored[index] != 0",
+			"TestTombstoneStaysUntilCandidatesAreDurable",
+		},
+		{
+			"a delete is acknowledged only when durable", "internal/datapath/deletion/deleter.go",
+			"view.AreReplicasDurable(id.GetGroup(), stored)", "stored != 0",
+			"TestDeleteInIsolatedRegionIsRefused",
+		},
+		{
+			"a restarted node serves only after a tombstone quorum", "internal/datapath/holder/read.go",
+			"if err == nil && !isReady {", "if err == nil && !isReady && false {",
+			"TestNodeRestartedInIsolatedRegionServesNothing",
+		},
+		{
+			"only a synced candidate counts toward that quorum", "internal/datapath/repair/sync.go",
+			"pulled[answer.node] = answer.summary.IsSynced", "pulled[answer.node] = true",
+			"TestReplacedNodesDoNotCountTowardTombstoneQuorum",
+		},
+		{
+			"a replaced previous holder does not count toward that quorum", "internal/datapath/repair/sync.go",
+			"!pulled[holders.Previous]", "holders.Previous == clustermap.NoNode",
+			"TestReplacedPreviousHolderDoesNotCountTowardQuorum",
+		},
+		{
+			"a quorum under a slot list known to be outdated does not count", "internal/datapath/repair/sync.go",
+			" && !current.isStale[group]", "",
+			"TestQuorumUnderOldSlotListIsRejected",
+		},
+		{
+			"repair refuses to restore a replica of a committed video", "internal/datapath/migration/restore.go",
+			"case entry.IsCommitted && !request.IsPromotion:", "case false:",
+			"TestReleasedReplicaIsNotRestored",
+		},
+	}
+}

@@ -1,0 +1,11 @@
+package main
+
+import "testing"
+
+func TestEveryGuardMatchesTheSource(t *testing.T) {
+	for _, guard := range listGuards() {
+		if _, err := removeGuard("../../../..", guard); err != nil {
+			t.Errorf("guard=%q: %v", guard.description, err)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+// Command mutate removes each safety guard of the data path in turn, and shows that the simulation
+// fails without it. It uses `go test -overlay`, so the source tree is never changed.
+//
+//	go run ./internal/datapath/simulation/mutate [-seeds N] [-only TEXT]
+//
+// Run it from the module's root. It prints one table row per guard, and exits with status 1 if the
+// test of any guard passes without that guard.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	simulationPackage = "./internal/datapath/simulation"
+	// coresPerMutant is about how many cores one incremental build keeps busy.
+	coresPerMutant = 3
+)
+
+func main() {
+	seedCount := flag.Int("seeds", 0, "also count how many of this many random seeds fail")
+	filter := flag.String("only", "", "remove only the guards whose description contains this text")
+	flag.Parse()
+	if err := evaluateGuards(context.Background(), *filter, *seedCount); err != nil {
+		fmt.Fprintln(os.Stderr, "mutate:", err)
+		os.Exit(1)
+	}
+}
+
+// evaluateGuards evaluates the guards whose description contains filter in parallel, and prints the table.
+func evaluateGuards(ctx context.Context, filter string, seedCount int) error {
+	guards := slices.DeleteFunc(listGuards(), func(guard guard) bool { return !strings.Contains(guard.description, filter) })
+	rows, errs := make([]string, len(guards)), make([]error, len(guards))
+	var workers errgroup.Group
+	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerMutant))
+	for index, guard := range guards {
+		workers.Go(func() (err error) {
+			if rows[index], err = evaluateGuard(ctx, guard, seedCount); err != nil {
+				errs[index] = fmt.Errorf("guard=%q: %w", guard.description, err)
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // errs has every error, not only the first.
+	fmt.Print("| Guard removed | Test that fails | Violation | Failing seeds |\n| --- | --- | --- | --- |\n", strings.Join(rows, ""))
+	return errors.Join(errs...)
+}
+
+// evaluateGuard returns the guard's table row, or an error if its test passes without it.
+func evaluateGuard(ctx context.Context, guard guard, seedCount int) (row string, err error) {
+	directory, err := os.MkdirTemp("", "coralreel-mutate-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(directory)
+	executable, err := buildMutant(ctx, guard, directory)
+	if err != nil {
+		return "", err
+	}
+	violations := findViolations(ctx, executable, "-test.run", "^"+guard.test+"$")
+	if len(violations) == 0 {
+		return "", fmt.Errorf("test=%s reports no violation without the guard", guard.test)
+	}
+	seedResult := "not run"
+	if seedCount > 0 {
+		seedResult = fmt.Sprintf("%d of %d", len(findViolations(ctx, executable, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seedCount))), seedCount)
+	}
+	return fmt.Sprintf("| %s | `%s` | %s | %s |\n", guard.description, guard.test, violations[0], seedResult), nil
+}
+
+// removeGuard returns the content of the guard's file without the guard.
+func removeGuard(moduleDirectory string, guard guard) (string, error) {
+	source, err := os.ReadFile(filepath.Join(moduleDirectory, guard.path))
+	if err != nil {
+		return "", err
+	}
+	if matchCount := strings.Count(string(source), guard.original); matchCount != 1 {
+		return "", fmt.Errorf("path=%s has matchCount=%d of %q, expected 1: update listGuards", guard.path, matchCount, guard.original)
+	}
+	return strings.Replace(string(source), guard.original, guard.replacement, 1), nil
+}
+
+// buildMutant compiles the simulation without the guard, and returns the path of the executable.
+func buildMutant(ctx context.Context, guard guard, directory string) (string, error) {
+	mutatedSource, err := removeGuard(".", guard)
+	if err != nil {
+		return "", err
+	}
+	sourcePath, overlayPath, executable := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant.test")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{guard.path: sourcePath}})
+	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(mutatedSource), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+		return "", err
+	}
+	if output, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, simulationPackage).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("compile the mutant: %w\n%s", err, output)
+	}
+	return executable, nil
+}
+
+// findViolations runs tests, and returns the violations that they report. A panic or a timeout is none.
+func findViolations(ctx context.Context, executable string, arguments ...string) (violations []string) {
+	output, _ := exec.CommandContext(ctx, executable, append(arguments, "-test.timeout", "30m")...).CombinedOutput() // A mutant is expected to fail.
+	for _, match := range regexp.MustCompile(`VIOLATION at \S+ (.*)`).FindAllSubmatch(output, -1) {
+		violations = append(violations, string(match[1]))
+	}
+	return violations
+}

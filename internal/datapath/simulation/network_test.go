@@ -1,0 +1,316 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+const (
+	localRoundTrip       = 400 * time.Microsecond
+	crossRegionRoundTrip = 80 * time.Millisecond
+	maxStall             = 15 * time.Second
+	// The silences after which package rpc changes a peer's health, beyond the round trip.
+	suspectSilence      = 30 * time.Millisecond
+	unresponsiveSilence = 300 * time.Millisecond
+	downSilence         = 3 * time.Second
+	maxProbeDelay       = 500 * time.Millisecond
+)
+
+// errInjected, returned by an interceptor, breaks a call or fails a write.
+var errInjected = errors.New("injected fault")
+
+// network is the state of the links. Like TCP, a link that is cut or leads to a paused process
+// holds its messages, and delivers them late, even after the caller has given up.
+type network struct {
+	cutCounts [clustermap.RegionCount][clustermap.RegionCount]int
+	// Each message is lost with lossRate, and each message or write is stalled with stallRate.
+	lossRate, stallRate float64
+	messageFaultCount   int
+	lastLossAt          time.Time
+	changed             chan struct{} // Closed and replaced whenever a link or a process changes state.
+}
+
+func newNetwork() network { return network{changed: make(chan struct{})} }
+
+// step is a point at which a test can delay, fail or crash a process: before or after a write, after
+// it has received a request, or before it receives a response.
+type step struct {
+	process    *process
+	write      *memorystore.Write // Nil for a message.
+	method     uint8
+	isResponse bool
+}
+
+// peerState is one process's failure detector for one peer.
+type peerState struct {
+	health      rpc.Health
+	isMonitored bool
+	calls       []*call
+}
+
+type call struct {
+	done    func(rpc.Response) // Nil once the call has ended.
+	timeout *time.Timer
+}
+
+func (cluster *cluster) setInterceptor(interceptor func(step) error) {
+	cluster.withLock(func() { cluster.interceptor = interceptor })
+}
+
+func (cluster *cluster) intercept(current step) error {
+	var interceptor func(step) error
+	cluster.withLock(func() { interceptor = cluster.interceptor })
+	if interceptor == nil {
+		return nil
+	}
+	return interceptor(current)
+}
+
+// waitUntil returns once isSatisfied, which runs under the mutex, or once the run has ended.
+func (cluster *cluster) waitUntil(isSatisfied func() bool) {
+	for {
+		cluster.mutex.Lock()
+		if isSatisfied() || cluster.ctx.Err() != nil {
+			cluster.mutex.Unlock()
+			return
+		}
+		changed, jitter := cluster.changed, cluster.drawDurationLocked(time.Millisecond)
+		cluster.mutex.Unlock()
+		<-changed
+		time.Sleep(jitter)
+	}
+}
+
+func (cluster *cluster) drawDurationLocked(limit time.Duration) time.Duration {
+	return 1 + time.Duration(cluster.random.Int64N(int64(limit)))
+}
+
+func (cluster *cluster) drawStallLocked() time.Duration {
+	if cluster.random.Float64() >= cluster.stallRate {
+		return 0
+	}
+	return cluster.drawDurationLocked(maxStall >> cluster.random.IntN(8))
+}
+
+func (cluster *cluster) drawDiskLatency() time.Duration {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	return cluster.drawDurationLocked(4*time.Millisecond) + cluster.drawStallLocked()
+}
+
+func getRoundTrip(source, target *node) time.Duration {
+	if source.region == target.region {
+		return localRoundTrip
+	}
+	return crossRegionRoundTrip
+}
+
+func (cluster *cluster) isCutLocked(source, target *node) bool {
+	return cluster.cutCounts[source.region][target.region] > 0
+}
+
+func (cluster *cluster) isReachableLocked(source, target *node) bool {
+	return target.process != nil && target.process.isRunningLocked() && !cluster.isCutLocked(source, target)
+}
+
+// handleTopologyChangeLocked wakes whatever waits for a link, and lets the failure detectors notice.
+func (cluster *cluster) handleTopologyChangeLocked() {
+	close(cluster.changed)
+	cluster.changed = make(chan struct{})
+	cluster.updateConnectivityLocked()
+	for _, source := range cluster.nodes {
+		for _, target := range cluster.nodes {
+			if source.process != nil && source != target {
+				source.process.startMonitorLocked(target)
+			}
+		}
+	}
+}
+
+func (process *process) getPeerLocked(target *node) *peerState {
+	if process.peers[target] == nil {
+		process.peers[target] = &peerState{}
+	}
+	return process.peers[target]
+}
+
+func (process *process) findNodeLocked(name string) *node {
+	index, _ := process.cluster.currentMap.FindNode(name)
+	return process.cluster.nodes[index]
+}
+
+// GetHealth implements rpc.Caller.
+func (process *process) GetHealth(name string) rpc.Health {
+	process.cluster.mutex.Lock()
+	defer process.cluster.mutex.Unlock()
+	return process.getPeerLocked(process.findNodeLocked(name)).health
+}
+
+// GetRoundTrip implements rpc.Caller.
+func (process *process) GetRoundTrip(name string) time.Duration {
+	process.cluster.mutex.Lock()
+	defer process.cluster.mutex.Unlock()
+	return getRoundTrip(process.node, process.findNodeLocked(name))
+}
+
+// Send implements rpc.Caller.
+func (process *process) Send(request rpc.Request, done func(rpc.Response)) {
+	process.cluster.mutex.Lock()
+	target := process.findNodeLocked(request.Peer)
+	state := process.getPeerLocked(target)
+	if process.ctx.Err() != nil || state.health == rpc.HealthDown {
+		process.cluster.mutex.Unlock()
+		done(rpc.Response{Err: rpc.ErrPeerDown})
+		return
+	}
+	started := &call{done: done}
+	started.timeout = time.AfterFunc(request.Timeout, func() { process.endCall(state, started, rpc.Response{Err: rpc.ErrTimeout}) })
+	state.calls = append(state.calls, started)
+	process.startMonitorLocked(target)
+	server := target.process
+	process.cluster.mutex.Unlock()
+	go func() {
+		if response, isAnswered := process.exchange(server, request); isAnswered {
+			process.endCall(state, started, response)
+		}
+	}()
+}
+
+func (process *process) endCall(state *peerState, ended *call, response rpc.Response) {
+	process.cluster.mutex.Lock()
+	done := ended.done
+	ended.done = nil
+	state.calls = slices.DeleteFunc(state.calls, func(other *call) bool { return other == ended })
+	process.cluster.mutex.Unlock()
+	if done != nil {
+		ended.timeout.Stop()
+		done(response)
+	}
+}
+
+func (process *process) failCallsLocked(state *peerState) {
+	for _, pending := range state.calls {
+		go process.endCall(state, pending, rpc.Response{Err: rpc.ErrPeerDown})
+	}
+}
+
+// exchange carries one call. Without an answer, the call ends by its timeout or the failure detector.
+func (process *process) exchange(server *process, request rpc.Request) (response rpc.Response, isAnswered bool) {
+	cluster := process.cluster
+	if server == nil || !cluster.transmit(process, server, request.Delay) {
+		return rpc.Response{}, false
+	}
+	if err := cluster.intercept(step{process: server, method: request.Method}); err != nil {
+		return rpc.Response{Err: err}, true
+	}
+	if !cluster.waitUntilRunning(server) {
+		return rpc.Response{}, false
+	}
+	response.Body, response.Err = server.dataPath.Network.HandleRPC(server.ctx, rpc.Incoming{
+		Peer: process.name, Method: request.Method, Class: request.Class, Epoch: request.Epoch, Body: request.Body,
+	})
+	if response.Epoch = uint64(server.maps.GetMap().Epoch); response.Err != nil {
+		response.Err = &rpc.RemoteError{Message: response.Err.Error()}
+	}
+	if !cluster.transmit(server, process, request.Delay) {
+		return rpc.Response{}, false
+	}
+	if err := cluster.intercept(step{process: process, method: request.Method, isResponse: true}); err != nil {
+		return rpc.Response{Err: fmt.Errorf("%w: %w", rpc.ErrPeerDown, err)}, true
+	}
+	return response, cluster.waitUntilRunning(process)
+}
+
+// waitUntilRunning outlasts a pause, and reports false if the process has crashed.
+func (cluster *cluster) waitUntilRunning(target *process) bool {
+	cluster.waitUntil(func() bool { return target.isRunningLocked() || target.ctx.Err() != nil })
+	return target.ctx.Err() == nil
+}
+
+// transmit takes the time of one message, and reports whether it arrives.
+func (cluster *cluster) transmit(sender, receiver *process, maxBatchingDelay time.Duration) bool {
+	if !cluster.waitUntilRunning(sender) {
+		return false
+	}
+	cluster.mutex.Lock()
+	roundTrip := getRoundTrip(sender.node, receiver.node)
+	latency := roundTrip/2 + cluster.drawDurationLocked(roundTrip/8+maxBatchingDelay) + cluster.drawStallLocked()
+	isLost := cluster.random.Float64() < cluster.lossRate
+	if isLost {
+		cluster.lastLossAt = time.Now()
+	}
+	cluster.mutex.Unlock()
+	time.Sleep(latency)
+	cluster.waitUntil(func() bool { return !cluster.isCutLocked(sender.node, receiver.node) || sender.ctx.Err() != nil })
+	cluster.withLock(func() { isLost = isLost || cluster.isCutLocked(sender.node, receiver.node) })
+	return !isLost && cluster.waitUntilRunning(receiver)
+}
+
+// startMonitorLocked starts the failure detector for a peer that cannot answer. As in package rpc,
+// silence is noticed only while a call is outstanding, and a closed connection at once.
+func (process *process) startMonitorLocked(target *node) {
+	state := process.getPeerLocked(target)
+	if state.isMonitored || process.cluster.isReachableLocked(process.node, target) || len(state.calls) == 0 && target.process != nil {
+		return
+	}
+	state.isMonitored = true
+	go process.monitorPeer(target, target.process, state)
+}
+
+// monitorPeer degrades the peer's health until it answers again. server is the process at the other
+// end of the connection.
+func (process *process) monitorPeer(target *node, server *process, state *peerState) {
+	cluster, roundTrip := process.cluster, getRoundTrip(process.node, target)
+	silences := [...]time.Duration{rpc.HealthResponsive: suspectSilence, rpc.HealthSuspect: unresponsiveSilence, rpc.HealthUnresponsive: downSilence}
+	var health rpc.Health
+	for silence, isAnswered := time.Duration(0), false; !isAnswered && health < rpc.HealthDown; {
+		interval := min(roundTrip/2+silence/2+10*time.Millisecond, 250*time.Millisecond)
+		if time.Sleep(interval); !cluster.waitUntilRunning(process) {
+			return
+		}
+		silence += interval
+		cluster.withLock(func() {
+			isReset := (server == nil || server.ctx.Err() != nil) && !target.isPoweredOff && !cluster.isCutLocked(process.node, target)
+			switch {
+			case isReset:
+				health = rpc.HealthDown
+			case cluster.isReachableLocked(process.node, target):
+				isAnswered = true
+			case silence > roundTrip+silences[health]:
+				health++
+			}
+			if state.health = health; health == rpc.HealthDown {
+				process.failCallsLocked(state)
+			}
+		})
+	}
+	process.awaitRecovery(target, state, health)
+}
+
+func (process *process) awaitRecovery(target *node, state *peerState, health rpc.Health) {
+	cluster := process.cluster
+	if health == rpc.HealthDown {
+		var probeDelay time.Duration
+		cluster.waitUntil(func() bool {
+			return process.ctx.Err() != nil || process.isRunningLocked() && cluster.isReachableLocked(process.node, target)
+		})
+		cluster.withLock(func() { probeDelay = cluster.drawDurationLocked(maxProbeDelay) })
+		time.Sleep(2*getRoundTrip(process.node, target) + probeDelay)
+	}
+	if process.ctx.Err() != nil {
+		return
+	}
+	cluster.withLock(func() {
+		state.health, state.isMonitored = rpc.HealthResponsive, false
+		process.startMonitorLocked(target)
+	})
+	if health >= rpc.HealthUnresponsive {
+		process.dataPath.HandleRecovery(target.name)
+	}
+}

@@ -1,0 +1,151 @@
+// Package secrets creates and loads the secrets of a cluster.
+//
+// The operator keeps the authority directory. Each process gets a credentials directory, which
+// lacks the CA key, so a compromised process cannot issue certificates.
+//
+//	file           authority  credentials  contents
+//	ca.crt         yes        yes          PEM CA certificates
+//	ca.key         yes        no           PEM PKCS #8 key of the CA
+//	ca-next.key    at times   no           the same for the next CA, between AddCA and SwitchCA
+//	cluster.key    yes        yes          32 bytes in hexadecimal
+//	admin.tokens   yes        yes          one valid token per line, the current one first
+//	upload.tokens  yes        yes          the same
+//	process.crt    no         yes          PEM certificate; its common name is the process name
+//	process.key    no         yes          PEM PKCS #8 key of that certificate
+//
+// Invariant: the cluster key never changes, because every video ID carries a MAC under it. No
+// function of this package replaces an existing cluster key.
+package secrets
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/platform/filesystem"
+)
+
+const (
+	caCertificateFile = "ca.crt"
+	caKeyFile         = "ca.key"
+	nextCAKeyFile     = "ca-next.key"
+	clusterKeyFile    = "cluster.key"
+	adminTokensFile   = "admin.tokens"
+	uploadTokensFile  = "upload.tokens"
+	certificateFile   = "process.crt"
+	keyFile           = "process.key"
+
+	clusterKeyBytes = 32
+	minTokenLength  = 16
+)
+
+// sharedSecrets are the files that the authority and every process have in common.
+type sharedSecrets struct {
+	caCertificatePEM []byte
+	clusterKey       []byte
+	adminTokens      []string // never empty
+	uploadTokens     []string // never empty
+}
+
+func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
+	if shared.caCertificatePEM, err = readTextFile(filepath.Join(directory, caCertificateFile)); err != nil {
+		return sharedSecrets{}, err
+	}
+	if shared.clusterKey, err = readClusterKey(directory); err != nil {
+		return sharedSecrets{}, err
+	}
+	if shared.adminTokens, err = readTokens(filepath.Join(directory, adminTokensFile)); err != nil {
+		return sharedSecrets{}, err
+	}
+	if shared.uploadTokens, err = readTokens(filepath.Join(directory, uploadTokensFile)); err != nil {
+		return sharedSecrets{}, err
+	}
+	return shared, nil
+}
+
+func (shared sharedSecrets) encodeFiles() []file {
+	return []file{
+		{caCertificateFile, shared.caCertificatePEM},
+		{adminTokensFile, encodeTokens(shared.adminTokens)},
+		{uploadTokensFile, encodeTokens(shared.uploadTokens)},
+		{clusterKeyFile, []byte(hex.EncodeToString(shared.clusterKey) + "\n")},
+	}
+}
+
+func encodeTokens(tokens []string) []byte { return []byte(strings.Join(tokens, "\n") + "\n") }
+
+// readTextFile drops the byte order mark that some editors add.
+func readTextFile(path string) ([]byte, error) {
+	contents, err := os.ReadFile(path)
+	return []byte(strings.TrimPrefix(string(contents), "\uFEFF")), err
+}
+
+func readClusterKey(directory string) ([]byte, error) {
+	path := filepath.Join(directory, clusterKeyFile)
+	contents, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := hex.DecodeString(strings.TrimSpace(string(contents)))
+	if err != nil || len(key) != clusterKeyBytes {
+		return nil, fmt.Errorf("parse cluster key: path=%q: expected %d hexadecimal digits", path, 2*clusterKeyBytes)
+	}
+	return key, nil
+}
+
+// readTokens ignores blank lines, surrounding spaces and lines that start with '#'.
+func readTokens(path string) ([]string, error) {
+	contents, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var tokens []string
+	for lineIndex, line := range strings.Split(string(contents), "\n") {
+		token := strings.TrimSpace(line)
+		if token == "" || token[0] == '#' {
+			continue
+		}
+		if len(token) < minTokenLength || strings.ContainsAny(token, " \t") {
+			return nil, fmt.Errorf("parse tokens: path=%q line=%d: a token has at least %d characters and no spaces",
+				path, lineIndex+1, minTokenLength)
+		}
+		tokens = append(tokens, token)
+	}
+	if len(tokens) == 0 {
+		return nil, fmt.Errorf("parse tokens: path=%q: the file has no token", path)
+	}
+	return tokens, nil
+}
+
+type file struct {
+	name     string
+	contents []byte
+}
+
+// writeFiles replaces each file atomically and durably, in order. Only the owner can read them.
+func writeFiles(directory string, files ...file) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if err := replaceFile(directory, file); err != nil {
+			return err
+		}
+	}
+	return filesystem.SyncDirectory(directory)
+}
+
+func replaceFile(directory string, file file) error {
+	temporary, err := os.CreateTemp(directory, "."+file.name+".*")
+	if err != nil {
+		return err
+	}
+	_, err = temporary.Write(file.contents)
+	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	return os.Rename(temporary.Name(), filepath.Join(directory, file.name))
+}

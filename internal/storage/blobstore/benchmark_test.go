@@ -1,0 +1,100 @@
+package blobstore_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+const (
+	smallFragmentBytes = 550
+	libraryCount       = 100_000
+)
+
+func newSyntheticRecords(first, count int, kind blobstore.Kind, payload []byte) []blobstore.Record {
+	records := make([]blobstore.Record, count)
+	for index := range records {
+		records[index] = blobstore.Record{Key: newSyntheticKey(first+index, kind), Payload: payload}
+	}
+	return records
+}
+
+// newLibraryHarness holds libraryCount small fragments and 5,000 other videos' replicas, all checkpointed.
+func newLibraryHarness(b *testing.B, configure ...func(*blobstore.Options)) *harness {
+	h := newDiskHarness(b, configure...)
+	storetest.PutRecords(b, h, newSyntheticRecords(0, libraryCount, blobstore.KindFragment, make([]byte, smallFragmentBytes))...)
+	storetest.PutRecords(b, h, newSyntheticRecords(libraryCount, 5000, blobstore.KindReplica, make([]byte, 8300))...)
+	h.expectSuccess(h.WriteCheckpoints())
+	return h
+}
+
+// runWithBothIndexes measures an index that is resident in memory, and one that is too large for that.
+func runWithBothIndexes(b *testing.B, run func(*testing.B, func(*blobstore.Options))) {
+	b.Run("Resident", func(b *testing.B) { run(b, func(*blobstore.Options) {}) })
+	b.Run("Pebble", func(b *testing.B) { run(b, blobstore.WithResidentLimit(1)) })
+}
+
+func BenchmarkRead(b *testing.B) { runWithBothIndexes(b, measureReads) }
+
+func measureReads(b *testing.B, configure func(*blobstore.Options)) {
+	h := newLibraryHarness(b, configure)
+	for _, testCase := range []struct {
+		name         string
+		kind         blobstore.Kind
+		first, count int
+		expectedErr  error
+	}{
+		{"Fragment", blobstore.KindFragment, 0, libraryCount, nil},
+		{"Replica", blobstore.KindReplica, libraryCount, 5000, nil},
+		{"ReplicaOfColdVideo", blobstore.KindReplica, 0, libraryCount, blobstore.ErrNotFound},
+	} {
+		b.Run(testCase.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				key := newSyntheticKey(testCase.first+rand.IntN(testCase.count), testCase.kind)
+				if _, err := h.Read(key, 0, 0, -1); !errors.Is(err, testCase.expectedErr) {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func measureCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	storetest.ExpectError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage), nil)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkPut reports the CPU time of the process, with fdatasync and checkpoints.
+func BenchmarkPut(b *testing.B) { runWithBothIndexes(b, measurePuts) }
+
+func measurePuts(b *testing.B, configure func(*blobstore.Options)) {
+	for _, batchCount := range []int{1, 42} {
+		b.Run(fmt.Sprint(batchCount), func(b *testing.B) {
+			h, payload := newLibraryHarness(b, configure), make([]byte, smallFragmentBytes)
+			first, start := 2*libraryCount, measureCPUTime(b)
+			for ; b.Loop(); first += batchCount {
+				storetest.PutRecords(b, h, newSyntheticRecords(first, batchCount, blobstore.KindFragment, payload)...)
+			}
+			b.ReportMetric(float64(measureCPUTime(b)-start)/float64(b.N*batchCount), "cpu-ns/record")
+		})
+	}
+}
+
+func BenchmarkOpen(b *testing.B) {
+	for name, h := range map[string]*harness{"Empty": newDiskHarness(b), "Library": newLibraryHarness(b)} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				h.restartWith(func() {})
+			}
+		})
+	}
+}

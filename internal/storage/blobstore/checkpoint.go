@@ -1,0 +1,221 @@
+package blobstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// Keys of the database. Numbers in keys are big-endian, and those in values little-endian.
+//
+//	'c'                 summary, field by field
+//	'd' group(4) kind   per non-empty bucket: bucket(1) count(4) sum(8)
+//	'r' ID              blob number(4) of the video's replica
+//	's' segment(4)      segmentUsage, field by field
+//	'v' ID              locations.appendEncoded
+//
+// Open loads the 'v' keys only if they are few.
+const (
+	prefixSummary = 'c'
+	prefixDigests = 'd'
+	prefixReplica = 'r'
+	prefixSegment = 's'
+	prefixEntry   = 'v'
+
+	encodedDigestBytes = 13
+)
+
+func encodeVideoKey(prefix byte, id *videoid.ID) []byte {
+	return append(append(make([]byte, 0, 2+len(id)), prefix), id[:]...)
+}
+
+func encodeNumberKey(prefix byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{prefix}, number)
+}
+
+func encodeStruct(value any) []byte {
+	encoded, err := binary.Append(nil, binary.LittleEndian, value)
+	if err != nil {
+		panic(fmt.Sprintf("encode fixed-size value: type=%T: %v", value, err))
+	}
+	return encoded
+}
+
+func encodeDigests(digests *[BucketCount]Digest) (encoded []byte) {
+	for bucket, digest := range digests {
+		if digest.Count > 0 {
+			encoded = binary.LittleEndian.AppendUint32(append(encoded, byte(bucket)), digest.Count)
+			encoded = binary.LittleEndian.AppendUint64(encoded, digest.Sum)
+		}
+	}
+	return encoded
+}
+
+// checkpoint is a consistent copy of everything that changed since the previous one.
+type checkpoint struct {
+	version                    uint64
+	tailRecordCount, tailBytes int64
+	metadata                   map[string][]byte   // 'c', 'd' and 's' keys
+	changes                    map[uint32][]change // per group
+}
+
+func (x *index) captureCheckpoint() *checkpoint {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	captured := &checkpoint{
+		version: x.version, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
+		metadata: map[string][]byte{string(rune(prefixSummary)): encodeStruct(x.summary)}, changes: map[uint32][]change{},
+	}
+	x.version++
+	for number, group := range x.groups {
+		if group.version > x.checkpointVersion {
+			captured.addGroup(number, group)
+		}
+	}
+	for number, segment := range x.segments {
+		switch {
+		case segment.isRemoved:
+			captured.metadata[string(encodeNumberKey(prefixSegment, number))] = nil
+		case segment.version > x.checkpointVersion:
+			captured.metadata[string(encodeNumberKey(prefixSegment, number))] = encodeStruct(segment.segmentUsage)
+		}
+	}
+	return captured
+}
+
+func (c *checkpoint) addGroup(number uint32, group *groupState) {
+	for kind, digests := range group.digests {
+		if digests != nil {
+			c.metadata[string(append(encodeNumberKey(prefixDigests, number), byte(kind)))] = encodeDigests(digests)
+		}
+	}
+	c.changes[number] = group.changes
+}
+
+// listLatestChanges returns the last change of each video in ID order, and updates the replica keys.
+func (c *checkpoint) listLatestChanges() (latest []*change) {
+	type sortedChange struct {
+		prefix   uint64
+		position int // within its group, and so by age
+		*change
+	}
+	sorted := make([]sortedChange, 0, c.tailRecordCount)
+	for _, changes := range c.changes {
+		for position := range changes {
+			sorted = append(sorted, sortedChange{getIDPrefix(&changes[position].id), position, &changes[position]})
+		}
+	}
+	slices.SortFunc(sorted, func(a, b sortedChange) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return cmp.Or(compareIDs(&a.id, &b.id), cmp.Compare(a.position, b.position))
+	})
+	hadReplica := false
+	for index, current := range sorted {
+		hadReplica = hadReplica || current.hadReplica
+		if index+1 == len(sorted) || sorted[index+1].id != current.id {
+			c.updateReplicaKey(current.change, hadReplica)
+			latest, hadReplica = append(latest, current.change), false
+		}
+	}
+	return latest
+}
+
+func (c *checkpoint) updateReplicaKey(changed *change, hadReplica bool) {
+	if replica, hasReplica := changed.entry.findRecord(KindReplica, 0); hasReplica {
+		c.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = binary.LittleEndian.AppendUint32(nil, replica.blob)
+	} else if hadReplica {
+		c.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = nil
+	}
+}
+
+func (c *checkpoint) writeChanges(set setFunction) {
+	latest := c.listLatestChanges()
+	for _, key := range slices.Sorted(maps.Keys(c.metadata)) {
+		set([]byte(key), c.metadata[key])
+	}
+	var key, value []byte
+	for _, changed := range latest {
+		key, value = append(append(key[:0], prefixEntry), changed.id[:]...), changed.entry.appendEncoded(value[:0])
+		set(key, value)
+	}
+}
+
+// persistCheckpoint stores the checkpoint, then frees the memory of what has not changed again.
+func (x *index) persistCheckpoint(captured *checkpoint) error {
+	if err := x.database.ingestChanges(captured.writeChanges); err != nil {
+		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.checkpointVersion = captured.version
+	x.tailRecordCount -= captured.tailRecordCount
+	x.tailBytes -= captured.tailBytes
+	for number, persisted := range captured.changes {
+		group := x.groups[number]
+		group.changes = append([]change(nil), group.changes[len(persisted):]...)
+	}
+	if !x.isResident {
+		x.retainChangedEntries()
+	}
+	maps.DeleteFunc(x.groups, func(_ uint32, group *groupState) bool { return group.changes == nil && group.isEmpty() })
+	maps.DeleteFunc(x.segments, func(_ uint32, segment *segmentState) bool {
+		return segment.isRemoved && segment.version <= captured.version
+	})
+	return nil
+}
+
+// loadCheckpoint fills an empty index that is not shared yet.
+func (x *index) loadCheckpoint() error {
+	err := x.database.scanRange([]byte{prefixSummary}, []byte{prefixEntry}, math.MaxInt, func(key, value []byte) error {
+		if !x.loadKey(key[0], key[1:], value) {
+			return fmt.Errorf("load checkpoint: prefix=%q keyBytes=%d valueBytes=%d: %w", key[0], len(key), len(value), errIndexCorrupt)
+		}
+		return nil
+	})
+	// No kind has more records than there are entries, except for a video's rare second fragment.
+	entryCount := slices.Max(x.summary.RecordCounts[:])
+	if err != nil || entryCount >= int64(x.residentLimit) {
+		return err
+	}
+	x.isResident = true
+	return x.database.scanRange([]byte{prefixEntry}, []byte{prefixEntry + 1}, math.MaxInt, func(key, value []byte) error {
+		id := videoid.ID(key[1:])
+		entry, err := locations(nil).appendDecoded(value)
+		if x.isResident {
+			x.storeEntry(&id, entry)
+		}
+		return err
+	})
+}
+
+func (x *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
+	var err error
+	switch {
+	case prefix == prefixSummary:
+		_, err = binary.Decode(value, binary.LittleEndian, &x.summary)
+	case prefix == prefixDigests && len(key) == 5 && key[4] < KindCount && len(value)%encodedDigestBytes == 0:
+		digests := new([BucketCount]Digest)
+		for encoded := range slices.Chunk(value, encodedDigestBytes) {
+			digests[encoded[0]%BucketCount] = Digest{Count: binary.LittleEndian.Uint32(encoded[1:]), Sum: binary.LittleEndian.Uint64(encoded[5:])}
+		}
+		x.getOrAddGroup(binary.BigEndian.Uint32(key)).digests[key[4]] = digests
+	case prefix == prefixReplica && len(key) == videoid.EncodedBytes && len(value) == 4:
+		x.replicas[videoid.ID(key)] = binary.LittleEndian.Uint32(value)
+	case prefix == prefixSegment && len(key) == 4:
+		segment := &segmentState{}
+		_, err = binary.Decode(value, binary.LittleEndian, &segment.segmentUsage)
+		x.segments[binary.BigEndian.Uint32(key)] = segment
+		x.liveBytes += segment.LiveBytes
+		x.allocatedBytes += segment.getAllocatedBytes()
+	default:
+		return false
+	}
+	return err == nil
+}

@@ -1,0 +1,263 @@
+package blobstore_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+type workloadStep func(blobstore.Store) error
+
+// buildWorkload exercises every kind of write, and returns the keys that it touches.
+func buildWorkload() (steps []workloadStep, keys []blobstore.Key) {
+	put := func(records ...blobstore.Record) workloadStep {
+		keys = append(keys, storetest.ListKeys(records)...)
+		return func(store blobstore.Store) error { return errors.Join(store.Put(records)...) }
+	}
+	drop := func(records ...blobstore.Record) workloadStep {
+		return func(store blobstore.Store) error {
+			if h, isDisk := store.(*harness); isDisk {
+				h.dropStepCount++
+			}
+			return store.Drop(storetest.ListKeys(records))
+		}
+	}
+	reclaim := func(store blobstore.Store) error {
+		if h, isDisk := store.(*harness); isDisk {
+			return h.ReclaimSpace()
+		}
+		return nil
+	}
+	replicas := storetest.NewRecords(0, 4, blobstore.KindReplica, 9000)
+	fragments := storetest.NewRecords(0, 4, blobstore.KindFragment, 5000)
+	large := storetest.NewLargeReplica(10, 10_000)
+	keys = append(keys, large.Key)
+	return []workloadStep{
+		put(replicas...), put(fragments...),
+		func(store blobstore.Store) error { return storetest.StageRecord(store, large) },
+		put(storetest.NewRecords(0, 3, blobstore.KindMark, 0)...),
+		drop(replicas[0]), reclaim,
+		put(storetest.NewRecord(1, blobstore.KindTombstone, 0)),
+		put(storetest.NewRecord(2, blobstore.KindFragment, 6000)), reclaim,
+		drop(large, replicas[2]), reclaim,
+	}, keys
+}
+
+// buildModels returns the expected content before each step and after the last.
+func buildModels(t *testing.T, steps []workloadStep) []*memorystore.Store {
+	models := []*memorystore.Store{memorystore.New(memorystore.Options{})}
+	for _, step := range steps {
+		next := models[len(models)-1].Clone(memorystore.Options{})
+		storetest.ExpectError(t, step(next), nil)
+		models = append(models, next)
+	}
+	return models
+}
+
+// expectOneOf checks that each record is as in one of the models, and that the inventory agrees with the records.
+func expectOneOf(t *testing.T, store blobstore.Store, keys []blobstore.Key, models ...*memorystore.Store) {
+	t.Helper()
+	observed := memorystore.New(memorystore.Options{})
+	for _, key := range keys {
+		actual, actualErr := store.Read(key, 0, 0, -1)
+		if !slices.ContainsFunc(models, func(model *memorystore.Store) bool {
+			expected, expectedErr := model.Read(key, 0, 0, -1)
+			return errors.Is(actualErr, expectedErr) && bytes.Equal(actual, expected)
+		}) {
+			t.Fatalf("%s: actualBytes=%d actualError=%v matches no model", key.GetLabel(), len(actual), actualErr)
+		}
+		if actualErr == nil {
+			storetest.PutRecords(t, observed, blobstore.Record{Key: key, Payload: actual})
+		}
+	}
+	expectSameContent(t, store, observed)
+}
+
+func withInjector(inject func(errorfs.Op) error) func(*blobstore.Options) {
+	return func(options *blobstore.Options) {
+		options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(inject))
+	}
+}
+
+func getSampleStride() int {
+	if isRaceBuild {
+		return 23
+	}
+	return 1
+}
+
+func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }
+
+func TestCrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	steps, keys := buildWorkload()
+	models := buildModels(t, steps)
+	type crashImage struct {
+		*vfs.MemFS
+		stepIndex int
+	}
+	var mutex sync.Mutex
+	var images []crashImage
+	var h *harness
+	stepIndex := -1
+	h = newMemoryHarness(t, blobstore.WithResidentLimit(1), withInjector(func(op errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isWrite(op) && stepIndex >= 0 {
+			for _, unsyncedPercent := range []int{0, 50} {
+				images = append(images, crashImage{h.cloneCrashImage(unsyncedPercent, uint64(len(images))), stepIndex})
+			}
+		}
+		return nil
+	}))
+	setStepIndex := func(index int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		stepIndex = index
+	}
+	for index, step := range steps {
+		setStepIndex(index)
+		h.expectSuccess(step(h))
+	}
+	setStepIndex(-1)
+	if len(images) < 200 {
+		t.Fatalf("imageCount=%d: the workload has too few crash points", len(images))
+	}
+	for index := 0; index < len(images); index += getSampleStride() {
+		image := images[index]
+		h.restartFrom(image.MemFS)
+		expectOneOf(t, h, keys, models[image.stepIndex], models[image.stepIndex+1])
+		h.expectSuccess(errors.Join(steps[image.stepIndex](h), h.ReclaimSpace()))
+		expectSameContent(t, h, models[image.stepIndex+1])
+	}
+}
+
+// TestErrorAtEveryWrite fails one file operation at a time, MANIFEST writes included. Whatever was
+// acknowledged must be there once the disk works again.
+func TestErrorAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	steps, keys := buildWorkload()
+	models := buildModels(t, steps)
+	for _, injectedErr := range []error{syscall.EIO, syscall.ENOSPC} {
+		for failingIndex, isReached := int64(1), true; isReached; failingIndex += int64(getSampleStride()) {
+			var remainingCount atomic.Int64
+			var isFastIndexError atomic.Bool
+			h := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+				// A failed Close in errorfs leaks the file, which MemFS reports by a panic.
+				if isWrite(op) && op.Kind != errorfs.OpFileClose && remainingCount.Add(-1) == 0 {
+					isFastIndexError.Store(strings.Contains(op.Path, "/fast/index"))
+					return fmt.Errorf("path=%q: %w", op.Path, injectedErr)
+				}
+				return nil
+			}))
+			remainingCount.Store(failingIndex)
+			stepIndex, stepErr, isDrop := -1, error(nil), false
+			for stepIndex+1 < len(steps) && remainingCount.Load() > 0 {
+				stepIndex++
+				h.dropStepCount = 0
+				stepErr = steps[stepIndex](h)
+				isDrop = h.dropStepCount > 0
+			}
+			isReached = remainingCount.Swap(0) <= 0
+			// An error in Pebble's background work can fail a volume just before a Drop, which then ignores
+			// that volume's records. The workload drops only replicas, which are on the fast volume.
+			mayIgnoreDrop := isDrop && isFastIndexError.Load() && h.GetUsage().Fast.FailedVolumeCount == 1
+			h.crashAndRestart()
+			if stepErr != nil || !isReached || mayIgnoreDrop {
+				expectOneOf(t, h, keys, models[stepIndex], models[stepIndex+1])
+			} else {
+				expectOneOf(t, h, keys, models[stepIndex+1])
+			}
+			h.expectSuccess(h.Close())
+		}
+	}
+}
+
+func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
+	var isFailing atomic.Bool
+	losses := make(chan []blobstore.Key, 1)
+	h := newMemoryHarness(t, func(options *blobstore.Options) { options.OnLoss = func(keys []blobstore.Key) { losses <- keys } },
+		withInjector(func(op errorfs.Op) error {
+			if isFailing.Load() && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "capacity") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	replica, fragments := storetest.NewRecord(1, blobstore.KindReplica, 100), storetest.NewRecords(1, 2, blobstore.KindFragment, 100)
+	storetest.PutRecords(t, h, replica, fragments[0])
+	h.expectSuccess(h.SetValue("name", []byte("value")))
+
+	isFailing.Store(true)
+	storetest.ExpectError(t, h.Put(fragments[1:])[0], blobstore.ErrUnavailable)
+	isFailing.Store(false)
+	storetest.ExpectError(t, h.Put(fragments[1:])[0], blobstore.ErrUnavailable) // A later fsync would prove nothing.
+	if keys, usage := <-losses, h.GetUsage(); keys != nil || usage.Capacity.FailedVolumeCount != 1 || usage.FragmentCount != 0 {
+		t.Errorf("lostKeys=%v usage=%+v, expected one failed volume", keys, usage)
+	}
+	h.expectValue("")
+	h.expectMissing(fragments...)
+	storetest.ExpectRecords(t, h, replica)
+	storetest.PutRecords(t, h, storetest.NewRecord(5, blobstore.KindTombstone, 0))
+}
+
+func TestReadErrorFailsVolumeAndDeletesNothing(t *testing.T) {
+	var injectedErr atomic.Pointer[syscall.Errno]
+	h := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+		if err := injectedErr.Load(); err != nil && op.Kind == errorfs.OpFileReadAt {
+			return *err
+		}
+		return nil
+	}))
+	record := storetest.NewRecord(1, blobstore.KindFragment, 100)
+	storetest.PutRecords(t, h, record)
+	for expectedFailedCount, errno := range []syscall.Errno{syscall.ENOMEM, syscall.EIO} {
+		injectedErr.Store(&errno)
+		storetest.ExpectError(t, h.Verify(record.Key), blobstore.ErrUnavailable)
+		if actualCount := h.GetUsage().Capacity.FailedVolumeCount; actualCount != expectedFailedCount {
+			t.Errorf("errno=%v actualFailedCount=%d expectedFailedCount=%d", errno, actualCount, expectedFailedCount)
+		}
+	}
+	h.expectSuccess(h.Drop([]blobstore.Key{record.Key})) // Drop ignores a failed volume.
+	h.crashAndRestart()
+	storetest.ExpectRecords(t, h, record)
+}
+
+func TestGroupCommitSharesOneSync(t *testing.T) {
+	const writerCount = 8
+	var syncCount atomic.Int64
+	var h *harness
+	h = newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".segment") && syncCount.Add(1) == 1 {
+			testsupport.WaitUntil(t, time.Minute, "the other writers are queued", func() bool { return h.CountQueuedRecords() == 2*(writerCount-1) })
+		}
+		return nil
+	}))
+	var writers sync.WaitGroup
+	for index := range writerCount {
+		writers.Go(func() {
+			if err := errors.Join(h.Put(storetest.NewRecords(2*index, 2, blobstore.KindFragment, 550))...); err != nil {
+				t.Error(err)
+			}
+		})
+		testsupport.WaitUntil(t, time.Minute, "the first writer syncs", func() bool { return syncCount.Load() > 0 })
+	}
+	writers.Wait()
+	if actualCount := syncCount.Load(); actualCount != 2 {
+		t.Errorf("actualSyncCount=%d expectedSyncCount=2", actualCount)
+	}
+}

@@ -1,0 +1,235 @@
+package blobstore
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// maxResidentEntryCount is the size up to which the indexes of one disk class are also kept in memory,
+// in 64 MiB. That covers a production fast volume, and spares its lookups Pebble's 3 microseconds.
+const maxResidentEntryCount = 750_000
+
+// index maps the videos of one volume to their records, and keeps the totals derived from them.
+// Every change stamps its subject with the current version; a checkpoint persists what is newer
+// than checkpointVersion.
+type index struct {
+	mutex sync.RWMutex
+	// While isResident is set, entries holds every entry. Otherwise it holds those, empty ones
+	// included, that have changed since the last checkpoint.
+	isResident    bool
+	entries       entryTable
+	residentLimit int
+	database      *database
+
+	version           uint64
+	checkpointVersion uint64
+	summary           summary
+	groups            map[uint32]*groupState
+	segments          map[uint32]*segmentState
+	replicas          map[videoid.ID]uint32 // every replica of the volume, with its blob number
+
+	liveBytes, allocatedBytes int64 // sums over segments
+	tailRecordCount           int64 // records since the last checkpoint
+	tailBytes                 int64
+
+	// Work for reclamation. It is not persisted: Open derives it again.
+	deadBlobs       []uint32
+	deadExtents     []location
+	garbageSegments map[uint32]struct{}
+}
+
+// summary is the fixed-size part of a checkpoint.
+type summary struct {
+	LogEnd       position // the index reflects exactly the records before this position
+	LastFile     uint32   // highest segment or blob number ever used
+	RecordCounts [KindCount]int64
+	PayloadBytes [KindCount]int64
+	BlobBytes    int64
+	// NeedsReconciliation is set while the volume may conflict with another one anywhere in its index.
+	NeedsReconciliation bool
+}
+
+type groupState struct {
+	version uint64
+	digests [KindCount]*[BucketCount]Digest // nil for a kind that the group never had
+	changes []change                        // newer than the database, oldest first; elements are never modified
+}
+
+type change struct {
+	id         videoid.ID
+	hadReplica bool // the video had a replica before the change
+	entry      locations
+}
+
+func newIndex(database *database, residentLimit int) *index {
+	return &index{
+		database: database, version: 1, residentLimit: residentLimit,
+		groups: map[uint32]*groupState{}, segments: map[uint32]*segmentState{},
+		replicas: map[videoid.ID]uint32{}, garbageSegments: map[uint32]struct{}{},
+	}
+}
+
+func (group *groupState) countBucketVideos(bucket int) (videoCount uint32) {
+	for _, digests := range group.digests {
+		if digests != nil {
+			videoCount += digests[bucket].Count
+		}
+	}
+	return videoCount
+}
+
+func (group *groupState) isEmpty() bool {
+	for bucket := range BucketCount {
+		if group.countBucketVideos(bucket) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// appendEntry appends the records of a video to destination.
+func (x *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+	if entry, isKnown := x.appendEntryFromMemory(destination, id); isKnown {
+		return entry, nil
+	}
+	return x.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+}
+
+// prefetchEntries speeds up the lookups of ids that follow.
+func (x *index) prefetchEntries(ids []videoid.ID) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	x.entries.inline.Prefetch(len(ids), func(index int) *videoid.ID { return &ids[index] })
+}
+
+func (x *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, isKnown bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if entry, isFound := x.entries.appendEntry(destination, id); isFound || x.isResident {
+		return entry, true
+	}
+	if group := x.groups[id.GetGroup()]; group == nil || group.countBucketVideos(id.GetBucket()) == 0 {
+		return destination, true
+	}
+	// A fast volume normally holds nothing but replicas, so it answers a miss without the database.
+	if counts := &x.summary.RecordCounts; counts[KindFragment]+counts[KindMark]+counts[KindTombstone] == 0 {
+		_, hasReplica := x.replicas[*id]
+		return destination, !hasReplica
+	}
+	return destination, false
+}
+
+type videoEntry struct {
+	id    videoid.ID
+	entry locations
+}
+
+func compareIDs(a, b *videoid.ID) int {
+	if order := cmp.Compare(getIDPrefix(a), getIDPrefix(b)); order != 0 {
+		return order
+	}
+	return bytes.Compare(a[:], b[:])
+}
+
+// getIDPrefix returns the bytes that decide most comparisons: the group and 24 random bits.
+func getIDPrefix(id *videoid.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// listEntries returns the first limit entries with after < ID < before. Both bounds delimit one group.
+func (x *index) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
+	changes := map[videoid.ID]locations{}
+	x.mutex.RLock()
+	if state := x.groups[group]; state != nil {
+		for position := range state.changes {
+			if changed := &state.changes[position]; compareIDs(&after, &changed.id) < 0 && compareIDs(&changed.id, &before) < 0 {
+				changes[changed.id] = changed.entry
+			}
+		}
+	}
+	x.mutex.RUnlock()
+
+	var entries []videoEntry
+	lower, upper := append(encodeVideoKey(prefixEntry, &after), 0), encodeVideoKey(prefixEntry, &before)
+	// Each change can hide one stored entry.
+	err := x.database.scanRange(lower, upper, limit+len(changes), func(key, value []byte) error {
+		id := videoid.ID(key[1:])
+		if _, isChanged := changes[id]; isChanged {
+			return nil
+		}
+		entry, err := locations(nil).appendDecoded(value)
+		entries = append(entries, videoEntry{id, entry})
+		return err
+	})
+	for id, entry := range changes {
+		if len(entry) > 0 {
+			entries = append(entries, videoEntry{id, entry})
+		}
+	}
+	if len(changes) > 0 {
+		slices.SortFunc(entries, func(a, b videoEntry) int { return compareIDs(&a.id, &b.id) })
+	}
+	return entries[:min(limit, len(entries))], err
+}
+
+func (x *index) listGroups() []uint32 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(x.groups)), func(group uint32) bool { return x.groups[group].isEmpty() })
+}
+
+func (x *index) appendReplicaIDs(ids []videoid.ID) []videoid.ID {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return slices.AppendSeq(ids, maps.Keys(x.replicas))
+}
+
+func (x *index) addDigests(total *[BucketCount]Digest, group uint32, kind Kind) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if state := x.groups[group]; state != nil && state.digests[kind] != nil {
+		for bucket, digest := range state.digests[kind] {
+			total[bucket].Count += digest.Count
+			total[bucket].Sum += digest.Sum
+		}
+	}
+}
+
+// volumeUsage includes blob files.
+type volumeUsage struct {
+	summary
+	liveBytes, allocatedBytes  int64
+	tailRecordCount, tailBytes int64
+	hasGarbage                 bool
+}
+
+func (x *index) getUsage() volumeUsage {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return volumeUsage{
+		summary: x.summary, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
+		liveBytes: x.liveBytes + x.summary.BlobBytes, allocatedBytes: x.allocatedBytes + x.summary.BlobBytes,
+		hasGarbage: len(x.garbageSegments) > 0,
+	}
+}
+
+// allocateFile returns an unused segment or blob number.
+func (x *index) allocateFile() uint32 {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.summary.LastFile++
+	return x.summary.LastFile
+}
+
+func (x *index) setNeedsReconciliation(isNeeded bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.summary.NeedsReconciliation != isNeeded {
+		x.summary.NeedsReconciliation = isNeeded
+		x.tailRecordCount++ // makes a checkpoint due
+	}
+}

@@ -1,0 +1,161 @@
+package blobstore
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// maxListCount stands for no limit, and cannot overflow in additions.
+const maxListCount = math.MaxInt32
+
+// ListEntries implements Store.
+func (s *DiskStore) ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error) {
+	if start := videoid.GetBucketStart(group, 0); compareIDs(&after, &start) < 0 {
+		after = start
+	}
+	return s.listRange(group, after, getBucketEnd(group, BucketCount-1), min(max(limit, 0), maxListCount))
+}
+
+// ListBucket implements Store.
+func (s *DiskStore) ListBucket(group uint32, bucket int) ([]Entry, error) {
+	if bucket < 0 || bucket >= BucketCount {
+		return nil, fmt.Errorf("%w: bucket=%d bucketCount=%d", ErrInvalid, bucket, BucketCount)
+	}
+	return s.listRange(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
+}
+
+// getBucketEnd returns a value above every ID of the bucket and below every ID of later ones.
+func getBucketEnd(group uint32, bucket int) videoid.ID {
+	if group == math.MaxUint32 && bucket == BucketCount-1 {
+		return videoid.ID{math.MaxUint8}
+	}
+	return videoid.GetBucketStart(group, bucket+1)
+}
+
+func (s *DiskStore) listRange(group uint32, after, before videoid.ID, limit int) ([]Entry, error) {
+	set, err := s.getVolumes()
+	if err != nil || compareIDs(&after, &before) >= 0 {
+		return nil, err
+	}
+	listed, err := set.listEntries(group, after, before, limit)
+	if err != nil {
+		return nil, err
+	}
+	var entries []Entry
+	for index := range listed {
+		if index == 0 || listed[index].id != listed[index-1].id {
+			entries = append(entries, Entry{ID: listed[index].id})
+		}
+		listed[index].entry.addFlags(&entries[len(entries)-1])
+	}
+	return entries[:min(limit, len(entries))], nil
+}
+
+// listEntries returns up to limit entries from each healthy volume, sorted by ID.
+func (set *volumeSet) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
+	var merged []videoEntry
+	for _, v := range set.listHealthy() {
+		listed, err := v.index.listEntries(group, after, before, limit)
+		if err == nil {
+			merged = mergeEntries(merged, listed)
+		} else if err := v.ignoreFailure(err); err != nil {
+			return nil, err
+		}
+	}
+	return merged, nil
+}
+
+func mergeEntries(left, right []videoEntry) []videoEntry {
+	if len(left) == 0 {
+		return right
+	}
+	merged := make([]videoEntry, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if compareIDs(&left[0].id, &right[0].id) > 0 {
+			left, right = right, left
+		}
+		merged, left = append(merged, left[0]), left[1:]
+	}
+	return append(append(merged, left...), right...)
+}
+
+// ListReplicas implements Store.
+func (s *DiskStore) ListReplicas() ([]Entry, error) {
+	set, err := s.getVolumes()
+	if err != nil {
+		return nil, err
+	}
+	var ids []videoid.ID
+	for _, v := range set.listHealthy() {
+		ids = v.index.appendReplicaIDs(ids)
+	}
+	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
+	var entries []Entry
+	for _, id := range slices.Compact(ids) {
+		entry, err := s.GetEntry(id)
+		if err != nil {
+			return nil, err
+		}
+		if entry.HasReplica {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, nil
+}
+
+// ListGroups implements Store.
+func (s *DiskStore) ListGroups() []uint32 { return s.volumes.Load().listGroups() }
+
+func (set *volumeSet) listGroups() (groups []uint32) {
+	for _, v := range set.listHealthy() {
+		groups = append(groups, v.index.listGroups()...)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// GetDigests implements Store.
+func (s *DiskStore) GetDigests(group uint32, kind Kind) (digests [BucketCount]Digest) {
+	for _, v := range s.volumes.Load().volumes {
+		if v.isHealthy() && kind < KindCount {
+			v.index.addDigests(&digests, group, kind)
+		}
+	}
+	return digests
+}
+
+// GetUsage implements Store. LimitBytes excludes failed volumes, and AllocatedBytes excludes the index.
+func (s *DiskStore) GetUsage() (usage Usage) {
+	for _, v := range s.volumes.Load().volumes {
+		class := &usage.Capacity
+		if v.Class == classFast {
+			class = &usage.Fast
+		}
+		class.VolumeCount++
+		if !v.isHealthy() {
+			class.FailedVolumeCount++
+			continue
+		}
+		own := v.index.getUsage()
+		class.LiveBytes += own.liveBytes
+		class.AllocatedBytes += own.allocatedBytes + v.space.pendingBytes.Load()
+		class.LimitBytes += v.space.limitBytes
+		usage.ReplicaCount += own.RecordCounts[KindReplica]
+		usage.FragmentCount += own.RecordCounts[KindFragment]
+		usage.TombstoneCount += own.RecordCounts[KindTombstone]
+		usage.ReplicaBytes += own.PayloadBytes[KindReplica]
+		usage.FragmentBytes += own.PayloadBytes[KindFragment]
+	}
+	return usage
+}
+
+// ListHealthyDirectories returns the directories of the volumes that are serving.
+func (s *DiskStore) ListHealthyDirectories() (paths []string) {
+	for _, v := range s.volumes.Load().listHealthy() {
+		paths = append(paths, v.path)
+	}
+	return paths
+}

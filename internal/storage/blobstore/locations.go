@@ -1,0 +1,131 @@
+package blobstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// location describes one live record.
+type location struct {
+	position
+	payloadBytes uint32
+	profile      uint32
+	blob         uint32 // number of the blob file that holds the payload; 0 if it follows the header
+	kind         Kind
+	fragment     uint8
+}
+
+func (l location) getKey(id videoid.ID) Key { return Key{ID: id, Kind: l.kind, Fragment: l.fragment} }
+
+// getHeader returns the header that stores this record.
+func (l location) getHeader(id videoid.ID) header {
+	if l.blob != 0 {
+		return header{Key: l.getKey(id), action: actionLink, argument: l.blob, length: l.payloadBytes}
+	}
+	return header{Key: l.getKey(id), action: actionPut, argument: l.profile, length: l.payloadBytes}
+}
+
+// getSegmentBytes returns the space that the record takes in its segment.
+func (l location) getSegmentBytes() int64 {
+	return headerBytes + getStoredBytes(int64(l.payloadBytes)) - l.getBlobBytes()
+}
+
+func (l location) getBlobBytes() int64 {
+	if l.blob == 0 {
+		return 0
+	}
+	return getStoredBytes(int64(l.payloadBytes))
+}
+
+// locations is the index entry of one video on one volume. A published slice is never modified.
+type locations []location
+
+func (entry locations) findRecord(kind Kind, fragment uint8) (location, bool) {
+	for _, candidate := range entry {
+		if candidate.kind == kind && candidate.fragment == fragment {
+			return candidate, true
+		}
+	}
+	return location{}, false
+}
+
+func (entry locations) hasKind(kind Kind) bool {
+	return slices.ContainsFunc(entry, func(candidate location) bool { return candidate.kind == kind })
+}
+
+// applyRecord returns the entry after a log record. Commit and replay share it, so they cannot disagree.
+func (entry locations) applyRecord(record *header, at position) locations {
+	added := location{position: at, kind: record.Kind, fragment: record.Fragment, payloadBytes: record.length}
+	switch {
+	case record.action == actionDrop:
+		// An earlier copy goes too: replay skips the target if its bytes are already reclaimed.
+		return slices.DeleteFunc(slices.Clone(entry), func(old location) bool {
+			return old.kind == record.Kind && old.fragment == record.Fragment && !record.getDropTarget().isBefore(old.position)
+		})
+	case record.action == actionVoid, record.Kind != KindTombstone && entry.hasKind(KindTombstone):
+		return entry
+	case record.action == actionLink:
+		added.blob = record.argument
+	default:
+		added.profile = record.argument
+	}
+	updated := make(locations, 0, len(entry)+1)
+	for _, old := range entry {
+		if added.kind != KindTombstone && (old.kind != added.kind || old.fragment != added.fragment) {
+			updated = append(updated, old)
+		}
+	}
+	return append(updated, added)
+}
+
+// addFlags merges the records into result.
+func (entry locations) addFlags(result *Entry) {
+	for _, record := range entry {
+		switch record.kind {
+		case KindReplica:
+			result.HasReplica = true
+		case KindFragment:
+			result.Fragments |= 1 << record.fragment
+		case KindMark:
+			result.IsCommitted = true
+		case KindTombstone:
+			result.IsDeleted = true
+		}
+	}
+	if result.IsDeleted {
+		*result = Entry{ID: result.ID, IsDeleted: true}
+	}
+}
+
+// appendEncoded writes, per record, one byte (kind<<6 | fragment index) and five unsigned varints:
+// segment, offset, payload bytes, profile, blob number.
+func (entry locations) appendEncoded(destination []byte) []byte {
+	for _, record := range entry {
+		destination = append(destination, byte(record.kind)<<6|record.fragment)
+		for _, field := range [...]uint32{record.Segment, record.Offset, record.payloadBytes, record.profile, record.blob} {
+			destination = binary.AppendUvarint(destination, uint64(field))
+		}
+	}
+	return destination
+}
+
+// appendDecoded is the inverse of appendEncoded.
+func (entry locations) appendDecoded(source []byte) (locations, error) {
+	for len(source) > 0 {
+		record := location{kind: Kind(source[0] >> 6), fragment: source[0] % MaxFragmentCount}
+		source = source[1:]
+		for _, field := range [...]*uint32{&record.Segment, &record.Offset, &record.payloadBytes, &record.profile, &record.blob} {
+			value, byteCount := binary.Uvarint(source)
+			if byteCount <= 0 || value > math.MaxUint32 {
+				return nil, fmt.Errorf("decode entry: remainingBytes=%d: %w", len(source), errIndexCorrupt)
+			}
+			*field, source = uint32(value), source[byteCount:]
+		}
+		entry = append(entry, record)
+	}
+	return entry, nil
+}

@@ -1,0 +1,73 @@
+package memorystore
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+var errStagingEnded = fmt.Errorf("%w: the staged replica is already committed or aborted", blobstore.ErrInvalid)
+
+type stagedReplica struct {
+	store *Store
+
+	mutex  sync.Mutex
+	pieces map[int64][]byte // by offset; nil after Commit or Abort
+}
+
+// StageReplica implements blobstore.Store.
+func (s *Store) StageReplica() (blobstore.Staged, error) {
+	if err := s.checkRunning(); err != nil {
+		return nil, err
+	}
+	return &stagedReplica{store: s, pieces: map[int64][]byte{}}, nil
+}
+
+// WriteAt implements blobstore.Staged.
+func (r *stagedReplica) WriteAt(data []byte, offset int64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.pieces == nil:
+		return errStagingEnded
+	case offset < 0 || offset%videoid.ChunkBytes != 0 || offset > blobstore.MaxPayloadBytes-int64(len(data)):
+		return fmt.Errorf("write staged replica: %w: offset=%d length=%d", blobstore.ErrInvalid, offset, len(data))
+	case len(data) > 0:
+		r.pieces[offset] = slices.Clone(data)
+	}
+	return r.store.checkRunning()
+}
+
+// Commit implements blobstore.Staged.
+func (r *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
+	pieces := r.takePieces()
+	if pieces == nil {
+		return errStagingEnded
+	}
+	pieceBytes := map[int64]int64{}
+	for offset, data := range pieces {
+		pieceBytes[offset] = int64(len(data))
+	}
+	if err := blobstore.CheckStagedPieces(pieceBytes, id, len(trailer)); err != nil {
+		return err
+	}
+	payload := make([]byte, id.GetSizeBytes())
+	for offset, data := range pieces {
+		copy(payload[offset:], data)
+	}
+	return r.store.Put([]blobstore.Record{{Key: blobstore.Key{ID: id}, Payload: append(payload, trailer...)}})[0]
+}
+
+// Abort implements blobstore.Staged.
+func (r *stagedReplica) Abort() { r.takePieces() }
+
+func (r *stagedReplica) takePieces() map[int64][]byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	pieces := r.pieces
+	r.pieces = nil
+	return pieces
+}

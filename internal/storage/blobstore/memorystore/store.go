@@ -1,0 +1,350 @@
+// Package memorystore is a blobstore.Store in memory, with fault injection, for simulations.
+//
+// It behaves like a store with one healthy, unlimited volume per class, and passes the same
+// conformance suite. Every completed write is durable. It starts no goroutine and uses no clock or
+// randomness, so it is deterministic.
+package memorystore
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+// limitBytes is the size that GetUsage reports for each class.
+const limitBytes = 1 << 40
+
+var errCrashed = fmt.Errorf("store has crashed: %w", blobstore.ErrUnavailable)
+
+// Options configures a Store. Both functions may be nil, and are called without locks.
+type Options struct {
+	// OnLoss is blobstore.Options.OnLoss.
+	OnLoss func(keys []blobstore.Key)
+	// OnWrite runs before and after every write. An error before it prevents the write, and an error
+	// after it hides its success. OnWrite may block, or call Crash.
+	OnWrite func(Write) error
+}
+
+// Store implements blobstore.Store.
+type Store struct {
+	options Options
+
+	mutex      sync.RWMutex
+	groups     map[uint32]map[videoid.ID][]record // the slices and payloads are immutable
+	values     map[string][]byte
+	usage      blobstore.Usage
+	hasCrashed bool
+}
+
+type record struct {
+	kind      blobstore.Kind
+	fragment  uint8
+	profile   uint32
+	payload   []byte
+	isCorrupt bool
+}
+
+var _ blobstore.Store = (*Store)(nil)
+
+// New returns an empty store.
+func New(options Options) *Store {
+	return &Store{options: options, groups: map[uint32]map[videoid.ID][]record{}, values: map[string][]byte{}}
+}
+
+func (s *Store) getRecords(id videoid.ID) []record { return s.groups[id.GetGroup()][id] }
+
+func (s *Store) setRecords(id videoid.ID, records []record) {
+	s.accountRecords(s.getRecords(id), -1)
+	s.accountRecords(records, +1)
+	group := id.GetGroup()
+	if s.groups[group] == nil {
+		s.groups[group] = map[videoid.ID][]record{}
+	}
+	if s.groups[group][id] = records; len(records) == 0 {
+		delete(s.groups[group], id)
+	}
+	if len(s.groups[group]) == 0 {
+		delete(s.groups, group)
+	}
+}
+
+func (s *Store) accountRecords(records []record, sign int64) {
+	for _, stored := range records {
+		switch stored.kind {
+		case blobstore.KindReplica:
+			s.usage.ReplicaCount += sign
+			s.usage.ReplicaBytes += sign * int64(len(stored.payload))
+		case blobstore.KindFragment:
+			s.usage.FragmentCount += sign
+			s.usage.FragmentBytes += sign * int64(len(stored.payload))
+		case blobstore.KindTombstone:
+			s.usage.TombstoneCount += sign
+		}
+	}
+}
+
+func findRecord(records []record, key blobstore.Key) int {
+	return slices.IndexFunc(records, func(stored record) bool { return stored.kind == key.Kind && stored.fragment == key.Fragment })
+}
+
+func isDeleted(records []record) bool {
+	return len(records) > 0 && records[0].kind == blobstore.KindTombstone
+}
+
+func (s *Store) removeRecord(key blobstore.Key) (isRemoved bool) {
+	records := s.getRecords(key.ID)
+	index := findRecord(records, key)
+	if index >= 0 {
+		s.setRecords(key.ID, slices.Concat(records[:index], records[index+1:]))
+	}
+	return index >= 0
+}
+
+// Put implements blobstore.Store.
+func (s *Store) Put(records []blobstore.Record) []error {
+	errs, keys := make([]error, len(records)), make([]blobstore.Key, len(records))
+	for index := range records {
+		keys[index] = records[index].Key
+	}
+	writeErr := s.runWrite(Write{Operation: OperationPut, Keys: keys}, func() {
+		for index := range records {
+			errs[index] = s.putRecord(&records[index])
+		}
+	})
+	for index := range errs {
+		if errs[index] == nil {
+			errs[index] = writeErr
+		}
+	}
+	return errs
+}
+
+func (s *Store) putRecord(added *blobstore.Record) error {
+	if err := added.Validate(); err != nil {
+		return err
+	}
+	var kept []record
+	if added.Kind != blobstore.KindTombstone {
+		if isDeleted(s.getRecords(added.ID)) {
+			return blobstore.ErrDeleted
+		}
+		s.removeRecord(added.Key)
+		kept = slices.Clip(s.getRecords(added.ID))
+	}
+	s.setRecords(added.ID, append(kept, record{kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Clone(added.Payload)}))
+	return nil
+}
+
+func (s *Store) getRecord(key blobstore.Key) (record, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	records := s.getRecords(key.ID)
+	switch index := findRecord(records, key); {
+	case s.hasCrashed:
+		return record{}, errCrashed
+	case index >= 0:
+		return records[index], nil
+	case isDeleted(records):
+		return record{}, blobstore.ErrDeleted
+	default:
+		return record{}, blobstore.ErrNotFound
+	}
+}
+
+// Read implements blobstore.Store.
+func (s *Store) Read(key blobstore.Key, profile uint32, offset, length int64) ([]byte, error) {
+	stored, err := s.getRecord(key)
+	if err != nil {
+		return nil, err
+	}
+	if stored.profile != profile {
+		return nil, blobstore.ErrNotFound
+	}
+	if length, err = blobstore.ResolveRange(int64(len(stored.payload)), offset, length); err != nil {
+		return nil, err
+	}
+	if stored.isCorrupt && length > 0 {
+		return nil, s.reportCorruption(key)
+	}
+	return append([]byte{}, stored.payload[offset:offset+length]...), nil
+}
+
+// Verify implements blobstore.Store.
+func (s *Store) Verify(key blobstore.Key) error {
+	stored, err := s.getRecord(key)
+	if err == nil && stored.isCorrupt {
+		return s.reportCorruption(key)
+	}
+	return err
+}
+
+func (s *Store) reportCorruption(key blobstore.Key) error {
+	if err := s.discardRecord(key, func(stored record) bool { return stored.isCorrupt }); err != nil {
+		return err
+	}
+	return fmt.Errorf("read record: %s: %w", key.GetLabel(), blobstore.ErrCorrupt)
+}
+
+// Discard implements blobstore.Store.
+func (s *Store) Discard(key blobstore.Key) error {
+	if err := key.Validate(); err != nil {
+		return err
+	}
+	return s.discardRecord(key, func(record) bool { return true })
+}
+
+func (s *Store) discardRecord(key blobstore.Key, isCorruptCopy func(record) bool) error {
+	keys, isRemoved := []blobstore.Key{key}, false
+	err := s.runWrite(Write{Operation: OperationDiscard, Keys: keys}, func() {
+		records := s.getRecords(key.ID)
+		if index := findRecord(records, key); index >= 0 && isCorruptCopy(records[index]) {
+			isRemoved = s.removeRecord(key)
+		}
+		if isRemoved && key.Kind == blobstore.KindTombstone {
+			clear(s.values)
+		}
+	})
+	if isRemoved && s.options.OnLoss != nil {
+		s.options.OnLoss(keys)
+	}
+	return err
+}
+
+// Drop implements blobstore.Store.
+func (s *Store) Drop(keys []blobstore.Key) error {
+	for _, key := range keys {
+		if err := key.Validate(); err != nil {
+			return err
+		}
+	}
+	return s.runWrite(Write{Operation: OperationDrop, Keys: keys}, func() {
+		for _, key := range keys {
+			s.removeRecord(key)
+		}
+	})
+}
+
+// GetValue implements blobstore.Store.
+func (s *Store) GetValue(name string) ([]byte, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasCrashed {
+		return nil, errCrashed
+	}
+	return slices.Clone(s.values[name]), nil
+}
+
+// SetValue implements blobstore.Store.
+func (s *Store) SetValue(name string, value []byte) error {
+	return s.runWrite(Write{Operation: OperationSetValue}, func() {
+		if s.values[name] = slices.Clone(value); len(value) == 0 {
+			delete(s.values, name)
+		}
+	})
+}
+
+// GetUsage implements blobstore.Store. It counts payloads only.
+func (s *Store) GetUsage() blobstore.Usage {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	usage := s.usage
+	usage.Fast = blobstore.ClassUsage{LiveBytes: usage.ReplicaBytes, AllocatedBytes: usage.ReplicaBytes, LimitBytes: limitBytes, VolumeCount: 1}
+	usage.Capacity = blobstore.ClassUsage{LiveBytes: usage.FragmentBytes, AllocatedBytes: usage.FragmentBytes, LimitBytes: limitBytes, VolumeCount: 1}
+	return usage
+}
+
+func buildEntry(id videoid.ID, records []record) blobstore.Entry {
+	entry := blobstore.Entry{ID: id, IsDeleted: isDeleted(records)}
+	for _, stored := range records {
+		entry.HasReplica = entry.HasReplica || stored.kind == blobstore.KindReplica
+		entry.IsCommitted = entry.IsCommitted || stored.kind == blobstore.KindMark
+		if stored.kind == blobstore.KindFragment {
+			entry.Fragments |= 1 << stored.fragment
+		}
+	}
+	return entry
+}
+
+// GetEntry implements blobstore.Store.
+func (s *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasCrashed {
+		return blobstore.Entry{ID: id}, errCrashed
+	}
+	return buildEntry(id, s.getRecords(id)), nil
+}
+
+// listMatches returns the sorted entries of the groups that satisfy isMatch.
+func (s *Store) listMatches(groups []uint32, isMatch func(*blobstore.Entry) bool) (entries []blobstore.Entry, err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasCrashed {
+		return nil, errCrashed
+	}
+	for _, group := range groups {
+		for id, records := range s.groups[group] {
+			if entry := buildEntry(id, records); isMatch(&entry) {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b blobstore.Entry) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	return entries, nil
+}
+
+// ListEntries implements blobstore.Store.
+func (s *Store) ListEntries(group uint32, after videoid.ID, limit int) ([]blobstore.Entry, error) {
+	entries, err := s.listMatches([]uint32{group}, func(entry *blobstore.Entry) bool { return bytes.Compare(entry.ID[:], after[:]) > 0 })
+	return entries[:min(max(limit, 0), len(entries))], err
+}
+
+// ListBucket implements blobstore.Store.
+func (s *Store) ListBucket(group uint32, bucket int) ([]blobstore.Entry, error) {
+	if bucket < 0 || bucket >= blobstore.BucketCount {
+		return nil, fmt.Errorf("%w: bucket=%d bucketCount=%d", blobstore.ErrInvalid, bucket, blobstore.BucketCount)
+	}
+	return s.listMatches([]uint32{group}, func(entry *blobstore.Entry) bool { return entry.ID.GetBucket() == bucket })
+}
+
+// ListReplicas implements blobstore.Store.
+func (s *Store) ListReplicas() ([]blobstore.Entry, error) {
+	return s.listMatches(s.ListGroups(), func(entry *blobstore.Entry) bool { return entry.HasReplica })
+}
+
+// ListGroups implements blobstore.Store.
+func (s *Store) ListGroups() []uint32 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(s.groups))
+}
+
+// GetDigests implements blobstore.Store.
+func (s *Store) GetDigests(group uint32, kind blobstore.Kind) (digests [blobstore.BucketCount]blobstore.Digest) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for id, records := range s.groups[group] {
+		if slices.ContainsFunc(records, func(stored record) bool { return stored.kind == kind }) {
+			digests[id.GetBucket()].Count++
+			digests[id.GetBucket()].Sum += id.GetHash()
+		}
+	}
+	return digests
+}
+
+// VerifyAll implements blobstore.Store.
+func (s *Store) VerifyAll(keys []blobstore.Key) []error {
+	errs := make([]error, len(keys))
+	for index, key := range keys {
+		errs[index] = s.Verify(key)
+	}
+	return errs
+}
+
+// Prefetch implements blobstore.Store.
+func (*Store) Prefetch([]videoid.ID) {}

@@ -1,0 +1,106 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// maxReadAttemptCount bounds the retries of a read whose record keeps being moved or replaced.
+const maxReadAttemptCount = 8
+
+// Read implements Store.
+func (s *DiskStore) Read(key Key, profile uint32, offset, length int64) (data []byte, err error) {
+	err = s.withRecord(&key, func(v *volume, record location) (err error) {
+		if record.profile != profile {
+			return ErrNotFound
+		}
+		rangeBytes, err := ResolveRange(int64(record.payloadBytes), offset, length)
+		if err == nil {
+			data, err = v.readRange(&key.ID, record, offset, rangeBytes)
+		}
+		return err
+	})
+	return data, err
+}
+
+// ResolveRange returns the number of bytes that Store.Read returns for a range, or ErrInvalid.
+func ResolveRange(payloadBytes, offset, length int64) (int64, error) {
+	if offset < 0 || offset > payloadBytes || length > payloadBytes-offset {
+		return 0, fmt.Errorf("%w: offset=%d length=%d payloadBytes=%d", ErrInvalid, offset, length, payloadBytes)
+	}
+	if length < 0 {
+		return payloadBytes - offset, nil
+	}
+	return length, nil
+}
+
+// withRecord runs read on the record of key without its lock. Reclamation may free the bytes
+// meanwhile, so ErrCorrupt is reported only if the index still has that very location.
+func (s *DiskStore) withRecord(key *Key, read func(*volume, location) error) error {
+	for range maxReadAttemptCount {
+		holder, record, err := s.findRecord(key)
+		if err != nil {
+			return err
+		}
+		readErr := read(holder, record)
+		if readErr == nil || !errors.Is(readErr, ErrCorrupt) {
+			return readErr
+		}
+		readErr = fmt.Errorf("read record: %s directory=%q: %w", key.GetLabel(), holder.path, readErr)
+		isRemoved, err := s.removeCorruptRecord(*key, readErr, func(v *volume, current location) bool {
+			return v == holder && current == record
+		})
+		if err != nil {
+			return err
+		}
+		if isRemoved {
+			return readErr
+		}
+	}
+	return fmt.Errorf("read record: %s moved during each of %d attempts: %w", key.GetLabel(), maxReadAttemptCount, ErrUnavailable)
+}
+
+func (s *DiskStore) findRecord(key *Key) (*volume, location, error) {
+	set, err := s.getVolumes()
+	if err != nil {
+		return nil, location{}, err
+	}
+	var buffer inlineRecords
+	for rank := range set.volumes {
+		v := set.volumes[set.getSlot(&key.ID, key.Kind, rank)]
+		entry, err := v.appendEntry(buffer[:0], &key.ID)
+		if err != nil {
+			return nil, location{}, err
+		}
+		if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
+			return v, record, nil
+		}
+		if entry.hasKind(KindTombstone) {
+			return nil, location{}, ErrDeleted
+		}
+	}
+	return nil, location{}, ErrNotFound
+}
+
+// GetEntry implements Store.
+func (s *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
+	result := Entry{ID: id}
+	set, err := s.getVolumes()
+	if err != nil {
+		return result, err
+	}
+	var buffer inlineRecords
+	for _, v := range set.volumes {
+		entry, err := v.appendEntry(buffer[:0], &id)
+		if err != nil {
+			return Entry{ID: id}, err
+		}
+		entry.addFlags(&result)
+	}
+	return result, nil
+}
+
+// Prefetch implements Store.
+func (s *DiskStore) Prefetch(ids []videoid.ID) { s.volumes.Load().prefetchEntries(ids) }

@@ -1,0 +1,248 @@
+package blobstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// A segment is a sequence of records without padding. Integers are little-endian.
+//
+//	offset size
+//	     0    1  magic, 0xC7
+//	     1    1  bits 0-1: kind; bits 4-5: action; bit 7: first record of a group commit
+//	     2    1  fragment index
+//	     3    4  argument: profile (put), blob number (link), target segment (drop)
+//	     7    4  length: payload bytes (put, link, void), target offset (drop)
+//	    11   78  video ID
+//	    89    8  tag: XXH64 of the volume secret, the segment number, the offset and bytes 0 to 88
+//	    97       payload (put and void): blocks of up to 4096 bytes, each followed by its CRC-32C
+//
+// Clients never see the secret or a tag, so a payload cannot imitate a header, and a header that is
+// copied elsewhere is invalid there. The CRC of block i starts from seed+i, where the seed is derived
+// from the secret, the position, the key and the profile. A blob file holds blocks only, and its seed
+// is derived from its number, which its link record binds to the key.
+const (
+	headerMagic    = 0xC7
+	idOffset       = 11
+	tagOffset      = idOffset + videoid.EncodedBytes
+	headerBytes    = tagOffset + 8
+	kindMask       = 0x03
+	actionShift    = 4
+	actionMask     = 0x03
+	batchStartFlag = 0x80
+
+	blockBytes       = 4096
+	checksumBytes    = 4
+	storedBlockBytes = blockBytes + checksumBytes
+	// transferBytes bounds the buffer with which a long payload is written or verified.
+	transferBytes = 64 * blockBytes
+
+	secretBytes = 16
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// action is the effect of a record on the index.
+type action uint8
+
+const (
+	actionPut  action = iota // stores the payload that follows the header
+	actionLink               // stores a replica whose payload is in a blob file
+	actionDrop               // removes the record of its key at the target position or before
+	actionVoid               // none: overwrites the header of a dropped record
+)
+
+// position is the address of a record in a volume.
+type position struct{ Segment, Offset uint32 }
+
+func (p position) isBefore(other position) bool {
+	return p.Segment < other.Segment || (p.Segment == other.Segment && p.Offset < other.Offset)
+}
+
+type header struct {
+	Key
+	action       action
+	isBatchStart bool
+	argument     uint32
+	length       uint32
+}
+
+func newPutHeader(record *Record) header {
+	return header{Key: record.Key, action: actionPut, argument: record.Profile, length: uint32(len(record.Payload))}
+}
+
+func newDropHeader(key Key, target position) header {
+	return header{Key: key, action: actionDrop, argument: target.Segment, length: target.Offset}
+}
+
+func (h *header) getDropTarget() position { return position{Segment: h.argument, Offset: h.length} }
+
+// getInlineBytes returns the length of the payload that follows the header.
+func (h *header) getInlineBytes() uint32 {
+	if h.action == actionPut || h.action == actionVoid {
+		return h.length
+	}
+	return 0
+}
+
+// getRecordBytes returns the space that the record takes in its segment.
+func (h *header) getRecordBytes() int64 {
+	return headerBytes + getStoredBytes(int64(h.getInlineBytes()))
+}
+
+// getStoredBytes returns the length of a payload with its block checksums.
+func getStoredBytes(payloadBytes int64) int64 {
+	return payloadBytes + (payloadBytes+blockBytes-1)/blockBytes*checksumBytes
+}
+
+// codec encodes and verifies the records of one volume.
+type codec struct{ secret [secretBytes]byte }
+
+func (c *codec) computeTag(at position, fields []byte) uint64 {
+	var buffer [secretBytes + 8 + tagOffset]byte
+	input := append(buffer[:0], c.secret[:]...)
+	input = binary.LittleEndian.AppendUint32(input, at.Segment)
+	input = binary.LittleEndian.AppendUint32(input, at.Offset)
+	return xxhash.Sum64(append(input, fields...))
+}
+
+func (c *codec) computeInlineSeed(at position, key *Key, profile uint32) uint32 {
+	var buffer [6 + videoid.EncodedBytes]byte
+	fields := binary.LittleEndian.AppendUint32(append(buffer[:0], byte(key.Kind), key.Fragment), profile)
+	return uint32(c.computeTag(at, append(fields, key.ID[:]...)))
+}
+
+func (c *codec) computeBlobSeed(blob uint32) uint32 {
+	return uint32(c.computeTag(position{Segment: blob}, nil))
+}
+
+func (c *codec) appendHeader(destination []byte, h *header, at position) []byte {
+	flags := byte(h.Kind) | byte(h.action)<<actionShift
+	if h.isBatchStart {
+		flags |= batchStartFlag
+	}
+	start := len(destination)
+	destination = append(destination, headerMagic, flags, h.Fragment)
+	destination = binary.LittleEndian.AppendUint32(destination, h.argument)
+	destination = binary.LittleEndian.AppendUint32(destination, h.length)
+	destination = append(destination, h.ID[:]...)
+	return binary.LittleEndian.AppendUint64(destination, c.computeTag(at, destination[start:]))
+}
+
+// parseHeader reports whether source starts with a header that was written at this position.
+func (c *codec) parseHeader(source []byte, at position) (header, bool) {
+	if len(source) < headerBytes || source[0] != headerMagic ||
+		binary.LittleEndian.Uint64(source[tagOffset:]) != c.computeTag(at, source[:tagOffset]) {
+		return header{}, false
+	}
+	return header{
+		Key:          Key{ID: videoid.ID(source[idOffset:tagOffset]), Kind: Kind(source[1] & kindMask), Fragment: source[2]},
+		action:       action(source[1] >> actionShift & actionMask),
+		isBatchStart: source[1]&batchStartFlag != 0,
+		argument:     binary.LittleEndian.Uint32(source[3:]),
+		length:       binary.LittleEndian.Uint32(source[7:]),
+	}, true
+}
+
+// readHeader returns ErrCorrupt unless the segment file has a valid header at the position.
+func (c *codec) readHeader(file io.ReaderAt, at position) (header, error) {
+	buffer := make([]byte, headerBytes)
+	if err := readFull(file, buffer, int64(at.Offset)); err != nil {
+		return header{}, err
+	}
+	parsed, isValid := c.parseHeader(buffer, at)
+	if !isValid {
+		return header{}, fmt.Errorf("invalid header: segment=%d offset=%d: %w", at.Segment, at.Offset, ErrCorrupt)
+	}
+	return parsed, nil
+}
+
+// appendBlocks encodes data, which starts at payloadOffset, a multiple of blockBytes.
+func appendBlocks(destination []byte, seed uint32, payloadOffset int64, data []byte) []byte {
+	for blockIndex := uint32(payloadOffset / blockBytes); len(data) > 0; blockIndex++ {
+		block := data[:min(blockBytes, len(data))]
+		destination = append(destination, block...)
+		destination = binary.LittleEndian.AppendUint32(destination, crc32.Update(seed+blockIndex, castagnoliTable, block))
+		data = data[len(block):]
+	}
+	return destination
+}
+
+// extent describes a payload within a file.
+type extent struct {
+	fileOffset   int64
+	payloadBytes int64
+	seed         uint32
+}
+
+// readRange returns verified payload bytes with one ReadAt. The range must be inside the payload.
+func (e extent) readRange(file io.ReaderAt, offset, length int64) ([]byte, error) {
+	if length == 0 {
+		return []byte{}, nil
+	}
+	firstBlock := offset / blockBytes
+	blockAlignedEnd := min((offset+length+blockBytes-1)/blockBytes*blockBytes, e.payloadBytes)
+	buffer := make([]byte, getStoredBytes(blockAlignedEnd)-firstBlock*storedBlockBytes)
+	if err := readFull(file, buffer, e.fileOffset+firstBlock*storedBlockBytes); err != nil {
+		return nil, err
+	}
+	if err := e.checkBlocks(buffer, firstBlock); err != nil {
+		return nil, err
+	}
+	// The blocks move left over the checksums, within the same buffer.
+	for payloadEnd, start := blockBytes, storedBlockBytes; start < len(buffer); start += storedBlockBytes {
+		payloadEnd += copy(buffer[payloadEnd:], buffer[start:min(start+blockBytes, len(buffer))])
+	}
+	return buffer[offset%blockBytes:][:length:length], nil
+}
+
+// checkBlocks verifies stored, which holds blocks with their checksums from firstBlock on.
+func (e extent) checkBlocks(stored []byte, firstBlock int64) error {
+	for blockIndex := uint32(firstBlock); len(stored) > 0; blockIndex++ {
+		end := min(storedBlockBytes, len(stored)) - checksumBytes
+		expectedChecksum := binary.LittleEndian.Uint32(stored[end:])
+		if actualChecksum := crc32.Update(e.seed+blockIndex, castagnoliTable, stored[:end]); actualChecksum != expectedChecksum {
+			return fmt.Errorf("blockIndex=%d expectedChecksum=%08x actualChecksum=%08x: %w",
+				blockIndex, expectedChecksum, actualChecksum, ErrCorrupt)
+		}
+		stored = stored[end+checksumBytes:]
+	}
+	return nil
+}
+
+// verifyBlocks checks the whole payload with bounded memory.
+func (e extent) verifyBlocks(file io.ReaderAt) error {
+	buffer := acquireBuffer(int(getStoredBytes(min(transferBytes, e.payloadBytes))))
+	defer releaseBuffer(buffer)
+	for offset := int64(0); offset < e.payloadBytes; offset += transferBytes {
+		stored := (*buffer)[:getStoredBytes(min(transferBytes, e.payloadBytes-offset))]
+		if err := readFull(file, stored, e.fileOffset+getStoredBytes(offset)); err != nil {
+			return err
+		}
+		if err := e.checkBlocks(stored, offset/blockBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// errFileDamaged is the ErrCorrupt of a truncated or deleted file, which affects other records too.
+var errFileDamaged = fmt.Errorf("file is truncated or missing: %w", ErrCorrupt)
+
+func readFull(file io.ReaderAt, buffer []byte, offset int64) error {
+	byteCount, err := file.ReadAt(buffer, offset)
+	if byteCount == len(buffer) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("offset=%d expectedBytes=%d actualBytes=%d: %w", offset, len(buffer), byteCount, errFileDamaged)
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package blobstore
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+func appendTestRecord(c *codec, segment []byte, record *Record) []byte {
+	at, h := position{Segment: 1, Offset: uint32(len(segment))}, newPutHeader(record)
+	return appendBlocks(c.appendHeader(segment, &h, at), c.computeInlineSeed(at, &record.Key, record.Profile), 0, record.Payload)
+}
+
+func scanTestSegment(t *testing.T, c *codec, segment []byte) (offsets []uint32) {
+	err := newScanner(c, bytes.NewReader(segment), position{Segment: 1}).scanRecords(func(_ *header, at position) error {
+		offsets = append(offsets, at.Offset)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return offsets
+}
+
+func TestRecordFormatIsStable(t *testing.T) {
+	record := Record{Key: Key{ID: videoid.ID{1, 2, 3}, Kind: KindFragment, Fragment: 5}, Profile: 9, Payload: []byte("abc")}
+	encoded := appendTestRecord(&codec{secret: [secretBytes]byte{7}}, nil, &record)
+	const expected = "c7010509000000030000000102031839f941fbff641c616263c9bfc198"
+	if actual := hex.EncodeToString(slices.Concat(encoded[:idOffset+3], encoded[tagOffset:])); actual != expected {
+		t.Errorf("actual=%s expected=%s", actual, expected)
+	}
+}
+
+func TestBlocksAreBoundToKeyAndPosition(t *testing.T) {
+	c, key := &codec{}, Key{ID: videoid.ID{1}}
+	seed := c.computeInlineSeed(position{1, 0}, &key, 0)
+	stored := appendBlocks(nil, seed, 0, slices.Concat(bytes.Repeat([]byte{1}, blockBytes), bytes.Repeat([]byte{2}, blockBytes)))
+	for name, testCase := range map[string]struct {
+		seed   uint32
+		stored []byte
+	}{
+		"other key":      {c.computeInlineSeed(position{1, 0}, &Key{ID: videoid.ID{2}}, 0), stored},
+		"other profile":  {c.computeInlineSeed(position{1, 0}, &key, 1), stored},
+		"other offset":   {c.computeInlineSeed(position{1, 1}, &key, 0), stored},
+		"swapped blocks": {seed, slices.Concat(stored[storedBlockBytes:], stored[:storedBlockBytes])},
+		"truncated":      {seed, stored[:len(stored)-1]},
+	} {
+		err := extent{payloadBytes: 2 * blockBytes, seed: testCase.seed}.verifyBlocks(bytes.NewReader(testCase.stored))
+		if !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: err=%v, expected ErrCorrupt", name, err)
+		}
+	}
+}
+
+func TestPayloadIsNeverAHeader(t *testing.T) {
+	c, tombstone := &codec{secret: [secretBytes]byte{1}}, header{Key: Key{ID: videoid.ID{1}, Kind: KindTombstone}}
+	// The first imitation has the right position and a guessed secret; the second is a copy of a real header.
+	payload := (&codec{}).appendHeader(nil, &tombstone, position{Segment: 1, Offset: headerBytes})
+	payload = c.appendHeader(payload, &tombstone, position{Segment: 1})
+	segment := appendTestRecord(c, nil, &Record{Payload: payload})
+	neighbourOffset := uint32(len(segment))
+	segment = appendTestRecord(c, segment, &Record{Payload: []byte("neighbour")})
+	segment[idOffset] ^= 1
+	if offsets := scanTestSegment(t, c, segment); !slices.Equal(offsets, []uint32{neighbourOffset}) {
+		t.Errorf("actualOffsets=%v expectedOffset=%d", offsets, neighbourOffset)
+	}
+}
+
+// FuzzScanSegment overwrites part of a segment, and expects every untouched header and no new one.
+func FuzzScanSegment(f *testing.F) {
+	f.Add([]byte("payload"), []byte{0}, uint16(3))
+	f.Add(bytes.Repeat([]byte{headerMagic}, 40_000), bytes.Repeat([]byte{headerMagic}, 300), uint16(40_100))
+	f.Fuzz(func(t *testing.T, payload, damage []byte, damageOffset uint16) {
+		c := &codec{secret: [secretBytes]byte{1}}
+		var original []byte
+		var offsets []uint32
+		for range 3 {
+			offsets, original = append(offsets, uint32(len(original))), appendTestRecord(c, original, &Record{Payload: payload})
+		}
+		damaged := slices.Clone(original)
+		copy(damaged[int(damageOffset)%len(damaged):], damage)
+		for _, offset := range offsets {
+			stored := extent{int64(offset) + headerBytes, int64(len(payload)), c.computeInlineSeed(position{1, offset}, &Key{}, 0)}
+			if actual, err := stored.readRange(bytes.NewReader(damaged), 0, stored.payloadBytes); err == nil && !bytes.Equal(actual, payload) {
+				t.Errorf("offset=%d: wrong bytes passed verification", offset)
+			}
+		}
+		expected := slices.DeleteFunc(offsets, func(offset uint32) bool {
+			return !bytes.Equal(damaged[offset:][:headerBytes], original[offset:][:headerBytes])
+		})
+		if actual := scanTestSegment(t, c, damaged); !slices.Equal(actual, expected) {
+			t.Errorf("actualOffsets=%v expectedOffsets=%v", actual, expected)
+		}
+	})
+}
+
+func FuzzDecodeLocations(f *testing.F) {
+	f.Add(locations{{position: position{1, 300}, kind: KindFragment, fragment: 63, payloadBytes: 550}}.appendEncoded(nil))
+	f.Add([]byte{0, 0xff})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		entry, err := locations(nil).appendDecoded(encoded)
+		if err != nil {
+			return
+		}
+		if again, err := locations(nil).appendDecoded(entry.appendEncoded(nil)); err != nil || !slices.Equal(again, entry) {
+			t.Errorf("actual=%v expected=%v err=%v", again, entry, err)
+		}
+	})
+}

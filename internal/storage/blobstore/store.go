@@ -1,0 +1,196 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	// BucketCount is the number of digests per placement group and record kind.
+	BucketCount = videoid.BucketCount
+	// MaxFragmentCount bounds Key.Fragment, because Entry.Fragments has one bit per index.
+	MaxFragmentCount = 64
+	// MaxPayloadBytes bounds the payload of a record.
+	MaxPayloadBytes = 3 << 29
+)
+
+var (
+	// ErrNotFound reports that no healthy volume holds the record.
+	ErrNotFound = errors.New("record not found")
+	// ErrCorrupt reports bytes that failed verification. The record counts as missing afterwards.
+	ErrCorrupt = errors.New("record is corrupt")
+	// ErrDeleted reports that the video has a tombstone. It is videoid.ErrDeleted.
+	ErrDeleted = videoid.ErrDeleted
+	// ErrFull reports that no healthy volume has space for the record.
+	ErrFull = errors.New("storage is full")
+	// ErrUnavailable reports a failed volume or a closed store.
+	ErrUnavailable = errors.New("storage is unavailable")
+	// ErrInvalid reports a malformed argument, such as a range beyond the payload.
+	ErrInvalid = errors.New("invalid argument")
+	// ErrUnformatted reports a directory without an identity file.
+	ErrUnformatted = errors.New("directory is not formatted")
+	// ErrForeign reports a directory of another cluster, node, class or format version.
+	ErrForeign = errors.New("directory has another identity")
+)
+
+// Kind is the type of a record.
+type Kind uint8
+
+// The record kinds.
+const (
+	KindReplica   Kind = iota // a full copy of a video
+	KindFragment              // one erasure-coded fragment
+	KindMark                  // the stripe is committed; no payload
+	KindTombstone             // the video is deleted; no payload
+
+	// KindCount is the number of record kinds.
+	KindCount = 4
+)
+
+// String returns the name of the kind.
+func (kind Kind) String() string {
+	if kind >= KindCount {
+		return fmt.Sprintf("kind(%d)", uint8(kind))
+	}
+	return [KindCount]string{"replica", "fragment", "mark", "tombstone"}[kind]
+}
+
+// Key names a record. Fragment is 0 unless Kind is KindFragment.
+type Key struct {
+	ID       videoid.ID
+	Kind     Kind
+	Fragment uint8
+}
+
+// Validate returns an error wrapping ErrInvalid if no record can have this key.
+func (key Key) Validate() error {
+	if key.Kind >= KindCount || key.Fragment >= MaxFragmentCount || (key.Fragment != 0 && key.Kind != KindFragment) {
+		return fmt.Errorf("%w: %s", ErrInvalid, key.GetLabel())
+	}
+	return nil
+}
+
+// GetLabel describes the key for logs and errors without revealing the video ID.
+func (key Key) GetLabel() string {
+	return fmt.Sprintf("video=%s kind=%s fragmentIndex=%d", key.ID.GetLabel(), key.Kind, key.Fragment)
+}
+
+// Record is a key with its bytes.
+type Record struct {
+	Key
+	Profile uint32 // opaque to the store: the erasure profile of a fragment
+	Payload []byte
+}
+
+// Validate returns an error wrapping ErrInvalid if the record cannot be stored.
+func (record *Record) Validate() error {
+	if len(record.Payload) > MaxPayloadBytes || (len(record.Payload) > 0 && record.Kind >= KindMark) {
+		return fmt.Errorf("%w: %s payloadBytes=%d", ErrInvalid, record.GetLabel(), len(record.Payload))
+	}
+	return record.Key.Validate()
+}
+
+// Entry lists the fsynced records of one video on healthy volumes.
+type Entry struct {
+	ID          videoid.ID
+	HasReplica  bool
+	IsCommitted bool
+	IsDeleted   bool   // excludes every other record
+	Fragments   uint64 // one bit per fragment index
+}
+
+// HasKind reports whether the video has a record of the kind.
+func (entry *Entry) HasKind(kind Kind) bool {
+	switch kind {
+	case KindReplica:
+		return entry.HasReplica
+	case KindFragment:
+		return entry.Fragments != 0
+	case KindMark:
+		return entry.IsCommitted
+	default:
+		return entry.IsDeleted
+	}
+}
+
+// Digest summarizes the videos of one bucket that have a record of one kind.
+// A video with two fragments counts once.
+type Digest struct {
+	Count uint32
+	Sum   uint64 // wrapping sum of ID.GetHash()
+}
+
+// ClassUsage describes the volumes of one disk class.
+type ClassUsage struct {
+	LiveBytes         int64 // records that the index refers to, with their headers
+	AllocatedBytes    int64 // LiveBytes plus space that is not reclaimed yet
+	LimitBytes        int64
+	VolumeCount       int // configured volumes, failed ones included
+	FailedVolumeCount int
+}
+
+// Usage describes a store. ReplicaBytes and FragmentBytes count payloads.
+type Usage struct {
+	Fast, Capacity ClassUsage
+	ReplicaCount   int64
+	FragmentCount  int64
+	TombstoneCount int64
+	ReplicaBytes   int64
+	FragmentBytes  int64
+}
+
+// Store holds the records of one node. All methods are safe for concurrent use.
+type Store interface {
+	// Put returns one error per record, nil only once the record is fsynced. It is idempotent, and a
+	// different payload replaces the old one. A tombstone removes the video's other records, and
+	// later Puts of them return ErrDeleted. Put does not retain the payloads.
+	Put(records []Record) []error
+	// StageReplica starts a large replica that is streamed before its ID is known.
+	StageReplica() (Staged, error)
+	// Read returns a verified range of a payload, owned by the caller. A negative length reads to
+	// the end, and a range beyond the payload is ErrInvalid. A different profile is ErrNotFound.
+	// A record that returns ErrCorrupt counts as missing from then on, and is reported to OnLoss.
+	Read(key Key, profile uint32, offset, length int64) ([]byte, error)
+	// Verify checks a whole record, with the same errors and consequences as Read.
+	Verify(key Key) error
+	// VerifyAll is Verify for each key, at less cost for small records.
+	VerifyAll(keys []Key) []error
+	// Discard removes a record that the caller proved corrupt, and reports it to OnLoss.
+	Discard(key Key) error
+	// Drop durably removes records. Missing records are ignored, and so are those of a failed volume.
+	Drop(keys []Key) error
+	// GetEntry returns the entry of a video, with zero flags if it has no record.
+	GetEntry(id videoid.ID) (Entry, error)
+	// Prefetch makes the lookups of ids that follow it cheaper. It has no other effect.
+	Prefetch(ids []videoid.ID)
+	// ListEntries returns at most limit entries of a group with IDs above after, in byte order.
+	ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error)
+	// ListBucket returns the entries of one bucket in byte order.
+	ListBucket(group uint32, bucket int) ([]Entry, error)
+	// ListReplicas returns the entries of all videos with a replica in byte order.
+	ListReplicas() ([]Entry, error)
+	// ListGroups returns the groups with any record in ascending order.
+	ListGroups() []uint32
+	// GetDigests returns the inventory digests of a group without I/O.
+	GetDigests(group uint32, kind Kind) [BucketCount]Digest
+	// GetValue returns a value, or nil if it is absent. All values vanish when a volume fails, is
+	// missing or is replaced, and when a tombstone is found corrupt.
+	GetValue(name string) ([]byte, error)
+	// SetValue durably stores a small value. An empty value removes the name.
+	SetValue(name string, value []byte) error
+	// GetUsage returns counters without I/O.
+	GetUsage() Usage
+}
+
+// Staged is a replica under construction. It is invisible until Commit, and a crash removes it.
+type Staged interface {
+	// WriteAt stores data at a multiple of videoid.ChunkBytes. Calls may be concurrent and in any order.
+	WriteAt(data []byte, offset int64) error
+	// Commit fsyncs and publishes the replica with profile 0. Its payload is the id.GetSizeBytes()
+	// written bytes, then trailer. The Staged is unusable afterwards, whatever the result.
+	Commit(id videoid.ID, trailer []byte) error
+	// Abort frees the space. It does nothing after Commit or Abort.
+	Abort()
+}

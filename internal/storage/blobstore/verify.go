@@ -1,0 +1,151 @@
+package blobstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// maxRunGapBytes is the distance up to which reading the bytes between two records is cheaper than a second read.
+const maxRunGapBytes = 4 << 10
+
+// Verify implements Store.
+func (s *DiskStore) Verify(key Key) error { return s.VerifyAll([]Key{key})[0] }
+
+// VerifyAll implements Store. Records that were written together are read together.
+func (s *DiskStore) VerifyAll(keys []Key) []error {
+	errs, isIntact, files := make([]error, len(keys)), make([]bool, len(keys)), reopenedFiles{}
+	defer files.releaseAll()
+	for remaining := s.locateShortRecords(keys); len(remaining) > 0; {
+		run := cutRun(remaining)
+		remaining = remaining[len(run):]
+		if err := run[0].volume.withReopenedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
+			return verifyRun(file, run, keys, isIntact)
+		}); err != nil && !errors.Is(err, ErrCorrupt) {
+			for _, record := range run {
+				errs[record.keyIndex] = err
+			}
+		}
+	}
+	// The rest are long, missing, corrupt or were moved meanwhile.
+	for index := range keys {
+		if key := &keys[index]; !isIntact[index] && errs[index] == nil {
+			errs[index] = s.withRecord(key, func(v *volume, record location) error { return v.verifyRecord(files, &key.ID, record) })
+		}
+	}
+	return errs
+}
+
+// locatedRecord is the record of keys[keyIndex].
+type locatedRecord struct {
+	location
+	volume   *volume
+	keyIndex int
+}
+
+func (record *locatedRecord) getEnd() int64 { return int64(record.Offset) + record.getSegmentBytes() }
+
+// locateShortRecords returns the inline records of at most transferBytes, in the order of their positions.
+func (s *DiskStore) locateShortRecords(keys []Key) []locatedRecord {
+	located := make([]locatedRecord, 0, len(keys))
+	for index := range keys {
+		if v, record, err := s.findRecord(&keys[index]); err == nil && record.blob == 0 && record.getSegmentBytes() <= transferBytes {
+			located = append(located, locatedRecord{record, v, index})
+		}
+	}
+	slices.SortFunc(located, func(a, b locatedRecord) int {
+		if a.volume != b.volume {
+			return cmp.Compare(a.volume.path, b.volume.path)
+		}
+		return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Offset, b.Offset))
+	})
+	return located
+}
+
+// cutRun returns the first records that one read of at most transferBytes covers.
+func cutRun(records []locatedRecord) []locatedRecord {
+	first := &records[0]
+	for index := 1; index < len(records); index++ {
+		if next := &records[index]; next.volume != first.volume || next.Segment != first.Segment ||
+			int64(next.Offset) > records[index-1].getEnd()+maxRunGapBytes || next.getEnd() > int64(first.Offset)+transferBytes {
+			return records[:index]
+		}
+	}
+	return records
+}
+
+// verifyRun sets isIntact[keyIndex] for each record of the run whose header and payload are correct.
+func verifyRun(file io.ReaderAt, run []locatedRecord, keys []Key, isIntact []bool) error {
+	v, start := run[0].volume, int64(run[0].Offset)
+	buffer := acquireBuffer(int(run[len(run)-1].getEnd() - start))
+	defer releaseBuffer(buffer)
+	if err := readFull(file, *buffer, start); err != nil {
+		return err
+	}
+	for index := range run {
+		record, id := &run[index], &keys[run[index].keyIndex].ID
+		stored := (*buffer)[int64(record.Offset)-start : record.getEnd()-start]
+		actual, isValid := v.codec.parseHeader(stored, record.position)
+		_, payload := v.locatePayload(id, record.location)
+		isIntact[record.keyIndex] = isValid && record.matchesHeader(id, &actual) && payload.checkBlocks(stored[headerBytes:], 0) == nil
+	}
+	return nil
+}
+
+func (l location) matchesHeader(id *videoid.ID, actual *header) bool {
+	expected := l.getHeader(*id)
+	expected.isBatchStart = actual.isBatchStart
+	return *actual == expected
+}
+
+// verifyRecord checks the header and the payload as a restarted process would find them.
+func (v *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
+	err := v.withReopenedFile(files, fileName{number: record.Segment}, func(file *sharedFile) error {
+		actual, err := v.codec.readHeader(file, record.position)
+		if err == nil && !record.matchesHeader(id, &actual) {
+			return fmt.Errorf("header differs from the index: segment=%d offset=%d: %w", record.Segment, record.Offset, ErrCorrupt)
+		}
+		return err
+	})
+	if err != nil || record.payloadBytes == 0 {
+		return err
+	}
+	name, payload := v.locatePayload(id, record)
+	return v.withReopenedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file) })
+}
+
+// maxReopenedFileCount bounds the descriptors of one verification.
+const maxReopenedFileCount = 16
+
+// reopenedFiles holds the files that one verification has opened, which its records share. Nil shares none.
+type reopenedFiles map[volumeFile]*sharedFile
+
+type volumeFile struct {
+	volume *volume
+	name   fileName
+}
+
+func (files reopenedFiles) releaseAll() {
+	for _, file := range files {
+		file.release()
+	}
+}
+
+func (v *volume) withReopenedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
+	file := files[volumeFile{v, name}]
+	if file == nil {
+		if file, err = v.files.openFile(name); err != nil {
+			return v.handleOpenError(err)
+		}
+		if files != nil && len(files) < maxReopenedFileCount {
+			files[volumeFile{v, name}] = file
+		} else {
+			defer file.release()
+		}
+	}
+	return v.handleError(use(file))
+}

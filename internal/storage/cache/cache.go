@@ -1,0 +1,187 @@
+// Package cache keeps verified chunks in memory, outside the Go heap.
+//
+// The policy is S3-FIFO over segments. A new chunk enters a small probation queue and is readable at
+// once; it moves to the main queue only if it is read again, so a scan displaces nothing.
+// Chunks are packed into shared segments, which avoids both size classes and fragmentation.
+//
+// Invariants:
+//   - Segments, index and ghost table together stay within the capacity, pinned segments included.
+//   - The bytes of a pinned chunk never change, and neither do pages that sendfile gave to a socket.
+//   - Get takes one shared lock of one shard. The cache has no goroutine and no timer.
+package cache
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// ManifestIndex is the chunk index under which a video's manifest is cached.
+const ManifestIndex = -1
+
+const (
+	// entryOverheadBytes is the heap memory of an entry, doubled for the garbage collector's headroom.
+	entryOverheadBytes = 512
+	// minSegmentCount scales packed segments down in a small cache.
+	minSegmentCount = 32
+	// minPackedCount is the number of chunks that always fit in a packed segment. Larger chunks are not packed.
+	minPackedCount = 4
+)
+
+// Cache is a bounded chunk cache. It is safe for concurrent use.
+type Cache struct {
+	shards [shardCount]shard
+
+	packedSegmentBytes int64
+	limitBytes         int64 // bounds usedBytes after Add
+	reserveLimitBytes  int64 // one segment more, for relocation during eviction or the arena's spare slot
+	usedBytes          atomic.Int64
+
+	mutex     sync.Mutex // serializes every change; ordered before the shards' locks
+	arena     *arena     // nil if the cache is disabled
+	probation queue
+	main      queue
+	ghosts    ghostTable
+	isClosed  bool
+}
+
+// New returns a cache that commits memory as it fills, up to capacityBytes. Zero disables it.
+func New(capacityBytes int64) (*Cache, error) {
+	if capacityBytes < 0 {
+		return nil, fmt.Errorf("create cache: capacityBytes=%d is negative", capacityBytes)
+	}
+	cache := &Cache{ghosts: ghostTable{windowBytes: capacityBytes}}
+	for shardIndex := range cache.shards {
+		cache.shards[shardIndex].buckets = make([]*entry, 1)
+	}
+	cache.packedSegmentBytes = min(slotBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
+	cache.reserveLimitBytes = capacityBytes - cache.ghosts.getGhostCount()*ghostOverheadBytes
+	cache.limitBytes = cache.reserveLimitBytes - cache.packedSegmentBytes
+	if cache.limitBytes <= 0 {
+		return cache, nil
+	}
+	var err error
+	if cache.arena, err = newArena(capacityBytes/(cache.packedSegmentBytes/minPackedCount) + 1); err != nil {
+		return nil, err
+	}
+	return cache, nil
+}
+
+// Get returns a pinned chunk, which the caller must Release. It counts as a read for eviction.
+func (cache *Cache) Get(id videoid.ID, index int) (Chunk, bool) {
+	key := computeKey(&id, index)
+	shard := cache.getShard(key)
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	found := shard.find(key, &id, index)
+	if found == nil {
+		return Chunk{}, false
+	}
+	if found.hitCount.Load() < maxHitCount {
+		found.hitCount.Add(1)
+	}
+	found.segment.referenceCount.Add(1)
+	return Chunk{Data: found.data, segment: found.segment}, true
+}
+
+// Contains reports whether the chunk is cached, without counting as a read.
+func (cache *Cache) Contains(id videoid.ID, index int) bool {
+	key := computeKey(&id, index)
+	shard := cache.getShard(key)
+	shard.mutex.RLock()
+	defer shard.mutex.RUnlock()
+	return shard.find(key, &id, index) != nil
+}
+
+// Add copies a verified chunk into the cache. It does nothing if the chunk is present, is empty,
+// or cannot fit beside the pinned chunks.
+func (cache *Cache) Add(id videoid.ID, index int, data []byte) {
+	if len(data) == 0 || len(data) > slotBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes {
+		return
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	key := computeKey(&id, index)
+	if cache.isClosed || cache.getShard(key).find(key, &id, index) != nil {
+		return
+	}
+	target := &cache.probation
+	if cache.ghosts.contains(key) {
+		target = &cache.main
+	}
+	if destination := cache.reserveSegment(target, len(data)); destination != nil {
+		cache.linkEntry(&entry{id: id, index: int32(index)}, destination, destination.appendData(data))
+	}
+}
+
+// reserveSegment returns a segment of target with sizeBytes free, or nil.
+func (cache *Cache) reserveSegment(target *queue, sizeBytes int) *segment {
+	isPacked := int64(sizeBytes) <= cache.packedSegmentBytes/minPackedCount
+	getNeededBytes := func() int64 {
+		switch {
+		case !isPacked:
+			return entryOverheadBytes + roundUpToPage(int64(sizeBytes))
+		case target.canAppend(sizeBytes):
+			return entryOverheadBytes
+		default:
+			return entryOverheadBytes + cache.packedSegmentBytes
+		}
+	}
+	if !cache.evictUntil(getNeededBytes) {
+		return nil
+	}
+	if isPacked {
+		return cache.openSegment(target, sizeBytes)
+	}
+	created := cache.allocateSegment(roundUpToPage(int64(sizeBytes)), false)
+	target.push(created)
+	return created
+}
+
+// Remove drops the manifest and every chunk of a video. Pinned chunks stay valid until their Release.
+func (cache *Cache) Remove(id videoid.ID) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for index, chunkCount := ManifestIndex, id.GetChunkCount(); index < chunkCount; index++ {
+		key := computeKey(&id, index)
+		if found := cache.getShard(key).find(key, &id, index); found != nil {
+			cache.removeEntry(found)
+		}
+	}
+}
+
+// Clear drops every chunk.
+func (cache *Cache) Clear() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.removeAll()
+}
+
+// Close drops every chunk. The memory is unmapped once the last pinned chunk is released.
+func (cache *Cache) Close() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.isClosed || cache.arena == nil {
+		return
+	}
+	cache.removeAll()
+	cache.isClosed = true
+	if cache.arena.usedCount == 0 {
+		cache.arena.close()
+	}
+}
+
+// GetUsedBytes returns the memory of the cached and the pinned chunks, with their overhead.
+func (cache *Cache) GetUsedBytes() int64 { return cache.usedBytes.Load() }
+
+func (cache *Cache) removeAll() {
+	for shardIndex := range cache.shards {
+		for _, removed := range cache.shards[shardIndex].listEntries() {
+			cache.removeEntry(removed)
+		}
+	}
+}
+
+func (cache *Cache) getShard(key uint64) *shard { return &cache.shards[key%shardCount] }

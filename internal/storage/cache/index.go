@@ -1,0 +1,124 @@
+package cache
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	shardCount = 32
+	// maxHitCount is the number of passes through the main queue that an unread entry survives.
+	maxHitCount = 3
+)
+
+// entry is one cached chunk. A change of segment, data or next holds both Cache.mutex and the shard's lock.
+type entry struct {
+	segment  *segment // nil once the entry is removed
+	data     []byte
+	next     *entry // in its bucket
+	hitCount atomic.Int32
+	index    int32
+	id       videoid.ID
+}
+
+func (entry *entry) getKey() uint64 { return computeKey(&entry.id, int(entry.index)) }
+
+// shard is one part of the index: a chained hash table. A lookup touches three cache lines, and one in
+// a Go map six, most of which a process that shares its core has lost since the previous lookup.
+type shard struct {
+	mutex      sync.RWMutex
+	buckets    []*entry // the length is a power of two
+	entryCount int
+	_          [8]byte // fills the cache line
+}
+
+func computeKey(id *videoid.ID, index int) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return id.GetHash() + uint64(index)*oddMultiplier
+}
+
+func (shard *shard) getBucket(key uint64) **entry {
+	return &shard.buckets[key/shardCount&uint64(len(shard.buckets)-1)]
+}
+
+// find needs the shard's lock or Cache.mutex.
+func (shard *shard) find(key uint64, id *videoid.ID, index int) *entry {
+	found := *shard.getBucket(key)
+	for found != nil && (int(found.index) != index || found.id != *id) {
+		found = found.next
+	}
+	return found
+}
+
+func (shard *shard) insert(inserted *entry) {
+	if shard.entryCount >= len(shard.buckets)/2 {
+		entries := shard.listEntries()
+		shard.buckets, shard.entryCount = make([]*entry, 2*len(shard.buckets)), 0
+		for _, moved := range entries {
+			shard.insert(moved)
+		}
+	}
+	bucket := shard.getBucket(inserted.getKey())
+	inserted.next, *bucket = *bucket, inserted
+	shard.entryCount++
+}
+
+func (shard *shard) remove(removed *entry) {
+	link := shard.getBucket(removed.getKey())
+	for *link != removed {
+		link = &(*link).next
+	}
+	*link, removed.next = removed.next, nil
+	shard.entryCount--
+}
+
+func (shard *shard) listEntries() []*entry {
+	entries := make([]*entry, 0, shard.entryCount)
+	for _, member := range shard.buckets {
+		for ; member != nil; member = member.next {
+			entries = append(entries, member)
+		}
+	}
+	return entries
+}
+
+// ghostTable remembers recently evicted keys in a direct-mapped table, so that a chunk that returns
+// skips probation. Its clock is the number of evicted bytes.
+type ghostTable struct {
+	ghosts       []ghost // allocated at the first eviction
+	windowBytes  int64
+	evictedBytes int64
+}
+
+type ghost struct {
+	fingerprint  uint32
+	evictedAtKiB uint32 // wraps around
+}
+
+const (
+	// bytesPerGhost is the cache capacity for each element of the ghost table.
+	bytesPerGhost = 2 << 10
+	// ghostOverheadBytes is the size of a ghost, doubled for the garbage collector's headroom.
+	ghostOverheadBytes = 16
+)
+
+func (table *ghostTable) getGhostCount() int64 { return table.windowBytes/bytesPerGhost + 1 }
+
+func (table *ghostTable) add(key uint64, sizeBytes int) {
+	if table.ghosts == nil {
+		table.ghosts = make([]ghost, table.getGhostCount())
+	}
+	table.evictedBytes += int64(sizeBytes)
+	table.ghosts[key%uint64(len(table.ghosts))] = ghost{uint32(key >> 32), uint32(table.evictedBytes >> 10)}
+}
+
+func (table *ghostTable) contains(key uint64) bool {
+	if table.ghosts == nil {
+		return false
+	}
+	found := table.ghosts[key%uint64(len(table.ghosts))]
+	ageBytes := int64(uint32(table.evictedBytes>>10)-found.evictedAtKiB) << 10
+	return found.fingerprint == uint32(key>>32) && ageBytes < table.windowBytes
+}

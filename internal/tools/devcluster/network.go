@@ -1,0 +1,63 @@
+package devcluster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
+)
+
+const (
+	maxCellNodesPerRegion = 100
+	// A peer opens one connection per traffic class, and the simulator holds both ends of each.
+	descriptorsPerPeer = 2 * 2
+	// Linux divides busy cores equally among sessions, and each process has its own. The simulators
+	// do a sixth of the work, and beyond one cell a smaller share of the processes would starve them.
+	maxSingleCellNodesPerRegion = 24
+	nodesPerSimulator           = 5
+)
+
+// countSimulators returns 1 unless the cluster has several cells, or the connections between regions
+// could exceed the file descriptors of one process. Every node connects to all others in its cell.
+func countSimulators(nodesPerRegion int, maxDescriptorCount uint64) int {
+	remotePeerCount := (len(regionNames) - 1) * min(nodesPerRegion, maxCellNodesPerRegion)
+	descriptorCount := len(regionNames) * nodesPerRegion * remotePeerCount * descriptorsPerPeer
+	simulatorCount := 1 + int(uint64(descriptorCount)/maxDescriptorCount)
+	if nodesPerRegion > maxSingleCellNodesPerRegion {
+		return max(simulatorCount, len(regionNames)*nodesPerRegion/nodesPerSimulator)
+	}
+	return simulatorCount
+}
+
+// buildNetworkConfig assigns the processes to the simulators in turn, so adding nodes moves no route.
+func (m *manifest) buildNetworkConfig(simulator *process) netsim.Config {
+	network := netsim.Config{ControlAddress: simulator.getAddress(simulatorControlOffset), RoundTrip: m.RoundTrip, Cuts: m.Cuts}
+	addRoute := func(p *process, externalOffset, targetOffset int) {
+		route := netsim.Route{ListenAddress: p.getAddress(externalOffset), TargetAddress: p.getAddress(targetOffset), Region: p.Region}
+		network.Routes = append(network.Routes, route)
+	}
+	simulators, targets := selectKind(m.Processes, kindSimulator), selectKind(m.Processes, kindNode, kindController)
+	for index := slices.Index(simulators, simulator); index < len(targets); index += len(simulators) {
+		if target := targets[index]; target.Kind == kindNode {
+			addRoute(target, nodeExternalOffset, nodeRPCOffset)
+		} else {
+			addRoute(target, controllerExternalOffset, controllerRPCOffset)
+			addRoute(target, controllerExternalPeerOffset, controllerPeerOffset)
+		}
+	}
+	return network
+}
+
+// applyNetwork starts the simulators if necessary, and returns once they have the routes and cuts of m.
+func (c *Cluster) applyNetwork(ctx context.Context, m *manifest) error {
+	simulators := selectKind(m.Processes, kindSimulator)
+	for _, simulator := range simulators {
+		if err := writeJSON(c.layout.getNetworkPath(simulator), m.buildNetworkConfig(simulator)); err != nil {
+			return err
+		}
+	}
+	if err := c.startProcesses(ctx, m, simulators); err != nil {
+		return err
+	}
+	return c.waitUntilServing(ctx, simulators) // Its check makes a simulator reread its file.
+}

@@ -1,0 +1,207 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const maxAttemptCount = 3 // per request and per hedge
+
+// client sends verified reads and uploads to random nodes of a region. It keeps no cache and knows no
+// placement. It fails over after a connection error, but never after a response, so a 503 is a failure.
+type client struct {
+	protocol            Protocol
+	content             *Content
+	authorizationHeader string
+	regions             []*region
+	createdAt           time.Time
+	bufferPool          sync.Pool
+	idleConnectionCount atomic.Int64
+	dialContext         context.Context // ends when the client closes
+	cancelDials         context.CancelFunc
+	hedgeBudget         hedgeBudget
+
+	failoverCount, hedgeCount, probeCount atomic.Uint64
+	wrongResponseCount                    atomic.Uint64 // includes attempts that lost to a hedge
+}
+
+func newClient(target Target, library *Library) (*client, error) {
+	regionNames, err := target.getClientRegions()
+	if err != nil {
+		return nil, err
+	}
+	c := &client{protocol: target.Protocol, content: NewContent(library.Seed, library.Size), createdAt: time.Now()}
+	c.bufferPool.New = func() any { return new(buffers) }
+	if c.protocol == nil {
+		c.protocol = coralreelProtocol{}
+	}
+	if target.Token != "" {
+		c.authorizationHeader = "Authorization: Bearer " + target.Token + "\r\n"
+	}
+	for _, name := range regionNames {
+		r := &region{name: name}
+		for _, node := range target.Nodes {
+			if node.Region != name {
+				continue
+			}
+			pool, err := newConnectionPool(node.URL, &c.idleConnectionCount)
+			if err != nil {
+				return nil, err
+			}
+			r.endpoints = append(r.endpoints, &endpoint{connectionPool: pool})
+		}
+		c.regions = append(c.regions, r)
+	}
+	c.dialContext, c.cancelDials = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// closeConnections closes idle connections now, and the others when their attempt ends.
+func (c *client) closeConnections() {
+	c.cancelDials()
+	for _, r := range c.regions {
+		for _, e := range r.endpoints {
+			e.closeIdleConnections(true)
+		}
+	}
+}
+
+// getElapsed returns a monotonic time that fits an atomic integer.
+func (c *client) getElapsed() time.Duration { return time.Since(c.createdAt) }
+
+func (c *client) recordResponse(e *endpoint) time.Duration {
+	now := c.getElapsed()
+	e.responseTime.Store(int64(now))
+	return now
+}
+
+// operation is one request with its failovers and its hedge.
+type operation struct {
+	client      *client
+	region      *region
+	video       *Video
+	lengthBytes int64
+	isUpload    bool
+	isPrefix    bool
+	canHedge    bool
+	deadline    time.Time
+	onDone      func(id videoid.ID, err error) // called exactly once, by the deadline
+
+	// responseTime is client.getElapsed() when the latency measurement ended, or 0 before.
+	responseTime atomic.Int64
+
+	mutex        sync.Mutex
+	endpoint     *endpoint   // of the latest attempt
+	watchdog     *time.Timer // nil if the operation cannot hedge
+	runningCount int         // 1, or 2 while the request and its hedge race
+	isDone       bool
+}
+
+// execute returns when the original request ends. A hedge may have called onDone earlier or may do so later.
+func (o *operation) execute() {
+	o.lengthBytes = o.client.content.GetSizeBytes(o.video.Index)
+	if o.isPrefix {
+		o.lengthBytes /= prefixDivisor
+	}
+	o.client.hedgeBudget.recordRequest()
+	first := o.client.selectEndpoint(o.region, nil)
+	o.mutex.Lock()
+	o.endpoint, o.runningCount = first, 1
+	if o.canHedge && len(o.region.endpoints) > 1 {
+		o.watchdog = time.AfterFunc(hedgeDelay, o.hedgeIfUnresponsive)
+	}
+	o.mutex.Unlock()
+	o.sendWithFailover(first)
+}
+
+func (o *operation) hedgeIfUnresponsive() {
+	o.mutex.Lock()
+	current := o.endpoint
+	o.mutex.Unlock()
+	isUnresponsive := o.client.hedgeBudget.canHedge() && o.client.hasStoppedResponding(current)
+
+	o.mutex.Lock()
+	shouldHedge := !o.isDone && isUnresponsive && o.endpoint == current && o.client.hedgeBudget.tryHedge()
+	if shouldHedge {
+		o.runningCount++
+	} else if !o.isDone {
+		o.watchdog.Reset(recheckInterval)
+	}
+	o.mutex.Unlock()
+	if shouldHedge {
+		o.client.hedgeCount.Add(1)
+		o.sendWithFailover(o.client.selectEndpoint(o.region, current))
+	}
+}
+
+func (o *operation) sendWithFailover(e *endpoint) {
+	for attemptCount := 1; ; attemptCount++ {
+		id, err := o.sendOnce(e)
+		if !isConnectionError(err) || !time.Now().Before(o.deadline) {
+			o.endAttempts(id, err)
+			return
+		}
+		e.isEjected.Store(true)
+		e.closeIdleConnections(false) // they most likely broke as well
+		e = o.client.selectEndpoint(o.region, e)
+		o.mutex.Lock()
+		o.endpoint = e
+		isDone := o.isDone
+		o.mutex.Unlock()
+		if isDone || attemptCount == maxAttemptCount {
+			o.endAttempts(id, err)
+			return
+		}
+		o.client.failoverCount.Add(1)
+	}
+}
+
+func (o *operation) sendOnce(e *endpoint) (id videoid.ID, err error) {
+	err = o.client.withConnection(e, o.deadline, func(connection net.Conn, memory *buffers) (isReusable bool, err error) {
+		if !o.isUpload {
+			return o.readVideo(e, connection, memory)
+		}
+		id, isReusable, err = o.uploadVideo(e, connection, memory)
+		return isReusable, err
+	})
+	return id, err
+}
+
+// endAttempts completes the operation, unless it failed and its other branch may still succeed.
+// Wrong bytes always fail it.
+func (o *operation) endAttempts(id videoid.ID, err error) {
+	isWrong := errors.Is(err, errWrongBytes)
+	if isWrong {
+		o.client.wrongResponseCount.Add(1)
+	}
+	o.mutex.Lock()
+	o.runningCount--
+	isDeciding := !o.isDone && (err == nil || isWrong || o.runningCount == 0)
+	o.isDone = o.isDone || isDeciding
+	o.mutex.Unlock()
+	if !isDeciding {
+		return
+	}
+	if o.watchdog != nil {
+		o.watchdog.Stop()
+	}
+	o.onDone(id, err)
+}
+
+func isConnectionError(err error) bool {
+	return err != nil && getStatus(err) == 0 && !errors.Is(err, errWrongBytes)
+}
+
+// getStatus returns the HTTP status behind err, or 0.
+func getStatus(err error) int {
+	if response, ok := errors.AsType[*statusError](err); ok {
+		return response.status
+	}
+	return 0
+}

@@ -1,0 +1,116 @@
+package loadgen
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// buffers is the memory of one attempt, whatever the size of the video.
+type buffers struct {
+	transfer [64 << 10]byte
+	scratch  [contentBlockBytes]byte
+}
+
+// withConnection runs one exchange on a pooled connection, and keeps the connection if it is reusable.
+func (c *client) withConnection(e *endpoint, deadline time.Time, exchange func(net.Conn, *buffers) (isReusable bool, err error)) error {
+	connection, err := e.acquireConnection(c.dialContext, deadline)
+	if err != nil {
+		return err
+	}
+	_ = connection.SetDeadline(deadline) // fails only on a closed connection, as the next write will
+	memory := c.bufferPool.Get().(*buffers)
+	isReusable, err := exchange(connection, memory)
+	c.bufferPool.Put(memory)
+	e.releaseConnection(connection, isReusable)
+	return err
+}
+
+// readVideo sends one GET and compares the response with the video.
+func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers) (isReusable bool, err error) {
+	request := o.client.protocol.AppendReadPath(append(memory.transfer[:0], "GET "...), o.video)
+	request = append(append(request, " HTTP/1.1\r\nHost: "...), e.host...)
+	expectedStatus := http.StatusOK
+	if o.isPrefix {
+		request = strconv.AppendInt(append(request, "\r\nRange: bytes=0-"...), o.lengthBytes-1, 10)
+		expectedStatus = http.StatusPartialContent
+	}
+	if _, err := connection.Write(append(request, "\r\n\r\n"...)); err != nil {
+		return false, err
+	}
+	received, headerBytes, err := readResponseHeader(connection, memory.transfer[:])
+	if err != nil {
+		return false, err
+	}
+	header, err := parseResponseHeader(received[:headerBytes])
+	if err != nil {
+		return false, err
+	}
+	if header.status != http.StatusOK && header.status != http.StatusPartialContent {
+		o.client.recordResponse(e)
+		response, _ := readSmallResponse(io.MultiReader(bytes.NewReader(received), connection)) // the status is the cause
+		return response.isReusable, &statusError{header.status, string(response.body)}
+	}
+	if header.status != expectedStatus || header.contentLength != o.lengthBytes {
+		return false, fmt.Errorf("%w: videoIndex=%#x status=%d expectedStatus=%d contentLength=%d expectedContentLength=%d",
+			errWrongBytes, o.video.Index, header.status, expectedStatus, header.contentLength, o.lengthBytes)
+	}
+	err = o.verifyBody(e, connection, received[headerBytes:], memory)
+	return err == nil && !header.isClosing, err
+}
+
+// verifyBody compares data, which arrived with the header, and then the rest of the body.
+func (o *operation) verifyBody(e *endpoint, connection net.Conn, data []byte, memory *buffers) error {
+	for offset := int64(0); ; {
+		arrivalTime := o.client.recordResponse(e)
+		endOffset := offset + int64(len(data))
+		if endOffset > o.lengthBytes || !o.client.content.isEqual(data, o.video.Index, offset, memory.scratch[:]) {
+			return fmt.Errorf("%w: videoIndex=%#x offset=%d length=%d", errWrongBytes, o.video.Index, offset, len(data))
+		}
+		if offset = endOffset; offset >= min(o.lengthBytes, latencyBytes) {
+			o.responseTime.CompareAndSwap(0, int64(arrivalTime))
+		}
+		if offset == o.lengthBytes {
+			return nil
+		}
+		byteCount, err := io.ReadAtLeast(connection, memory.transfer[:], 1)
+		if err != nil {
+			return err
+		}
+		data = memory.transfer[:byteCount]
+	}
+}
+
+// uploadVideo streams the video from its generator and returns the acknowledged ID.
+func (o *operation) uploadVideo(e *endpoint, connection net.Conn, memory *buffers) (id videoid.ID, isReusable bool, err error) {
+	method, path := o.client.protocol.GetUploadRequest(o.video)
+	pending := fmt.Appendf(memory.transfer[:0], "%s %s HTTP/1.1\r\nHost: %s\r\n%sContent-Type: video/mp4\r\nContent-Length: %d\r\n\r\n",
+		method, path, e.host, o.client.authorizationHeader, o.lengthBytes)
+	var writeErr error
+	for offset := int64(0); offset < o.lengthBytes && writeErr == nil; pending = memory.transfer[:0] {
+		length := int(min(o.lengthBytes-offset, int64(cap(pending)-len(pending))))
+		o.client.content.Fill(pending[len(pending):len(pending)+length], o.video.Index, offset)
+		_, writeErr = connection.Write(pending[:len(pending)+length])
+		offset += int64(length)
+	}
+	// A server that refuses an upload may answer and close before it has read the body.
+	response, err := readSmallResponse(connection)
+	if err != nil {
+		return videoid.ID{}, false, err
+	}
+	arrivalTime := o.client.recordResponse(e)
+	isReusable = response.isReusable && writeErr == nil
+	if response.status == http.StatusOK || response.status == http.StatusCreated {
+		if id, err = o.client.protocol.ParseUploadResponse(response.body); err == nil {
+			o.responseTime.CompareAndSwap(0, int64(arrivalTime))
+			return id, isReusable, nil
+		}
+	}
+	return videoid.ID{}, isReusable, &statusError{response.status, string(response.body)}
+}

@@ -1,0 +1,189 @@
+package policysim
+
+import (
+	"math"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/policy"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	// encodeDiskOperations is one replica read per region plus 27 fragment writes.
+	encodeDiskOperations = RegionCount + 27
+	// rebuildRetention is how long a regional owner keeps rebuilt chunks after their last
+	// use, on average: for 4 s, which it checks once a second.
+	rebuildRetention = 4500 * time.Millisecond
+)
+
+// Counters are the events that a running cluster also counts.
+type Counters struct {
+	// Demotions counts the videos that lost their last replica.
+	Demotions int64 `json:"demotions"`
+	// Promotions counts once per video and region.
+	Promotions int64 `json:"promotions"`
+	// Rebuilds counts fetches of fragments, each of which may serve several reads.
+	Rebuilds int64 `json:"rebuilds"`
+}
+
+// totals accumulates over the measured part of a trace.
+type totals struct {
+	Counters
+	readCount, slowReadCount, releaseCount, diskOperationCount int64
+	crossRegionBytes                                           float64
+	// Sums over sampleCount samples of the stored bytes.
+	fastBytes, stripeBytes, libraryBytes float64
+	sampleCount                          int
+	peakFastShare                        float64
+}
+
+// videoState is where the bytes of a video are.
+type videoState struct {
+	hasReplicas [RegionCount]bool
+	isCommitted bool
+}
+
+// rebuild is the prefix of a video that a regional owner has in memory.
+type rebuild struct {
+	expiresAt   time.Duration
+	prefixBytes int64
+}
+
+// ledger models the storage system under one policy, and charges for its actions.
+type ledger struct {
+	videos      []Video
+	budgetShare float64
+
+	states         []videoState
+	rebuilds       [][RegionCount]rebuild
+	fastBytes      [RegionCount]int64 // both replicas counted
+	libraryBytes   int64
+	committedBytes int64 // video bytes that have a stripe
+	totals         totals
+}
+
+func newLedger(trace *Trace, options Options) *ledger {
+	l := &ledger{
+		videos:      trace.Videos,
+		budgetShare: options.BudgetShare,
+		states:      make([]videoState, len(trace.Videos)),
+		rebuilds:    make([][RegionCount]rebuild, len(trace.Videos)),
+	}
+	for index, video := range trace.Videos {
+		if video.CreatedAt < 0 {
+			l.states[index].isCommitted = true
+			l.libraryBytes += video.SizeBytes
+			l.committedBytes += video.SizeBytes
+		}
+	}
+	return l
+}
+
+// getRegionBudgetBytes returns the fast bytes that one region may use.
+func (l *ledger) getRegionBudgetBytes() int64 {
+	return int64(l.budgetShare * float64(l.libraryBytes) / RegionCount)
+}
+
+// getReplicaBytes returns the fast bytes that video takes in one region.
+func (l *ledger) getReplicaBytes(video VideoIndex) int64 {
+	return policy.ReplicasPerRegion * l.videos[video].SizeBytes
+}
+
+func (l *ledger) hasReplicas(video VideoIndex, region int) bool {
+	return l.states[video].hasReplicas[region]
+}
+
+// uploadVideo stores six replicas. Their writes cost the same under every policy and are not charged.
+func (l *ledger) uploadVideo(video VideoIndex) {
+	l.libraryBytes += l.videos[video].SizeBytes
+	for region := range RegionCount {
+		l.states[video].hasReplicas[region] = true
+		l.fastBytes[region] += l.getReplicaBytes(video)
+	}
+}
+
+func (l *ledger) deleteVideo(video VideoIndex) {
+	l.libraryBytes -= l.videos[video].SizeBytes
+	if l.states[video].isCommitted {
+		l.committedBytes -= l.videos[video].SizeBytes
+	}
+	for region := range RegionCount {
+		if l.hasReplicas(video, region) {
+			l.fastBytes[region] -= l.getReplicaBytes(video)
+		}
+	}
+	l.states[video] = videoState{}
+}
+
+func (l *ledger) serveRead(read Read) {
+	l.totals.readCount++
+	if !l.hasReplicas(read.Video, int(read.Region)) {
+		l.totals.slowReadCount++
+		l.rebuildPrefix(read.Video, int(read.Region), read.Fraction, read.Time)
+	}
+}
+
+// rebuildPrefix fetches the chunks of the prefix that the regional owner has not retained.
+func (l *ledger) rebuildPrefix(video VideoIndex, region int, fraction float32, now time.Duration) {
+	sizeBytes := l.videos[video].SizeBytes
+	chunkCount := int64(math.Ceil(float64(fraction) * float64(sizeBytes) / videoid.ChunkBytes))
+	prefixBytes := min(sizeBytes, chunkCount*videoid.ChunkBytes)
+	retained := &l.rebuilds[video][region]
+	if now >= retained.expiresAt {
+		retained.prefixBytes = 0
+	}
+	retained.expiresAt = now + rebuildRetention
+	if prefixBytes > retained.prefixBytes {
+		l.totals.Rebuilds++
+		l.totals.diskOperationCount += policy.RebuildDiskOperations
+		l.totals.crossRegionBytes += policy.RebuildCrossRegionRate * float64(prefixBytes-retained.prefixBytes)
+		retained.prefixBytes = prefixBytes
+	}
+}
+
+// promoteVideo writes replicas of a video that has none in region.
+func (l *ledger) promoteVideo(video VideoIndex, region int, now time.Duration) {
+	l.rebuildPrefix(video, region, 1, now)
+	l.states[video].hasReplicas[region] = true
+	l.fastBytes[region] += l.getReplicaBytes(video)
+	l.totals.Promotions++
+	l.totals.diskOperationCount += policy.ReplicasPerRegion
+}
+
+// releaseReplicas drops the replicas in region. The first release encodes the
+// stripe, which moves no bytes across regions.
+func (l *ledger) releaseReplicas(video VideoIndex, region int) {
+	state := &l.states[video]
+	if !state.isCommitted {
+		state.isCommitted = true
+		l.committedBytes += l.videos[video].SizeBytes
+		l.totals.diskOperationCount += encodeDiskOperations
+	}
+	state.hasReplicas[region] = false
+	l.fastBytes[region] -= l.getReplicaBytes(video)
+	l.totals.releaseCount++
+	if state.hasReplicas == [RegionCount]bool{} {
+		l.totals.Demotions++
+	}
+}
+
+// sampleStorage adds the current stored bytes to the time averages.
+func (l *ledger) sampleStorage() {
+	l.totals.sampleCount++
+	l.totals.fastBytes += float64(l.fastBytes[0] + l.fastBytes[1] + l.fastBytes[2])
+	l.totals.stripeBytes += policy.StripeStorageRatio * float64(l.committedBytes)
+	l.totals.libraryBytes += float64(l.libraryBytes)
+	l.samplePeak()
+}
+
+func (l *ledger) samplePeak() {
+	share := divideOrZero(float64(l.fastBytes[0]+l.fastBytes[1]+l.fastBytes[2]), float64(l.libraryBytes))
+	l.totals.peakFastShare = max(l.totals.peakFastShare, share)
+}
+
+func divideOrZero(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / denominator
+}

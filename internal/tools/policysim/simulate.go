@@ -1,0 +1,123 @@
+package policysim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/policy"
+)
+
+// DefaultBudgetShare is the default of Options.BudgetShare.
+const DefaultBudgetShare = 0.06
+
+// unlimitedBudgetShare is far above six replicas of the whole library.
+const unlimitedBudgetShare = 100
+
+// Options holds the conditions of a simulation. A zero field takes its default.
+type Options struct {
+	// BudgetShare is the fast-tier budget, all copies counted, as a share of the
+	// library's bytes. Each region has a third.
+	BudgetShare float64
+	Prices      policy.Prices
+}
+
+func (o Options) withDefaults() Options {
+	return Options{BudgetShare: cmp.Or(o.BudgetShare, DefaultBudgetShare), Prices: o.Prices.WithDefaults()}
+}
+
+func (o Options) validateRanges() error {
+	if !(o.BudgetShare > 0 && o.BudgetShare <= unlimitedBudgetShare) {
+		return fmt.Errorf("budgetShare=%g must be above 0 and at most %d", o.BudgetShare, unlimitedBudgetShare)
+	}
+	p := o.Prices
+	for _, price := range []float64{p.FastPerGBMonth, p.CapacityPerGBMonth, p.CrossRegionPerGB, p.PerDiskOperation, p.PerSlowRead} {
+		if !(price > 0) || math.IsInf(price, 0) {
+			return fmt.Errorf("price=%g must be positive and finite: %+v", price, p)
+		}
+	}
+	return nil
+}
+
+// simulation is the state of one variant.
+type simulation struct {
+	variant
+	ledger   *ledger
+	policies [RegionCount]regionPolicy
+}
+
+func newSimulation(v variant, trace *Trace, options Options) *simulation {
+	s := &simulation{variant: v, ledger: newLedger(trace, options)}
+	for region := range s.policies {
+		s.policies[region] = v.newPolicy(s.ledger, region)
+	}
+	return s
+}
+
+func (s *simulation) runStep(step *Step, warmUp time.Duration) {
+	if step.Start == warmUp {
+		s.ledger.totals = totals{}
+	}
+	for _, video := range step.Deletions {
+		s.ledger.deleteVideo(video)
+	}
+	for _, video := range step.Uploads {
+		s.ledger.uploadVideo(video)
+	}
+	for _, regional := range s.policies {
+		regional.handleLibraryChanges(step)
+	}
+	s.ledger.samplePeak()
+	for _, regional := range s.policies {
+		regional.pollReplicas(step)
+	}
+	s.ledger.sampleStorage()
+	for _, read := range step.Reads {
+		s.policies[read.Region].handleRead(read)
+	}
+	s.ledger.sampleStorage()
+}
+
+// Simulate replays trace through every policy, in parallel.
+func Simulate(ctx context.Context, trace *Trace, options Options) (Report, error) {
+	options = options.withDefaults()
+	return simulateVariants(ctx, trace, options, listVariants(trace, options))
+}
+
+func simulateVariants(ctx context.Context, trace *Trace, options Options, variants []variant) (Report, error) {
+	if err := options.validateRanges(); err != nil {
+		return Report{}, fmt.Errorf("simulate: %w", err)
+	}
+	simulations := make([]*simulation, len(variants))
+	for index, v := range variants {
+		simulations[index] = newSimulation(v, trace, options)
+	}
+	readCounts := make([]int64, len(trace.Videos))
+	for step := range trace.Steps {
+		if err := ctx.Err(); err != nil {
+			return Report{}, fmt.Errorf("simulate: traceTime=%s: %w", step.Start, err)
+		}
+		var group sync.WaitGroup
+		for _, s := range simulations {
+			group.Go(func() { s.runStep(step, trace.WarmUp) })
+		}
+		if step.Start >= trace.WarmUp {
+			for _, read := range step.Reads {
+				readCounts[read.Video]++
+			}
+		}
+		group.Wait()
+	}
+	report := Report{Trace: summarizeTrace(trace, readCounts), BudgetShare: options.BudgetShare, Prices: options.Prices}
+	for _, result := range selectBestResults(simulations, trace, options.Prices) {
+		if result.Name == PolicyTinyLFUSized {
+			report.Extensions = append(report.Extensions, result)
+		} else {
+			report.Policies = append(report.Policies, result)
+		}
+	}
+	return report, nil
+}

@@ -1,0 +1,106 @@
+package peer
+
+import (
+	"context"
+	"iter"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Target is one slot of one video of a batch.
+type Target struct {
+	Index int // Into the batch.
+	Slot  int
+}
+
+// Batch describes an operation on many videos that needs one call per node, whatever their groups.
+type Batch[Request, Response, Result any] struct {
+	Method wire.Method[Request, Response]
+	IDs    []videoid.ID
+	// GetSlots returns the slots whose current holders take part for IDs[index].
+	GetSlots func(index int) clustermap.SlotSet
+	// BuildRequest returns the request for one node. ids[i] is the video of targets[i].
+	BuildRequest func(node clustermap.NodeIndex, ids []videoid.ID, targets []Target) *Request
+	// GetResults returns the elements of a response, one per target.
+	GetResults func(node clustermap.NodeIndex, response *Response) []Result
+}
+
+// Scatter runs the batch, and yields each result that arrives. A failed call yields nothing.
+func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
+	targetsByNode := map[clustermap.NodeIndex][]Target{}
+	for index, id := range batch.IDs {
+		if !view.HasGroup(id.GetGroup()) {
+			continue
+		}
+		for slot := range batch.GetSlots(index).All() {
+			node := view.GetNode(id.GetGroup(), slot)
+			targetsByNode[node] = append(targetsByNode[node], Target{Index: index, Slot: slot})
+		}
+	}
+	requests := make(map[clustermap.NodeIndex]*Request, len(targetsByNode))
+	for node, targets := range targetsByNode {
+		ids := make([]videoid.ID, len(targets))
+		for position, target := range targets {
+			ids[position] = batch.IDs[target.Index]
+		}
+		requests[node] = batch.BuildRequest(node, ids, targets)
+	}
+	return func(yield func(Target, Result) bool) {
+		for reply := range Broadcast(ctx, view, batch.Method, requests, options) {
+			if reply.Err != nil {
+				continue
+			}
+			targets, results := targetsByNode[reply.Node], batch.GetResults(reply.Node, reply.Response)
+			for position := range min(len(targets), len(results)) {
+				if !yield(targets[position], results[position]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// BuildIDList is the BuildRequest of a method that takes only IDs.
+func BuildIDList(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.IDList {
+	return &wire.IDList{IDs: ids}
+}
+
+// GetStatuses is the GetResults of a method that returns only statuses.
+func GetStatuses(_ clustermap.NodeIndex, response *wire.StatusList) []wire.Status {
+	return response.Statuses
+}
+
+// SelectEach returns the GetSlots that selects the same slots for every video.
+func SelectEach(slots clustermap.SlotSet) func(int) clustermap.SlotSet {
+	return func(int) clustermap.SlotSet { return slots }
+}
+
+// CollectAcknowledgements returns, for each of videoCount videos, the slots that answered StatusOK.
+func CollectAcknowledgements(statuses iter.Seq2[Target, wire.Status], videoCount int) []clustermap.SlotSet {
+	acknowledged := make([]clustermap.SlotSet, videoCount)
+	for target, status := range statuses {
+		if status == wire.StatusOK {
+			acknowledged[target.Index] = acknowledged[target.Index].With(target.Slot)
+		}
+	}
+	return acknowledged
+}
+
+// WriteFlags writes marks or tombstones, as method selects, to the videos' replica candidates.
+func WriteFlags(ctx context.Context, view View, method wire.Method[wire.IDList, wire.StatusList], ids []videoid.ID, options Options) iter.Seq2[Target, wire.Status] {
+	return Batch[wire.IDList, wire.StatusList, wire.Status]{
+		Method: method, IDs: ids, GetSlots: SelectEach(view.GetCandidateSlots()), BuildRequest: BuildIDList, GetResults: GetStatuses,
+	}.Scatter(ctx, view, options)
+}
+
+// RestoreReplicas asks the holders of slots to hold the videos of request.
+func RestoreReplicas(ctx context.Context, view View, slots clustermap.SlotSet, request wire.RestoreRequest, options Options) iter.Seq2[Target, wire.Status] {
+	return Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
+		Method: wire.Restore, IDs: request.IDs, GetSlots: SelectEach(slots), GetResults: GetStatuses,
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.RestoreRequest {
+			return &wire.RestoreRequest{IDs: ids, Source: request.Source, IsPromotion: request.IsPromotion}
+		},
+	}.Scatter(ctx, view, options)
+}

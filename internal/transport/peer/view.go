@@ -1,0 +1,165 @@
+// Package peer gives the protocol packages typed calls to other nodes, and one consistent view of
+// who holds which slot and who is answering.
+//
+// Every call carries the epoch of the view that it was planned with. The receiver first catches up
+// to that epoch, so it can detect whether a group's slot list has changed since.
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+)
+
+// MapSource supplies the cluster map.
+type MapSource interface {
+	GetMap() *clustermap.Map
+	// WithMap runs action, during which no newer map is installed.
+	WithMap(action func(*clustermap.Map) error) error
+	// CatchUp fetches the map from peer if epoch is newer than the current one.
+	CatchUp(ctx context.Context, peer string, epoch clustermap.Epoch) error
+}
+
+// Network is one node's access to the others, and its table of handlers.
+type Network struct {
+	ctx      context.Context
+	self     clustermap.NodeIndex
+	maps     MapSource
+	caller   rpc.Caller
+	handlers [256]handler // Written only before the node serves.
+}
+
+// NewNetwork returns the network of node self. Calls that it makes to itself end with ctx.
+func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, caller rpc.Caller) *Network {
+	return &Network{ctx: ctx, self: self, maps: maps, caller: caller}
+}
+
+// View is one version of the cluster map, seen from one node, with the current health of its peers.
+type View struct {
+	*clustermap.Map
+	Self    clustermap.NodeIndex
+	Region  int
+	network *Network
+}
+
+// GetView returns a view of the current map.
+func (network *Network) GetView() View { return network.newView(network.maps.GetMap()) }
+
+// WithView runs action, during which no newer map is installed.
+func (network *Network) WithView(action func(View) error) error {
+	return network.maps.WithMap(func(current *clustermap.Map) error { return action(network.newView(current)) })
+}
+
+func (network *Network) newView(current *clustermap.Map) View {
+	return View{Map: current, Self: network.self, Region: current.Nodes[network.self].Region, network: network}
+}
+
+// HasGroup reports whether the map has the group. An ID can name a group of a newer map.
+func (view View) HasGroup(group uint32) bool { return int(group) < len(view.Groups) }
+
+// IsUnchangedSince reports whether the group's slots have the same nodes as at epoch.
+func (view View) IsUnchangedSince(group uint32, epoch clustermap.Epoch) bool {
+	return view.HasGroup(group) && view.Groups[group].Version <= epoch
+}
+
+// GetNode returns the current holder of a slot.
+func (view View) GetNode(group uint32, slot int) clustermap.NodeIndex {
+	return view.Groups[group].Slots[slot].Node
+}
+
+// HoldsSlotIn reports whether this node is the current holder of one of slots.
+func (view View) HoldsSlotIn(group uint32, slots clustermap.SlotSet) bool {
+	if !view.HasGroup(group) {
+		return false
+	}
+	slot, isHolder := view.FindSlot(group, view.Self)
+	return isHolder && slots.Has(slot)
+}
+
+// GetHealth returns how a node has been answering.
+func (view View) GetHealth(node clustermap.NodeIndex) rpc.Health {
+	if node == view.Self {
+		return rpc.HealthResponsive
+	}
+	if view.Nodes[node].State == clustermap.StateRemoved {
+		return rpc.HealthDown
+	}
+	return view.network.caller.GetHealth(view.Nodes[node].Name)
+}
+
+// IsResponsive reports whether a node is worth waiting for. A node that is only suspect still is.
+func (view View) IsResponsive(node clustermap.NodeIndex) bool {
+	return view.GetHealth(node) < rpc.HealthUnresponsive
+}
+
+// GetRoundTrip returns the network round trip to a node, or 0 if it is unknown.
+func (view View) GetRoundTrip(node clustermap.NodeIndex) time.Duration {
+	return view.network.caller.GetRoundTrip(view.Nodes[node].Name)
+}
+
+// GetCrossRegionRoundTrip returns the longer of the round trips to the other regions' first slots.
+func (view View) GetCrossRegionRoundTrip(group uint32) time.Duration {
+	var roundTrip time.Duration
+	for region := range clustermap.RegionCount {
+		if region != view.Region {
+			roundTrip = max(roundTrip, view.GetRoundTrip(view.GetNode(group, region*view.Width)))
+		}
+	}
+	return roundTrip
+}
+
+// SelectSlots returns the first limit of slots whose holders are no worse than health.
+func (view View) SelectSlots(group uint32, slots clustermap.SlotSet, health rpc.Health, limit int) clustermap.SlotSet {
+	var selected clustermap.SlotSet
+	for slot := range slots.All() {
+		if selected.Count() == limit {
+			break
+		}
+		if view.GetHealth(view.GetNode(group, slot)) <= health {
+			selected = selected.With(slot)
+		}
+	}
+	return selected
+}
+
+// GetResponsiveSlots returns those of slots whose holders are responsive.
+func (view View) GetResponsiveSlots(group uint32, slots clustermap.SlotSet) clustermap.SlotSet {
+	return view.SelectSlots(group, slots, rpc.HealthSuspect, slots.Count())
+}
+
+// GetRegionCandidates returns the replica candidate slots of a region.
+func (view View) GetRegionCandidates(region int) clustermap.SlotSet {
+	return view.GetCandidateSlots() & view.GetRegionSlots(region)
+}
+
+// GetOwnerSlot returns the slot of the region's first responsive candidate, or no slot.
+func (view View) GetOwnerSlot(group uint32, region int) clustermap.SlotSet {
+	return view.SelectSlots(group, view.GetRegionCandidates(region), rpc.HealthSuspect, 1)
+}
+
+// GetActingPrimaries returns the slots of the region's first two responsive candidates, which
+// track its heat and hold its replicas.
+func (view View) GetActingPrimaries(group uint32, region int) clustermap.SlotSet {
+	return view.SelectSlots(group, view.GetRegionCandidates(region), rpc.HealthSuspect, clustermap.PrimaryCount)
+}
+
+// IsActingPrimary reports whether replicas of the group belong on this node at present.
+func (view View) IsActingPrimary(group uint32) bool {
+	return view.HasGroup(group) && view.HoldsSlotIn(group, view.GetActingPrimaries(group, view.Region))
+}
+
+// GetHolders returns the current holders of slots, and then their previous holders.
+func (view View) GetHolders(group uint32, slots clustermap.SlotSet) []clustermap.NodeIndex {
+	holders := make([]clustermap.NodeIndex, 0, slots.Count())
+	for slot := range slots.All() {
+		holders = append(holders, view.GetNode(group, slot))
+	}
+	for slot := range slots.All() {
+		if previous := view.Groups[group].Slots[slot].Previous; previous != clustermap.NoNode {
+			holders = append(holders, previous)
+		}
+	}
+	return holders
+}

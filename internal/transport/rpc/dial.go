@@ -1,0 +1,133 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+// handshakeGracePeriod is how long a handshake continues after its dial was given up. Both sides have
+// paid for it by then, and an overloaded peer would never finish one that is cancelled and repeated.
+const handshakeGracePeriod = 12 * time.Second
+
+// runHandshake authenticates raw, and closes it on failure. newTLS is tls.Client or tls.Server.
+func (transport *Transport) runHandshake(ctx context.Context, raw net.Conn, isCrossRegion bool,
+	newTLS func(net.Conn, *tls.Config) *tls.Conn, configuration *tls.Config,
+) (established *session, err error) {
+	defer func() {
+		if err != nil {
+			_ = raw.Close()
+		}
+	}()
+	tcp, ok := raw.(*net.TCPConn)
+	if !ok {
+		return nil, fmt.Errorf("connectionType=%T expectedType=*net.TCPConn", raw)
+	}
+	below, err := newSocket(tcp, transport)
+	if err != nil {
+		return nil, err
+	}
+	if isCrossRegion {
+		below.markCrossRegion()
+	}
+	configuration.NextProtos = []string{ProtocolName}
+	secured := newTLS(below, configuration)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	if actual := secured.ConnectionState().NegotiatedProtocol; actual != ProtocolName {
+		return nil, fmt.Errorf("%w: protocol=%q expectedProtocol=%q", errProtocol, actual, ProtocolName)
+	}
+	below.startBuffering()
+	return &session{tls: secured, socket: below}, nil
+}
+
+// dial connects until ctx ends. It also returns the duration of the TLS handshake, which is an upper bound of the round trip.
+func (peer *peer) dial(ctx context.Context, route Route) (*session, time.Duration, error) {
+	transport := peer.transport
+	dialer := net.Dialer{KeepAlive: -1} // newSocket sets it
+	if sourceAddress := transport.options.SourceAddress; sourceAddress != "" {
+		source, err := netip.ParseAddr(sourceAddress)
+		if err != nil {
+			return nil, 0, fmt.Errorf("parse source address: %w", err)
+		}
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		dialer.Control = deferPortSelection
+	}
+	raw, err := dialer.DialContext(ctx, "tcp", route.Address)
+	if err != nil {
+		return nil, 0, err
+	}
+	handshakeCtx, cancel := context.WithCancel(transport.networkContext)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { wait.Sleep(handshakeCtx, handshakeGracePeriod); cancel() })()
+	startedAt := transport.readClock()
+	peer.answerDueAt.Store(int64(startedAt + slowProbeInterval))
+	defer peer.answerDueAt.CompareAndSwap(int64(startedAt+slowProbeInterval), 0)
+	established, err := transport.runHandshake(handshakeCtx, raw, route.IsCrossRegion, tls.Client,
+		transport.options.Credentials.NewClientTLSConfig(peer.name))
+	return established, transport.readClock() - startedAt, err
+}
+
+// openLocked creates the connection of class and dials it in the background. The dial has no timer,
+// which would expire during a pause of this process: the failure detector cancels it.
+func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
+	transport := peer.transport
+	route, ok := transport.options.Resolve(peer.name)
+	if !ok {
+		return nil, fmt.Errorf("%w: peer=%q", ErrUnknownPeer, peer.name)
+	}
+	ctx, cancel := context.WithCancel(transport.networkContext)
+	opened := newOutbound(peer, class, now)
+	opened.cancelDial = cancel
+	isStarted := transport.startGoroutine(func() {
+		defer cancel()
+		established, roundTrip, err := peer.dial(ctx, route)
+		if err != nil {
+			opened.handleFailure(err)
+			return
+		}
+		peer.installSession(opened, established, roundTrip)
+	})
+	if !isStarted {
+		cancel()
+		return nil, ErrClosed
+	}
+	peer.connections[class] = opened
+	opened.startSilenceLocked(now, getHandshakeAllowance(peer.getRoundTrip(), route.IsCrossRegion))
+	return opened, nil
+}
+
+// installSession attaches established to target. If target is nil or was given up, the session becomes
+// the interactive connection, unless there is one that is not overdue.
+func (peer *peer) installSession(target *outbound, established *session, roundTrip time.Duration) {
+	now := peer.transport.readClock()
+	peer.mutex.Lock()
+	if (target == nil || peer.connections[target.class] != target) && peer.needsConnectionLocked() {
+		peer.removeOverdueLocked()
+		target = newOutbound(peer, ClassInteractive, now)
+		peer.connections[ClassInteractive] = target
+	}
+	isInstalled := target != nil && peer.connections[target.class] == target
+	if isInstalled {
+		target.attachSession(established)
+		if target.class == ClassBulk {
+			established.socket.tuneForBulk()
+		}
+		peer.lowerRoundTripLocked(roundTrip)
+		// In TLS 1.3 the server checks the client last, so only the pong proves that calls will work.
+		target.enqueuePingLocked(now)
+		isInstalled = peer.transport.startGoroutine(target.run)
+	}
+	peer.mutex.Unlock()
+	if !isInstalled {
+		_ = established.socket.Close()
+		return
+	}
+	target.flush()
+}

@@ -1,0 +1,104 @@
+package rpc
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+// callDuringPause holds the link's bytes until a call has failed, and waits for the server's recovery.
+func callDuringPause(t *testing.T, client *Transport, link *testLink, body []byte) {
+	link.mutex.Lock()
+	err := callServer(client, body).Err
+	link.mutex.Unlock()
+	if !errors.Is(err, ErrPeerDown) {
+		t.Fatalf("err=%v, expected ErrPeerDown", err)
+	}
+	waitForHealth(t, client, HealthResponsive)
+	testsupport.RequireSuccess(t, callServer(client, nil).Err)
+}
+
+func getInteractiveConnection(client *Transport) *outbound {
+	known := client.findPeer("server")
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	return known.connections[ClassInteractive]
+}
+
+func TestPausedPeerRecoversOnItsConnection(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	link := cluster.insertLink("server", 0)
+	client := cluster.startTransport("client", Options{})
+	testsupport.RequireSuccess(t, callServer(client, nil).Err)
+	original := getInteractiveConnection(client)
+	callDuringPause(t, client, link, nil)
+	if getInteractiveConnection(client) != original {
+		t.Error("the connection was replaced")
+	}
+}
+
+func TestPausedPeerRecoversAfterPartOfLargeRequest(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	link := cluster.insertLink("server", 0)
+	client := cluster.startTransport("client", Options{})
+	testsupport.RequireSuccess(t, callServer(client, nil).Err)
+	callDuringPause(t, client, link, make([]byte, 32<<20))
+}
+
+func TestSlowHandshakeIsNotCancelled(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	server := cluster.startTransport("server", Options{})
+	link := cluster.insertLink("server", 0)
+	callDuringPause(t, cluster.startTransport("client", Options{}), link, nil)
+	if failedCount := readMetric(t, server.metrics.failedHandshakes); failedCount != 0 {
+		t.Errorf("failedCount=%v, expected 0", failedCount)
+	}
+}
+
+func TestOverdueConnectionClosesOnceItsPeerIsUnused(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	link := cluster.insertLink("server", 0)
+	client := cluster.startTransport("client", Options{})
+	testsupport.RequireSuccess(t, callServer(client, nil).Err)
+	link.setCut(true)
+	if err := callServer(client, nil).Err; !errors.Is(err, ErrPeerDown) || getInteractiveConnection(client) == nil {
+		t.Fatalf("err=%v, expected ErrPeerDown and an overdue connection", err)
+	}
+	known := client.findPeer("server")
+	known.neededAt.Add(-int64(unusedPeerTimeout))
+	known.checkHealth(true)
+	if health := client.GetHealth("server"); health != HealthResponsive || getInteractiveConnection(client) != nil {
+		t.Errorf("health=%v, expected a responsive peer without a connection", health)
+	}
+}
+
+func TestProbesAreLimitedWhileManyAreInProgress(t *testing.T) {
+	t.Parallel()
+	client := newTestCluster(t).startTransport("client", Options{})
+	for _, testCase := range []struct {
+		totalCount                         int32
+		peerCount                          int
+		isKept, isCrossRegion, expectsSkip bool
+	}{
+		{maxOverlappingProbeCount - 1, 1, true, true, false},
+		{maxOverlappingProbeCount, 1, true, false, true},
+		{maxOverlappingProbeCount, 0, true, true, false},
+		{maxTotalProbeCount, 0, true, true, true},
+		{maxTotalProbeCount, 0, false, false, true},
+		{maxTotalProbeCount, 0, true, false, false},
+	} {
+		client.probeCount.Store(testCase.totalCount)
+		probed := &peer{transport: client, probeCount: testCase.peerCount, isKept: testCase.isKept}
+		if isSkipped := probed.exceedsProbeLimitLocked(Route{IsCrossRegion: testCase.isCrossRegion}); isSkipped != testCase.expectsSkip {
+			t.Errorf("%+v: isSkipped=%t", testCase, isSkipped)
+		}
+	}
+}

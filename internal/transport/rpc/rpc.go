@@ -1,0 +1,187 @@
+// Package rpc carries calls between the processes of a cluster, and detects which peers answer.
+//
+// A caller opens one mutually authenticated TLS 1.3 connection per peer and Class, and multiplexes
+// its calls on it. frame.go documents the wire format, and health.go the failure detector.
+//
+// Invariants:
+//   - Send never blocks, and the callback of each call runs exactly once, with no lock held.
+//   - A request is sent at most once. After an error other than *RemoteError, the handler may or may
+//     not have run, and may still run.
+//   - Calls are not ordered: handlers run concurrently, and small messages overtake large ones.
+//   - Health only affects cost. It rises only while a ping or a handshake is unanswered and this
+//     process is running, so neither a slow handler nor a local pause changes it.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+// MaxMessageBytes is the largest body of a request or a response.
+const MaxMessageBytes = 512 << 20
+
+// Errors of calls, for errors.Is.
+var (
+	// ErrTimeout reports that Request.Timeout elapsed. It wraps context.DeadlineExceeded.
+	ErrTimeout = fmt.Errorf("call timed out: %w", context.DeadlineExceeded)
+	// ErrPeerDown reports that the peer is HealthDown, or that the connection broke during the call.
+	ErrPeerDown = errors.New("peer is down")
+	// ErrUnknownPeer reports that Options.Resolve has no route to the peer.
+	ErrUnknownPeer = errors.New("peer is unknown")
+	// ErrQueueFull reports that too many calls or bytes are outstanding on the connection.
+	ErrQueueFull = errors.New("send queue is full")
+	// ErrInvalidRequest reports a Request field that is out of range.
+	ErrInvalidRequest = errors.New("invalid request")
+	// ErrClosed reports that the Transport is closed.
+	ErrClosed = errors.New("transport is closed")
+)
+
+// Class selects the connection of a call.
+type Class uint8
+
+const (
+	// ClassInteractive is for reads, small writes and control messages.
+	ClassInteractive Class = iota
+	// ClassBulk is for large transfers and background work. It has its own TCP connection, so it
+	// never queues ahead of ClassInteractive.
+	ClassBulk
+
+	classCount = 2
+)
+
+// Request describes one call.
+type Request struct {
+	Peer   string
+	Method uint8
+	Class  Class
+	// Epoch is the caller's map epoch.
+	Epoch uint64
+	// Timeout is required.
+	Timeout time.Duration
+	// Delay is how long the request may wait to share a write with other frames. Zero sends at once.
+	// Responses never wait: those of requests that arrived together leave together anyway.
+	Delay time.Duration
+	// HandlerTime is how long the handler is expected to take. That much silence costs no ping.
+	HandlerTime time.Duration
+	// Body must not be modified until the call has ended. It is never read afterwards.
+	Body []byte
+}
+
+// Response is the outcome of one call.
+type Response struct {
+	// Body is owned by the receiver.
+	Body []byte
+	// Epoch is the responder's map epoch. It is also set with a *RemoteError.
+	Epoch uint64
+	Err   error
+}
+
+// Incoming is a request as its Handler sees it.
+type Incoming struct {
+	// Peer is the process name in the caller's certificate.
+	Peer   string
+	Method uint8
+	Class  Class
+	Epoch  uint64
+	// Body is owned by the handler.
+	Body []byte
+
+	loan *bufferLoan
+}
+
+// BorrowBuffer returns an empty buffer, or nil, to which the handler may append its response. It
+// must be called at most once, and nothing else may keep the buffer.
+func (incoming Incoming) BorrowBuffer() []byte {
+	if incoming.loan == nil {
+		return nil
+	}
+	incoming.loan.buffer = incoming.loan.pool.getSmall()
+	return incoming.loan.buffer
+}
+
+// Handler answers a request. It may block, and ctx ends only at shutdown. The returned bytes must
+// not be modified afterwards. The text of an error reaches the caller as a *RemoteError.
+type Handler func(ctx context.Context, request Incoming) ([]byte, error)
+
+// RemoteError is an error that the peer returned.
+type RemoteError struct{ Message string }
+
+func (err *RemoteError) Error() string { return err.Message }
+
+// Health is the failure detector's state for one peer. Larger is worse.
+type Health uint8
+
+const (
+	// HealthResponsive is also the state of a peer that was never contacted.
+	HealthResponsive Health = iota
+	// HealthSuspect means that a ping has been unanswered for the round trip plus 10 ms. The
+	// ping is sent once a call has met silence for the round trip plus 20 ms.
+	HealthSuspect
+	// HealthUnresponsive means that the silence has lasted for the round trip plus 300 ms.
+	HealthUnresponsive
+	// HealthDown means that a dial failed, a connection broke, or the peer was silent for 3 s.
+	// Calls fail at once until it answers, or a background probe succeeds.
+	HealthDown
+)
+
+// String returns the lower-case name of the state.
+func (health Health) String() string {
+	return [...]string{"responsive", "suspect", "unresponsive", "down"}[health]
+}
+
+// Caller is the client side of a transport.
+type Caller interface {
+	// Send starts a call and never blocks. done runs exactly once, possibly before Send returns,
+	// and must not block.
+	Send(request Request, done func(Response))
+	// GetHealth is cheap enough to poll.
+	GetHealth(peer string) Health
+	// GetRoundTrip estimates the minimum network round trip, or returns 0 if it is unknown.
+	GetRoundTrip(peer string) time.Duration
+}
+
+// Call sends request and waits for its response or for the end of ctx. In the latter case the call
+// continues until its timeout, so request.Body must stay unmodified.
+func Call(ctx context.Context, caller Caller, request Request) Response {
+	if err := ctx.Err(); err != nil {
+		return Response{Err: err}
+	}
+	responses := make(chan Response, 1)
+	caller.Send(request, func(response Response) { responses <- response })
+	select {
+	case response := <-responses:
+		return response
+	case <-ctx.Done():
+		return Response{Err: ctx.Err()}
+	}
+}
+
+// Route describes how to reach a peer.
+type Route struct {
+	Address       string
+	IsCrossRegion bool
+}
+
+// Options configure a Transport. Credentials and Resolve are required.
+type Options struct {
+	Credentials *secrets.Credentials
+	// SourceAddress is the local IP address of outgoing connections. Empty lets the kernel choose.
+	SourceAddress string
+	// Resolve must not block.
+	Resolve func(peer string) (Route, bool)
+	// GetEpoch returns the epoch for responses, and must not block.
+	GetEpoch func() uint64
+	Handler  Handler
+	// OnRecovery runs on its own goroutine when a peer answers again after HealthUnresponsive or
+	// HealthDown, or has restarted.
+	OnRecovery func(peer string)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}

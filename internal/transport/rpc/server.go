@@ -1,0 +1,174 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+const (
+	// maxHandshakeCount and handshakeTimeout bound what unauthenticated clients can hold.
+	maxHandshakeCount = 1024
+	handshakeTimeout  = 20 * time.Second
+	// acceptRetryInterval is the pause after a failed accept, for example without free descriptors.
+	acceptRetryInterval = 100 * time.Millisecond
+	// progressInterval is how often the arrival of a large request is reported to its sender, whose
+	// pings wait behind that request in the network.
+	progressInterval = 10 * time.Millisecond
+)
+
+var errOverloaded = fmt.Errorf("peer is overloaded: maxHandlerCount=%d", maxHandlerCount)
+
+// Serve accepts TCP connections on listener and closes it. It returns nil after Close.
+func (transport *Transport) Serve(listener net.Listener) error {
+	// The error of closing a listener has no consequence.
+	defer func() { _ = listener.Close() }()
+	if !transport.addGoroutine() {
+		return nil
+	}
+	defer transport.goroutines.Done()
+	defer context.AfterFunc(transport.networkContext, func() { _ = listener.Close() })()
+	handshakes := make(chan struct{}, maxHandshakeCount)
+	for {
+		accepted, err := listener.Accept()
+		switch {
+		case err == nil:
+			handshakes <- struct{}{} // every handshake ends by its timeout or at Close
+			if !transport.startGoroutine(func() { transport.acceptConnection(accepted); <-handshakes }) {
+				_ = accepted.Close()
+				return nil
+			}
+		case transport.networkContext.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept RPC connection: address=%s: %w", listener.Addr(), err)
+		default:
+			transport.options.Logger.Warn("accept RPC connection failed", "error", err)
+			time.Sleep(acceptRetryInterval)
+		}
+	}
+}
+
+func (transport *Transport) acceptConnection(accepted net.Conn) {
+	ctx, cancel := context.WithTimeout(transport.networkContext, handshakeTimeout)
+	defer cancel()
+	established, err := transport.runHandshake(ctx, accepted, false, tls.Server, transport.options.Credentials.NewServerTLSConfig())
+	if err != nil {
+		transport.metrics.failedHandshakes.Inc()
+		transport.options.Logger.Debug("inbound RPC handshake failed", "address", accepted.RemoteAddr(), "error", err)
+		return
+	}
+	source := &inbound{connection: newConnection(transport), peerName: secrets.GetPeerName(established.tls.ConnectionState())}
+	source.attachSession(established)
+	source.resolveRegion()
+	// A new goroutine, because the handshake has grown the stack of this one.
+	if !transport.startGoroutine(source.run) {
+		_ = accepted.Close()
+	}
+	if known := transport.findPeer(source.peerName); known != nil {
+		known.probeIfDown()
+	}
+}
+
+// inbound is the server side of a connection.
+type inbound struct {
+	*connection
+	peerName       string
+	unstartedCount atomic.Int32 // requests whose worker has not run yet
+	// State of the reading goroutine.
+	isRegionKnown  bool
+	nextProgressAt instant // 0 until a large request starts to arrive
+}
+
+func (source *inbound) run() {
+	transport := source.transport
+	transport.metrics.connections.Inc()
+	defer transport.metrics.connections.Dec()
+	defer context.AfterFunc(transport.networkContext, func() { _ = source.close(ErrClosed) })()
+	if err := source.receiveMessages(source); errors.Is(err, errProtocol) {
+		transport.options.Logger.Warn("inbound RPC connection failed", "peer", source.peerName, "error", err)
+	}
+}
+
+// resolveRegion is repeated at every ping, because a new node may call before it is in the local map.
+func (source *inbound) resolveRegion() {
+	if source.isRegionKnown {
+		return
+	}
+	route, ok := source.transport.options.Resolve(source.peerName)
+	source.isRegionKnown = ok
+	if ok && route.IsCrossRegion {
+		source.session.socket.markCrossRegion()
+	}
+}
+
+func (source *inbound) handleMessage(incoming message) error {
+	switch incoming.frameType {
+	case frameRequest:
+		source.nextProgressAt = 0
+		source.unstartedCount.Add(1)
+		if !source.transport.workers.submitJob(job{source, incoming}) {
+			source.unstartedCount.Add(-1)
+			source.sendResponse(&incoming.header, nil, errOverloaded)
+		}
+	case framePing:
+		source.resolveRegion()
+		source.sendPong(incoming.callID)
+	default:
+		return fmt.Errorf("%w: frameType=%d from a client", errProtocol, incoming.frameType)
+	}
+	return nil
+}
+
+func (source *inbound) handleProgress() {
+	now := source.transport.readClock()
+	if source.nextProgressAt == 0 {
+		source.nextProgressAt = now + progressInterval
+	} else if now >= source.nextProgressAt {
+		source.nextProgressAt = now + progressInterval
+		source.sendPong(0)
+	}
+}
+
+func (source *inbound) sendPong(timestamp uint64) {
+	source.enqueueControl(header{frameType: framePong, callID: timestamp, epoch: source.transport.incarnation})
+	source.flush()
+}
+
+func (source *inbound) answerRequest(request message, loan *bufferLoan) {
+	source.unstartedCount.Add(-1)
+	transport := source.transport
+	body, err := transport.options.Handler(transport.handlerContext, Incoming{
+		Peer: source.peerName, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body, loan: loan,
+	})
+	defer loan.end(body)
+	if transport.networkContext.Err() != nil {
+		return // the caller sees a broken connection, not the handler's reaction to shutdown
+	}
+	if len(body) > MaxMessageBytes {
+		err = fmt.Errorf("response is too large: bodyBytes=%d maxMessageBytes=%d", len(body), MaxMessageBytes)
+	}
+	source.sendResponse(&request.header, body, err)
+}
+
+func (source *inbound) sendResponse(request *header, body []byte, err error) {
+	response := message{header{frameType: frameResponse, callID: request.callID, epoch: source.transport.options.GetEpoch()}, body}
+	if err == nil {
+		err = source.enqueueMessage(&response)
+	}
+	if err != nil {
+		text := err.Error()
+		response.frameType, response.body = frameError, []byte(text[:min(len(text), maxSmallBytes)])
+		if err := source.enqueueMessage(&response); err != nil {
+			_ = source.close(err) // the caller does not read its responses
+			return
+		}
+	}
+	source.scheduleFlush(&response, 0, source.unstartedCount.Load() > 0)
+}

@@ -1,0 +1,329 @@
+package wire
+
+import (
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+//go:generate go tool msgp -io=false -tests=false -o messages_gen.go
+
+//msgp:limit arrays:1048576
+//msgp:replace videoid.ID with:[78]byte
+//msgp:replace videoid.Digest with:[32]byte
+//msgp:replace clustermap.SlotSet with:uint64
+//msgp:replace clustermap.NodeIndex with:int32
+//msgp:replace Status with:uint8
+//msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
+//msgp:vartuple CellRange CellResult ReadCellsRequest ReadCellsResponse GatherCellsRequest GatherResponse BadCellReport
+//msgp:vartuple WriteReplicaRequest Video WriteResponse RestoreRequest Fragment PutFragmentsRequest
+//msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
+//msgp:vartuple Evidence ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
+//msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
+//msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
+
+// Empty is a message with no content.
+type Empty struct{ Reserved uint8 }
+
+// PingRequest probes a peer.
+type PingRequest struct {
+	RequestsSync bool // The sender could not reach the peer for a while, so the peer may have missed writes.
+}
+
+// IDList is a batch of videos. A response to a batch has one element per video, in the same order.
+type IDList struct{ IDs []videoid.ID }
+
+// StatusList is the response to a batch of writes.
+type StatusList struct{ Statuses []Status }
+
+// Document is a JSON document for the admin API.
+type Document struct{ JSON []byte }
+
+// ChunkRange is a run of chunks. A Count of zero stands for the manifest alone.
+type ChunkRange struct {
+	ID           videoid.ID
+	First, Count int
+}
+
+// ReadMode limits the sources from which a node answers ReadChunks.
+type ReadMode uint8
+
+const (
+	// ReadModeReplica uses the node's own replica only, so it is never forwarded.
+	ReadModeReplica ReadMode = iota
+	// ReadModeResolve makes the node act as the regional owner: it uses any source.
+	ReadModeResolve
+	// ReadModeParent uses only what the node has cached or is fetching as a gateway.
+	ReadModeParent
+	// ReadModeStatus returns no bytes: only whether the video is deleted.
+	ReadModeStatus
+)
+
+// ReadChunksRequest asks for verified chunks.
+type ReadChunksRequest struct {
+	Range       ChunkRange
+	Mode        ReadMode
+	CanJoinTree bool // The sender caches the chunks for others, and follows a redirect.
+}
+
+// ReadChunksResponse carries the chunks and the manifest that verifies them.
+type ReadChunksResponse struct {
+	Status   Status
+	Manifest []byte               `msg:",zerocopy,limit=536870912"`
+	Chunks   [][]byte             `msg:",zerocopy,limit=536870912"`
+	Parent   clustermap.NodeIndex // Set with StatusRedirect.
+}
+
+// CellRange is the part of one fragment that encodes a range of chunks.
+type CellRange struct {
+	Range    ChunkRange
+	Fragment int
+}
+
+// ReadCellsRequest asks a holder for parts of its fragments.
+type ReadCellsRequest struct{ Ranges []CellRange }
+
+// CellResult carries the cells of one CellRange.
+type CellResult struct {
+	Status Status
+	Cells  []byte `msg:",zerocopy,limit=536870912"`
+}
+
+// ReadCellsResponse answers a ReadCellsRequest.
+type ReadCellsResponse struct{ Results []CellResult }
+
+// GatherCellsRequest asks a node to collect cells from any Count of the given slots of its region.
+type GatherCellsRequest struct {
+	Range ChunkRange
+	Slots clustermap.SlotSet
+	Count int
+}
+
+// GatherResponse carries the cells of the slots in Found, in ascending order.
+type GatherResponse struct {
+	Status Status
+	Found  clustermap.SlotSet
+	Cells  [][]byte `msg:",zerocopy,limit=536870912"`
+}
+
+// BadCellReport tells a holder what one of its cells must hash to.
+type BadCellReport struct {
+	ID              videoid.ID
+	Fragment, Chunk int
+	ExpectedDigest  videoid.Digest
+}
+
+// WriteStep selects what a WriteReplicaRequest does.
+type WriteStep uint8
+
+const (
+	// WriteStepWhole stores Data as the replica of ID.
+	WriteStepWhole WriteStep = iota
+	// WriteStepAppend stages Data as chunk ChunkIndex of the upload.
+	WriteStepAppend
+	// WriteStepSeal stores the staged chunks as the replica of ID.
+	WriteStepSeal
+	// WriteStepCancel discards the staged chunks.
+	WriteStepCancel
+	// WriteStepCollect is WriteStepWhole through a batch. Forward lists the targets of every region.
+	WriteStepCollect
+	// WriteStepBatch stores all of Videos, which belong to the group of ID.
+	WriteStepBatch
+)
+
+// WriteReplicaRequest is one step of an upload.
+type WriteReplicaRequest struct {
+	Step       WriteStep
+	UploadKey  [16]byte
+	ID         videoid.ID
+	ChunkIndex int
+	Data       []byte                 `msg:",zerocopy,limit=536870912"`
+	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
+	Videos     []Video
+}
+
+// Video is a whole video of one chunk.
+type Video struct {
+	ID   videoid.ID
+	Data []byte `msg:",zerocopy,limit=536870912"`
+}
+
+// WriteResponse lists the nodes on which the step succeeded.
+type WriteResponse struct{ Nodes []clustermap.NodeIndex }
+
+// RestoreRequest asks a node to hold verified replicas, fetching those that it lacks.
+type RestoreRequest struct {
+	IDs         []videoid.ID
+	Source      clustermap.NodeIndex // A node that has the replicas, or NoNode.
+	IsPromotion bool                 // Only a promotion adds a replica to a committed video.
+}
+
+// Fragment is the payload of one fragment.
+type Fragment struct {
+	ID       videoid.ID
+	Index    int
+	Checksum uint32
+	Payload  []byte `msg:",zerocopy,limit=536870912"`
+}
+
+// PutFragmentsRequest stores fragments on the node that holds their slots.
+type PutFragmentsRequest struct {
+	Profile   uint32
+	Fragments []Fragment
+}
+
+// InspectRequest asks what a node has on disk.
+type InspectRequest struct {
+	IDs             []videoid.ID
+	VerifyFragments bool // Count only fragments that read back correctly.
+}
+
+// Holding is what one node has on disk for one video.
+type Holding struct {
+	Status                  Status
+	HasReplica, IsCommitted bool
+	Fragments               clustermap.SlotSet
+}
+
+// InspectResponse answers an InspectRequest.
+type InspectResponse struct{ Holdings []Holding }
+
+// Encoding is the outcome of encoding one video in one region.
+type Encoding struct {
+	Status      Status
+	Stored      clustermap.SlotSet
+	Fingerprint uint64 // Covers all fragments of the stripe.
+}
+
+// EncodeResponse answers an Encode request.
+type EncodeResponse struct{ Encodings []Encoding }
+
+// Vote is a replica candidate's answer to a commit.
+type Vote struct {
+	Status       Status
+	HasReplica   bool
+	KeepsReplica bool // The node's policy still needs the replica.
+}
+
+// CommitResponse answers a Commit request.
+type CommitResponse struct {
+	Votes []Vote
+	Lease uint64 // A release must present it, which bounds the age of the evidence.
+}
+
+// Evidence lists the slots whose fragments were verified after the lease was issued.
+type Evidence struct {
+	ID    videoid.ID
+	Slots clustermap.SlotSet
+}
+
+// ReleaseRequest asks a holder to drop replicas.
+type ReleaseRequest struct {
+	Lease      uint64
+	Evidence   []Evidence
+	ResetsHeat bool
+}
+
+// Heat is the demand for one video since the previous report.
+type Heat struct {
+	ID        videoid.ID
+	ReadCount uint32
+	Views     float32
+	AgeMillis uint32 // Time since the first of the reads.
+}
+
+// HeatReport carries demand toward the replica candidates.
+type HeatReport struct {
+	Entries []Heat
+	IsFinal bool // The receiver is a candidate. Otherwise it aggregates and forwards.
+}
+
+// PinRequest asks a region to hold replicas ahead of demand.
+type PinRequest struct {
+	IDs            []videoid.ID
+	DurationMillis int64
+}
+
+// Inventory selects one set of a node's records in a group.
+type Inventory uint8
+
+const (
+	// InventoryTombstones is the deleted videos.
+	InventoryTombstones Inventory = iota
+	// InventoryMarks is the videos with a committed mark.
+	InventoryMarks
+	// InventoryFragments is the videos with a fragment.
+	InventoryFragments
+	// InventoryHot is the videos with a replica and no committed mark.
+	InventoryHot
+)
+
+// Digest is an order-independent fingerprint of a set of videos.
+type Digest struct {
+	Count uint32
+	Sum   uint64
+}
+
+// DigestList holds one digest per bucket.
+type DigestList struct{ Digests []Digest }
+
+// Summary describes a node's inventories of one group.
+type Summary struct {
+	IsSynced                     bool // The node has every tombstone that was acknowledged from its slot.
+	Tombstones, Marks, Fragments Digest
+	Hot                          Digest // Leaves out uploads that may be in flight at the request's time.
+	HotCount                     uint32
+	IsStale                      bool // The group's slot list changed after the caller's map epoch.
+}
+
+// SummarizeRequest asks for summaries.
+type SummarizeRequest struct {
+	Groups     []uint32
+	UnixMillis int64
+}
+
+// SummarizeResponse holds one summary per requested group.
+type SummarizeResponse struct{ Summaries []Summary }
+
+// DigestBucketsRequest asks for the bucket digests of an inventory.
+type DigestBucketsRequest struct {
+	Group     uint32
+	Inventory Inventory
+}
+
+// ListRecordsRequest asks for the videos of an inventory in the buckets whose bits are set.
+type ListRecordsRequest struct {
+	Group     uint32
+	Inventory Inventory
+	Buckets   uint64
+}
+
+// RecordList answers a ListRecordsRequest.
+type RecordList struct {
+	IDs              []videoid.ID
+	RemainingBuckets uint64 // Requested buckets that did not fit into this response.
+}
+
+// ListVideosRequest asks for the first Limit videos of a group that sort after After.
+type ListVideosRequest struct {
+	Group uint32
+	After videoid.ID
+	Limit int
+}
+
+// ListedVideo is a video that a replica candidate knows.
+type ListedVideo struct {
+	ID        videoid.ID
+	IsDeleted bool
+}
+
+// ListVideosResponse answers a ListVideosRequest.
+type ListVideosResponse struct {
+	IsSynced bool // As in Summary.
+	Videos   []ListedVideo
+}
+
+// Announcement spreads deletions to every cache.
+type Announcement struct {
+	IDs    []videoid.ID
+	HasGap bool // Earlier deletions were discarded before the receiver got them.
+}
