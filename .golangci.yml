@@ -9,6 +9,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - misspell
@@ -16,6 +17,60 @@ linters:
     - unconvert
     - wastedassign
   settings:
+    # Imports point downward only: each layer lists the layers that it may import. Tests may import any.
+    depguard:
+      rules:
+        core:
+          files: ["**/internal/core/**", "!$test", "!**/internal/core/**/*test/*"]
+          list-mode: lax
+          deny: &internal [{pkg: github.com/coralreel/coralreel/internal, desc: imports point downward only}]
+          allow:
+            - &core github.com/coralreel/coralreel/internal/core
+        platform:
+          files: ["**/internal/platform/**", "!$test", "!**/internal/platform/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [&platform github.com/coralreel/coralreel/internal/platform]
+        storage:
+          files: ["**/internal/storage/**", "!$test", "!**/internal/storage/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, &storage github.com/coralreel/coralreel/internal/storage]
+        transport:
+          files: ["**/internal/transport/**", "!$test", "!**/internal/transport/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, &transport github.com/coralreel/coralreel/internal/transport]
+        datapath:
+          files: ["**/internal/datapath/**", "!$test", "!**/internal/datapath/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, *storage, *transport, &datapath github.com/coralreel/coralreel/internal/datapath]
+        control:
+          files: ["**/internal/control/**", "!$test", "!**/internal/control/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, *transport, &control github.com/coralreel/coralreel/internal/control]
+        api:
+          files: ["**/internal/api/**", "!$test", "!**/internal/api/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, *storage, *transport, *datapath, *control, &api github.com/coralreel/coralreel/internal/api]
+        node:
+          files: ["**/internal/node/**", "!$test", "!**/internal/node/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, *storage, *transport, *datapath, *control, *api]
+        archive:
+          files: ["**/internal/archive/**", "!$test", "!**/internal/archive/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform]
+        tools:
+          files: ["**/internal/tools/**", "!$test", "!**/internal/tools/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, *control, &tools github.com/coralreel/coralreel/internal/tools]
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // Errors to test with errors.Is.
@@ -87,7 +87,7 @@ func (e *StatusError) isRetryable() bool {
 
 func readStatusError(endpoint string, response *http.Response, body io.Reader) *StatusError {
 	// A proxy's error page is not a problem document; Detail then stays empty.
-	var details problem.Details
+	var details httputil.Problem
 	content, _ := io.ReadAll(io.LimitReader(body, maxProblemBytes))
 	_ = json.Unmarshal(content, &details)
 	return &StatusError{

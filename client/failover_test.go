@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // requestLog records requests to a mock transport, on the simulated clock.
@@ -40,7 +40,7 @@ func TestRetryAfterIsHonored(t *testing.T) {
 	for endpointCount, firstDelay := range map[int]time.Duration{1: time.Second, 3: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			c, log := newSimulatedClient(t, endpointCount, func(_ int, writer http.ResponseWriter, _ *http.Request) {
-				problem.Write(writer, http.StatusServiceUnavailable, "too few holders")
+				httputil.WriteProblem(writer, http.StatusServiceUnavailable, "too few holders")
 			})
 			err := c.Delete(t.Context(), id.String())
 			statusError, ok := errors.AsType[*StatusError](err)

@@ -1,6 +1,6 @@
 package spec
 
-// expandCoordinator models migration.demoteBatch. A coordinator belongs to no node, so it also
+// expandCoordinator models demotion.demoteBatch. A coordinator belongs to no node, so it also
 // stands for requests that outlive their sender.
 func (e *explorer) expandCoordinator(s state, index uint8) {
 	current := s.coordinators[index]

@@ -35,7 +35,7 @@ func (e *explorer) writeRecords(s state, version, slot uint8) {
 	}
 }
 
-// restoreReplica models migration.restoreVideo for repair and handoff.
+// restoreReplica models replicate.restoreVideo for repair and handoff.
 func (e *explorer) restoreReplica(s *state, node uint8) (isStored bool) {
 	if !e.passesGuard(RestoreChecksMark, !s.marks.has(node)) {
 		return false

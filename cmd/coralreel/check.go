@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/internal/tools/checker"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
-	"github.com/coralreel/coralreel/internal/tools/history"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 type checkFlags struct {
 	directory, outputPath, recordPath string
-	options                           history.Options
+	options                           checker.Options
 	isJSON                            bool
 }
 
@@ -75,11 +75,11 @@ func (flags *checkFlags) run(command *cobra.Command) error {
 		return err
 	}
 	defer file.Close()
-	record, err := history.ReadRecord(file)
+	record, err := checker.ReadRecord(file)
 	if err != nil {
 		return fmt.Errorf("read %s: %w", flags.recordPath, err)
 	}
-	report := history.Check(record)
+	report := checker.Check(record)
 	if flags.isJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
 	} else {
@@ -108,10 +108,10 @@ func (flags *checkFlags) recordHistory(ctx context.Context) error {
 		return err
 	}
 	flags.options.Cluster, flags.options.Output = cluster.WithExecutable(executable), file
-	return errors.Join(history.Run(ctx, flags.options), file.Close())
+	return errors.Join(checker.Run(ctx, flags.options), file.Close())
 }
 
-func printCheckReport(output io.Writer, report history.Report) {
+func printCheckReport(output io.Writer, report checker.Report) {
 	for _, operation := range slices.Sorted(maps.Keys(report.Outcomes)) {
 		counts, totalCount, statusText := report.Outcomes[operation], 0, ""
 		for _, status := range slices.Sorted(maps.Keys(counts)) {

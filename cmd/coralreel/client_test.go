@@ -14,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/config"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/testutil/clienttest"
 )
 
@@ -100,7 +100,7 @@ func TestUploadKeepsLinesAlignedAfterAFailure(t *testing.T) {
 	f.createFiles("a", "refused", "b")
 	f.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 		if int(request.ContentLength) == len("refused") {
-			problem.Write(writer, http.StatusRequestEntityTooLarge, "exceeds upload.max_bytes")
+			httputil.WriteProblem(writer, http.StatusRequestEntityTooLarge, "exceeds upload.max_bytes")
 			return
 		}
 		next.ServeHTTP(writer, request)

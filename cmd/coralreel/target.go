@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
@@ -179,6 +179,6 @@ func fetchNodes(ctx context.Context, endpoint, token string) ([]targetNode, erro
 	var discovery struct {
 		Nodes []targetNode `json:"nodes"`
 	}
-	err := httpcall.SendJSON(ctx, httpcall.Request{Endpoint: endpoint, Path: "/v1/discovery", Token: token, Timeout: discoveryTimeout}, nil, &discovery)
+	err := httputil.SendJSON(ctx, httputil.Request{Endpoint: endpoint, Path: "/v1/discovery", Token: token, Timeout: discoveryTimeout}, nil, &discovery)
 	return discovery.Nodes, err
 }

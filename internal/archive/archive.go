@@ -29,7 +29,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/filesystem"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 const (
@@ -80,7 +80,7 @@ func writeManifest(directory string, manifest Manifest) error {
 	if err != nil {
 		return fmt.Errorf("write the manifest of export %q: %w", directory, err)
 	}
-	return filesystem.SyncDirectory(directory)
+	return fsutil.SyncDirectory(directory)
 }
 
 func getVideoPath(directory string, id videoid.ID) string {

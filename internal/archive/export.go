@@ -15,7 +15,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/filesystem"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // Source is the cluster of an export, as *client.Client provides it.
@@ -152,7 +152,7 @@ func (exporter exporter) moveToDeleted(id videoid.ID) error {
 	path := getVideoPath(exporter.Directory, id)
 	err := os.Rename(path, filepath.Join(exporter.Directory, deletedDirectoryName, id.String()))
 	if err == nil {
-		err = filesystem.SyncDirectory(filepath.Dir(path))
+		err = fsutil.SyncDirectory(filepath.Dir(path))
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -172,7 +172,7 @@ func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew 
 	}
 	bucketDirectory := filepath.Dir(path)
 	groupDirectory := filepath.Dir(bucketDirectory)
-	return true, errors.Join(filesystem.SyncDirectory(bucketDirectory), filesystem.SyncDirectory(groupDirectory), filesystem.SyncDirectory(filepath.Dir(groupDirectory)))
+	return true, errors.Join(fsutil.SyncDirectory(bucketDirectory), fsutil.SyncDirectory(groupDirectory), fsutil.SyncDirectory(filepath.Dir(groupDirectory)))
 }
 
 func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path string) error {

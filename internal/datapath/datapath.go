@@ -20,11 +20,14 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
-	"github.com/coralreel/coralreel/internal/datapath/demand"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heatreport"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -55,16 +58,17 @@ type Options struct {
 // Node is the data path of one node. Its Handle methods take the events of its dependencies.
 type Node struct {
 	Network  *peer.Network
-	Holder   *holder.Holder
-	Migrator *migration.Migrator
+	Local    *localstore.Store
+	Heat     *heattracker.Tracker
+	Demoter  *demotion.Demoter
+	Promoter *promotion.Promoter
 	Cache    *cache.Cache
 	*read.Reader
 
 	ctx      context.Context
-	halfLife time.Duration
 	feed     *deletion.Feed
 	uploader *upload.Uploader
-	reporter *demand.Reporter
+	reporter *heatreport.Reporter
 	repairer *repair.Repairer
 }
 
@@ -76,15 +80,15 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		return nil, fmt.Errorf("node name=%q is not in the cluster map", options.Name)
 	}
 	network, codec := peer.NewNetwork(ctx, self, options.Maps, options.Caller), erasure.NewCodec(clusterMap.Width)
-	node := &Node{Network: network, ctx: ctx, halfLife: options.HalfLife}
+	node := &Node{Network: network, ctx: ctx}
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Values: options.Store,
 		Purge:    func(id videoid.ID) { node.Purge(id) },
 		PurgeAll: func() { node.PurgeAll(); node.repairer.RequestSync() },
 	})
 	var err error
-	if node.Holder, err = holder.Open(holder.Options{
-		Store: options.Store, Network: network, Codec: codec, Logger: options.Logger,
+	if node.Local, err = localstore.Open(localstore.Options{
+		Blobs: options.Store, Network: network, Codec: codec, Logger: options.Logger,
 		OnDeletion: func(ids []videoid.ID) { node.feed.Publish(ids) },
 		OnRelease:  node.dropRebuilt,
 	}); err != nil {
@@ -92,23 +96,28 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	}
 	promauto.With(options.Registerer).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "coralreel_staged_uploads", Help: "Uploads with chunks on this node that are neither sealed nor expired."},
-		func() float64 { return float64(node.Holder.CountUploads()) })
+		func() float64 { return float64(node.Local.CountUploads()) })
 	if node.Cache, err = cache.New(options.CacheBytes); err != nil {
 		return nil, err
 	}
 	node.Reader = read.NewReader(ctx, read.Options{
-		Network: network, Holder: node.Holder, Codec: codec, Cache: node.Cache, CanJoinTree: options.CacheBytes > 0,
+		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, CanJoinTree: options.CacheBytes > 0,
 		IsDeleted: node.feed.IsDeleted, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.uploader = upload.NewUploader(upload.Options{Network: network, Holder: node.Holder, Signer: options.Signer, Abort: node.feed.Abort})
+	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Abort: node.feed.Abort})
 	pacer := admission.NewPacer(node.GetReadRate)
-	node.Migrator = migration.NewMigrator(ctx, migration.Options{
-		Network: network, Holder: node.Holder, Reader: node.Reader, Codec: codec, Pacer: pacer,
-		HalfLife: options.HalfLife, Logger: options.Logger, Registerer: options.Registerer,
+	replicator := replicate.NewReplicator(replicate.Options{
+		Network: network, Local: node.Local, Reader: node.Reader, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.reporter = demand.NewReporter(network, node.Migrator.RecordHeat)
+	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
+	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
+		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.DropRebuilt,
+		Logger: options.Logger, Registerer: options.Registerer,
+	})
+	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator})
+	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
-		Network: network, Holder: node.Holder, Migrator: node.Migrator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
+		Network: network, Local: node.Local, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
 		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -120,19 +129,21 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 func (node *Node) Run() {
 	var loops sync.WaitGroup
 	loops.Go(node.Reader.Run)
-	loops.Go(node.Migrator.Run)
+	loops.Go(node.Demoter.Run)
+	loops.Go(node.Promoter.Run)
+	loops.Go(func() { node.Heat.Run(node.ctx) })
 	loops.Go(func() { node.feed.Run(node.ctx) })
 	loops.Go(func() { node.repairer.Run(node.ctx) })
-	loops.Go(func() { node.reporter.Run(node.ctx, demand.GetReportInterval(node.halfLife)) })
+	loops.Go(func() { node.reporter.Run(node.ctx, heatreport.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
-	loops.Go(func() { wait.RunPeriodically(node.ctx, time.Minute, node.Holder.ExpireUploads) })
+	loops.Go(func() { wait.RunPeriodically(node.ctx, time.Minute, node.Local.ExpireUploads) })
 	loops.Wait()
 }
 
 // HandleMapChange must be called after each new map is installed.
 func (node *Node) HandleMapChange(previous *clustermap.Map) {
 	view := node.Network.GetView()
-	node.Holder.Groups.FollowMap(view)
+	node.Local.Groups.FollowMap(view)
 	// Most changes to a large cluster concern other cells.
 	if slices.ContainsFunc(view.GetNodeGroups(view.Self), func(group uint32) bool {
 		return int(group) >= len(previous.Groups) || view.Groups[group].Version != previous.Groups[group].Version ||
@@ -153,7 +164,7 @@ func (node *Node) HandleRecovery(name string) {
 
 // HandleLoss must be called with what the store reports as lost.
 func (node *Node) HandleLoss(keys []blobstore.Key) {
-	node.Holder.HandleLoss(keys)
+	node.Local.HandleLoss(keys)
 	node.repairer.RequestSync()
 }
 
@@ -167,12 +178,12 @@ func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.Pin
 // storeAnnouncedTombstones persists the deletions that concern this node. Repair covers a failure.
 func (node *Node) storeAnnouncedTombstones(ids []videoid.ID) {
 	view := node.Network.GetView()
-	node.Holder.PutTombstones(slices.DeleteFunc(ids, func(id videoid.ID) bool {
+	node.Local.PutTombstones(slices.DeleteFunc(ids, func(id videoid.ID) bool {
 		if view.HoldsSlotIn(id.GetGroup(), view.GetAllSlots()) {
 			return false
 		}
-		entry, _ := node.Holder.Store.GetEntry(id)
-		return !holder.HasLiveRecord(entry)
+		entry, _ := node.Local.Blobs.GetEntry(id)
+		return !localstore.HasLiveRecord(entry)
 	}))
 }
 

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
@@ -39,7 +39,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		return nil, err
 	}
 	if options.Initialize {
-		if err := holder.Enroll(store); err != nil {
+		if err := localstore.Enroll(store); err != nil {
 			return nil, errors.Join(err, store.Close())
 		}
 	}

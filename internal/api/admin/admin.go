@@ -19,8 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
-	"github.com/coralreel/coralreel/internal/platform/bearer"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // Options are the dependencies of the admin API.
@@ -83,12 +82,12 @@ func refuseUnmatched(writer http.ResponseWriter, request *http.Request, routes *
 		}
 	}
 	if len(allowedMethods) == 0 {
-		problem.Write(writer, http.StatusNotFound, "the admin API has no such path; "+hint)
+		httputil.WriteProblem(writer, http.StatusNotFound, "the admin API has no such path; "+hint)
 		return
 	}
 	allowed := strings.Join(allowedMethods, ", ")
 	writer.Header().Set("Allow", allowed)
-	problem.Write(writer, http.StatusMethodNotAllowed, fmt.Sprintf("method=%s allowedMethods=%q on this path of the admin API; %s", request.Method, allowed, hint))
+	httputil.WriteProblem(writer, http.StatusMethodNotAllowed, fmt.Sprintf("method=%s allowedMethods=%q on this path of the admin API; %s", request.Method, allowed, hint))
 }
 
 func (server server) describeSelf() DiscoveredNode {
@@ -98,8 +97,8 @@ func (server server) describeSelf() DiscoveredNode {
 
 func (server server) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !server.IsAdminToken(bearer.GetToken(request.Header.Get("Authorization"))) {
-			problem.Write(writer, http.StatusUnauthorized, "missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
+		if !server.IsAdminToken(httputil.GetBearerToken(request.Header.Get("Authorization"))) {
+			httputil.WriteProblem(writer, http.StatusUnauthorized, "missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
 			return
 		}
 		// An import may take longer than the server's read timeout. Only a test recorder lacks deadlines.

@@ -21,7 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/provision"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
@@ -103,9 +103,9 @@ func checkProblem(t *testing.T, cluster *admintest.Cluster, request, token strin
 	t.Helper()
 	method, path, _ := strings.Cut(request, " ")
 	response, text := cluster.CallAdmin(t, method, path, token, body)
-	var details problem.Details
+	var details httputil.Problem
 	if json.Unmarshal([]byte(text), &details) != nil || response.StatusCode != expectedStatus || !strings.Contains(details.Detail, expectedDetail) ||
-		response.Header.Get("Content-Type") != problem.ContentType || response.Header.Get("Cache-Control") != "no-store" ||
+		response.Header.Get("Content-Type") != httputil.ProblemContentType || response.Header.Get("Cache-Control") != "no-store" ||
 		(expectedStatus == http.StatusServiceUnavailable) != (response.Header.Get("Retry-After") != "") {
 		t.Errorf("%s: status=%d header=%v body=%q, expectedStatus=%d expectedDetail=%q", request, response.StatusCode, response.Header, text, expectedStatus, expectedDetail)
 	}

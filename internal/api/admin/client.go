@@ -9,7 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -90,14 +90,14 @@ func (c *Client) Promote(ctx context.Context, request PromotionRequest) (respons
 }
 
 func (c *Client) callJSON(ctx context.Context, timeout time.Duration, method, path string, input, output any) error {
-	return c.sendRequest(ctx, httpcall.Request{Method: method, Path: path, Timeout: timeout}, input, output)
+	return c.sendRequest(ctx, httputil.Request{Method: method, Path: path, Timeout: timeout}, input, output)
 }
 
-// sendRequest is httpcall.SendJSON to this client's node, with the errors of package client.
-func (c *Client) sendRequest(ctx context.Context, request httpcall.Request, input, output any) error {
+// sendRequest is httputil.SendJSON to this client's node, with the errors of package client.
+func (c *Client) sendRequest(ctx context.Context, request httputil.Request, input, output any) error {
 	request.Endpoint, request.Token = c.endpoint, c.token
-	err := httpcall.SendJSON(ctx, request, input, output)
-	if status, isStatus := errors.AsType[*httpcall.StatusError](err); isStatus {
+	err := httputil.SendJSON(ctx, request, input, output)
+	if status, isStatus := errors.AsType[*httputil.StatusError](err); isStatus {
 		return &client.StatusError{Endpoint: c.endpoint, StatusCode: status.StatusCode, Detail: status.Detail}
 	}
 	return err

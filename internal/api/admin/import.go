@@ -9,7 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // bodyStallTimeout frees the staged replicas of a client that has stopped sending.
@@ -26,26 +26,26 @@ type ImportResponse struct {
 func (server server) serveImport(writer http.ResponseWriter, request *http.Request) {
 	id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
 	if err != nil {
-		problem.Write(writer, http.StatusNotFound, err.Error()+"; an import needs a cluster with the same cluster key, which 'coralreel init --authority' creates")
+		httputil.WriteProblem(writer, http.StatusNotFound, err.Error()+"; an import needs a cluster with the same cluster key, which 'coralreel init --authority' creates")
 		return
 	}
 	if request.ContentLength >= 0 && request.ContentLength != id.GetSizeBytes() {
-		problem.Write(writer, http.StatusBadRequest, fmt.Sprintf("the body has %d bytes, but the ID names a video of %d bytes", request.ContentLength, id.GetSizeBytes()))
+		httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("the body has %d bytes, but the ID names a video of %d bytes", request.ContentLength, id.GetSizeBytes()))
 		return
 	}
 	switch err := server.Node.Import(request.Context(), id, deadlineReader{request.Body, http.NewResponseController(writer)}); {
 	case err == nil:
 		writeJSONWithStatus(writer, http.StatusCreated, ImportResponse{ID: id.String(), SizeBytes: id.GetSizeBytes()})
 	case errors.Is(err, videoid.ErrDigestMismatch), errors.Is(err, errIncompleteBody):
-		problem.Write(writer, http.StatusBadRequest, err.Error())
+		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
 	case errors.Is(err, upload.ErrAlreadyStored):
-		problem.Write(writer, http.StatusConflict, err.Error())
+		httputil.WriteProblem(writer, http.StatusConflict, err.Error())
 	case errors.Is(err, videoid.ErrDeleted):
-		problem.Write(writer, http.StatusGone, err.Error())
+		httputil.WriteProblem(writer, http.StatusGone, err.Error())
 	case errors.Is(err, upload.ErrUnknownGroup):
-		problem.Write(writer, http.StatusUnprocessableEntity, err.Error()+"; add nodes with 'coralreel cluster add --grow' until the cluster is as large as the one that issued the ID")
+		httputil.WriteProblem(writer, http.StatusUnprocessableEntity, err.Error()+"; add nodes with 'coralreel cluster add --grow' until the cluster is as large as the one that issued the ID")
 	default:
-		problem.Write(writer, http.StatusServiceUnavailable, err.Error())
+		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -79,7 +79,7 @@ func (importer *Importer) takeClient(ctx context.Context) (*Client, error) {
 
 func (c *Client) putVideo(ctx context.Context, id videoid.ID, content io.ReaderAt) error {
 	sizeBytes := id.GetSizeBytes()
-	return c.sendRequest(ctx, httpcall.Request{
+	return c.sendRequest(ctx, httputil.Request{
 		Method: http.MethodPut, Path: "/v1/videos/" + id.String(), Header: http.Header{"Expect": {"100-continue"}},
 		Body:    io.NewSectionReader(content, 0, sizeBytes),
 		Timeout: importTimeout + time.Duration(sizeBytes/minImportBytesPerSecond)*time.Second,

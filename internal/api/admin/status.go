@@ -13,7 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // metricsMaxAge lets redundant Prometheus servers share one collection.
@@ -69,7 +69,7 @@ func (server server) serveStatus(writer http.ResponseWriter, request *http.Reque
 	if text := request.URL.Query().Get("max_age"); text != "" {
 		var err error
 		if maxAge, err = time.ParseDuration(text); err != nil || maxAge < 0 || maxAge > time.Hour {
-			problem.Write(writer, http.StatusBadRequest, fmt.Sprintf("max_age=%q must be a duration from 0s to 1h, such as 10s", text))
+			httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("max_age=%q must be a duration from 0s to 1h, such as 10s", text))
 			return
 		}
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -34,7 +34,7 @@ func (server server) handleVideo(action func(context.Context, videoid.ID) (any, 
 	return func(writer http.ResponseWriter, request *http.Request) {
 		id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
 		if err != nil {
-			problem.Write(writer, http.StatusNotFound, err.Error())
+			httputil.WriteProblem(writer, http.StatusNotFound, err.Error())
 			return
 		}
 		body, err := any(nil), server.Node.CheckNotDeleted(id)
@@ -46,9 +46,9 @@ func (server server) handleVideo(action func(context.Context, videoid.ID) (any, 
 		}
 		switch {
 		case errors.Is(err, videoid.ErrDeleted):
-			problem.Write(writer, http.StatusGone, err.Error())
+			httputil.WriteProblem(writer, http.StatusGone, err.Error())
 		case err != nil:
-			problem.Write(writer, http.StatusServiceUnavailable, err.Error())
+			httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 		default:
 			writeJSON(writer, body)
 		}
@@ -68,14 +68,14 @@ func (server server) getPlacement(ctx context.Context, id videoid.ID) (any, erro
 }
 
 func (server server) demoteVideo(ctx context.Context, id videoid.ID) (any, error) {
-	return map[string]string{"tier": status.TierCold}, server.Node.Migrator.Demote(ctx, id)
+	return map[string]string{"tier": status.TierCold}, server.Node.Demoter.Demote(ctx, id)
 }
 
 // Explanation is the body of GET /v1/videos/{id}/explanation.
 type Explanation struct {
 	status.Placement
-	IsDemotionPaused bool                          `json:"demotion_paused"`
-	Regions          []migration.RegionExplanation `json:"regions"`
+	IsDemotionPaused bool                            `json:"demotion_paused"`
+	Regions          []heattracker.RegionExplanation `json:"regions"`
 }
 
 func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, error) {
@@ -84,7 +84,7 @@ func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	return Explanation{Placement: placement, IsDemotionPaused: view.IsDemotionPaused, Regions: server.Node.Migrator.Explain(ctx, id)}, nil
+	return Explanation{Placement: placement, IsDemotionPaused: view.IsDemotionPaused, Regions: server.Node.Heat.Explain(ctx, id)}, nil
 }
 
 func (server server) serveList(writer http.ResponseWriter, request *http.Request) {
@@ -92,7 +92,7 @@ func (server server) serveList(writer http.ResponseWriter, request *http.Request
 	if cursor := request.URL.Query().Get("cursor"); cursor != "" {
 		position, err := base64.RawURLEncoding.DecodeString(cursor)
 		if err != nil || len(position) != len(after) {
-			problem.Write(writer, http.StatusBadRequest, "cursor must be empty, or the next_cursor of the previous page")
+			httputil.WriteProblem(writer, http.StatusBadRequest, "cursor must be empty, or the next_cursor of the previous page")
 			return
 		}
 		after = videoid.ID(position)
@@ -101,13 +101,13 @@ func (server server) serveList(writer http.ResponseWriter, request *http.Request
 	if text := request.URL.Query().Get("limit"); text != "" {
 		var err error
 		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPageSize {
-			problem.Write(writer, http.StatusBadRequest, fmt.Sprintf("limit=%q must be an integer from 1 to %d", text, maxPageSize))
+			httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("limit=%q must be an integer from 1 to %d", text, maxPageSize))
 			return
 		}
 	}
 	page, err := status.ListVideos(request.Context(), server.Node.Network.GetView(), after, limit)
 	if err != nil {
-		problem.Write(writer, http.StatusServiceUnavailable, err.Error())
+		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 		return
 	}
 	body := struct {
@@ -139,11 +139,11 @@ type PromotionResponse struct {
 func (server server) servePromotion(writer http.ResponseWriter, request *http.Request) {
 	ids, regions, duration, err := server.parsePromotion(http.MaxBytesReader(writer, request.Body, maxPromotionBytes))
 	if err != nil {
-		problem.Write(writer, http.StatusBadRequest, err.Error())
+		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
 		return
 	}
 	response := PromotionResponse{Failures: map[string]string{}}
-	for index, err := range server.Node.Migrator.Pin(request.Context(), ids, regions, duration) {
+	for index, err := range server.Node.Promoter.Pin(request.Context(), ids, regions, duration) {
 		if err != nil {
 			response.Failures[ids[index].String()] = err.Error()
 		} else {
@@ -187,7 +187,7 @@ func (server server) parsePromotion(reader io.Reader) (ids []videoid.ID, regions
 			regions = append(regions, region)
 		}
 	}
-	duration = server.Node.Migrator.HalfLife
+	duration = server.Node.Heat.HalfLife
 	if request.Duration != "" {
 		if duration, err = time.ParseDuration(strings.TrimSpace(request.Duration)); err != nil || duration <= 0 || duration > MaxPinDuration {
 			return nil, nil, 0, fmt.Errorf("duration=%q must be a positive duration such as 90m, of at most %v", request.Duration, MaxPinDuration)

@@ -25,7 +25,7 @@ import (
 	"github.com/coralreel/coralreel/internal/api/dashboard"
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
@@ -200,7 +200,7 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 	}
 	current.Regions[2].ReachableNodes -= 40
 	current.Totals = buildReport(2400, 250)
-	current.Totals.HottestVideos = []migration.HotVideo{{ID: markupName, ViewsPerSecond: 200_000}}
+	current.Totals.HottestVideos = []heattracker.HotVideo{{ID: markupName, ViewsPerSecond: 200_000}}
 	current.ControlPlane = membership.ControllerStatus{Controllers: make([]membership.ControllerReport, 3), ReachableCount: 3, HasQuorum: true}
 	return current
 }

@@ -21,7 +21,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -322,8 +322,8 @@ func expectStatus(t *testing.T, actual reply, expectedStatus int, expectedFields
 
 func expectProblem(t *testing.T, actual reply, expectedStatus int, expectedCause string, expectedFields ...string) {
 	t.Helper()
-	expectStatus(t, actual, expectedStatus, append(expectedFields, "Content-Type: "+problem.ContentType, "Cache-Control: no-store", "ETag: ")...)
-	var details problem.Details
+	expectStatus(t, actual, expectedStatus, append(expectedFields, "Content-Type: "+httputil.ProblemContentType, "Cache-Control: no-store", "ETag: ")...)
+	var details httputil.Problem
 	if err := json.Unmarshal(actual.body, &details); err != nil || details.Status != expectedStatus || !strings.Contains(details.Detail, expectedCause) {
 		t.Errorf("body=%q expectedCause=%q err=%v", actual.body, expectedCause, err)
 	}

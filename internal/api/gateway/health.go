@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const healthyBody = `{"status":"serving"}` + "\n"
@@ -14,7 +14,7 @@ func (server *Server) serveHealth(request *httpserver.ReadRequest, writer *https
 	if !server.options.Backend.IsServing() {
 		server.metrics.countRequest(kindOther, http.StatusServiceUnavailable)
 		writer.WriteStatus(http.StatusServiceUnavailable)
-		finishResponse(request, writer, problem.Encode(http.StatusServiceUnavailable, "the node is draining", writer.WriteField))
+		finishResponse(request, writer, httputil.EncodeProblem(http.StatusServiceUnavailable, "the node is draining", writer.WriteField))
 		return
 	}
 	server.metrics.countRequest(kindOther, http.StatusOK)

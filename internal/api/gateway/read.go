@@ -9,7 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // videoRead is the state of one GET or HEAD of a video. A cache hit allocates none of it.
@@ -113,7 +113,7 @@ func (read *videoRead) writeProblem(err error) {
 	if status == http.StatusRequestedRangeNotSatisfiable {
 		read.writer.WriteField("Content-Range", fmt.Sprintf("bytes */%d", read.id.GetSizeBytes()))
 	}
-	finishResponse(read.request, read.writer, problem.Encode(status, err.Error(), read.writer.WriteField))
+	finishResponse(read.request, read.writer, httputil.EncodeProblem(status, err.Error(), read.writer.WriteField))
 }
 
 // finishResponse ends the header and, except for HEAD, adds body.

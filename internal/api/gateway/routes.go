@@ -8,8 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/coralreel/coralreel/internal/platform/bearer"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -76,7 +75,7 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		status := getErrorStatus(err)
 		server.metrics.countRequest(kind, status)
-		problem.Write(writer, status, err.Error())
+		httputil.WriteProblem(writer, status, err.Error())
 		return
 	}
 	server.metrics.countRequest(kind, result.status)
@@ -110,7 +109,7 @@ func newJSONResponse(status int, value any) (response, error) {
 }
 
 func checkToken(request *http.Request, isValid func(token string) bool, tokenKind string) error {
-	token := bearer.GetToken(request.Header.Get("Authorization"))
+	token := httputil.GetBearerToken(request.Header.Get("Authorization"))
 	if token == "" {
 		return newRequestError(http.StatusUnauthorized, "missing token: send the %s token as \"Authorization: Bearer TOKEN\"", tokenKind)
 	}

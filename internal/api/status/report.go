@@ -10,8 +10,8 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/coralreel/coralreel/internal/datapath"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -48,7 +48,7 @@ type Report struct {
 	// ReadLatency is the time from a request until its first chunk is in the gateway's memory.
 	ReadLatency Histogram `json:"read_latency,omitzero"`
 
-	HottestVideos []migration.HotVideo `json:"hottest_videos,omitempty"`
+	HottestVideos []heattracker.HotVideo `json:"hottest_videos,omitempty"`
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.
@@ -106,11 +106,11 @@ func (histogram *Histogram) add(other Histogram) {
 	}
 }
 
-func selectHottest(viewRates map[string]float64) (hottest []migration.HotVideo) {
+func selectHottest(viewRates map[string]float64) (hottest []heattracker.HotVideo) {
 	for id, rate := range viewRates {
-		hottest = append(hottest, migration.HotVideo{ID: id, ViewsPerSecond: rate})
+		hottest = append(hottest, heattracker.HotVideo{ID: id, ViewsPerSecond: rate})
 	}
-	slices.SortFunc(hottest, func(left, right migration.HotVideo) int {
+	slices.SortFunc(hottest, func(left, right heattracker.HotVideo) int {
 		return cmp.Or(cmp.Compare(right.ViewsPerSecond, left.ViewsPerSecond), cmp.Compare(left.ID, right.ID))
 	})
 	return hottest[:min(len(hottest), hottestVideoCount)]
@@ -129,16 +129,16 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer) {
 }
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (Report, error) {
-	usage := node.Holder.Store.GetUsage()
+	usage := node.Local.Blobs.GetUsage()
 	report := Report{
 		FastBytes: usage.Fast.AllocatedBytes, FastLimitBytes: usage.Fast.LimitBytes,
 		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
 		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),
 		Replicas:      usage.ReplicaCount, ReplicaBytes: usage.ReplicaBytes, Fragments: usage.FragmentCount, FragmentBytes: usage.FragmentBytes,
-		HottestVideos: node.Migrator.ListHottestVideos(hottestVideoCount),
+		HottestVideos: node.Heat.ListHottestVideos(hottestVideoCount),
 	}
-	for _, group := range node.Holder.ListReplicaGroups() {
-		node.Holder.VisitReplicas(group, func(replica holder.Replica) {
+	for _, group := range node.Local.ListReplicaGroups() {
+		node.Local.VisitReplicas(group, func(replica localstore.Replica) {
 			if !replica.IsCommitted {
 				report.HotReplicaBytes += replica.ID.GetSizeBytes()
 			}

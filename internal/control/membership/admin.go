@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -50,7 +50,7 @@ func (a *Agent) NewAdminHandler() http.Handler {
 		case "POST /v1/cluster/recover":
 			serveJSON(w, request, a.recoverControllers)
 		default:
-			problem.Write(w, http.StatusNotFound, fmt.Sprintf(
+			httputil.WriteProblem(w, http.StatusNotFound, fmt.Sprintf(
 				"no such operation: %s %s; expected GET map, GET controllers, POST changes or POST recover under /v1/cluster/", request.Method, request.URL.Path))
 		}
 	})
@@ -64,7 +64,7 @@ func (a *Agent) serveMap(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = w.Write(a.GetMap().Encode()) // A failed write means that the client is gone.
 	default:
-		problem.Write(w, http.StatusBadRequest, fmt.Sprintf("format=%q is neither json nor binary", format))
+		httputil.WriteProblem(w, http.StatusBadRequest, fmt.Sprintf("format=%q is neither json nor binary", format))
 	}
 }
 
@@ -75,14 +75,14 @@ func serveJSON[Request, Reply any](w http.ResponseWriter, httpRequest *http.Requ
 		err = DecodeStrictJSON(body, &request)
 	}
 	if err != nil {
-		problem.Write(w, http.StatusBadRequest, "decode the JSON body: "+err.Error())
+		httputil.WriteProblem(w, http.StatusBadRequest, "decode the JSON body: "+err.Error())
 		return
 	}
 	reply, err := handle(httpRequest.Context(), request)
 	if refusal, ok := errors.AsType[*refusalError](err); ok {
-		problem.Write(w, refusal.status, refusal.detail)
+		httputil.WriteProblem(w, refusal.status, refusal.detail)
 	} else if err != nil {
-		problem.Write(w, http.StatusServiceUnavailable, err.Error())
+		httputil.WriteProblem(w, http.StatusServiceUnavailable, err.Error())
 	} else {
 		writeJSON(w, reply)
 	}

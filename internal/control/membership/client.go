@@ -10,7 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -84,7 +84,7 @@ func interleaveThirds(endpoints []string) []string {
 
 // FetchMap returns the node's cluster map.
 func (c *Client) FetchMap(ctx context.Context) (*clustermap.Map, error) {
-	data, err := httpcall.Send(ctx, c.buildRequest(requestTimeout, http.MethodGet, "map?format=binary"))
+	data, err := httputil.Send(ctx, c.buildRequest(requestTimeout, http.MethodGet, "map?format=binary"))
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -104,16 +104,16 @@ func (c *Client) SubmitRecovery(ctx context.Context, request RecoveryRequest) (p
 }
 
 func (c *Client) callJSON(ctx context.Context, timeout time.Duration, method, path string, input, output any) error {
-	return convertError(httpcall.SendJSON(ctx, c.buildRequest(timeout, method, path), input, output))
+	return convertError(httputil.SendJSON(ctx, c.buildRequest(timeout, method, path), input, output))
 }
 
-func (c *Client) buildRequest(timeout time.Duration, method, path string) httpcall.Request {
-	return httpcall.Request{Method: method, Endpoint: c.endpoint, Path: "/v1/cluster/" + path, Token: c.token, Timeout: timeout}
+func (c *Client) buildRequest(timeout time.Duration, method, path string) httputil.Request {
+	return httputil.Request{Method: method, Endpoint: c.endpoint, Path: "/v1/cluster/" + path, Token: c.token, Timeout: timeout}
 }
 
 // convertError reduces an error response to its detail, which the controllers word for the operator.
 func convertError(err error) error {
-	status, isStatus := errors.AsType[*httpcall.StatusError](err)
+	status, isStatus := errors.AsType[*httputil.StatusError](err)
 	switch {
 	case !isStatus || status.Detail == "":
 		return err

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/platform/filesystem"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -136,8 +136,8 @@ func publishDirectory(directory string, fill func(stagingDirectory string) error
 		return err
 	}
 	// Unlike os.Rename, rename(2) replaces an empty directory. It replaces nothing else.
-	if err := errors.Join(filesystem.SyncDirectory(stagingDirectory), syscall.Rename(stagingDirectory, directory)); err != nil {
+	if err := errors.Join(fsutil.SyncDirectory(stagingDirectory), syscall.Rename(stagingDirectory, directory)); err != nil {
 		return fmt.Errorf("create directory %q: %w", directory, err)
 	}
-	return filesystem.SyncDirectory(parentDirectory)
+	return fsutil.SyncDirectory(parentDirectory)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -72,7 +72,7 @@ func (r *registrar) attemptRegistration(ctx context.Context, adminURL string) (*
 }
 
 func (r *registrar) fetchMap(ctx context.Context, adminURL string) (*clustermap.Map, error) {
-	encodedMap, err := httpcall.Send(ctx, httpcall.Request{Endpoint: adminURL, Path: "/v1/cluster/map?format=binary", Token: r.token, Timeout: mapRequestTimeout})
+	encodedMap, err := httputil.Send(ctx, httputil.Request{Endpoint: adminURL, Path: "/v1/cluster/map?format=binary", Token: r.token, Timeout: mapRequestTimeout})
 	if err != nil {
 		return nil, markRetryable(err)
 	}
@@ -94,13 +94,13 @@ func (r *registrar) addMissingNodes(ctx context.Context, adminURL string, nodes 
 }
 
 func (r *registrar) postChange(ctx context.Context, adminURL string, change protocol.ChangeRequest) error {
-	request := httpcall.Request{Method: http.MethodPost, Endpoint: adminURL, Path: "/v1/cluster/changes", Token: r.token, Timeout: changeRequestTimeout}
-	return markRetryable(httpcall.SendJSON(ctx, request, change, nil))
+	request := httputil.Request{Method: http.MethodPost, Endpoint: adminURL, Path: "/v1/cluster/changes", Token: r.token, Timeout: changeRequestTimeout}
+	return markRetryable(httputil.SendJSON(ctx, request, change, nil))
 }
 
 // markRetryable adds errRetryable to every error but a refusal of the request itself.
 func markRetryable(err error) error {
-	status, isStatus := errors.AsType[*httpcall.StatusError](err)
+	status, isStatus := errors.AsType[*httputil.StatusError](err)
 	if err == nil || isStatus && status.StatusCode < http.StatusInternalServerError && status.StatusCode != http.StatusConflict {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -92,22 +92,22 @@ func (reader *Reader) chooseParent(origin peer.Origin, request *wire.ReadChunksR
 }
 
 // readAsParent serves a range that this gateway has cached or is fetching. It starts no fetch.
-func (reader *Reader) readAsParent(ctx context.Context, chunkRange wire.ChunkRange) (holder.Span, error) {
+func (reader *Reader) readAsParent(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
 	if current := reader.fetches.findFlight(chunkRange.ID, chunkRange.First); current != nil && current.chunkRange == chunkRange {
 		if err := current.wait(ctx); err != nil {
-			return holder.Span{}, err
+			return localstore.Span{}, err
 		}
 		return current.span, nil
 	}
 	if span, isCached := reader.copyFromCache(chunkRange); isCached {
 		return span, nil
 	}
-	return holder.Span{}, wire.ErrMissing
+	return localstore.Span{}, wire.ErrMissing
 }
 
-func askParent(ctx context.Context, view peer.View, parent clustermap.NodeIndex, chunkRange wire.ChunkRange) (holder.Span, error) {
+func askParent(ctx context.Context, view peer.View, parent clustermap.NodeIndex, chunkRange wire.ChunkRange) (localstore.Span, error) {
 	if parent < 0 || int(parent) >= len(view.Nodes) {
-		return holder.Span{}, wire.ErrStale
+		return localstore.Span{}, wire.ErrStale
 	}
 	// Half of the time is left for asking the owner again.
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout/2)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -32,31 +32,31 @@ func (reader *Reader) runFetch(started *flight) {
 }
 
 // Fetch reads a range as a gateway does on a cache miss: from its own replica, or through the owner.
-func (reader *Reader) Fetch(ctx context.Context, chunkRange wire.ChunkRange) (holder.Span, error) {
+func (reader *Reader) Fetch(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	return reader.fetchRange(ctx, chunkRange)
 }
 
 // fetchRange is Fetch under a context that has a deadline.
-func (reader *Reader) fetchRange(ctx context.Context, chunkRange wire.ChunkRange) (holder.Span, error) {
-	if reader.Holder.HasReplica(chunkRange.ID) {
-		if span, err := reader.Holder.ReadReplica(chunkRange); isFinal(err) {
+func (reader *Reader) fetchRange(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
+	if reader.Local.HasReplica(chunkRange.ID) {
+		if span, err := reader.Local.ReadReplica(chunkRange); isFinal(err) {
 			return span, err
 		}
 	}
-	return reader.retryFetch(ctx, chunkRange.ID, func(ctx context.Context, view peer.View) (holder.Span, error) {
+	return reader.retryFetch(ctx, chunkRange.ID, func(ctx context.Context, view peer.View) (localstore.Span, error) {
 		return reader.askCandidates(ctx, view, chunkRange)
 	})
 }
 
 // retryFetch repeats fetch under a fresh view, which outlasts a restart, a move or a failover.
-func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(context.Context, peer.View) (holder.Span, error)) (holder.Span, error) {
+func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(context.Context, peer.View) (localstore.Span, error)) (localstore.Span, error) {
 	for attemptCount, delay := 1, firstRetryDelay; ; attemptCount, delay = attemptCount+1, 3*delay {
 		if reader.IsDeleted(id) {
-			return holder.Span{}, videoid.ErrDeleted
+			return localstore.Span{}, videoid.ErrDeleted
 		}
-		span, err := holder.Span{}, wire.ErrStale
+		span, err := localstore.Span{}, wire.ErrStale
 		if view := reader.Network.GetView(); view.HasGroup(id.GetGroup()) {
 			span, err = fetch(ctx, view)
 		}
@@ -64,14 +64,14 @@ func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(
 			return span, err
 		}
 		if attemptCount == maxAttemptCount || !wait.Sleep(ctx, delay) {
-			return holder.Span{}, fmt.Errorf("no source has the video's bytes: attemptCount=%d: %w", attemptCount, err)
+			return localstore.Span{}, fmt.Errorf("no source has the video's bytes: attemptCount=%d: %w", attemptCount, err)
 		}
 	}
 }
 
 // askCandidates asks each responsive local candidate in turn to act as the owner, and acts as the
 // owner itself if none can.
-func (reader *Reader) askCandidates(ctx context.Context, view peer.View, chunkRange wire.ChunkRange) (holder.Span, error) {
+func (reader *Reader) askCandidates(ctx context.Context, view peer.View, chunkRange wire.ChunkRange) (localstore.Span, error) {
 	group := chunkRange.ID.GetGroup()
 	candidates := view.GetRegionCandidates(view.Region)
 	for slot := range candidates.All() {
@@ -79,7 +79,7 @@ func (reader *Reader) askCandidates(ctx context.Context, view peer.View, chunkRa
 		if !view.IsResponsive(owner) {
 			continue
 		}
-		var span holder.Span
+		var span localstore.Span
 		var err error
 		if owner == view.Self {
 			span, err = reader.readAsOwner(ctx, chunkRange)
@@ -99,23 +99,23 @@ func getSlowTransferTime(chunkRange wire.ChunkRange) time.Duration {
 }
 
 // verifyResponse returns the span of a response, once it has passed verification.
-func verifyResponse(chunkRange wire.ChunkRange, response *wire.ReadChunksResponse, err error) (holder.Span, error) {
+func verifyResponse(chunkRange wire.ChunkRange, response *wire.ReadChunksResponse, err error) (localstore.Span, error) {
 	if err != nil {
-		return holder.Span{}, err
+		return localstore.Span{}, err
 	}
 	if err := response.Status.GetError(); err != nil {
-		return holder.Span{}, err
+		return localstore.Span{}, err
 	}
-	span := holder.Span{Manifest: response.Manifest, Chunks: response.Chunks}
+	span := localstore.Span{Manifest: response.Manifest, Chunks: response.Chunks}
 	if err := span.Verify(chunkRange); err != nil {
-		return holder.Span{}, err
+		return localstore.Span{}, err
 	}
 	return span, nil
 }
 
 // askInTurn sends a request that is never forwarded to each responsive node until one has the
 // answer. Otherwise it returns wire.ErrCommitted if any node did, or else the last error.
-func askInTurn(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, request *wire.ReadChunksRequest, purpose purpose) (holder.Span, error) {
+func askInTurn(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, request *wire.ReadChunksRequest, purpose purpose) (localstore.Span, error) {
 	lastErr := wire.ErrFailed
 	// Suspect nodes go last.
 	nodes = slices.Clone(nodes)
@@ -128,7 +128,7 @@ func askInTurn(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex
 		}
 		response, err := peer.Call(ctx, view, node, wire.ReadChunks, request, purpose.getOptions())
 		if err == nil && request.Mode == wire.ReadModeStatus && response.Status == wire.StatusOK {
-			return holder.Span{}, nil
+			return localstore.Span{}, nil
 		}
 		span, err := verifyResponse(request.Range, response, err)
 		if isFinal(err) {
@@ -138,5 +138,5 @@ func askInTurn(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex
 			lastErr = err
 		}
 	}
-	return holder.Span{}, lastErr
+	return localstore.Span{}, lastErr
 }

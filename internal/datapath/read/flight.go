@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -24,7 +24,7 @@ const (
 type flight struct {
 	chunkRange wire.ChunkRange
 	done       chan struct{}
-	span       holder.Span // Valid, as is err, once done is closed.
+	span       localstore.Span // Valid, as is err, once done is closed.
 	err        error
 	// reservation is used only by the streams of a gateway.
 	reservation reservation
@@ -91,7 +91,7 @@ func (table *flightTable) findLocked(id videoid.ID, index int) *flight {
 }
 
 // finishFlight publishes a flight's outcome. A retained flight goes on answering joinFlight.
-func (table *flightTable) finishFlight(finished *flight, span holder.Span, err error, isRetained bool) {
+func (table *flightTable) finishFlight(finished *flight, span localstore.Span, err error, isRetained bool) {
 	finished.span, finished.err = span, err
 	table.mutex.Lock()
 	if isRetained && err == nil {
@@ -145,7 +145,7 @@ func (table *flightTable) removeVideo(id videoid.ID) {
 
 // collectRange returns a non-empty chunkRange from the flights that cover it. It calls run, which must
 // finish the flight, for each one that it has to create.
-func (table *flightTable) collectRange(ctx context.Context, chunkRange wire.ChunkRange, run func(*flight)) (holder.Span, error) {
+func (table *flightTable) collectRange(ctx context.Context, chunkRange wire.ChunkRange, run func(*flight)) (localstore.Span, error) {
 	var flights []*flight
 	for next := chunkRange.First; next < chunkRange.GetEnd(); {
 		joined, isNew := table.joinFlight(wire.ChunkRange{ID: chunkRange.ID, First: next, Count: chunkRange.GetEnd() - next})
@@ -156,10 +156,10 @@ func (table *flightTable) collectRange(ctx context.Context, chunkRange wire.Chun
 			run(joined)
 		}
 	}
-	var span holder.Span
+	var span localstore.Span
 	for _, joined := range flights {
 		if err := joined.wait(ctx); err != nil {
-			return holder.Span{}, err
+			return localstore.Span{}, err
 		}
 		first, end := max(chunkRange.First, joined.chunkRange.First), min(chunkRange.GetEnd(), joined.chunkRange.GetEnd())
 		span.Manifest = joined.span.Manifest

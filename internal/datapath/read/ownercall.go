@@ -7,7 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -37,7 +37,7 @@ type chunksReply struct {
 
 // askOwner waits for owner for as long as it is responsive. If it is suspect or slow, one of
 // otherCandidates is asked for its replica only, so that a hedge never starts a second rebuild.
-func (reader *Reader) askOwner(ctx context.Context, view peer.View, chunkRange wire.ChunkRange, owner clustermap.NodeIndex, otherCandidates clustermap.SlotSet) (holder.Span, error) {
+func (reader *Reader) askOwner(ctx context.Context, view peer.View, chunkRange wire.ChunkRange, owner clustermap.NodeIndex, otherCandidates clustermap.SlotSet) (localstore.Span, error) {
 	call := ownerCall{
 		view: view, chunkRange: chunkRange, owner: owner, options: reader.getOwnerCallOptions(view, chunkRange.ID),
 		replies: make(chan chunksReply, maxOwnerCallRequestCount),
@@ -52,7 +52,7 @@ func (reader *Reader) askOwner(ctx context.Context, view peer.View, chunkRange w
 			call.sendHedge(otherCandidates)
 		}
 		if health >= rpc.HealthUnresponsive {
-			return holder.Span{}, peer.ErrUnresponsive
+			return localstore.Span{}, peer.ErrUnresponsive
 		}
 		select {
 		case reply := <-call.replies:
@@ -62,7 +62,7 @@ func (reader *Reader) askOwner(ctx context.Context, view peer.View, chunkRange w
 		case <-timer.C:
 			timer.Reset(max(healthCheckInterval, time.Since(call.startedAt)/2))
 		case <-ctx.Done():
-			return holder.Span{}, ctx.Err()
+			return localstore.Span{}, ctx.Err()
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (call *ownerCall) isOverdue(batcher *cellBatcher) bool {
 }
 
 // handleReply follows a redirect, and reports whether the call has its result. A failed hedge is not one.
-func (call *ownerCall) handleReply(ctx context.Context, reply chunksReply) (span holder.Span, isDone bool, err error) {
+func (call *ownerCall) handleReply(ctx context.Context, reply chunksReply) (span localstore.Span, isDone bool, err error) {
 	if !call.canJoinTree || reply.err != nil || reply.response.Status != wire.StatusRedirect {
 		span, err = verifyResponse(call.chunkRange, reply.response, reply.err)
 		return span, isFinal(err) || reply.node == call.owner, err

@@ -11,7 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -21,7 +21,7 @@ func issueID(key byte, chunkCount int) videoid.ID {
 
 // finishWithIndexes finishes a flight with chunks that each hold their own index.
 func finishWithIndexes(table *flightTable, started *flight) {
-	var span holder.Span
+	var span localstore.Span
 	for index := started.chunkRange.First; index < started.chunkRange.GetEnd(); index++ {
 		span.Chunks = append(span.Chunks, []byte{byte(index)})
 	}

@@ -27,7 +27,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -51,7 +51,7 @@ const (
 // Options are the dependencies of a Reader.
 type Options struct {
 	Network *peer.Network
-	Holder  *holder.Holder
+	Local   *localstore.Store
 	Codec   *erasure.Codec
 	Cache   *cache.Cache
 	// CanJoinTree lets owners send other gateways to this one. It needs a cache.
@@ -131,7 +131,7 @@ func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	_, err := reader.retryFetch(ctx, id, func(ctx context.Context, view peer.View) (holder.Span, error) {
+	_, err := reader.retryFetch(ctx, id, func(ctx context.Context, view peer.View) (localstore.Span, error) {
 		group := id.GetGroup()
 		localSlots := view.GetRegionCandidates(view.Region)
 		nodes := append(view.GetHolders(group, localSlots), view.GetHolders(group, view.GetCandidateSlots()&^localSlots)...)
@@ -157,15 +157,15 @@ func (reader *Reader) handleReadChunks(ctx context.Context, origin peer.Origin, 
 	if err := chunkRange.Validate(); err != nil {
 		return nil, err
 	}
-	var span holder.Span
+	var span localstore.Span
 	var err error
 	switch {
 	case reader.IsDeleted(chunkRange.ID):
 		err = videoid.ErrDeleted
 	case request.Mode == wire.ReadModeReplica:
-		span, err = reader.Holder.ReadReplica(chunkRange)
+		span, err = reader.Local.ReadReplica(chunkRange)
 	case request.Mode == wire.ReadModeStatus:
-		_, err = reader.Holder.GetServingEntry(chunkRange.ID)
+		_, err = reader.Local.GetServingEntry(chunkRange.ID)
 	case request.Mode == wire.ReadModeParent:
 		span, err = reader.readAsParent(ctx, chunkRange)
 	case request.Mode == wire.ReadModeResolve:
@@ -185,7 +185,7 @@ func isFinal(err error) bool {
 }
 
 // addToCache caches a verified span. Checking for a deletion afterwards closes the race with Purge.
-func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span holder.Span) {
+func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span localstore.Span) {
 	id := chunkRange.ID
 	if len(span.Manifest) > 0 && !reader.Cache.Contains(id, cache.ManifestIndex) {
 		reader.Cache.Add(id, cache.ManifestIndex, span.Manifest)
@@ -199,7 +199,7 @@ func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span holder.Span) {
 }
 
 // copyFromCache returns a span that stays valid after eviction, if the cache has all of it.
-func (reader *Reader) copyFromCache(chunkRange wire.ChunkRange) (span holder.Span, isCached bool) {
+func (reader *Reader) copyFromCache(chunkRange wire.ChunkRange) (span localstore.Span, isCached bool) {
 	copyChunk := func(index int) []byte {
 		chunk, isCached := reader.Cache.Get(chunkRange.ID, index)
 		if !isCached {
@@ -210,13 +210,13 @@ func (reader *Reader) copyFromCache(chunkRange wire.ChunkRange) (span holder.Spa
 	}
 	if chunkRange.ID.GetManifestBytes() > 0 {
 		if span.Manifest = copyChunk(cache.ManifestIndex); span.Manifest == nil {
-			return holder.Span{}, false
+			return localstore.Span{}, false
 		}
 	}
 	for index := chunkRange.First; index < chunkRange.GetEnd(); index++ {
 		chunk := copyChunk(index)
 		if chunk == nil {
-			return holder.Span{}, false
+			return localstore.Span{}, false
 		}
 		span.Chunks = append(span.Chunks, chunk)
 	}

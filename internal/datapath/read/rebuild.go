@@ -9,24 +9,24 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // rebuildRange decodes a range from fragments. A client's rebuild passes admission control first.
-func (reader *Reader) rebuildRange(ctx context.Context, view peer.View, chunkRange wire.ChunkRange, purpose purpose) (holder.Span, error) {
+func (reader *Reader) rebuildRange(ctx context.Context, view peer.View, chunkRange wire.ChunkRange, purpose purpose) (localstore.Span, error) {
 	if chunkRange.Count == 0 {
 		manifest, err := readManifest(ctx, view, chunkRange.ID, purpose)
-		return holder.Span{Manifest: manifest}, err
+		return localstore.Span{Manifest: manifest}, err
 	}
 	if purpose == background {
 		return reader.gatherAndDecode(ctx, view, chunkRange, purpose)
 	}
 	if err := reader.admission.Acquire(ctx, chunkRange.GetSizeBytes()); err != nil {
 		reader.shedCount.Inc()
-		return holder.Span{}, err
+		return localstore.Span{}, err
 	}
 	startedAt := time.Now()
 	span, err := reader.gatherAndDecode(ctx, view, chunkRange, purpose)
@@ -39,9 +39,9 @@ func (reader *Reader) rebuildRange(ctx context.Context, view peer.View, chunkRan
 	return span, err
 }
 
-func (reader *Reader) gatherAndDecode(ctx context.Context, view peer.View, chunkRange wire.ChunkRange, purpose purpose) (holder.Span, error) {
+func (reader *Reader) gatherAndDecode(ctx context.Context, view peer.View, chunkRange wire.ChunkRange, purpose purpose) (localstore.Span, error) {
 	id := chunkRange.ID
-	var span holder.Span
+	var span localstore.Span
 	manifestErr := make(chan error, 1)
 	if id.GetManifestBytes() == 0 {
 		manifestErr <- nil
@@ -54,7 +54,7 @@ func (reader *Reader) gatherAndDecode(ctx context.Context, view peer.View, chunk
 	}
 	cells, err := reader.gatherStripe(ctx, view, chunkRange, view.GetDataFragmentCount(), purpose)
 	if err = errors.Join(err, <-manifestErr); err != nil {
-		return holder.Span{}, err
+		return localstore.Span{}, err
 	}
 	var badCells []erasure.BadCell
 	span.Chunks, badCells, err = reader.Codec.Decode(id, span.Manifest, chunkRange.First, chunkRange.Count, cells)
@@ -65,7 +65,7 @@ func (reader *Reader) gatherAndDecode(ctx context.Context, view peer.View, chunk
 		}
 	}
 	if err != nil {
-		return holder.Span{}, fmt.Errorf("rebuild video=%s: %w", id.GetLabel(), err)
+		return localstore.Span{}, fmt.Errorf("rebuild video=%s: %w", id.GetLabel(), err)
 	}
 	for _, badCell := range badCells {
 		reader.Logger.Warn("fragment differs from its stripe", "video", id.GetLabel(), "fragment", badCell.Fragment)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -32,8 +32,8 @@ func (purpose purpose) getOptions() peer.Options {
 }
 
 // readAsOwner serves a range from this node's replica, or else resolves it for the whole region.
-func (reader *Reader) readAsOwner(ctx context.Context, chunkRange wire.ChunkRange) (holder.Span, error) {
-	span, err := reader.Holder.ReadReplica(chunkRange)
+func (reader *Reader) readAsOwner(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
+	span, err := reader.Local.ReadReplica(chunkRange)
 	if isFinal(err) || errors.Is(err, wire.ErrNotReady) {
 		return span, err
 	}
@@ -41,7 +41,7 @@ func (reader *Reader) readAsOwner(ctx context.Context, chunkRange wire.ChunkRang
 }
 
 // resolveRange coalesces the searches for a range, and retains their results.
-func (reader *Reader) resolveRange(ctx context.Context, chunkRange wire.ChunkRange, isCommitted bool) (holder.Span, error) {
+func (reader *Reader) resolveRange(ctx context.Context, chunkRange wire.ChunkRange, isCommitted bool) (localstore.Span, error) {
 	if span, isCached := reader.copyFromCache(chunkRange); isCached {
 		return span, nil
 	}
@@ -56,8 +56,8 @@ func (reader *Reader) resolveRange(ctx context.Context, chunkRange wire.ChunkRan
 
 // FetchInBackground reads a range for repair or demotion, from any source. hint is a node that is
 // known to have a replica, or clustermap.NoNode.
-func (reader *Reader) FetchInBackground(ctx context.Context, chunkRange wire.ChunkRange, hint clustermap.NodeIndex) (holder.Span, error) {
-	span, err := reader.Holder.ReadReplica(chunkRange)
+func (reader *Reader) FetchInBackground(ctx context.Context, chunkRange wire.ChunkRange, hint clustermap.NodeIndex) (localstore.Span, error) {
+	span, err := reader.Local.ReadReplica(chunkRange)
 	if err == nil || errors.Is(err, videoid.ErrDeleted) {
 		return span, err
 	}
@@ -67,16 +67,16 @@ func (reader *Reader) FetchInBackground(ctx context.Context, chunkRange wire.Chu
 // searchSources tries the other nodes' replicas and the fragments, the most likely source first: it
 // rebuilds once, as soon as the stripe is known to be committed, or else after the last replica source.
 // Replicas are released only after the stripe is committed, so a move between tiers cannot hide both.
-func (reader *Reader) searchSources(ctx context.Context, chunkRange wire.ChunkRange, isCommitted bool, hint clustermap.NodeIndex, purpose purpose) (holder.Span, error) {
+func (reader *Reader) searchSources(ctx context.Context, chunkRange wire.ChunkRange, isCommitted bool, hint clustermap.NodeIndex, purpose purpose) (localstore.Span, error) {
 	view, group := reader.Network.GetView(), chunkRange.ID.GetGroup()
 	if !view.HasGroup(group) {
-		return holder.Span{}, wire.ErrStale
+		return localstore.Span{}, wire.ErrStale
 	}
 	var sources [][]clustermap.NodeIndex
 	if !isCommitted {
 		sources = listReplicaSources(view, group, hint)
 	}
-	askReplicas := func(nodes []clustermap.NodeIndex) (holder.Span, error) {
+	askReplicas := func(nodes []clustermap.NodeIndex) (localstore.Span, error) {
 		return askInTurn(ctx, view, nodes, &wire.ReadChunksRequest{Range: chunkRange, Mode: wire.ReadModeReplica}, purpose)
 	}
 	for ; !isCommitted && len(sources) > 0; sources = sources[1:] {
@@ -98,7 +98,7 @@ func (reader *Reader) searchSources(ctx context.Context, chunkRange wire.ChunkRa
 			return span, err
 		}
 	}
-	return holder.Span{}, rebuildErr
+	return localstore.Span{}, rebuildErr
 }
 
 // listReplicaSources returns the other nodes that may have a replica, in batches of rising cost:

@@ -47,7 +47,7 @@ func (repairer *Repairer) compareInventories(ctx context.Context, view peer.View
 		return wire.Digest{}, fmt.Errorf("compare inventories: bucketCount=%d expectedBucketCount=%d", len(response.Digests), videoid.BucketCount)
 	}
 	var buckets uint64
-	for bucket, ownDigest := range repairer.Holder.DigestBuckets(comparison.group, comparison.own) {
+	for bucket, ownDigest := range repairer.Local.DigestBuckets(comparison.group, comparison.own) {
 		if digest := response.Digests[bucket]; needsComparison(ownDigest, digest) {
 			buckets |= 1 << bucket
 		} else {
@@ -63,7 +63,7 @@ func (repairer *Repairer) compareInventories(ctx context.Context, view peer.View
 			compared.Count, compared.Sum = compared.Count+1, compared.Sum+id.GetHash()
 		}
 		missingIDs := slices.DeleteFunc(list.IDs, func(id videoid.ID) bool {
-			entry, lookupErr := repairer.Holder.Store.GetEntry(id)
+			entry, lookupErr := repairer.Local.Blobs.GetEntry(id)
 			err = errors.Join(err, lookupErr)
 			return lookupErr != nil || entry.IsDeleted || !comparison.isMissing(entry)
 		})

@@ -9,8 +9,8 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -44,13 +44,13 @@ func (repairer *Repairer) runHandoff(ctx context.Context) {
 // handOffAll runs one round, and reports whether every move that this node takes part in is finished.
 func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 	view := repairer.Network.GetView()
-	observation := repairer.Holder.Groups.Observe(view)
+	observation := repairer.Local.Groups.Observe(view)
 	groups := repairer.listGroups(view)
 	isEmptied := make([]bool, len(groups))
 	forEach(ctx, groups, maxConcurrentHandoffs, func(index int, group uint32) {
 		handoff := handoff{Repairer: repairer, view: view, group: group}
 		handoff.moveReplicas(ctx)
-		isEmptied[index] = repairer.Holder.Groups.GetState(group).IsClean || handoff.isNewHolderSynced(ctx) && handoff.moveOtherRecords(ctx)
+		isEmptied[index] = repairer.Local.Groups.GetState(group).IsClean || handoff.isNewHolderSynced(ctx) && handoff.moveOtherRecords(ctx)
 	})
 	var cleanGroups []uint32
 	var ends []placement.MoveEnd
@@ -80,19 +80,19 @@ func (handoff handoff) moveReplicas(ctx context.Context) {
 		return
 	}
 	var ids []videoid.ID
-	handoff.Holder.VisitReplicas(group, func(replica holder.Replica) {
-		if !replica.IsCommitted && !holder.IsInFlight(replica.ID, time.Now()) {
+	handoff.Local.VisitReplicas(group, func(replica localstore.Replica) {
+		if !replica.IsCommitted && !localstore.IsInFlight(replica.ID, time.Now()) {
 			ids = append(ids, replica.ID)
 		}
 	})
 	for len(ids) > 0 && ctx.Err() == nil {
 		var batch, committedIDs, deletedIDs []videoid.ID
-		batch, ids = migration.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
+		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
 		for _, id := range batch {
 			handoff.waitForRateLimit(ctx, max(id.GetSizeBytes(), fragmentCostBytes))
 		}
-		lease, stored := handoff.Holder.IssueLease(), make([]clustermap.SlotSet, len(batch))
-		for target, status := range peer.RestoreReplicas(ctx, view, primaries, wire.RestoreRequest{IDs: batch, Source: view.Self}, migration.GetBulkOptions()) {
+		lease, stored := handoff.Local.IssueLease(), make([]clustermap.SlotSet, len(batch))
+		for target, status := range peer.RestoreReplicas(ctx, view, primaries, wire.RestoreRequest{IDs: batch, Source: view.Self}, replicate.GetBulkOptions()) {
 			switch status {
 			case wire.StatusOK:
 				stored[target.Index] = stored[target.Index].With(target.Slot)
@@ -103,12 +103,12 @@ func (handoff handoff) moveReplicas(ctx context.Context) {
 			default:
 			}
 		}
-		handoff.Holder.PutMarks(committedIDs)
-		handoff.Holder.PutTombstones(deletedIDs)
+		handoff.Local.PutMarks(committedIDs)
+		handoff.Local.PutTombstones(deletedIDs)
 		var keys []blobstore.Key
 		for index, id := range batch {
 			if view.AreReplicasDurable(group, stored[index]) && primaries&view.GetRegionSlots(view.Region)&^stored[index] == 0 {
-				keys = append(keys, holder.GetReplicaKey(id))
+				keys = append(keys, localstore.GetReplicaKey(id))
 			}
 		}
 		handoff.dropRecords(lease, keys)
@@ -133,7 +133,7 @@ func (handoff handoff) isNewHolderSynced(ctx context.Context) bool {
 func (handoff handoff) moveOtherRecords(ctx context.Context) (isEmptied bool) {
 	isEmptied = true
 	for after := (videoid.ID{}); ctx.Err() == nil; {
-		entries, err := handoff.Holder.Store.ListEntries(handoff.group, after, migration.MaxBatchCount)
+		entries, err := handoff.Local.Blobs.ListEntries(handoff.group, after, replicate.MaxBatchCount)
 		if err != nil || len(entries) == 0 {
 			return isEmptied && err == nil
 		}
@@ -154,7 +154,7 @@ func (handoff handoff) moveEntries(ctx context.Context, entries []blobstore.Entr
 	for _, entry := range entries {
 		for fragment := range clustermap.SlotSet(entry.Fragments).All() {
 			if !isHolder || fragment != ownSlot {
-				fragments = append(fragments, holder.GetFragmentKey(entry.ID, fragment))
+				fragments = append(fragments, localstore.GetFragmentKey(entry.ID, fragment))
 			}
 		}
 		switch {
@@ -181,7 +181,7 @@ func (handoff handoff) moveFragments(ctx context.Context, keys []blobstore.Key) 
 	areMoved = len(reachableKeys) == len(keys)
 	for len(reachableKeys) > 0 {
 		var batch []blobstore.Key
-		batch, reachableKeys = migration.CutBatch(reachableKeys, func(key blobstore.Key) videoid.ID { return key.ID })
+		batch, reachableKeys = replicate.CutBatch(reachableKeys, func(key blobstore.Key) videoid.ID { return key.ID })
 		areMoved = handoff.moveFragmentBatch(ctx, batch) && areMoved
 	}
 	return areMoved
@@ -193,20 +193,20 @@ func (handoff handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.K
 		ids[index] = key.ID
 	}
 	getSlot := func(index int) clustermap.SlotSet { return clustermap.SlotSet(0).With(int(keys[index].Fragment)) }
-	lease := handoff.Holder.IssueLease()
+	lease := handoff.Local.IssueLease()
 	// The new holder may have rebuilt the fragment already, or know that the video is deleted.
-	censuses := peer.Survey(ctx, handoff.view, ids, getSlot, true, migration.GetBulkOptions())
+	censuses := peer.Survey(ctx, handoff.view, ids, getSlot, true, replicate.GetBulkOptions())
 	var deletedIDs []videoid.ID
 	for index, census := range censuses {
 		if census.IsDeleted {
 			deletedIDs = append(deletedIDs, ids[index])
 		} else if census.Answered != 0 && census.Fragments == 0 {
-			payloads[index], _ = handoff.Holder.ReadFragment(ids[index], int(keys[index].Fragment)) // If it is corrupt, repair rebuilds it.
+			payloads[index], _ = handoff.Local.ReadFragment(ids[index], int(keys[index].Fragment)) // If it is corrupt, repair rebuilds it.
 			handoff.waitForRateLimit(ctx, max(int64(len(payloads[index])), fragmentCostBytes))
 		}
 	}
-	handoff.Holder.PutTombstones(deletedIDs)
-	stored := handoff.Migrator.PutFragments(ctx, handoff.view, ids,
+	handoff.Local.PutTombstones(deletedIDs)
+	stored := handoff.Replicator.PutFragments(ctx, handoff.view, ids,
 		func(index int) clustermap.SlotSet {
 			if payloads[index] == nil {
 				return 0
@@ -232,7 +232,7 @@ func (handoff handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.K
 // hasOwnFragment reports whether this node holds a slot of the group, and the video's fragment for it.
 func (handoff handoff) hasOwnFragment(id videoid.ID) bool {
 	slot, isHolder := handoff.view.FindSlot(handoff.group, handoff.view.Self)
-	entry, err := handoff.Holder.GetEntry(id)
+	entry, err := handoff.Local.GetEntry(id)
 	return isHolder && err == nil && clustermap.SlotSet(entry.Fragments).Has(slot)
 }
 
@@ -243,8 +243,8 @@ func (handoff handoff) moveFlags(ctx context.Context, method wire.Method[wire.ID
 	if !view.AreReplicasDurable(handoff.group, view.GetResponsiveSlots(handoff.group, view.GetCandidateSlots())) {
 		return len(ids) == 0
 	}
-	lease, stored := handoff.Holder.IssueLease(), make([]clustermap.SlotSet, len(ids))
-	for target, status := range peer.WriteFlags(ctx, view, method, ids, migration.GetBulkOptions()) {
+	lease, stored := handoff.Local.IssueLease(), make([]clustermap.SlotSet, len(ids))
+	for target, status := range peer.WriteFlags(ctx, view, method, ids, replicate.GetBulkOptions()) {
 		// A tombstone supersedes a mark.
 		if status == wire.StatusOK || status == wire.StatusDeleted {
 			stored[target.Index] = stored[target.Index].With(target.Slot)
@@ -263,7 +263,7 @@ func (handoff handoff) dropRecords(lease uint64, keys []blobstore.Key) (isDroppe
 	if len(keys) == 0 {
 		return true
 	}
-	if handoff.Holder.DropHandedOff(lease, handoff.group, keys, handoff.view.Epoch) != nil {
+	if handoff.Local.DropHandedOff(lease, handoff.group, keys, handoff.view.Epoch) != nil {
 		return false
 	}
 	handoff.handedOffCount.Add(float64(len(keys)))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -54,14 +54,14 @@ func (repairer *Repairer) runRefill(ctx context.Context) {
 // prioritizeTasks surveys each video's holders, drops the tasks that belong to another node or are
 // unnecessary, and sorts the rest with the least redundant first.
 func (repairer *Repairer) prioritizeTasks(ctx context.Context, view peer.View, tasks []task) []task {
-	forEach(ctx, slices.Collect(slices.Chunk(tasks, migration.MaxBatchCount)), maxConcurrentCensuses, func(_ int, batch []task) {
+	forEach(ctx, slices.Collect(slices.Chunk(tasks, replicate.MaxBatchCount)), maxConcurrentCensuses, func(_ int, batch []task) {
 		getSlots := func(index int) clustermap.SlotSet {
 			if batch[index].isReplica {
 				return view.GetResponsiveSlots(batch[index].id.GetGroup(), view.GetCandidateSlots())
 			}
 			return view.GetResponsiveSlots(batch[index].id.GetGroup(), view.GetAllSlots())
 		}
-		for index, census := range peer.Survey(ctx, view, listIDs(batch), getSlots, false, migration.GetBulkOptions()) {
+		for index, census := range peer.Survey(ctx, view, listIDs(batch), getSlots, false, replicate.GetBulkOptions()) {
 			batch[index] = assessTask(view, batch[index], census)
 		}
 	})
@@ -105,7 +105,7 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, task
 	for limited := range slices.Chunk(tasks, maxTaskBatch) {
 		for len(limited) > 0 {
 			var batch []task
-			batch, limited = migration.CutBatch(limited, func(item task) videoid.ID { return item.id })
+			batch, limited = replicate.CutBatch(limited, func(item task) videoid.ID { return item.id })
 			batches = append(batches, batch)
 		}
 	}
@@ -125,14 +125,14 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, task
 
 func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batch []task) (storedCount int) {
 	var costBytes int64
-	var encodeTasks []migration.EncodeTask
+	var encodeTasks []replicate.EncodeTask
 	replicasBySource := map[clustermap.NodeIndex][]videoid.ID{}
 	for _, item := range batch {
 		costBytes += max(item.id.GetSizeBytes(), minRecordCostBytes)
 		if item.isReplica {
 			replicasBySource[item.source] = append(replicasBySource[item.source], item.id)
 		} else {
-			encodeTasks = append(encodeTasks, migration.EncodeTask{ID: item.id, Slots: item.slots})
+			encodeTasks = append(encodeTasks, replicate.EncodeTask{ID: item.id, Slots: item.slots})
 		}
 	}
 	repairer.waitForRateLimit(ctx, costBytes)
@@ -145,7 +145,7 @@ func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batc
 	}
 	var deletedIDs []videoid.ID
 	for source, ids := range replicasBySource {
-		for index, err := range repairer.Migrator.Restore(ctx, &wire.RestoreRequest{IDs: ids, Source: source}) {
+		for index, err := range repairer.Replicator.RestoreReplicas(ctx, &wire.RestoreRequest{IDs: ids, Source: source}) {
 			if err == nil {
 				count(1, ids[index].GetSizeBytes())
 			} else if errors.Is(err, videoid.ErrDeleted) {
@@ -154,9 +154,9 @@ func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batc
 		}
 	}
 	// A source refuses a video whose deletion was announced, even if every tombstone has been lost since.
-	repairer.Holder.PutTombstones(deletedIDs)
-	for index, encoding := range repairer.Migrator.Encode(ctx, view, encodeTasks) {
-		count(encoding.Stored.Count(), repairer.Holder.Codec.GetFragmentBytes(encodeTasks[index].ID))
+	repairer.Local.PutTombstones(deletedIDs)
+	for index, encoding := range repairer.Replicator.EncodeFragments(ctx, view, encodeTasks) {
+		count(encoding.Stored.Count(), repairer.Local.Codec.GetFragmentBytes(encodeTasks[index].ID))
 	}
 	return storedCount
 }

@@ -23,8 +23,8 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
-	"github.com/coralreel/coralreel/internal/datapath/migration"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -35,10 +35,10 @@ const minRecordCostBytes = 64 << 10
 
 // Options are the dependencies of a Repairer.
 type Options struct {
-	Network  *peer.Network
-	Holder   *holder.Holder
-	Migrator *migration.Migrator
-	Pacer    *admission.Pacer
+	Network    *peer.Network
+	Local      *localstore.Store
+	Replicator *replicate.Replicator
+	Pacer      *admission.Pacer
 	// BytesPerSecond limits the video bytes that this node repairs and hands off.
 	BytesPerSecond int64
 	ScrubInterval  time.Duration
@@ -115,7 +115,7 @@ func (repairer *Repairer) reportEnds(set *[]placement.MoveEnd, ends []placement.
 
 // listGroups returns the groups in which this node has a slot or a record, ascending.
 func (repairer *Repairer) listGroups(view peer.View) []uint32 {
-	groups := slices.Concat(view.GetNodeGroups(view.Self), repairer.Holder.Store.ListGroups())
+	groups := slices.Concat(view.GetNodeGroups(view.Self), repairer.Local.Blobs.ListGroups())
 	slices.Sort(groups)
 	return slices.DeleteFunc(slices.Compact(groups), func(group uint32) bool { return !view.HasGroup(group) })
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -47,7 +47,7 @@ func (set *taskSet) isFull() bool {
 func (repairer *Repairer) findTasks(ctx context.Context, current *survey) []task {
 	view, set := current.view, &taskSet{tasks: map[videoid.ID]task{}}
 	groups := slices.DeleteFunc(slices.Clone(current.groups), func(group uint32) bool {
-		return !view.HoldsSlotIn(group, view.GetAllSlots()) || !repairer.Holder.Groups.IsReady(group)
+		return !view.HoldsSlotIn(group, view.GetAllSlots()) || !repairer.Local.Groups.IsReady(group)
 	})
 	holderCounts := map[uint32]int{}
 	for _, group := range groups {
@@ -107,16 +107,16 @@ func (repairer *Repairer) findGroupTasks(ctx context.Context, current *survey, g
 func (scan *groupScan) pullMarks(ctx context.Context) {
 	isMissing := func(entry blobstore.Entry) bool { return !entry.IsCommitted }
 	template := comparison{inventory: wire.InventoryMarks, own: wire.InventoryMarks, isMissing: isMissing}
-	scan.compareWithPeers(ctx, template, scan.repairer.Holder.GetDigest(scan.group, blobstore.KindMark), func(_ clustermap.NodeIndex, ids []videoid.ID) error {
-		return errors.Join(scan.repairer.Holder.PutMarks(ids)...)
+	scan.compareWithPeers(ctx, template, scan.repairer.Local.GetDigest(scan.group, blobstore.KindMark), func(_ clustermap.NodeIndex, ids []videoid.ID) error {
+		return errors.Join(scan.repairer.Local.PutMarks(ids)...)
 	})
 }
 
 func (scan *groupScan) findMissingReplicas(ctx context.Context) {
 	isMissing := func(entry blobstore.Entry) bool { return !entry.HasReplica && !entry.IsCommitted }
 	template := comparison{inventory: wire.InventoryHot, own: wire.InventoryHot, isMissing: isMissing}
-	scan.compareWithPeers(ctx, template, scan.repairer.Holder.Summarize(scan.group, scan.survey.takenAt).Hot, func(source clustermap.NodeIndex, ids []videoid.ID) error {
-		ids = slices.DeleteFunc(ids, func(id videoid.ID) bool { return holder.IsInFlight(id, scan.survey.takenAt) })
+	scan.compareWithPeers(ctx, template, scan.repairer.Local.Summarize(scan.group, scan.survey.takenAt).Hot, func(source clustermap.NodeIndex, ids []videoid.ID) error {
+		ids = slices.DeleteFunc(ids, func(id videoid.ID) bool { return localstore.IsInFlight(id, scan.survey.takenAt) })
 		return scan.addTasks(task{isReplica: true, source: source}, ids)
 	})
 }
@@ -125,7 +125,7 @@ func (scan *groupScan) findMissingReplicas(ctx context.Context) {
 func (scan *groupScan) findMissingFragments(ctx context.Context, slot int) {
 	isMissing := func(entry blobstore.Entry) bool { return !clustermap.SlotSet(entry.Fragments).Has(slot) }
 	template := comparison{inventory: wire.InventoryMarks, own: wire.InventoryFragments, isMissing: isMissing}
-	scan.compareWithPeers(ctx, template, scan.repairer.Holder.GetDigest(scan.group, blobstore.KindFragment), func(source clustermap.NodeIndex, ids []videoid.ID) error {
+	scan.compareWithPeers(ctx, template, scan.repairer.Local.GetDigest(scan.group, blobstore.KindFragment), func(source clustermap.NodeIndex, ids []videoid.ID) error {
 		return scan.addTasks(task{source: source}, ids)
 	})
 }

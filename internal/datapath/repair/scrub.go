@@ -7,7 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
@@ -25,7 +25,7 @@ const (
 // runScrub verifies the records in ID order, at the even pace that covers all within ScrubInterval.
 // The store reports each corrupt record as lost, which starts its repair.
 func (repairer *Repairer) runScrub(ctx context.Context) {
-	store := repairer.Holder.Store
+	store := repairer.Local.Blobs
 	var cursor videoid.ID
 	if value, _ := store.GetValue(scrubCursorName); len(value) == len(cursor) { // Without it, the cycle starts again.
 		cursor = videoid.ID(value)
@@ -53,20 +53,20 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 
 // scrubPage verifies up to limit videos after cursor. At the end it returns the zero ID and no count.
 func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.ID, verifiedCount int) {
-	groups := repairer.Holder.Store.ListGroups()
+	groups := repairer.Local.Blobs.ListGroups()
 	slices.Sort(groups)
 	firstIndex, _ := slices.BinarySearch(groups, cursor.GetGroup())
 	for _, group := range groups[firstIndex:] {
 		if group != cursor.GetGroup() {
 			cursor = videoid.ID{}
 		}
-		entries, err := repairer.Holder.Store.ListEntries(group, cursor, limit)
+		entries, err := repairer.Local.Blobs.ListEntries(group, cursor, limit)
 		if err != nil {
 			repairer.Logger.Error("scrub", "group", group, "error", err)
 		}
 		for _, entry := range entries {
 			repairer.verifyEntry(entry)
-			repairer.Holder.DetectStrayRecords(entry) // A crash may have followed their write.
+			repairer.Local.DetectStrayRecords(entry) // A crash may have followed their write.
 		}
 		if len(entries) > 0 {
 			return entries[len(entries)-1].ID, len(entries)
@@ -78,7 +78,7 @@ func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.
 func (repairer *Repairer) verifyEntry(entry blobstore.Entry) {
 	var keys []blobstore.Key
 	for fragment := range clustermap.SlotSet(entry.Fragments).All() {
-		keys = append(keys, holder.GetFragmentKey(entry.ID, fragment))
+		keys = append(keys, localstore.GetFragmentKey(entry.ID, fragment))
 	}
 	if entry.IsCommitted {
 		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindMark})
@@ -87,11 +87,11 @@ func (repairer *Repairer) verifyEntry(entry blobstore.Entry) {
 		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindTombstone})
 	}
 	for _, key := range keys {
-		_ = repairer.Holder.Store.Verify(key)
+		_ = repairer.Local.Blobs.Verify(key)
 	}
 	repairer.scrubbedCount.Add(float64(len(keys)))
 	if entry.HasReplica {
-		_ = repairer.Holder.VerifyReplica(entry.ID)
+		_ = repairer.Local.VerifyReplica(entry.ID)
 		repairer.scrubbedCount.Inc()
 	}
 }

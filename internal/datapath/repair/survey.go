@@ -69,7 +69,7 @@ func (repairer *Repairer) chooseSlotsToAsk(view peer.View, group uint32) cluster
 	case view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region)):
 		// The tombstone of a refused delete may survive only on a holder that is not a candidate.
 		return view.GetCandidateSlots() | view.GetRegionSlots(view.Region)
-	case !repairer.Holder.Groups.IsReady(group) || view.HoldsSlotIn(group, localCandidates):
+	case !repairer.Local.Groups.IsReady(group) || view.HoldsSlotIn(group, localCandidates):
 		return view.GetCandidateSlots()
 	case !view.HoldsSlotIn(group, view.GetAllSlots()) && !repairer.hasLiveRecords(group):
 		return 0
@@ -81,6 +81,6 @@ func (repairer *Repairer) chooseSlotsToAsk(view peer.View, group uint32) cluster
 
 // hasLiveRecords reports whether a tombstone could delete anything of the group on this node.
 func (repairer *Repairer) hasLiveRecords(group uint32) bool {
-	summary := repairer.Holder.Summarize(group, time.Now())
+	summary := repairer.Local.Summarize(group, time.Now())
 	return summary.Fragments.Count+summary.Marks.Count+summary.HotCount > 0
 }

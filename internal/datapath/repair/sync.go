@@ -7,20 +7,20 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 func (repairer *Repairer) countUnreadyGroups() int {
-	return len(slices.DeleteFunc(repairer.listGroups(repairer.Network.GetView()), repairer.Holder.Groups.IsReady))
+	return len(slices.DeleteFunc(repairer.listGroups(repairer.Network.GetView()), repairer.Local.Groups.IsReady))
 }
 
 // syncTombstones runs one round, and returns the number of groups that this node may still not serve.
 func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	view := repairer.Network.GetView()
-	observation := repairer.Holder.Groups.Observe(view)
+	observation := repairer.Local.Groups.Observe(view)
 	current := repairer.takeSurvey(ctx, view)
 	hasQuorum := make([]bool, len(current.groups))
 	forEach(ctx, current.groups, maxConcurrentGroups, func(index int, group uint32) {
@@ -29,7 +29,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	var readyGroups []uint32
 	for index, group := range current.groups {
 		// A quorum of an outdated slot list need not meet the one that acknowledged a tombstone.
-		if hasQuorum[index] && !current.isStale[group] && !repairer.Holder.Groups.IsReady(group) {
+		if hasQuorum[index] && !current.isStale[group] && !repairer.Local.Groups.IsReady(group) {
 			readyGroups = append(readyGroups, group)
 		}
 	}
@@ -43,14 +43,14 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 	isHolder := view.HoldsSlotIn(group, view.GetAllSlots())
 	isMissing := func(entry blobstore.Entry) bool {
 		// A node without a slot keeps only the tombstones that delete something.
-		return isHolder || holder.HasLiveRecord(entry)
+		return isHolder || localstore.HasLiveRecord(entry)
 	}
 	pulled := map[clustermap.NodeIndex]bool{}
-	pulledDigests := []wire.Digest{repairer.Holder.GetDigest(group, blobstore.KindTombstone), {}}
+	pulledDigests := []wire.Digest{repairer.Local.GetDigest(group, blobstore.KindTombstone), {}}
 	for _, answer := range answers {
 		if !slices.Contains(pulledDigests, answer.summary.Tombstones) {
 			comparison := comparison{group: group, node: answer.node, inventory: wire.InventoryTombstones, own: wire.InventoryTombstones, isMissing: isMissing}
-			compared, err := repairer.compareInventories(ctx, view, comparison, func(ids []videoid.ID) error { return errors.Join(repairer.Holder.PutTombstones(ids)...) })
+			compared, err := repairer.compareInventories(ctx, view, comparison, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutTombstones(ids)...) })
 			// Since its summary, a current holder has only gained tombstones. A previous one may have handed them off.
 			if _, isCurrentHolder := view.FindSlot(group, answer.node); err != nil || !isCurrentHolder && compared != answer.summary.Tombstones {
 				continue

@@ -113,13 +113,13 @@ func (cluster *cluster) deleteVideo(gateway *node, subject *video) error {
 
 func (cluster *cluster) demoteVideo(gateway *node, subject *video) error {
 	return cluster.runOperation("demotion", gateway, func(running *process) error {
-		return running.dataPath.Migrator.Demote(running.ctx, subject.id)
+		return running.dataPath.Demoter.Demote(running.ctx, subject.id)
 	})
 }
 
 func (cluster *cluster) pinVideo(gateway *node, subject *video, duration time.Duration, regions ...int) error {
 	return cluster.runOperation("pin", gateway, func(running *process) error {
-		return running.dataPath.Migrator.Pin(running.ctx, []videoid.ID{subject.id}, regions, duration)[0]
+		return running.dataPath.Promoter.Pin(running.ctx, []videoid.ID{subject.id}, regions, duration)[0]
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -198,7 +198,7 @@ func (process *process) isRunningLocked() bool {
 func (cluster *cluster) addNodeLocked(index clustermap.NodeIndex) {
 	member := cluster.currentMap.Nodes[index]
 	disk := memorystore.New(memorystore.Options{})
-	if err := holder.Enroll(disk); err != nil {
+	if err := localstore.Enroll(disk); err != nil {
 		cluster.failLocked(nil, "enroll node=%s: %v", member.Name, err)
 	}
 	cluster.nodes = append(cluster.nodes, &node{

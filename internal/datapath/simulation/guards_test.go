@@ -83,7 +83,7 @@ func TestHolderThatLostItsMarkKeepsReplica(t *testing.T) {
 		cluster.corruptRecords(target, subject, markRecord)
 		time.Sleep(2 * scrubInterval)
 		current := cluster.getMap()
-		running.dataPath.Holder.Release(running.dataPath.Holder.IssueLease(), []wire.Evidence{{ID: subject.id, Slots: current.GetAllSlots()}}, current.Epoch)
+		running.dataPath.Local.Release(running.dataPath.Local.IssueLease(), []wire.Evidence{{ID: subject.id, Slots: current.GetAllSlots()}}, current.Epoch)
 		cluster.requireRecords(target, subject, replicaRecord|1<<0)
 		cluster.finishScenario()
 	})

@@ -184,7 +184,7 @@ func (cluster *cluster) checkRestartedNodesLocked() {
 			if running == nil || !running.isRunningLocked() || !running.startedAt.After(subject.deletedAt) {
 				continue
 			}
-			entry, err := running.dataPath.Holder.GetServingEntry(subject.id)
+			entry, err := running.dataPath.Local.GetServingEntry(subject.id)
 			if err == nil && (entry.HasReplica || entry.Fragments != 0) && running.dataPath.CheckNotDeleted(subject.id) == nil {
 				cluster.failLocked(subject, "node=%s restarted after a delete, and serves the video", member.name)
 			}

@@ -24,7 +24,7 @@ func (uploader *Uploader) handleWriteReplica(ctx context.Context, origin peer.Or
 	}
 	// The forwarded steps carried this node's epoch, so this one check ties them all to the gateway's.
 	isFinalStep := request.Step != wire.WriteStepAppend && request.Step != wire.WriteStepCancel
-	if isFinalStep && uploader.Holder.CheckVersion(request.ID, origin.Epoch) != nil {
+	if isFinalStep && uploader.Local.CheckVersion(request.ID, origin.Epoch) != nil {
 		response.Nodes = nil
 	}
 	return response, nil
@@ -48,22 +48,22 @@ func (uploader *Uploader) performAndForward(ctx context.Context, view peer.View,
 
 func (uploader *Uploader) performStep(request *wire.WriteReplicaRequest) error {
 	if request.Step == wire.WriteStepWhole {
-		return uploader.Holder.PutReplica(request.ID, request.Data)
+		return uploader.Local.PutReplica(request.ID, request.Data)
 	}
 	if request.Step == wire.WriteStepBatch {
 		if len(request.Videos) == 0 { // A forwarder of an older version drops the field.
 			return wire.ErrMissing
 		}
-		return uploader.Holder.PutReplicas(request.Videos)
+		return uploader.Local.PutReplicas(request.Videos)
 	}
 	if request.Step == wire.WriteStepAppend {
-		replica, err := uploader.Holder.GetUpload(request.UploadKey)
+		replica, err := uploader.Local.GetUpload(request.UploadKey)
 		if err != nil {
 			return err
 		}
 		return replica.WriteChunk(request.ChunkIndex, request.Data)
 	}
-	replica := uploader.Holder.TakeUpload(request.UploadKey)
+	replica := uploader.Local.TakeUpload(request.UploadKey)
 	if replica == nil {
 		return wire.ErrMissing
 	}

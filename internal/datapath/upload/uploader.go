@@ -25,7 +25,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
-	"github.com/coralreel/coralreel/internal/datapath/holder"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -52,7 +52,7 @@ var ErrNotDurable = errors.New("too few holders are reachable to survive the los
 // Options are the dependencies of an Uploader.
 type Options struct {
 	Network *peer.Network
-	Holder  *holder.Holder
+	Local   *localstore.Store
 	Signer  *videoid.Signer
 	// Abort removes, as far as it can, a video whose upload this gateway has refused.
 	Abort func(id videoid.ID)

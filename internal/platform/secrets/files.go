@@ -25,7 +25,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/coralreel/coralreel/internal/platform/filesystem"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 const (
@@ -135,7 +135,7 @@ func writeFiles(directory string, files ...file) error {
 			return err
 		}
 	}
-	return filesystem.SyncDirectory(directory)
+	return fsutil.SyncDirectory(directory)
 }
 
 func replaceFile(directory string, file file) error {

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/coralreel/coralreel/internal/platform/filesystem"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // A rotation has several steps. Processes that hold the credentials of two consecutive steps can call
@@ -67,7 +67,7 @@ func (authority *Authority) SwitchCA() error {
 		return fmt.Errorf("switch CA: %w", err)
 	}
 	authority.ca = next
-	return filesystem.SyncDirectory(authority.directory)
+	return fsutil.SyncDirectory(authority.directory)
 }
 
 // RetireCA ends a CA rotation: only the CA that signs stays trusted.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -116,7 +116,7 @@ func (c *Cluster) ListIDs() []string {
 func requireToken(next http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if request.Header.Get("Authorization") != "Bearer "+Token {
-			problem.Write(writer, http.StatusUnauthorized, "wrong token")
+			httputil.WriteProblem(writer, http.StatusUnauthorized, "wrong token")
 			return
 		}
 		next(writer, request)
@@ -129,9 +129,9 @@ func (c *Cluster) findVideo(writer http.ResponseWriter, request *http.Request) (
 	defer c.mutex.Unlock()
 	video, isStored := c.videos[request.PathValue("id")]
 	if c.deleted[request.PathValue("id")] {
-		problem.Write(writer, http.StatusGone, "video is deleted")
+		httputil.WriteProblem(writer, http.StatusGone, "video is deleted")
 	} else if !isStored {
-		problem.Write(writer, http.StatusNotFound, "this cluster never issued the ID")
+		httputil.WriteProblem(writer, http.StatusNotFound, "this cluster never issued the ID")
 	}
 	return video, isStored
 }
@@ -151,12 +151,12 @@ func (c *Cluster) handleManifest(writer http.ResponseWriter, request *http.Reque
 
 func (c *Cluster) handleUpload(writer http.ResponseWriter, request *http.Request) {
 	if request.ContentLength > MaxUploadBytes {
-		problem.Write(writer, http.StatusRequestEntityTooLarge, "upload exceeds upload.max_bytes")
+		httputil.WriteProblem(writer, http.StatusRequestEntityTooLarge, "upload exceeds upload.max_bytes")
 		return
 	}
 	content, err := io.ReadAll(request.Body)
 	if err != nil || len(content) == 0 {
-		problem.Write(writer, http.StatusBadRequest, "upload is empty or truncated")
+		httputil.WriteProblem(writer, http.StatusBadRequest, "upload is empty or truncated")
 		return
 	}
 	id := c.AddVideo(content, request.Header.Get("Content-Type"))
@@ -169,7 +169,7 @@ func (c *Cluster) handleDelete(writer http.ResponseWriter, request *http.Request
 	defer c.mutex.Unlock()
 	id := request.PathValue("id")
 	if _, isStored := c.videos[id]; !isStored && !c.deleted[id] {
-		problem.Write(writer, http.StatusNotFound, "this cluster never issued the ID")
+		httputil.WriteProblem(writer, http.StatusNotFound, "this cluster never issued the ID")
 		return
 	}
 	delete(c.videos, id)

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -58,8 +58,8 @@ func (p placement) selectHolders(region string, maxCount int) []string {
 
 func (r *runner) fetchPlacement(ctx context.Context, v video) (placement, error) {
 	var result placement
-	request := httpcall.Request{Endpoint: r.state.Nodes[0].AdminURL, Path: "/v1/videos/" + v.id + "/placement", Token: r.state.Token, Timeout: adminRequestTimeout}
-	err := httpcall.SendJSON(ctx, request, nil, &result)
+	request := httputil.Request{Endpoint: r.state.Nodes[0].AdminURL, Path: "/v1/videos/" + v.id + "/placement", Token: r.state.Token, Timeout: adminRequestTimeout}
+	err := httputil.SendJSON(ctx, request, nil, &result)
 	return result, err
 }
 
@@ -81,7 +81,7 @@ func (r *runner) waitForTier(ctx context.Context, v video, expectedTier string, 
 // sumMetric adds a counter over all nodes and labels.
 func (r *runner) sumMetric(ctx context.Context, name string) (total float64, err error) {
 	for _, node := range r.state.Nodes {
-		body, err := httpcall.Send(ctx, httpcall.Request{Endpoint: node.AdminURL, Path: "/metrics", Token: r.state.Token, Timeout: adminRequestTimeout})
+		body, err := httputil.Send(ctx, httputil.Request{Endpoint: node.AdminURL, Path: "/metrics", Token: r.state.Token, Timeout: adminRequestTimeout})
 		if err != nil {
 			return 0, err
 		}

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -48,7 +48,7 @@ func (c *Cluster) probeNodes(ctx context.Context, token string, uploader, reader
 			if err := c.checkRunning([]*process{node}); err != nil {
 				return permanentError{err}
 			}
-			response, err = sendRequest(ctx, httpcall.Request{Method: method, Endpoint: node.getURL(), Path: path, Token: token, Body: bytes.NewReader(body)})
+			response, err = sendRequest(ctx, httputil.Request{Method: method, Endpoint: node.getURL(), Path: path, Token: token, Body: bytes.NewReader(body)})
 			return err
 		})
 		return response, err
@@ -77,10 +77,10 @@ func (c *Cluster) probeNodes(ctx context.Context, token string, uploader, reader
 
 // sendRequest returns the body of a 2xx response, and closes the connection. Any other status below
 // 500 is a permanentError.
-func sendRequest(ctx context.Context, request httpcall.Request) ([]byte, error) {
+func sendRequest(ctx context.Context, request httputil.Request) ([]byte, error) {
 	request.Header, request.Timeout = http.Header{"Connection": {"close"}}, requestTimeout
-	body, err := httpcall.Send(ctx, request)
-	if status, isStatus := errors.AsType[*httpcall.StatusError](err); isStatus && status.StatusCode < http.StatusInternalServerError {
+	body, err := httputil.Send(ctx, request)
+	if status, isStatus := errors.AsType[*httputil.StatusError](err); isStatus && status.StatusCode < http.StatusInternalServerError {
 		return nil, permanentError{err}
 	}
 	return body, err

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
 )
 
@@ -52,7 +52,7 @@ func (c *Cluster) waitUntilSynced(ctx context.Context, nodes []*process) error {
 			if err := c.checkRunning([]*process{node}); err != nil {
 				return permanentError{err}
 			}
-			metrics, err := sendRequest(ctx, httpcall.Request{Endpoint: node.getAdminURL(), Path: "/metrics"})
+			metrics, err := sendRequest(ctx, httputil.Request{Endpoint: node.getAdminURL(), Path: "/metrics"})
 			if err == nil && !strings.Contains(string(metrics), "\ncoralreel_unready_groups 0\n") {
 				return fmt.Errorf("%s has groups that it does not serve yet (log: %s)", node.Name, c.layout.getLogPath(node))
 			}
@@ -64,7 +64,7 @@ func (c *Cluster) waitUntilSynced(ctx context.Context, nodes []*process) error {
 func (c *Cluster) checkServing(ctx context.Context, p *process) error {
 	switch p.Kind {
 	case kindNode:
-		_, err := sendRequest(ctx, httpcall.Request{Endpoint: p.getAdminURL(), Path: "/metrics"})
+		_, err := sendRequest(ctx, httputil.Request{Endpoint: p.getAdminURL(), Path: "/metrics"})
 		return err
 	case kindController:
 		// A controller listens before it formats, and its FormatFlag must be cleared when the command returns.

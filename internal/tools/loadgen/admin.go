@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const adminTimeout = 30 * time.Second
@@ -43,10 +43,10 @@ func newAdminClient(target Target) *adminClient {
 }
 
 func (admin *adminClient) sendRequest(ctx context.Context, method, baseURL, path string, timeout time.Duration) ([]byte, error) {
-	body, err := httpcall.Send(ctx, httpcall.Request{
+	body, err := httputil.Send(ctx, httputil.Request{
 		Client: admin.httpClient, Method: method, Endpoint: strings.TrimSuffix(baseURL, "/"), Path: path, Token: admin.token, Timeout: timeout,
 	})
-	if status, isStatus := errors.AsType[*httpcall.StatusError](err); isStatus {
+	if status, isStatus := errors.AsType[*httputil.StatusError](err); isStatus {
 		return nil, fmt.Errorf("url=%s: %w", baseURL, &statusError{status.StatusCode, string(status.Body)})
 	}
 	return body, err

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/coralreel/coralreel/internal/platform/problem"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // MaxHeaderBytes bounds the request line and the header fields together.
@@ -99,7 +99,7 @@ func (connection *connection) refuseRequest(status int, detail string) {
 	connection.server.options.OnRefusal(status)
 	connection.writer.isClosing, connection.hasUnreadInput = true, true
 	response := &bufferedResponse{header: http.Header{}}
-	problem.Write(response, status, detail)
+	httputil.WriteProblem(response, status, detail)
 	response.send(&connection.writer, false)
 }
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/filesystem"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // FileName is the name of the persisted map in each directory. Its content is clustermap.Map.Encode.
@@ -75,7 +75,7 @@ func persistMap(options Options, encodedMap []byte) error {
 // It creates directory if the parent of directory exists.
 func WriteFile(directory, name string, data []byte) error {
 	if err := os.Mkdir(directory, 0o700); err == nil {
-		if err := filesystem.SyncDirectory(filepath.Dir(directory)); err != nil {
+		if err := fsutil.SyncDirectory(filepath.Dir(directory)); err != nil {
 			return err
 		}
 	} else if !errors.Is(err, fs.ErrExist) {
@@ -93,5 +93,5 @@ func WriteFile(directory, name string, data []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return filesystem.SyncDirectory(directory)
+	return fsutil.SyncDirectory(directory)
 }

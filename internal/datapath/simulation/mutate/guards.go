@@ -21,43 +21,43 @@ func listGuards() []guard {
 			"TestUploadOfDisconnectedClientIsKept",
 		},
 		{
-			"an acknowledgement needs the caller's slot version", "internal/datapath/holder/holder.go",
-			"return holder.checkGroupVersion(id.GetGroup(), epoch)", "return nil",
+			"an acknowledgement needs the caller's slot version", "internal/datapath/localstore/store.go",
+			"return local.checkGroupVersion(id.GetGroup(), epoch)", "return nil",
 			"TestGatewayWithOldMapGetsNoAcknowledgement",
 		},
 		{
-			"a commit needs a durable stripe", "internal/datapath/migration/demote.go",
+			"a commit needs a durable stripe", "internal/datapath/tiering/demotion/demote.go",
 			"!view.IsStripeDurable(video.id.GetGroup(), merged[index].Stored)", "index < 0",
 			"TestIncompleteStripeIsNotCommitted",
 		},
 		{
-			"a release needs a durable mark", "internal/datapath/migration/demote.go",
+			"a release needs a durable mark", "internal/datapath/tiering/demotion/demote.go",
 			"!view.AreReplicasDurable(video.id.GetGroup(), video.marks)", "false",
 			"TestReplicasStayUntilMarkIsDurable",
 		},
 		{
-			"a release needs the holder's own mark", "internal/datapath/holder/drop.go",
+			"a release needs the holder's own mark", "internal/datapath/localstore/drop.go",
 			"case !entry.IsCommitted:", "case false:",
 			"TestHolderThatLostItsMarkKeepsReplica",
 		},
 		{
-			"a release needs a durable stripe", "internal/datapath/holder/drop.go",
+			"a release needs a durable stripe", "internal/datapath/localstore/drop.go",
 			"case !view.IsStripeDurable(group, evidence.Slots&view.GetAllSlots()):", "case false:",
 			"TestReplicasStayWhileStripeIsCorrupt",
 		},
 		{
-			"a release counts verified fragments only", "internal/datapath/holder/holder.go",
+			"a release counts verified fragments only", "internal/datapath/localstore/store.go",
 			"if request.VerifyFragments {", "if false {",
 			"TestReplicasStayWhileStripeIsCorrupt",
 		},
 		{
-			"a release needs an unchanged slot version", "internal/datapath/holder/drop.go",
+			"a release needs an unchanged slot version", "internal/datapath/localstore/drop.go",
 			"case !view.IsUnchangedSince(group, epoch):", "case false:",
 			"TestReleaseUnderOldSlotListDropsNothing",
 		},
 		{
-			"a release needs a fresh lease", "internal/datapath/holder/drop.go",
-			"if !holder.leases.isValid(lease) {", "if false {",
+			"a release needs a fresh lease", "internal/datapath/localstore/drop.go",
+			"if !local.leases.isValid(lease) {", "if false {",
 			"TestReleaseWithOldEvidenceDropsNothing",
 		},
 		{
@@ -76,13 +76,13 @@ func listGuards() []guard {
 			"TestHandoffWaitsUntilNewHolderServes",
 		},
 		{
-			"a handoff drops only under the acknowledgement's slot version", "internal/datapath/holder/drop.go",
+			"a handoff drops only under the acknowledgement's slot version", "internal/datapath/localstore/drop.go",
 			"if !view.IsUnchangedSince(group, epoch) {", "if false {",
 			"TestFragmentSurvivesSlotMovingBack",
 		},
 		{
-			"a handoff needs a fresh lease", "internal/datapath/holder/drop.go",
-			"if !holder.leases.isValid(handoffLease) {", "if false {",
+			"a handoff needs a fresh lease", "internal/datapath/localstore/drop.go",
+			"if !local.leases.isValid(handoffLease) {", "if false {",
 			"TestHandoffWithOldAcknowledgementDropsNothing",
 		},
 		{
@@ -101,7 +101,7 @@ func listGuards() []guard {
 			"TestDeleteInIsolatedRegionIsRefused",
 		},
 		{
-			"a restarted node serves only after a tombstone quorum", "internal/datapath/holder/read.go",
+			"a restarted node serves only after a tombstone quorum", "internal/datapath/localstore/read.go",
 			"if err == nil && !isReady {", "if err == nil && !isReady && false {",
 			"TestNodeRestartedInIsolatedRegionServesNothing",
 		},
@@ -121,7 +121,7 @@ func listGuards() []guard {
 			"TestQuorumUnderOldSlotListIsRejected",
 		},
 		{
-			"repair refuses to restore a replica of a committed video", "internal/datapath/migration/restore.go",
+			"repair refuses to restore a replica of a committed video", "internal/datapath/replicate/restore.go",
 			"case entry.IsCommitted && !request.IsPromotion:", "case false:",
 			"TestReleasedReplicaIsNotRestored",
 		},

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/coralreel/coralreel/internal/platform/httpcall"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/tools/policysim"
 )
 
@@ -61,7 +61,7 @@ func generateContent(index policysim.VideoIndex, byteCount int64) []byte {
 
 func (c *cluster) uploadVideo(ctx context.Context, index policysim.VideoIndex) error {
 	target := &c.videos[index]
-	body, err := c.sendRequest(ctx, httpcall.Request{
+	body, err := c.sendRequest(ctx, httputil.Request{
 		Method: http.MethodPost, Endpoint: drawNode(c.nodes).URL, Path: "/v1/videos", Token: c.token,
 		Body: bytes.NewReader(generateContent(index, target.sizeBytes)),
 	})
@@ -80,7 +80,7 @@ func (c *cluster) uploadVideo(ctx context.Context, index policysim.VideoIndex) e
 }
 
 func (c *cluster) demoteVideo(ctx context.Context, index policysim.VideoIndex) error {
-	_, err := c.sendRequest(ctx, httpcall.Request{Method: http.MethodPost, Endpoint: drawNode(c.nodes).AdminURL, Path: "/v1/videos/" + c.videos[index].id + "/demote", Token: c.token})
+	_, err := c.sendRequest(ctx, httputil.Request{Method: http.MethodPost, Endpoint: drawNode(c.nodes).AdminURL, Path: "/v1/videos/" + c.videos[index].id + "/demote", Token: c.token})
 	return err
 }
 
@@ -97,7 +97,7 @@ func (c *cluster) readVideo(ctx context.Context, read policysim.Read) error {
 		byteCount = max(1, int64(float64(read.Fraction)*float64(target.sizeBytes)))
 		header.Set("Range", fmt.Sprintf("bytes=0-%d", byteCount-1))
 	}
-	body, err := c.sendRequest(ctx, httpcall.Request{Endpoint: drawNode(c.regions[read.Region]).URL, Path: "/v1/videos/" + target.id, Header: header})
+	body, err := c.sendRequest(ctx, httputil.Request{Endpoint: drawNode(c.regions[read.Region]).URL, Path: "/v1/videos/" + target.id, Header: header})
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (c *cluster) readVideo(ctx context.Context, read policysim.Read) error {
 func (c *cluster) scrapeCounters(ctx context.Context) (policysim.Counters, error) {
 	var counters policysim.Counters
 	for _, node := range c.nodes {
-		body, err := c.sendRequest(ctx, httpcall.Request{Endpoint: node.AdminURL, Path: "/metrics"})
+		body, err := c.sendRequest(ctx, httputil.Request{Endpoint: node.AdminURL, Path: "/metrics"})
 		if err != nil {
 			return counters, fmt.Errorf("scrape counters: %w", err)
 		}
@@ -133,7 +133,7 @@ func (c *cluster) scrapeCounters(ctx context.Context) (policysim.Counters, error
 	return counters, nil
 }
 
-func (c *cluster) sendRequest(ctx context.Context, request httpcall.Request) ([]byte, error) {
+func (c *cluster) sendRequest(ctx context.Context, request httputil.Request) ([]byte, error) {
 	request.Client, request.Timeout = c.client, requestTimeout
-	return httpcall.Send(ctx, request)
+	return httputil.Send(ctx, request)
 }

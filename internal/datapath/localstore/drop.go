@@ -1,0 +1,137 @@
+package localstore
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// leaseDuration bounds the age of the evidence for a release or a handoff, on the dropping node's own
+// clock. A coordinator or a handoff that was paused for longer deletes nothing.
+const leaseDuration = 10 * time.Second
+
+var (
+	errLeaseExpired     = errors.New("the evidence for the deletion is too old")
+	errNotCommitted     = errors.New("the video has no committed mark")
+	errStripeNotDurable = errors.New("the stripe is not durable")
+)
+
+// leaseTable holds the issue times of unexpired leases.
+type leaseTable struct {
+	mutex     sync.Mutex
+	lastLease uint64
+	issuedAt  map[uint64]time.Time
+}
+
+func newLeaseTable() *leaseTable {
+	// Starting from the clock keeps the leases of an earlier process from matching.
+	return &leaseTable{lastLease: uint64(time.Now().UnixNano()), issuedAt: map[uint64]time.Time{}}
+}
+
+// IssueLease returns a lease for one Release or DropHandedOff, whose evidence must be gathered afterwards.
+func (local *Store) IssueLease() uint64 {
+	table := local.leases
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for lease := table.lastLease - uint64(len(table.issuedAt)) + 1; len(table.issuedAt) > 0 && time.Since(table.issuedAt[lease]) > leaseDuration; lease++ {
+		delete(table.issuedAt, lease)
+	}
+	table.lastLease++
+	table.issuedAt[table.lastLease] = time.Now()
+	return table.lastLease
+}
+
+func (table *leaseTable) isValid(lease uint64) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	issuedAt, isKnown := table.issuedAt[lease]
+	return isKnown && time.Since(issuedAt) <= leaseDuration
+}
+
+// Release drops the replicas whose evidence, gathered under the map of epoch, proves a durable
+// stripe. Any failed check keeps the replica. wire.ErrMissing means that there was none to drop.
+func (local *Store) Release(lease uint64, evidence []wire.Evidence, epoch clustermap.Epoch) []error {
+	errs := make([]error, len(evidence))
+	var keys []blobstore.Key
+	var ids []videoid.ID
+	dropErr := local.Network.WithView(func(view peer.View) error {
+		for index, item := range evidence {
+			if errs[index] = local.checkRelease(view, item, epoch); errs[index] == nil {
+				keys, ids = append(keys, GetReplicaKey(item.ID)), append(ids, item.ID)
+			}
+		}
+		if !local.leases.isValid(lease) {
+			return errLeaseExpired
+		}
+		return local.dropRecords("release", keys, ids)
+	})
+	for index := range errs {
+		if errs[index] == nil {
+			errs[index] = dropErr
+		}
+	}
+	if dropErr == nil {
+		local.OnRelease(ids)
+	}
+	return errs
+}
+
+func (local *Store) checkRelease(view peer.View, evidence wire.Evidence, epoch clustermap.Epoch) error {
+	group := evidence.ID.GetGroup()
+	entry, err := local.GetEntry(evidence.ID)
+	switch {
+	case err != nil:
+		return err
+	case !entry.HasReplica:
+		return wire.ErrMissing
+	case !entry.IsCommitted:
+		return errNotCommitted
+	case !view.IsUnchangedSince(group, epoch):
+		return wire.ErrStale
+	case !view.IsStripeDurable(group, evidence.Slots&view.GetAllSlots()):
+		return errStripeNotDurable
+	}
+	return nil
+}
+
+// DropHandedOff drops records of one group that their slots' current holders acknowledged under the map
+// of epoch. The check of the slot list is atomic with map updates: if a slot has moved back to this
+// node meanwhile, its other holder may be dropping the same records on this node's acknowledgement.
+// The acknowledgements must be newer than handoffLease, because their senders may lose their disks.
+func (local *Store) DropHandedOff(handoffLease uint64, group uint32, keys []blobstore.Key, epoch clustermap.Epoch) error {
+	return local.Network.WithView(func(view peer.View) error {
+		if !view.IsUnchangedSince(group, epoch) {
+			return wire.ErrStale
+		}
+		if !local.leases.isValid(handoffLease) {
+			return errLeaseExpired
+		}
+		ids := make([]videoid.ID, len(keys))
+		for index, key := range keys {
+			ids[index] = key.ID
+		}
+		return local.dropRecords("handoff", keys, ids)
+	})
+}
+
+func (local *Store) dropRecords(reason string, keys []blobstore.Key, ids []videoid.ID) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	err := local.Blobs.Drop(keys)
+	for _, key := range keys {
+		if key.Kind != blobstore.KindFragment {
+			local.replicas.refreshVideo(key.ID)
+		}
+	}
+	if err == nil {
+		local.logDeletion(reason, ids)
+	}
+	return err
+}

@@ -1,0 +1,236 @@
+package localstore
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+)
+
+const (
+	groupStateName    = "groups"
+	groupStateVersion = 1
+)
+
+// SlotState is what a node knows about its records for one slot. It starts again from the zero
+// flags whenever the node gets another slot in the group, or its store loses an unknown set of records.
+type SlotState struct {
+	Slot int `json:"slot"`
+	// IsSynced means that the node has every tombstone that was ever acknowledged from this slot,
+	// so that its answer counts toward another node's quorum.
+	IsSynced bool `json:"is_synced"`
+	// IsClean means that the node has no record left from another slot of the group.
+	IsClean bool `json:"is_clean"`
+	// MoveVersion is the group's version while the slot is moving to this node, and otherwise zero.
+	MoveVersion clustermap.Epoch `json:"move_version,omitempty"`
+}
+
+// storedGroups is the JSON value that the store keeps under groupStateName.
+type storedGroups struct {
+	Version int `json:"version"`
+	// IsOriginal means that the disks have lost nothing since the node first joined the cluster.
+	IsOriginal bool                 `json:"is_original"`
+	Slots      map[uint32]SlotState `json:"slots"`
+	// SyncedFormerGroups lists the groups whose slot is moving away from this node, and was synced here.
+	SyncedFormerGroups []uint32 `json:"synced_former_groups,omitempty"`
+}
+
+// GroupTable holds the persistent SlotState of each slot, and which groups this process may serve.
+type GroupTable struct {
+	store blobstore.Store
+	ready atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
+
+	mutex      sync.Mutex
+	stored     storedGroups
+	generation uint64 // Counts resets, to reject conclusions drawn before one.
+	strayCount uint64 // Counts calls of markUnclean, to reject scans that started before one.
+}
+
+// Enroll records that store belongs to a node that has never held a record. It is called once,
+// after the first format, and never for a replacement.
+func Enroll(store blobstore.Store) error {
+	return saveGroups(store, storedGroups{Version: groupStateVersion, IsOriginal: true})
+}
+
+func saveGroups(store blobstore.Store, stored storedGroups) error {
+	value, err := json.Marshal(stored)
+	if err == nil {
+		err = store.SetValue(groupStateName, value)
+	}
+	if err != nil {
+		return fmt.Errorf("save group state: %w", err)
+	}
+	return nil
+}
+
+func openGroupTable(store blobstore.Store, view peer.View) (*GroupTable, error) {
+	table := &GroupTable{store: store, stored: storedGroups{Version: groupStateVersion}}
+	table.ready.Store(&map[uint32]struct{}{})
+	value, err := store.GetValue(groupStateName)
+	if err == nil && value != nil {
+		err = json.Unmarshal(value, &table.stored)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load group state: %w", err)
+	}
+	if table.stored.Version != groupStateVersion {
+		return nil, fmt.Errorf("load group state: formatVersion=%d expectedFormatVersion=%d", table.stored.Version, groupStateVersion)
+	}
+	table.FollowMap(view)
+	return table, nil
+}
+
+// FollowMap updates the table for a new map.
+func (table *GroupTable) FollowMap(view peer.View) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	slots := map[uint32]SlotState{}
+	var syncedFormerGroups []uint32
+	ready := maps.Clone(*table.ready.Load())
+	for _, group := range view.GetNodeGroups(view.Self) {
+		slot, isHolder := view.FindSlot(group, view.Self)
+		if !isHolder {
+			if table.isSyncedLocked(group) {
+				syncedFormerGroups = append(syncedFormerGroups, group)
+			}
+			continue
+		}
+		state, isKnown := table.stored.Slots[group]
+		if !isKnown || state.Slot != slot {
+			isFirstHolder := table.stored.IsOriginal && view.Groups[group].Version == view.Groups[group].Created
+			state = SlotState{Slot: slot, IsSynced: isFirstHolder, IsClean: isFirstHolder}
+			delete(ready, group)
+		}
+		if view.Groups[group].Slots[slot].Previous == clustermap.NoNode {
+			state.MoveVersion = 0
+		} else if version := view.Groups[group].Version; version != state.MoveVersion {
+			// In maps that this node never saw, the slot may have moved away and taken tombstones there.
+			state.IsSynced, state.MoveVersion = false, version
+			delete(ready, group)
+		}
+		slots[group] = state
+	}
+	table.ready.Store(&ready)
+	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) {
+		table.stored.Slots, table.stored.SyncedFormerGroups = slots, syncedFormerGroups
+		_ = saveGroups(table.store, table.stored) // See replaceSlots.
+	}
+}
+
+// IsSynced reports whether this node, as the current or the previous holder of a slot, has lost no
+// tombstone of the group, so that its answer counts toward another node's quorum.
+func (table *GroupTable) IsSynced(group uint32) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.isSyncedLocked(group)
+}
+
+func (table *GroupTable) isSyncedLocked(group uint32) bool {
+	_, isSyncedFormerGroup := slices.BinarySearch(table.stored.SyncedFormerGroups, group)
+	return isSyncedFormerGroup || table.stored.Slots[group].IsSynced
+}
+
+// replaceSlots persists the states if they changed. A failure is not an error: it means that no
+// volume takes writes, and a volume that fails loses the stored value, which is the safe state.
+func (table *GroupTable) replaceSlots(slots map[uint32]SlotState) {
+	if !maps.Equal(slots, table.stored.Slots) {
+		table.stored.Slots = slots
+		_ = saveGroups(table.store, table.stored)
+	}
+}
+
+func (table *GroupTable) reset() {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.generation++
+	table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil
+	slots := map[uint32]SlotState{}
+	for group, state := range table.stored.Slots {
+		slots[group] = SlotState{Slot: state.Slot}
+	}
+	table.ready.Store(&map[uint32]struct{}{})
+	table.replaceSlots(slots)
+}
+
+// markUnclean makes the handoff scan a group again.
+func (table *GroupTable) markUnclean(group uint32) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.strayCount++
+	if state := table.stored.Slots[group]; state.IsClean {
+		slots := maps.Clone(table.stored.Slots)
+		state.IsClean = false
+		slots[group] = state
+		table.replaceSlots(slots)
+	}
+}
+
+// IsReady reports whether this process has synchronized the group's tombstones, and may serve it.
+func (table *GroupTable) IsReady(group uint32) bool {
+	_, isReady := (*table.ready.Load())[group]
+	return isReady
+}
+
+// GetState returns the state of this node's slot in a group. Without a slot, its flags are false.
+func (table *GroupTable) GetState(group uint32) SlotState {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.stored.Slots[group]
+}
+
+// Observation marks the start of work whose conclusion is valid only if nothing was lost meanwhile.
+type Observation struct {
+	table      *GroupTable
+	view       peer.View
+	generation uint64
+	strayCount uint64
+}
+
+// Observe starts an Observation under view.
+func (table *GroupTable) Observe(view peer.View) Observation {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return Observation{table: table, view: view, generation: table.generation, strayCount: table.strayCount}
+}
+
+// MarkReady records that this node has pulled the groups' tombstones from a quorum of candidates.
+func (observation Observation) MarkReady(groups []uint32) {
+	observation.updateGroups(groups, true, func(state *SlotState) { state.IsSynced = true })
+}
+
+// MarkClean records that this node has no record left from other slots of the groups.
+func (observation Observation) MarkClean(groups []uint32) {
+	observation.updateGroups(groups, false, func(state *SlotState) {
+		state.IsClean = state.IsClean || observation.strayCount == observation.table.strayCount
+	})
+}
+
+func (observation Observation) updateGroups(groups []uint32, isReady bool, change func(*SlotState)) {
+	table := observation.table
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if len(groups) == 0 || table.generation != observation.generation {
+		return
+	}
+	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
+	for _, group := range groups {
+		if state, isHolder := slots[group]; isHolder {
+			if observation.view.GetNode(group, state.Slot) != observation.view.Self || observation.view.Epoch < state.MoveVersion {
+				continue
+			}
+			change(&state)
+			slots[group] = state
+		}
+		if isReady {
+			ready[group] = struct{}{}
+		}
+	}
+	table.ready.Store(&ready)
+	table.replaceSlots(slots)
+}

@@ -1,0 +1,161 @@
+package localstore
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// InFlightWindow is how long after its creation an upload may still be reaching its holders.
+	InFlightWindow = time.Second
+	// maxListedRecords bounds a ListRecords response. The next comparison finds the remainder.
+	maxListedRecords = 100_000
+)
+
+// Summarize describes this node's inventories of a group, without I/O.
+func (local *Store) Summarize(group uint32, now time.Time) wire.Summary {
+	summary := wire.Summary{
+		IsSynced:   local.Groups.IsSynced(group),
+		Tombstones: local.GetDigest(group, blobstore.KindTombstone),
+		Marks:      local.GetDigest(group, blobstore.KindMark),
+		Fragments:  local.GetDigest(group, blobstore.KindFragment),
+	}
+	local.VisitReplicas(group, func(replica Replica) {
+		if replica.IsCommitted {
+			return
+		}
+		summary.HotCount++
+		if !IsInFlight(replica.ID, now) {
+			summary.Hot.Count++
+			summary.Hot.Sum += replica.ID.GetHash()
+		}
+	})
+	return summary
+}
+
+// IsInFlight reports whether a video's upload may still be in progress. The window is symmetric, so
+// that a gateway whose clock runs ahead cannot hide videos from repair.
+func IsInFlight(id videoid.ID, now time.Time) bool {
+	return now.Sub(id.GetCreatedAt()).Abs() < InFlightWindow
+}
+
+// GetDigest returns the digest of this node's records of one kind in a group, without I/O.
+func (local *Store) GetDigest(group uint32, kind blobstore.Kind) (total wire.Digest) {
+	for _, digest := range local.Blobs.GetDigests(group, kind) {
+		total.Count += digest.Count
+		total.Sum += digest.Sum
+	}
+	return total
+}
+
+// DigestBuckets returns one digest per bucket of an inventory, without I/O.
+func (local *Store) DigestBuckets(group uint32, inventory wire.Inventory) []wire.Digest {
+	digests := make([]wire.Digest, videoid.BucketCount)
+	kind := blobstore.KindTombstone
+	switch inventory {
+	case wire.InventoryHot:
+		local.visitHotVideos(group, func(id videoid.ID) {
+			digests[id.GetBucket()].Count++
+			digests[id.GetBucket()].Sum += id.GetHash()
+		})
+		return digests
+	case wire.InventoryMarks:
+		kind = blobstore.KindMark
+	case wire.InventoryFragments:
+		kind = blobstore.KindFragment
+	case wire.InventoryTombstones:
+	}
+	for bucket, digest := range local.Blobs.GetDigests(group, kind) {
+		digests[bucket] = wire.Digest{Count: digest.Count, Sum: digest.Sum}
+	}
+	return digests
+}
+
+func (local *Store) visitHotVideos(group uint32, visit func(videoid.ID)) {
+	local.VisitReplicas(group, func(replica Replica) {
+		if !replica.IsCommitted {
+			visit(replica.ID)
+		}
+	})
+}
+
+// IsInInventory reports whether an entry belongs to an inventory.
+func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
+	switch inventory {
+	case wire.InventoryTombstones:
+		return entry.IsDeleted
+	case wire.InventoryMarks:
+		return entry.IsCommitted
+	case wire.InventoryFragments:
+		return entry.Fragments != 0
+	default:
+		return entry.HasReplica && !entry.IsCommitted
+	}
+}
+
+func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, request *wire.SummarizeRequest) (*wire.SummarizeResponse, error) {
+	summaries := make([]wire.Summary, len(request.Groups))
+	for index, group := range request.Groups {
+		summaries[index] = local.Summarize(group, time.UnixMilli(request.UnixMillis))
+		summaries[index].IsStale = !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
+	}
+	return &wire.SummarizeResponse{Summaries: summaries}, nil
+}
+
+func (local *Store) handleDigestBuckets(_ context.Context, origin peer.Origin, request *wire.DigestBucketsRequest) (*wire.DigestList, error) {
+	digests := local.DigestBuckets(request.Group, request.Inventory)
+	return &wire.DigestList{Digests: digests}, local.checkGroupVersion(request.Group, origin.Epoch)
+}
+
+func (local *Store) handleListRecords(_ context.Context, origin peer.Origin, request *wire.ListRecordsRequest) (*wire.RecordList, error) {
+	response := &wire.RecordList{}
+	if request.Inventory == wire.InventoryHot {
+		local.visitHotVideos(request.Group, func(id videoid.ID) {
+			if request.Buckets&(1<<id.GetBucket()) != 0 && len(response.IDs) < maxListedRecords {
+				response.IDs = append(response.IDs, id)
+			}
+		})
+		return response, nil
+	}
+	response.RemainingBuckets = request.Buckets
+	for response.RemainingBuckets != 0 && len(response.IDs) < maxListedRecords {
+		bucket := bits.TrailingZeros64(response.RemainingBuckets)
+		entries, err := local.Blobs.ListBucket(request.Group, bucket)
+		if err != nil {
+			return nil, fmt.Errorf("list records: group=%d bucket=%d: %w", request.Group, bucket, err)
+		}
+		for _, entry := range entries {
+			if IsInInventory(entry, request.Inventory) {
+				response.IDs = append(response.IDs, entry.ID)
+			}
+		}
+		response.RemainingBuckets &^= 1 << bucket
+	}
+	// Under a newer slot list, this node may have handed off what the caller expects it to hold.
+	return response, local.checkGroupVersion(request.Group, origin.Epoch)
+}
+
+func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, request *wire.ListVideosRequest) (*wire.ListVideosResponse, error) {
+	state := local.Groups.GetState(request.Group)
+	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
+	if err != nil {
+		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
+	}
+	// Under a newer slot list, the records may have gone to a node that the caller does not ask.
+	if !local.Network.GetView().IsUnchangedSince(request.Group, origin.Epoch) {
+		return nil, wire.ErrStale
+	}
+	// Until a move ends, some of the slot's videos may be on its previous holder only.
+	response := &wire.ListVideosResponse{IsSynced: state.IsSynced && state.MoveVersion == 0, Videos: make([]wire.ListedVideo, len(entries))}
+	for index, entry := range entries {
+		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}
+	}
+	return response, nil
+}

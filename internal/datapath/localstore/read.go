@@ -1,0 +1,152 @@
+package localstore
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Span is a run of verified chunks with the manifest that verifies them.
+type Span struct {
+	Manifest videoid.Manifest
+	Chunks   [][]byte
+}
+
+// Verify checks that the span holds exactly the chunks of chunkRange.
+func (span Span) Verify(chunkRange wire.ChunkRange) error {
+	if len(span.Chunks) != chunkRange.Count {
+		return videoid.ErrDigestMismatch
+	}
+	if err := chunkRange.ID.VerifyManifest(span.Manifest); err != nil {
+		return err
+	}
+	for position, chunk := range span.Chunks {
+		if err := chunkRange.ID.VerifyChunk(span.Manifest, chunkRange.First+position, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetServingEntry is GetEntry for a read: it fails until the group's tombstones are synchronized.
+func (local *Store) GetServingEntry(id videoid.ID) (blobstore.Entry, error) {
+	isReady := local.Groups.IsReady(id.GetGroup())
+	entry, err := local.GetEntry(id)
+	if err == nil && !isReady {
+		return blobstore.Entry{}, wire.ErrNotReady
+	}
+	return entry, err
+}
+
+// ReadReplica returns verified chunks from this node's replica. Without one, it returns
+// wire.ErrCommitted if the node has the committed mark, and otherwise wire.ErrMissing.
+func (local *Store) ReadReplica(chunkRange wire.ChunkRange) (Span, error) {
+	entry, err := local.GetServingEntry(chunkRange.ID)
+	if err != nil {
+		return Span{}, err
+	}
+	if entry.HasReplica {
+		if span, err := local.readReplicaRecord(chunkRange); !errors.Is(err, wire.ErrMissing) {
+			return span, err
+		}
+	}
+	if entry.IsCommitted {
+		return Span{}, wire.ErrCommitted
+	}
+	return Span{}, wire.ErrMissing
+}
+
+// readReplicaRecord reads a replica's payload, which is the video followed by its manifest.
+func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, err error) {
+	id := chunkRange.ID
+	key := GetReplicaKey(id)
+	if manifestBytes := int64(id.GetManifestBytes()); manifestBytes > 0 {
+		if span.Manifest, err = local.Blobs.Read(key, 0, id.GetSizeBytes(), manifestBytes); err != nil {
+			return Span{}, translateError(err)
+		}
+	}
+	err = id.VerifyManifest(span.Manifest)
+	// A chunk is hashed while it is still in the processor's cache, which a whole range exceeds.
+	for index := chunkRange.First; index < chunkRange.GetEnd() && err == nil; index++ {
+		chunk, readErr := local.Blobs.Read(key, 0, int64(index)*videoid.ChunkBytes, int64(id.GetChunkBytes(index)))
+		if readErr != nil {
+			return Span{}, translateError(readErr)
+		}
+		span.Chunks, err = append(span.Chunks, chunk), id.VerifyChunk(span.Manifest, index, chunk)
+	}
+	if err != nil {
+		local.discardRecord(key)
+		return Span{}, wire.ErrMissing
+	}
+	return span, nil
+}
+
+// VerifyReplica checks this node's whole replica against the ID.
+func (local *Store) VerifyReplica(id videoid.ID) error {
+	for chunkRange := range wire.SplitVideo(id) {
+		if _, err := local.readReplicaRecord(chunkRange); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadCells returns the part of one of this node's fragments that encodes chunkRange.
+func (local *Store) ReadCells(chunkRange wire.ChunkRange, fragment int) ([]byte, error) {
+	if !local.Groups.IsReady(chunkRange.ID.GetGroup()) {
+		return nil, wire.ErrNotReady
+	}
+	return local.readFragmentRecord(chunkRange, fragment)
+}
+
+func (local *Store) readFragmentRecord(chunkRange wire.ChunkRange, fragment int) ([]byte, error) {
+	if err := chunkRange.Validate(); err != nil {
+		return nil, err
+	}
+	offset, length := int64(0), int64(chunkRange.ID.GetManifestBytes())
+	if chunkRange.Count > 0 {
+		offset, length = local.Codec.GetCellRange(chunkRange.ID, chunkRange.First, chunkRange.Count)
+	}
+	cells, err := local.Blobs.Read(GetFragmentKey(chunkRange.ID, fragment), uint32(local.Codec.GetProfile()), offset, length)
+	return cells, translateError(err)
+}
+
+// ReadFragment returns the whole payload of one of this node's fragments, for a handoff.
+func (local *Store) ReadFragment(id videoid.ID, fragment int) ([]byte, error) {
+	payload, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), 0, local.Codec.GetFragmentBytes(id))
+	return payload, translateError(err)
+}
+
+func (local *Store) handleReadCells(_ context.Context, _ peer.Origin, request *wire.ReadCellsRequest) (*wire.ReadCellsResponse, error) {
+	results := make([]wire.CellResult, len(request.Ranges))
+	for index, part := range request.Ranges {
+		cells, err := local.ReadCells(part.Range, part.Fragment)
+		if err == nil && part.Range.Count == 0 && part.Range.ID.VerifyManifest(cells) != nil {
+			local.discardRecord(GetFragmentKey(part.Range.ID, part.Fragment))
+			cells, err = nil, wire.ErrMissing
+		}
+		results[index] = wire.CellResult{Status: wire.GetStatus(err), Cells: cells}
+	}
+	return &wire.ReadCellsResponse{Results: results}, nil
+}
+
+// handleBadCellReport discards a fragment only if its own read confirms the report, because the
+// cell may have been damaged on its way to the reporter.
+func (local *Store) handleBadCellReport(_ context.Context, _ peer.Origin, report *wire.BadCellReport) (*wire.Empty, error) {
+	cell, err := local.readFragmentRecord(wire.ChunkRange{ID: report.ID, First: report.Chunk, Count: 1}, report.Fragment)
+	if err == nil && videoid.ComputeDigest(cell) != report.ExpectedDigest {
+		local.discardRecord(GetFragmentKey(report.ID, report.Fragment))
+	}
+	return &wire.Empty{}, nil
+}
+
+func (local *Store) discardRecord(key blobstore.Key) {
+	if err := local.Blobs.Discard(key); err != nil {
+		local.Logger.Error("discard a corrupt record", "video", key.ID.GetLabel(), "error", err)
+	}
+	local.replicas.refreshVideo(key.ID)
+}

@@ -1,0 +1,173 @@
+// Package localstore keeps one node's records, and is the only package that writes or deletes them.
+//
+// Invariants:
+//   - A write is acknowledged only once it is fsynced, and only if the group's slot list is the one
+//     that the caller planned with, so that the caller's durability count has one version.
+//   - No video bytes are served for a group until its tombstones are synchronized.
+//   - A record is deleted for four reasons only: a release (Release), a tombstone or an aborted
+//     upload (PutTombstones), and a handoff (DropHandedOff). A record proved corrupt counts as missing.
+package localstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Options are the dependencies of a Holder.
+type Options struct {
+	Blobs   blobstore.Store
+	Network *peer.Network
+	Codec   *erasure.Codec
+	Logger  *slog.Logger
+	// OnDeletion runs for videos whose tombstones this node has just learned of.
+	OnDeletion func(ids []videoid.ID)
+	// OnRelease runs for videos whose replicas this node has just released.
+	OnRelease func(ids []videoid.ID)
+}
+
+// Store guards the records of one node. It is safe for concurrent use.
+type Store struct {
+	Options
+	// Groups tracks which groups this node may serve and vote for.
+	Groups *GroupTable
+
+	replicas *replicaTable
+	uploads  *stagingTable
+	leases   *leaseTable
+}
+
+// Open loads the holder's state from the store, and registers its handlers.
+func Open(options Options) (*Store, error) {
+	local := &Store{Options: options, uploads: newStagingTable(), leases: newLeaseTable()}
+	var err error
+	if local.Groups, err = openGroupTable(options.Blobs, options.Network.GetView()); err != nil {
+		return nil, err
+	}
+	local.replicas = &replicaTable{store: options.Blobs}
+	if err := local.replicas.reload(); err != nil {
+		return nil, err
+	}
+	peer.Handle(options.Network, wire.ReadCells, local.handleReadCells)
+	peer.Handle(options.Network, wire.ReportBadCell, local.handleBadCellReport)
+	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)
+	peer.Handle(options.Network, wire.PutMarks, local.handlePutMarks)
+	peer.Handle(options.Network, wire.PutTombstones, local.handlePutTombstones)
+	peer.Handle(options.Network, wire.Inspect, local.handleInspect)
+	peer.Handle(options.Network, wire.Summarize, local.handleSummarize)
+	peer.Handle(options.Network, wire.DigestBuckets, local.handleDigestBuckets)
+	peer.Handle(options.Network, wire.ListRecords, local.handleListRecords)
+	peer.Handle(options.Network, wire.ListVideos, local.handleListVideos)
+	return local, nil
+}
+
+// HandleLoss takes note of records that the store has lost. Nil keys stand for a whole volume.
+func (local *Store) HandleLoss(keys []blobstore.Key) {
+	requiresFullSync := keys == nil
+	for _, key := range keys {
+		local.Logger.Warn("record is corrupt and counts as missing", "video", key.ID.GetLabel(), "kind", key.Kind)
+		local.replicas.refreshVideo(key.ID)
+		requiresFullSync = requiresFullSync || key.Kind == blobstore.KindTombstone
+	}
+	if requiresFullSync {
+		local.Groups.reset()
+		if err := local.replicas.reload(); err != nil {
+			local.Logger.Error("reload the replica table", "error", err)
+		}
+	}
+}
+
+// CheckVersion returns wire.ErrStale if the slot list of the video's group has changed since epoch.
+// A write calls it after its fsync.
+func (local *Store) CheckVersion(id videoid.ID, epoch clustermap.Epoch) error {
+	return local.checkGroupVersion(id.GetGroup(), epoch)
+}
+
+func (local *Store) checkGroupVersion(group uint32, epoch clustermap.Epoch) error {
+	if !local.Network.GetView().IsUnchangedSince(group, epoch) {
+		return fmt.Errorf("group=%d epoch=%d: %w", group, epoch, wire.ErrStale)
+	}
+	return nil
+}
+
+// GetEntry returns what this node has on disk for a video, or videoid.ErrDeleted.
+func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
+	entry, err := local.Blobs.GetEntry(id)
+	if err == nil && entry.IsDeleted {
+		return entry, videoid.ErrDeleted
+	}
+	return entry, err
+}
+
+func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request *wire.InspectRequest) (*wire.InspectResponse, error) {
+	holdings := make([]wire.Holding, len(request.IDs))
+	local.Blobs.Prefetch(request.IDs)
+	for index, id := range request.IDs {
+		entry, err := local.GetEntry(id)
+		holdings[index] = wire.Holding{Status: wire.GetStatus(err), HasReplica: entry.HasReplica, IsCommitted: entry.IsCommitted, Fragments: clustermap.SlotSet(entry.Fragments)}
+	}
+	if request.VerifyFragments {
+		local.excludeUnverifiedFragments(request.IDs, holdings)
+	}
+	for index, id := range request.IDs {
+		if holdings[index].Status == wire.StatusOK {
+			holdings[index].Status = wire.GetStatus(local.CheckVersion(id, origin.Epoch))
+		}
+	}
+	return &wire.InspectResponse{Holdings: holdings}, nil
+}
+
+// excludeUnverifiedFragments reads each fragment of holdings back, and removes those that fail.
+func (local *Store) excludeUnverifiedFragments(ids []videoid.ID, holdings []wire.Holding) {
+	keys, indexes := make([]blobstore.Key, 0, len(ids)), make([]int, 0, len(ids))
+	for index, id := range ids {
+		for fragment := range holdings[index].Fragments.All() {
+			keys, indexes = append(keys, GetFragmentKey(id, fragment)), append(indexes, index)
+		}
+	}
+	for position, err := range local.Blobs.VerifyAll(keys) {
+		if holding := &holdings[indexes[position]]; err != nil {
+			holding.Fragments = holding.Fragments.Without(int(keys[position].Fragment))
+		}
+	}
+}
+
+// GetFragmentKey returns the store key of a fragment.
+func GetFragmentKey(id videoid.ID, fragment int) blobstore.Key {
+	return blobstore.Key{ID: id, Kind: blobstore.KindFragment, Fragment: uint8(fragment)}
+}
+
+// GetReplicaKey returns the store key of a replica.
+func GetReplicaKey(id videoid.ID) blobstore.Key {
+	return blobstore.Key{ID: id, Kind: blobstore.KindReplica}
+}
+
+// translateError maps the store's errors to those that peers understand.
+func translateError(err error) error {
+	switch {
+	case errors.Is(err, blobstore.ErrDeleted):
+		return videoid.ErrDeleted
+	case errors.Is(err, blobstore.ErrNotFound), errors.Is(err, blobstore.ErrCorrupt):
+		return wire.ErrMissing
+	}
+	return err
+}
+
+func (local *Store) logDeletion(reason string, ids []videoid.ID) {
+	if len(ids) == 0 {
+		return
+	}
+	labels := make([]string, len(ids))
+	for index, id := range ids {
+		labels[index] = id.GetLabel()
+	}
+	local.Logger.Info("deleted records", "reason", reason, "videos", labels)
+}

@@ -1,0 +1,145 @@
+package localstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// PutReplica verifies and stores a video of one chunk.
+func (local *Store) PutReplica(id videoid.ID, video []byte) error {
+	return local.PutReplicas([]wire.Video{{ID: id, Data: video}})
+}
+
+// PutReplicas is PutReplica with one fsync for all videos. After an error, any of them may be missing.
+func (local *Store) PutReplicas(videos []wire.Video) error {
+	records := make([]blobstore.Record, len(videos))
+	for index, video := range videos {
+		if err := (Span{Chunks: [][]byte{video.Data}}).Verify(wire.ChunkRange{ID: video.ID, Count: 1}); err != nil {
+			return err
+		}
+		records[index] = blobstore.Record{Key: GetReplicaKey(video.ID), Payload: video.Data}
+	}
+	errs := local.Blobs.Put(records)
+	for index := range videos {
+		local.replicas.refreshVideo(videos[index].ID)
+	}
+	return translateError(cmp.Or(errs...))
+}
+
+// PutMarks stores committed marks. Only a stripe that has satisfied the durability rule gets one.
+func (local *Store) PutMarks(ids []videoid.ID) []error {
+	errs := local.putFlags(ids, blobstore.KindMark)
+	for _, id := range ids {
+		local.DetectStrayRecords(blobstore.Entry{ID: id, IsCommitted: true})
+	}
+	return errs
+}
+
+// DetectStrayRecords has the handoff scan the group if entry has a mark or a fragment that does not
+// belong in this node's slot. A delayed write can leave one after the scan that followed a move.
+func (local *Store) DetectStrayRecords(entry blobstore.Entry) {
+	view, group := local.Network.GetView(), entry.ID.GetGroup()
+	slot, isHolder := view.FindSlot(group, view.Self)
+	if isHolder && (clustermap.SlotSet(entry.Fragments).Without(slot) != 0 || entry.IsCommitted && !view.GetCandidateSlots().Has(slot)) {
+		local.Groups.markUnclean(group)
+	}
+}
+
+// PutTombstones stores tombstones, which delete the videos' other records.
+func (local *Store) PutTombstones(ids []videoid.ID) []error {
+	wasLive := make([]bool, len(ids))
+	for index, id := range ids {
+		entry, _ := local.Blobs.GetEntry(id)
+		wasLive[index] = HasLiveRecord(entry)
+	}
+	errs := local.putFlags(ids, blobstore.KindTombstone)
+	// Announcing a tombstone that no disk has would hide the video only until the next restarts.
+	var affectedIDs []videoid.ID
+	for index, id := range ids {
+		if wasLive[index] && errs[index] == nil {
+			affectedIDs = append(affectedIDs, id)
+		}
+	}
+	local.logDeletion("tombstone", affectedIDs)
+	local.OnDeletion(affectedIDs)
+	return errs
+}
+
+// HasLiveRecord reports whether a tombstone would delete anything of an entry.
+func HasLiveRecord(entry blobstore.Entry) bool {
+	return entry.HasReplica || entry.IsCommitted || entry.Fragments != 0
+}
+
+func (local *Store) putFlags(ids []videoid.ID, kind blobstore.Kind) []error {
+	if len(ids) == 0 {
+		return nil
+	}
+	records := make([]blobstore.Record, len(ids))
+	for index, id := range ids {
+		records[index].Key = blobstore.Key{ID: id, Kind: kind}
+	}
+	errs := local.Blobs.Put(records)
+	for index, id := range ids {
+		errs[index] = translateError(errs[index])
+		if local.HasReplica(id) {
+			local.replicas.refreshVideo(id)
+		}
+	}
+	return errs
+}
+
+// Acknowledge turns the outcomes of writes into statuses for a caller whose map had epoch.
+func (local *Store) Acknowledge(ids []videoid.ID, errs []error, epoch clustermap.Epoch) *wire.StatusList {
+	statuses := make([]wire.Status, len(ids))
+	for index, err := range errs {
+		if err == nil {
+			err = local.CheckVersion(ids[index], epoch)
+		}
+		statuses[index] = wire.GetStatus(err)
+	}
+	return &wire.StatusList{Statuses: statuses}
+}
+
+func (local *Store) handlePutMarks(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
+	return local.Acknowledge(request.IDs, local.PutMarks(request.IDs), origin.Epoch), nil
+}
+
+func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
+	errs := local.PutTombstones(request.IDs)
+	return local.Acknowledge(request.IDs, errs, origin.Epoch), nil
+}
+
+func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, request *wire.PutFragmentsRequest) (*wire.StatusList, error) {
+	if expectedProfile := uint32(local.Codec.GetProfile()); request.Profile != expectedProfile {
+		return nil, fmt.Errorf("put fragments: profile=%08x expectedProfile=%08x", request.Profile, expectedProfile)
+	}
+	ids, errs := make([]videoid.ID, len(request.Fragments)), make([]error, len(request.Fragments))
+	records, recordIndexes := make([]blobstore.Record, 0, len(ids)), make([]int, 0, len(ids))
+	for index, fragment := range request.Fragments {
+		ids[index] = fragment.ID
+		if errs[index] = local.checkFragment(fragment, origin.Epoch); errs[index] == nil {
+			records = append(records, blobstore.Record{Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: request.Profile, Payload: fragment.Payload})
+			recordIndexes = append(recordIndexes, index)
+		}
+	}
+	for position, err := range local.Blobs.Put(records) {
+		errs[recordIndexes[position]] = translateError(err)
+		local.DetectStrayRecords(blobstore.Entry{ID: records[position].ID, Fragments: 1 << records[position].Fragment})
+	}
+	return local.Acknowledge(ids, errs, origin.Epoch), nil
+}
+
+func (local *Store) checkFragment(fragment wire.Fragment, epoch clustermap.Epoch) error {
+	if int64(len(fragment.Payload)) != local.Codec.GetFragmentBytes(fragment.ID) || erasure.ComputeChecksum(fragment.Payload) != fragment.Checksum {
+		return videoid.ErrDigestMismatch
+	}
+	return local.CheckVersion(fragment.ID, epoch)
+}

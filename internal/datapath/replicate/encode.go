@@ -1,0 +1,141 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// maxConcurrentFetches hides the round trips of videos that this node has no replica of.
+const maxConcurrentFetches = 64
+
+// EncodeTask asks for the fragments of some slots of one video.
+type EncodeTask struct {
+	ID    videoid.ID
+	Slots clustermap.SlotSet
+}
+
+// handleEncode writes this region's fragments, so that a demotion sends no video bytes across regions.
+func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Origin, request *wire.IDList) (*wire.EncodeResponse, error) {
+	view := replicator.Network.GetView()
+	encodings := make([]wire.Encoding, len(request.IDs))
+	var tasks []EncodeTask
+	var taskIndexes []int
+	for index, id := range request.IDs {
+		entry, err := replicator.Local.GetEntry(id)
+		switch {
+		case err != nil:
+			encodings[index].Status = wire.GetStatus(err)
+		case entry.IsCommitted:
+			encodings[index].Status = wire.StatusCommitted
+		case !view.IsUnchangedSince(id.GetGroup(), origin.Epoch):
+			encodings[index].Status = wire.StatusStale
+		default:
+			slots := view.GetResponsiveSlots(id.GetGroup(), view.GetRegionSlots(view.Region))
+			tasks, taskIndexes = append(tasks, EncodeTask{ID: id, Slots: slots}), append(taskIndexes, index)
+		}
+	}
+	for position, encoding := range replicator.EncodeFragments(ctx, view, tasks) {
+		encodings[taskIndexes[position]] = encoding
+	}
+	return &wire.EncodeResponse{Encodings: encodings}, nil
+}
+
+// EncodeFragments computes the tasks' fragments from verified bytes, and stores them on their slots' holders.
+func (replicator *Replicator) EncodeFragments(ctx context.Context, view peer.View, tasks []EncodeTask) []wire.Encoding {
+	ids, encodings := make([]videoid.ID, len(tasks)), make([]wire.Encoding, len(tasks))
+	var sizeBytes int64
+	for index, task := range tasks {
+		ids[index], sizeBytes = task.ID, min(sizeBytes+task.ID.GetSizeBytes(), encodingBudgetBytes)
+	}
+	if replicator.encoding.Acquire(ctx, sizeBytes) != nil {
+		return encodings
+	}
+	defer replicator.encoding.Release(sizeBytes)
+
+	stripes := make([]*erasure.Stripe, len(tasks))
+	var fetches errgroup.Group
+	fetches.SetLimit(maxConcurrentFetches)
+	for index, task := range tasks {
+		encode := func() error {
+			var err error
+			stripes[index], err = replicator.encodeVideo(ctx, task)
+			encodings[index].Status = wire.GetStatus(err)
+			return nil
+		}
+		// Local replicas are encoded one at a time, which leaves the other cores to reads.
+		if replicator.Local.HasReplica(task.ID) {
+			_ = encode()
+		} else {
+			fetches.Go(encode)
+		}
+	}
+	_ = fetches.Wait() // Each outcome is in encodings.
+
+	stored := replicator.PutFragments(ctx, view, ids,
+		func(index int) clustermap.SlotSet {
+			if stripes[index] == nil {
+				return 0
+			}
+			return tasks[index].Slots
+		},
+		func(target peer.Target) ([]byte, uint32) {
+			return stripes[target.Index].Fragments[target.Slot], stripes[target.Index].Checksums[target.Slot]
+		})
+	for index, stripe := range stripes {
+		if stripe != nil {
+			encodings[index].Stored, encodings[index].Fingerprint = stored[index], stripe.GetFingerprint()
+		}
+	}
+	return encodings
+}
+
+func (replicator *Replicator) encodeVideo(ctx context.Context, task EncodeTask) (*erasure.Stripe, error) {
+	var stripe *erasure.Stripe
+	for chunkRange := range wire.SplitVideo(task.ID) {
+		span, err := replicator.Reader.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
+		if err != nil {
+			// Only this node's own mark may tell a coordinator that the video is committed.
+			if errors.Is(err, wire.ErrCommitted) {
+				err = wire.ErrMissing
+			}
+			return nil, err
+		}
+		if stripe == nil {
+			stripe = replicator.Codec.StartStripe(task.ID, span.Manifest, uint64(task.Slots))
+		}
+		for _, chunk := range span.Chunks {
+			if err := stripe.AppendChunk(chunk); err != nil {
+				replicator.Logger.Error("encode a verified chunk", "video", task.ID.GetLabel(), "error", err)
+				return nil, err
+			}
+		}
+	}
+	return stripe, nil
+}
+
+// PutFragments sends fragments to the holders of their slots, and returns the slots of each video
+// that acknowledged.
+func (replicator *Replicator) PutFragments(ctx context.Context, view peer.View, ids []videoid.ID,
+	getSlots func(index int) clustermap.SlotSet, getPayload func(peer.Target) (payload []byte, checksum uint32),
+) []clustermap.SlotSet {
+	batch := peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status]{
+		Method: wire.PutFragments, IDs: ids, GetSlots: getSlots, GetResults: peer.GetStatuses,
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.PutFragmentsRequest {
+			request := &wire.PutFragmentsRequest{Profile: uint32(replicator.Codec.GetProfile()), Fragments: make([]wire.Fragment, len(targets))}
+			for position, target := range targets {
+				payload, checksum := getPayload(target)
+				request.Fragments[position] = wire.Fragment{ID: ids[position], Index: target.Slot, Checksum: checksum, Payload: payload}
+			}
+			return request
+		},
+	}
+	return peer.CollectAcknowledgements(batch.Scatter(ctx, view, GetBulkOptions()), len(ids))
+}

@@ -1,0 +1,80 @@
+// Package replicate writes further copies of stored videos: replicas on this node, and fragments on
+// the holders of their slots. Uploads, tiering and repair all use it. It deletes nothing.
+package replicate
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/read"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// MaxBatchCount and MaxBatchBytes bound one batch of videos. A larger video is a batch by itself.
+	MaxBatchCount = 512
+	MaxBatchBytes = 32 << 20
+	// encodingBudgetBytes bounds the videos whose fragments are in memory.
+	encodingBudgetBytes = 2 * MaxBatchBytes
+	// stepDelay lets the small batches of many coordinators share system calls and fsyncs.
+	stepDelay   = 16 * time.Millisecond
+	stepTimeout = time.Minute
+)
+
+// Options are the dependencies of a Replicator.
+type Options struct {
+	Network    *peer.Network
+	Local      *localstore.Store
+	Reader     *read.Reader
+	Codec      *erasure.Codec
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Replicator copies and encodes videos from verified bytes.
+type Replicator struct {
+	Options
+	encoding       *semaphore.Weighted
+	restores       singleflight.Group
+	promotionCount prometheus.Counter
+}
+
+// NewReplicator returns a Replicator, and registers its handlers.
+func NewReplicator(options Options) *Replicator {
+	replicator := &Replicator{
+		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes),
+		promotionCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "coralreel_promotions_total", Help: "Cold videos that this owner promoted in its region.",
+		}),
+	}
+	peer.Handle(options.Network, wire.Encode, replicator.handleEncode)
+	peer.Handle(options.Network, wire.Restore, replicator.handleRestore)
+	return replicator
+}
+
+// GetBulkOptions returns the options of a call that moves or verifies a batch.
+func GetBulkOptions() peer.Options {
+	return peer.Options{Class: rpc.ClassBulk, Timeout: stepTimeout, Delay: stepDelay}
+}
+
+// CutBatch returns the longest prefix of items within the batch limits, and the rest.
+func CutBatch[Item any](items []Item, getID func(Item) videoid.ID) (batch, rest []Item) {
+	var sizeBytes int64
+	for index, item := range items {
+		sizeBytes += getID(item).GetSizeBytes()
+		if index == MaxBatchCount || index > 0 && sizeBytes > MaxBatchBytes {
+			return items[:index], items[index:]
+		}
+	}
+	return items, nil
+}

@@ -1,0 +1,89 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const maxConcurrentRestores = 32
+
+func (replicator *Replicator) handleRestore(ctx context.Context, origin peer.Origin, request *wire.RestoreRequest) (*wire.StatusList, error) {
+	return replicator.Local.Acknowledge(request.IDs, replicator.RestoreReplicas(ctx, request), origin.Epoch), nil
+}
+
+// RestoreReplicas makes this node hold a verified replica of each video, and returns one error per video.
+// Unless it is a promotion, it refuses a committed video with wire.ErrCommitted: otherwise repair
+// and release would undo each other.
+func (replicator *Replicator) RestoreReplicas(ctx context.Context, request *wire.RestoreRequest) []error {
+	errs := make([]error, len(request.IDs))
+	var restores errgroup.Group
+	restores.SetLimit(maxConcurrentRestores)
+	for index, id := range request.IDs {
+		restores.Go(func() error {
+			_, errs[index], _ = replicator.restores.Do(fmt.Sprint(request.IsPromotion, id), func() (any, error) {
+				return nil, replicator.restoreVideo(ctx, id, request)
+			})
+			return nil
+		})
+	}
+	_ = restores.Wait() // Each outcome is in errs.
+	return errs
+}
+
+func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, request *wire.RestoreRequest) error {
+	entry, err := replicator.Local.GetEntry(id)
+	switch {
+	case err != nil:
+		return err
+	case entry.IsCommitted && !request.IsPromotion:
+		return wire.ErrCommitted
+	case entry.HasReplica && (request.IsPromotion || replicator.Local.VerifyReplica(id) == nil):
+		return nil
+	}
+	fetch := func(chunkRange wire.ChunkRange) (localstore.Span, error) {
+		if request.IsPromotion {
+			// Through the owner, so that the promotion shares the readers' rebuild.
+			return replicator.Reader.Fetch(ctx, chunkRange)
+		}
+		return replicator.Reader.FetchInBackground(ctx, chunkRange, request.Source)
+	}
+	if err := replicator.copyVideo(id, fetch); err != nil {
+		return err
+	}
+	if view := replicator.Network.GetView(); entry.IsCommitted && view.HoldsSlotIn(id.GetGroup(), view.GetOwnerSlot(id.GetGroup(), view.Region)) {
+		replicator.promotionCount.Inc()
+	}
+	return nil
+}
+
+func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRange) (localstore.Span, error)) error {
+	if id.GetChunkCount() == 1 {
+		span, err := fetch(wire.ChunkRange{ID: id, Count: 1})
+		if err != nil {
+			return err
+		}
+		return replicator.Local.PutReplica(id, span.Chunks[0])
+	}
+	replica, err := replicator.Local.StageReplica()
+	if err != nil {
+		return err
+	}
+	for chunkRange := range wire.SplitVideo(id) {
+		span, err := fetch(chunkRange)
+		for position := 0; err == nil && position < len(span.Chunks); position++ {
+			err = replica.WriteChunk(chunkRange.First+position, span.Chunks[position])
+		}
+		if err != nil {
+			replica.Cancel()
+			return err
+		}
+	}
+	return replica.Seal(id)
+}

@@ -1,0 +1,60 @@
+// Package demotion moves videos from the replicated tier to the erasure-coded tier.
+//
+//	hot (replicas) --encode, commit--> promoted (stripe + replicas) <--promote / release--> cold (stripe)
+//
+// Invariant: an acknowledged video is readable after the loss of one region plus two machines. A
+// demotion therefore syncs a durable stripe, then a durable committed mark, and verifies the stripe
+// once more before any holder drops a replica. Every step is idempotent, and progress is derived
+// from what is on disk, so a crash or a second coordinator needs no recovery.
+package demotion
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Options are the dependencies of a Demoter.
+type Options struct {
+	Network *peer.Network
+	Local   *localstore.Store
+	Heat    *heattracker.Tracker
+	Pacer   *admission.Pacer
+	// DropRebuilt forgets a video's rebuilt chunks, so that its next read is cold.
+	DropRebuilt func(videoid.ID)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Demoter demotes the replicas that the policy no longer needs, and takes part in other nodes' demotions.
+type Demoter struct {
+	Options
+	ctx    context.Context
+	forced *forcedQueue
+
+	demotionCount prometheus.Counter
+	dueCount      prometheus.Gauge
+}
+
+// NewDemoter returns a Demoter that works until ctx ends, and registers its handlers.
+func NewDemoter(ctx context.Context, options Options) *Demoter {
+	factory := promauto.With(options.Registerer)
+	demoter := &Demoter{
+		Options: options, ctx: ctx,
+		demotionCount: factory.NewCounter(prometheus.CounterOpts{Name: "coralreel_demotions_total", Help: "Videos whose last replicas this node had released."}),
+		dueCount:      factory.NewGauge(prometheus.GaugeOpts{Name: "coralreel_demotion_queue_videos", Help: "Replicas on this node that the policy no longer needs."}),
+	}
+	demoter.forced = newForcedQueue(demoter.demoteForced)
+	peer.Handle(options.Network, wire.Commit, demoter.handleCommit)
+	peer.Handle(options.Network, wire.Release, demoter.handleRelease)
+	return demoter
+}

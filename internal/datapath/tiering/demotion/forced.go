@@ -1,0 +1,158 @@
+package demotion
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	maxForcedAttempts = 3
+	maxQueuedForced   = 16 * replicate.MaxBatchCount
+	// A further batch starts beside a running one only for this many videos or bytes. Until then they
+	// wait for it to end, because a batch costs the same messages and fsyncs however few videos it has.
+	minConcurrentBatchCount = replicate.MaxBatchCount / 2
+	minConcurrentBatchBytes = 2 << 20
+)
+
+// forcedRequest is shared by the callers that ask for one video before its batch starts.
+type forcedRequest struct {
+	id   videoid.ID
+	done chan struct{}
+	err  error // Valid once done is closed.
+}
+
+// forcedQueue merges concurrent calls of Demote into batches. A call on an idle queue starts at once.
+type forcedQueue struct {
+	runBatch func(ids []videoid.ID) []error
+	workers  sync.WaitGroup
+
+	mutex        sync.Mutex
+	pending      []*forcedRequest // Oldest first.
+	pendingByID  map[videoid.ID]*forcedRequest
+	pendingBytes int64
+	workerCount  int
+	isClosed     bool
+}
+
+func newForcedQueue(runBatch func([]videoid.ID) []error) *forcedQueue {
+	return &forcedQueue{runBatch: runBatch, pendingByID: map[videoid.ID]*forcedRequest{}}
+}
+
+func (queue *forcedQueue) addRequest(id videoid.ID) (*forcedRequest, error) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if request := queue.pendingByID[id]; request != nil {
+		return request, nil
+	}
+	if queue.isClosed {
+		return nil, context.Canceled
+	}
+	if len(queue.pending) == maxQueuedForced {
+		return nil, fmt.Errorf("%w: maxQueuedForced=%d", wire.ErrOverloaded, maxQueuedForced)
+	}
+	request := &forcedRequest{id: id, done: make(chan struct{})}
+	queue.pending, queue.pendingByID[id] = append(queue.pending, request), request
+	queue.pendingBytes += id.GetSizeBytes()
+	if queue.workerCount < maxConcurrentBatches {
+		if batch := queue.startBatchLocked(); len(batch) > 0 {
+			queue.workers.Go(func() { queue.runWorker(batch) })
+		}
+	}
+	return request, nil
+}
+
+// startBatchLocked removes the next batch from the queue, if it is due, and counts its worker.
+func (queue *forcedQueue) startBatchLocked() (batch []*forcedRequest) {
+	isLarge := len(queue.pending) >= minConcurrentBatchCount || queue.pendingBytes >= minConcurrentBatchBytes
+	if len(queue.pending) == 0 || queue.workerCount > 0 && !isLarge {
+		return nil
+	}
+	batch, queue.pending = replicate.CutBatch(queue.pending, func(request *forcedRequest) videoid.ID { return request.id })
+	for _, request := range batch {
+		delete(queue.pendingByID, request.id)
+		queue.pendingBytes -= request.id.GetSizeBytes()
+	}
+	queue.workerCount++
+	return batch
+}
+
+func (queue *forcedQueue) runWorker(batch []*forcedRequest) {
+	for len(batch) > 0 {
+		ids := make([]videoid.ID, len(batch))
+		for index, request := range batch {
+			ids[index] = request.id
+		}
+		for index, err := range queue.runBatch(ids) {
+			batch[index].err = err
+			close(batch[index].done)
+		}
+		queue.mutex.Lock()
+		queue.workerCount--
+		batch = queue.startBatchLocked()
+		queue.mutex.Unlock()
+	}
+}
+
+// closeAndWait refuses further requests, and returns once the accepted ones have ended.
+func (queue *forcedQueue) closeAndWait() {
+	queue.mutex.Lock()
+	queue.isClosed = true
+	queue.mutex.Unlock()
+	queue.workers.Wait()
+}
+
+// Demote makes a video cold now, whatever its heat, by the same steps as the policy's demotions.
+// The demotion continues if ctx ends first.
+func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
+	request, err := demoter.forced.addRequest(id)
+	if err != nil {
+		return fmt.Errorf("queue demotion: %w", err)
+	}
+	select {
+	case <-request.done:
+		return request.err
+	case <-ctx.Done():
+		return fmt.Errorf("demotion is still in progress: %w", ctx.Err())
+	}
+}
+
+// demoteForced returns nil for each video that a survey found cold after its demotion.
+func (demoter *Demoter) demoteForced(ids []videoid.ID) []error {
+	videos := make([]*demotion, len(ids))
+	for index, id := range ids {
+		videos[index] = &demotion{id: id}
+	}
+	for attemptCount, remaining := 0, videos; len(remaining) > 0; attemptCount++ {
+		view := demoter.Network.GetView()
+		censuses := peer.Survey(demoter.ctx, view, listIDs(remaining), peer.SelectEach(view.GetCandidateSlots()), false, replicate.GetBulkOptions())
+		var retried []*demotion
+		for index, video := range remaining {
+			switch census := censuses[index]; {
+			case census.IsDeleted:
+				video.err = videoid.ErrDeleted
+			case attemptCount > 0 && census.Marks != 0 && census.Replicas == 0:
+				video.err = nil
+			case attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil:
+				video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrReplicasRemain))
+			default:
+				*video = demotion{id: video.id, isCommitted: census.Marks != 0}
+				retried = append(retried, video)
+			}
+		}
+		if remaining = retried; len(remaining) > 0 {
+			demoter.demoteBatch(demoter.ctx, remaining, true)
+		}
+	}
+	errs := make([]error, len(videos))
+	for index, video := range videos {
+		errs[index] = video.err
+	}
+	return errs
+}

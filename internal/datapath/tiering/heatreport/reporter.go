@@ -1,0 +1,131 @@
+// Package heatreport carries read counts from gateways to the nodes that decide on tiers.
+//
+// A gateway counts every read, cached or not, and reports once per interval to the two acting
+// primaries of the video's group in its own region. A report for another cell goes through one
+// aggregator in each of the two cells, so a node's reporting peers do not grow with the cluster.
+// Reports are best effort: a lost one only delays a move.
+package heatreport
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const reportTimeout = 2 * time.Second
+
+// GetReportInterval returns how often gateways report.
+func GetReportInterval(halfLife time.Duration) time.Duration {
+	return min(max(halfLife/8, 10*time.Millisecond), time.Second)
+}
+
+// Reporter counts reads and routes reports. It is safe for concurrent use.
+type Reporter struct {
+	network *peer.Network
+	deliver func(entries []wire.Heat)
+	counter counter
+	// readRate is the reads per second that passed through this node in the latest interval.
+	readRate atomic.Int64
+}
+
+// NewReporter returns a Reporter that passes reports addressed to this node to deliver.
+func NewReporter(network *peer.Network, deliver func(entries []wire.Heat)) *Reporter {
+	reporter := &Reporter{network: network, deliver: deliver}
+	peer.Handle(network, wire.ReportHeat, reporter.handleReport)
+	return reporter
+}
+
+// RecordRead counts one read that served servedBytes of a video.
+func (reporter *Reporter) RecordRead(id videoid.ID, servedBytes int64) {
+	reporter.counter.addHeat(&wire.Heat{ID: id, ReadCount: 1, Views: min(1, float32(servedBytes)/float32(id.GetSizeBytes()))})
+}
+
+func (reporter *Reporter) handleReport(_ context.Context, _ peer.Origin, report *wire.HeatReport) (*wire.Empty, error) {
+	if report.IsFinal {
+		reporter.deliver(report.Entries)
+		return &wire.Empty{}, nil
+	}
+	for index := range report.Entries {
+		reporter.counter.addHeat(&report.Entries[index])
+	}
+	return &wire.Empty{}, nil
+}
+
+// Run reports once per interval until ctx ends.
+func (reporter *Reporter) Run(ctx context.Context, interval time.Duration) {
+	wait.Sleep(ctx, rand.N(interval)) // Nodes that start together must not report together.
+	wait.RunPeriodically(ctx, interval, func() {
+		reporter.readRate.Store(reporter.flushReports() * int64(time.Second) / int64(interval))
+	})
+}
+
+// GetReadRate returns the recent reads per second of this gateway.
+func (reporter *Reporter) GetReadRate() int64 { return reporter.readRate.Load() }
+
+type destination struct {
+	node    clustermap.NodeIndex
+	isFinal bool
+}
+
+func (reporter *Reporter) flushReports() (readCount int64) {
+	view, now := reporter.network.GetView(), time.Now()
+	routes := map[uint32][]destination{}
+	reports := map[destination][]wire.Heat{}
+	reporter.counter.drainEntries(func(counted *entry) {
+		readCount += int64(counted.heat.ReadCount)
+		group := counted.heat.ID.GetGroup()
+		route, isRouted := routes[group]
+		if !isRouted {
+			route = findRoute(view, group)
+			routes[group] = route
+		}
+		counted.heat.AgeMillis = uint32(max(0, now.Sub(counted.firstReadAt).Milliseconds()))
+		for _, next := range route {
+			reports[next] = append(reports[next], counted.heat)
+		}
+	})
+	for next, entries := range reports {
+		peer.Notify(view, next.node, wire.ReportHeat, &wire.HeatReport{Entries: entries, IsFinal: next.isFinal}, peer.Options{Timeout: reportTimeout})
+	}
+	return readCount
+}
+
+// findRoute returns the next hops of a group's heat.
+func findRoute(view peer.View, group uint32) (route []destination) {
+	if !view.HasGroup(group) {
+		return nil
+	}
+	ownCell, targetCell := view.Nodes[view.Self].Cell, view.Groups[group].Cell
+	if ownCell != targetCell {
+		aggregator := findAggregator(view, ownCell, targetCell)
+		if aggregator == view.Self || aggregator == clustermap.NoNode {
+			aggregator = findAggregator(view, targetCell, ownCell)
+		}
+		if aggregator == clustermap.NoNode {
+			return nil
+		}
+		return []destination{{node: aggregator}}
+	}
+	for slot := range view.GetActingPrimaries(group, view.Region).All() {
+		route = append(route, destination{node: view.GetNode(group, slot), isFinal: true})
+	}
+	return route
+}
+
+// findAggregator returns the node of cell that exchanges reports with otherCell. All nodes search in
+// the same order and count themselves as responsive, so a report never travels in a circle.
+func findAggregator(view peer.View, cell, otherCell int) clustermap.NodeIndex {
+	for offset := range view.GetCellNodes(cell, view.Region) {
+		if node := view.SelectCellNode(cell, view.Region, otherCell+offset); view.IsResponsive(node) {
+			return node
+		}
+	}
+	return clustermap.NoNode
+}

@@ -1,0 +1,171 @@
+// Package heattracker runs the tiering policy for the groups of which this node is a primary: it gives
+// the pure engine a clock, a mutex and a persistent snapshot.
+package heattracker
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/policy"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	snapshotName        = "heat"
+	minSnapshotInterval = time.Minute
+	// maxReportAge is how long a report can be on its way, through every aggregator.
+	maxReportAge = 10 * time.Second
+	// fastTierBudget is the share of the fast disks that the policy fills. The rest absorbs bursts.
+	fastTierBudget = 0.8
+)
+
+// Options are the dependencies and the settings of a Tracker.
+type Options struct {
+	Network  *peer.Network
+	Local    *localstore.Store
+	HalfLife time.Duration
+	Logger   *slog.Logger
+}
+
+// Tracker holds the heat of this node's videos in its region. It is safe for concurrent use.
+type Tracker struct {
+	Options
+	snapshotInterval time.Duration
+
+	mutex     sync.Mutex
+	engine    *policy.Engine
+	resetAt   map[videoid.ID]time.Time // Reads before a reset may be reported after it.
+	savedAt   time.Time
+	isChanged bool
+}
+
+// Open restores the heat from its snapshot, and registers the tracker's handlers.
+func Open(options Options) *Tracker {
+	now := time.Now()
+	tracker := &Tracker{
+		Options: options, snapshotInterval: max(options.HalfLife/4, minSnapshotInterval),
+		engine: policy.NewEngine(policy.Config{HalfLife: options.HalfLife}, now), resetAt: map[videoid.ID]time.Time{}, savedAt: now,
+	}
+	snapshot, err := options.Local.Blobs.GetValue(snapshotName)
+	if err == nil && snapshot != nil {
+		err = tracker.engine.RestoreSnapshot(snapshot, now)
+	}
+	if err != nil {
+		options.Logger.Warn("starting without heat", "error", err)
+	}
+	peer.Handle(options.Network, wire.Explain, tracker.handleExplain)
+	return tracker
+}
+
+// GetEvaluationInterval returns the period at which the policy's decisions are worth evaluating again.
+func (tracker *Tracker) GetEvaluationInterval() time.Duration {
+	return min(max(tracker.HalfLife/4, 100*time.Millisecond), 10*time.Second)
+}
+
+// Run reports the fast tier's fill to the policy and saves snapshots, until ctx ends.
+func (tracker *Tracker) Run(ctx context.Context) {
+	for wait.Sleep(ctx, tracker.GetEvaluationInterval()) {
+		tracker.runMaintenance(tracker.Local.Blobs.GetUsage())
+	}
+	tracker.saveSnapshot()
+}
+
+func describeVideo(id videoid.ID) policy.Video {
+	return policy.Video{Key: id.GetHash(), SizeBytes: id.GetSizeBytes(), CreatedAt: id.GetCreatedAt()}
+}
+
+func describeReplica(replica localstore.Replica) policy.Replica {
+	return policy.Replica{StoredAt: replica.StoredAt, IsCommitted: replica.IsCommitted}
+}
+
+// RecordHeat adds reported reads, and returns the videos that qualify for replicas in this region.
+func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	now := time.Now()
+	tracker.isChanged = true
+	for index := range entries {
+		entry := &entries[index]
+		if resetAt, isReset := tracker.resetAt[entry.ID]; isReset && now.Sub(resetAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
+			continue
+		}
+		video := describeVideo(entry.ID)
+		tracker.engine.RecordReads(video, policy.Reads{Count: entry.ReadCount, Views: entry.Views}, now)
+		if tracker.engine.ShouldPromote(video, now) {
+			hotIDs = append(hotIDs, entry.ID)
+		}
+	}
+	return hotIDs
+}
+
+// ShouldRelease reports whether this region no longer needs replica.
+func (tracker *Tracker) ShouldRelease(replica localstore.Replica, now time.Time) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.engine.ShouldRelease(describeVideo(replica.ID), describeReplica(replica), now)
+}
+
+// ResetHeat forgets the reads of a video, including those that are yet to be reported.
+func (tracker *Tracker) ResetHeat(id videoid.ID) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.engine.Reset(describeVideo(id))
+	tracker.resetAt[id] = time.Now()
+}
+
+// PinVideo keeps the replicas of a video for duration, unless too many videos are pinned.
+func (tracker *Tracker) PinVideo(id videoid.ID, duration time.Duration) (isPinned bool) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.isChanged = true
+	return tracker.engine.Pin(describeVideo(id), time.Now().Add(duration))
+}
+
+func (tracker *Tracker) explainVideo(id videoid.ID, replica *policy.Replica) policy.Explanation {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.engine.Explain(describeVideo(id), replica, time.Now())
+}
+
+func (tracker *Tracker) getViewRate(id videoid.ID) float64 {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.engine.GetViewRate(describeVideo(id), time.Now())
+}
+
+func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
+	tracker.mutex.Lock()
+	now := time.Now()
+	// Replicas that have overflowed to the capacity disk count as pressure too.
+	tracker.engine.ObservePressure(usage.ReplicaBytes, int64(fastTierBudget*float64(usage.Fast.LimitBytes)), now)
+	maps.DeleteFunc(tracker.resetAt, func(_ videoid.ID, resetAt time.Time) bool { return now.Sub(resetAt) > maxReportAge })
+	isSnapshotDue := now.Sub(tracker.savedAt) > tracker.snapshotInterval
+	tracker.mutex.Unlock()
+	if isSnapshotDue {
+		tracker.saveSnapshot()
+	}
+}
+
+func (tracker *Tracker) saveSnapshot() {
+	tracker.mutex.Lock()
+	var snapshot []byte
+	if tracker.isChanged {
+		snapshot = tracker.engine.EncodeSnapshot()
+	}
+	tracker.savedAt, tracker.isChanged = time.Now(), false
+	tracker.mutex.Unlock()
+	if snapshot == nil {
+		return
+	}
+	if err := tracker.Local.Blobs.SetValue(snapshotName, snapshot); err != nil {
+		tracker.Logger.Warn("save heat", "error", err)
+	}
+}

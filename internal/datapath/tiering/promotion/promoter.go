@@ -1,0 +1,154 @@
+// Package promotion gives a cold video replicas again, in the regions that watch it.
+package promotion
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	maxConcurrentPromotions = 16
+	// maxQueuedPromotions bounds the queue. A video that does not fit returns with its next report.
+	maxQueuedPromotions = 1024
+)
+
+// Options are the dependencies of a Promoter.
+type Options struct {
+	Network    *peer.Network
+	Local      *localstore.Store
+	Heat       *heattracker.Tracker
+	Replicator *replicate.Replicator
+}
+
+// Promoter promotes the videos that the policy or an operator selects.
+type Promoter struct {
+	Options
+	ctx        context.Context
+	promotions *promotionQueue
+}
+
+// NewPromoter returns a Promoter that works until ctx ends, and registers its handlers.
+func NewPromoter(ctx context.Context, options Options) *Promoter {
+	promoter := &Promoter{Options: options, ctx: ctx, promotions: newPromotionQueue()}
+	peer.Handle(options.Network, wire.Pin, promoter.handlePin)
+	return promoter
+}
+
+// Run returns once the promoter's context and the promotions in progress have ended.
+func (promoter *Promoter) Run() {
+	<-promoter.ctx.Done()
+	promoter.promotions.wait()
+}
+
+// promotionQueue runs one promotion per video at a time.
+type promotionQueue struct {
+	running    *semaphore.Weighted
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex
+	queued   map[videoid.ID]struct{}
+	isClosed bool
+}
+
+func newPromotionQueue() *promotionQueue {
+	return &promotionQueue{running: semaphore.NewWeighted(maxConcurrentPromotions), queued: map[videoid.ID]struct{}{}}
+}
+
+func (queue *promotionQueue) add(ctx context.Context, id videoid.ID, promote func()) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if _, isQueued := queue.queued[id]; isQueued || queue.isClosed || len(queue.queued) >= maxQueuedPromotions {
+		return
+	}
+	queue.queued[id] = struct{}{}
+	queue.goroutines.Go(func() {
+		if queue.running.Acquire(ctx, 1) == nil {
+			promote()
+			queue.running.Release(1)
+		}
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		delete(queue.queued, id)
+	})
+}
+
+func (queue *promotionQueue) wait() {
+	queue.mutex.Lock()
+	queue.isClosed = true
+	queue.mutex.Unlock()
+	queue.goroutines.Wait()
+}
+
+// RecordHeat takes a report of reads in this region, and starts the promotions that it justifies.
+func (promoter *Promoter) RecordHeat(entries []wire.Heat) {
+	for _, id := range promoter.Heat.RecordHeat(entries) {
+		if !promoter.Local.HasReplica(id) {
+			promoter.promotions.add(promoter.ctx, id, func() { promoter.promoteVideo(id) })
+		}
+	}
+}
+
+// promoteVideo gives both acting primaries of this region a replica. A failure is retried when the next
+// report arrives.
+func (promoter *Promoter) promoteVideo(id videoid.ID) {
+	view := promoter.Network.GetView()
+	if !view.IsActingPrimary(id.GetGroup()) {
+		return
+	}
+	request := wire.RestoreRequest{IDs: []videoid.ID{id}, Source: clustermap.NoNode, IsPromotion: true}
+	peer.CollectAcknowledgements(peer.RestoreReplicas(promoter.ctx, view, view.GetActingPrimaries(id.GetGroup(), view.Region), request, replicate.GetBulkOptions()), 1)
+}
+
+// Pin promotes videos in the given regions ahead of demand, and keeps their replicas for duration.
+// It returns nil for each video that has two replicas in every one of the regions.
+func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) []error {
+	view := promoter.Network.GetView()
+	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
+		Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
+		GetSlots: func(index int) (slots clustermap.SlotSet) {
+			for _, region := range regions {
+				slots |= view.GetActingPrimaries(ids[index].GetGroup(), region)
+			}
+			return slots
+		},
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.PinRequest {
+			return &wire.PinRequest{IDs: ids, DurationMillis: duration.Milliseconds()}
+		},
+	}
+	errs, replicaCounts := make([]error, len(ids)), make([]int, len(ids))
+	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
+		if status == wire.StatusOK {
+			replicaCounts[target.Index]++
+		} else {
+			errs[target.Index] = status.GetError()
+		}
+	}
+	for index, replicaCount := range replicaCounts {
+		if errs[index] == nil && replicaCount < clustermap.PrimaryCount*len(regions) {
+			errs[index] = wire.ErrFailed
+		}
+	}
+	return errs
+}
+
+func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
+	for _, id := range request.IDs {
+		if !promoter.Heat.PinVideo(id, time.Duration(request.DurationMillis)*time.Millisecond) {
+			return nil, fmt.Errorf("pin video=%s: too many videos are pinned", id.GetLabel())
+		}
+	}
+	errs := promoter.Replicator.RestoreReplicas(ctx, &wire.RestoreRequest{IDs: request.IDs, Source: clustermap.NoNode, IsPromotion: true})
+	return promoter.Local.Acknowledge(request.IDs, errs, origin.Epoch), nil
+}

@@ -1,0 +1,226 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// deleteTimeout is how long a connected node may serve a video after its delete was acknowledged.
+const deleteTimeout = 5 * time.Second
+
+// Rule names what a violation breaks.
+type Rule string
+
+// The rules. docs/guarantees.md maps them to the promises.
+const (
+	RuleWrongBytes     Rule = "wrong_bytes"     // A body or its length, range or ETag differs from the upload.
+	RuleLost           Rule = "lost"            // An audit could not read an acknowledged video, or none tried after the last fault.
+	RuleNotFound       Rule = "not_found"       // An acknowledged video got 404, or 410 without a delete.
+	RuleUnreadable     Rule = "unreadable"      // A read failed on a fully repaired cluster, as in a faulty tier move.
+	RuleResurrected    Rule = "resurrected"     // A deleted video was served or listed after its deadline.
+	RuleUnlisted       Rule = "unlisted"        // A complete listing lacks an acknowledged video.
+	RuleIsolatedWrite  Rule = "isolated_write"  // An isolated region acknowledged an upload or a delete.
+	RuleNotRepaired    Rule = "not_repaired"    // degraded_videos did not return to 0.
+	RuleInvalidFailure Rule = "invalid_failure" // A failure other than 503 with Retry-After.
+)
+
+// Violation is an event that breaks a rule.
+type Violation struct {
+	Rule   Rule   `json:"rule"`
+	Detail string `json:"detail"`
+	Event  Event  `json:"event"`
+}
+
+func (violation Violation) String() string {
+	event := violation.Event
+	return fmt.Sprintf("%s: %s: operation=%s video=%d node=%s start=%v end=%v status=%d error=%q", violation.Rule, violation.Detail,
+		event.Operation, event.Video, event.Node, event.Start.Round(time.Millisecond), event.End.Round(time.Millisecond), event.Status, event.Error)
+}
+
+// Report is the verdict on a record.
+type Report struct {
+	// Outcomes counts the events by operation and HTTP status; 0 is no response, or a step of the schedule.
+	Outcomes      map[Operation]map[int]int `json:"outcomes"`
+	VerifiedBytes int64                     `json:"verified_bytes"`
+	LongestRepair time.Duration             `json:"longest_repair_ns"`
+	Violations    []Violation               `json:"violations"`
+}
+
+// videoHistory is what happened to one acknowledged video.
+type videoHistory struct {
+	upload          Event
+	deleteStartedAt time.Duration // Of the first delete, whatever its outcome; else never.
+	deletedAt       time.Duration // Of the first acknowledgement of a delete; else never.
+	requests        []Event
+}
+
+type checker struct {
+	Report
+	record   Record
+	timeline timeline
+	videos   map[int]*videoHistory
+}
+
+// Check validates a record against every rule.
+func Check(record Record) Report {
+	c := &checker{Report: Report{Outcomes: map[Operation]map[int]int{}}, record: record, timeline: buildTimeline(record), videos: groupByVideo(record.Events)}
+	for _, event := range record.Events {
+		c.checkEvent(event)
+	}
+	for _, index := range slices.Sorted(maps.Keys(c.videos)) {
+		c.checkVideo(c.videos[index])
+	}
+	slices.SortStableFunc(c.Violations, func(left, right Violation) int { return cmp.Compare(left.Event.Start, right.Event.Start) })
+	return c.Report
+}
+
+func groupByVideo(events []Event) map[int]*videoHistory {
+	videos := map[int]*videoHistory{}
+	for _, event := range events {
+		if event.Operation == OperationUpload && event.ID != "" {
+			videos[event.Video] = &videoHistory{upload: event, deleteStartedAt: never, deletedAt: never}
+		}
+	}
+	for _, event := range events {
+		video := videos[event.Video]
+		if video == nil || event.Operation == OperationUpload {
+			continue
+		}
+		video.requests = append(video.requests, event)
+		if event.Operation == OperationDelete {
+			video.deleteStartedAt = min(video.deleteStartedAt, event.Start)
+			if event.Status == http.StatusNoContent {
+				video.deletedAt = min(video.deletedAt, event.End)
+			}
+		}
+	}
+	return videos
+}
+
+func (c *checker) addViolation(rule Rule, event Event, format string, arguments ...any) {
+	event.Listed = nil
+	c.Violations = append(c.Violations, Violation{Rule: rule, Detail: fmt.Sprintf(format, arguments...), Event: event})
+}
+
+// checkEvent applies the rules that need no video's history.
+func (c *checker) checkEvent(event Event) {
+	if c.Outcomes[event.Operation] == nil {
+		c.Outcomes[event.Operation] = map[int]int{}
+	}
+	c.Outcomes[event.Operation][event.Status]++
+	isOfVideo := c.videos[event.Video] != nil && (event.Status == http.StatusNotFound || event.Status == http.StatusGone)
+	isUnavailable := event.Status == http.StatusServiceUnavailable && event.HasRetryAfter
+	if event.Status >= http.StatusMultipleChoices && !isOfVideo && !isUnavailable {
+		c.addViolation(RuleInvalidFailure, event, "expected success, or 503 with Retry-After")
+	}
+	switch event.Operation {
+	case OperationRepair:
+		if c.LongestRepair = max(c.LongestRepair, event.End-event.Start); event.Error != "" {
+			c.addViolation(RuleNotRepaired, event, "the cluster did not reach its target layout")
+		}
+	case OperationList:
+		c.checkList(event)
+	case OperationUpload, OperationDelete:
+		// A repeated delete may be answered from the tombstone of the first.
+		video := c.videos[event.Video]
+		isFirstWrite := video != nil && (event.ID != "" || event.Status == http.StatusNoContent && video.deleteStartedAt == event.Start)
+		if region := c.record.Regions[event.Node]; isFirstWrite && c.timeline.isIsolatedThroughout(region, event) {
+			c.addViolation(RuleIsolatedWrite, event, "region=%s could reach no second region", region)
+		}
+	}
+}
+
+func (c *checker) checkList(event Event) {
+	if event.Status != http.StatusOK || event.Error != "" {
+		if event.IsAudit {
+			c.addViolation(RuleUnlisted, event, "no listing succeeded")
+		}
+		return
+	}
+	isListed := make(map[int]bool, len(event.Listed))
+	for _, index := range event.Listed {
+		isListed[index] = true
+	}
+	for _, index := range slices.Sorted(maps.Keys(c.videos)) {
+		video := c.videos[index]
+		event.Video = index
+		if !isListed[index] && video.upload.End < event.Start && event.End < video.deleteStartedAt {
+			c.addViolation(RuleUnlisted, event, "acknowledged at %v", video.upload.End)
+		}
+		if isListed[index] && c.isAfterDeleteDeadline(video, event) {
+			c.addViolation(RuleResurrected, event, "deleted at %v", video.deletedAt)
+		}
+	}
+}
+
+func (c *checker) isAfterDeleteDeadline(video *videoHistory, event Event) bool {
+	return video.deletedAt != never && event.Start > c.timeline.getDeleteDeadline(event.Node, video.deletedAt)
+}
+
+func (c *checker) checkVideo(video *videoHistory) {
+	content := GenerateContent(c.record.Seed, video.upload.Video, video.upload.SizeBytes)
+	var lastFaultAt time.Duration
+	if count := len(c.timeline.impaired); count > 0 {
+		lastFaultAt = c.timeline.impaired[count-1].end
+	}
+	expectedETag, hasFinalAudit := "", false
+	for _, event := range video.requests {
+		isRead, isGone := event.Operation == OperationGet || event.Operation == OperationHead, event.Status == http.StatusGone
+		isServed := event.Status == http.StatusOK || event.Status == http.StatusPartialContent
+		if event.Status == http.StatusNotFound || isGone && event.End < video.deleteStartedAt {
+			c.addViolation(RuleNotFound, event, "acknowledged at %v", video.upload.End)
+		}
+		if !isRead {
+			continue
+		}
+		hasFinalAudit = hasFinalAudit || event.IsAudit && event.Start >= lastFaultAt
+		if isServed {
+			expectedETag = cmp.Or(expectedETag, event.ETag)
+			c.checkResponse(event, content, expectedETag)
+		}
+		switch hasFailed := !isGone && (!isServed || event.Error != ""); {
+		case isServed && c.isAfterDeleteDeadline(video, event):
+			c.addViolation(RuleResurrected, event, "deleted at %v", video.deletedAt)
+		case isServed && video.deleteStartedAt < event.End: // A delete may abort a read.
+		case hasFailed && event.IsAudit:
+			c.addViolation(RuleLost, event, "acknowledged at %v", video.upload.End)
+		case hasFailed && !c.timeline.isImpairedDuring(event):
+			c.addViolation(RuleUnreadable, event, "no fault was active")
+		}
+	}
+	if !hasFinalAudit {
+		c.addViolation(RuleLost, video.upload, "no audit read the video after the last fault")
+	}
+}
+
+// checkResponse compares the headers, and every byte that arrived, with the upload.
+func (c *checker) checkResponse(event Event, content []byte, expectedETag string) {
+	expected, expectedStatus, expectedRange := content, http.StatusOK, ""
+	if event.RangeBytes > 0 {
+		if event.RangeOffset < 0 || event.RangeOffset > len(content) || event.RangeBytes > len(content)-event.RangeOffset {
+			c.addViolation(RuleWrongBytes, event, "the range exceeds size_bytes=%d", len(content))
+			return
+		}
+		expected, expectedStatus = content[event.RangeOffset:][:event.RangeBytes], http.StatusPartialContent
+		expectedRange = fmt.Sprintf("bytes %d-%d/%d", event.RangeOffset, event.RangeOffset+event.RangeBytes-1, len(content))
+	}
+	switch {
+	case event.Status != expectedStatus || event.ContentLength != len(expected) || event.ContentRange != expectedRange:
+		c.addViolation(RuleWrongBytes, event, "content_length=%d content_range=%q, expected %d and %q with status=%d",
+			event.ContentLength, event.ContentRange, len(expected), expectedRange, expectedStatus)
+	case event.ETag != expectedETag || !strings.HasPrefix(event.ETag, `"`):
+		c.addViolation(RuleWrongBytes, event, "etag=%s, expected the strong ETag %s", event.ETag, expectedETag)
+	case event.Operation == OperationHead:
+	case event.ReceivedBytes < 0 || event.ReceivedBytes > len(expected) || event.ReceivedBytes < len(expected) && event.Error == "":
+		c.addViolation(RuleWrongBytes, event, "received_bytes=%d, expected %d", event.ReceivedBytes, len(expected))
+	case event.Digest != computeDigest(expected[:event.ReceivedBytes]):
+		c.addViolation(RuleWrongBytes, event, "digest=%s, expected %s", event.Digest, computeDigest(expected[:event.ReceivedBytes]))
+	default:
+		c.VerifiedBytes += int64(event.ReceivedBytes)
+	}
+}

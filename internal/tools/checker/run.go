@@ -1,0 +1,196 @@
+package checker
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+)
+
+const (
+	// faultFreePeriod precedes each round, so that tier moves also run on a cluster without faults.
+	faultFreePeriod = 3 * time.Second
+	repairTimeout   = 5 * time.Minute
+	retryInterval   = 250 * time.Millisecond
+	// An audit retries failed requests until auditTimeout has passed since the first attempt of each.
+	auditTimeout     = 30 * time.Second
+	auditSampleCount = 256
+	auditConcurrency = 64
+)
+
+// Options describes a run.
+type Options struct {
+	Cluster  *devcluster.Cluster
+	Seed     uint64        // Determines the fault schedule and the content of the videos.
+	Duration time.Duration // No round of faults starts after it.
+	Rate     int           // Operations per second; positive.
+	Output   io.Writer     // Receives the record.
+	Progress io.Writer     // Receives one line per step of the schedule.
+}
+
+// recorder serializes events. It keeps the first error.
+type recorder struct {
+	mutex   sync.Mutex
+	encoder *json.Encoder
+	err     error
+}
+
+func (r *recorder) add(line any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.err = cmp.Or(r.err, r.encoder.Encode(line))
+}
+
+type runner struct {
+	Options
+	client    *client
+	recorder  *recorder
+	library   *library
+	regions   map[string]string
+	nodeNames []string
+}
+
+// Run loads a healthy cluster, injects faults, reads every video back and writes the record.
+// An error means that the run could not be completed; violations are for Check to find.
+func Run(ctx context.Context, options Options) error {
+	state, err := options.Cluster.GetState()
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(options.Output)
+	r := &runner{
+		Options: options, client: newClient(state), recorder: &recorder{encoder: json.NewEncoder(output)},
+		library: &library{indexByID: map[string]int{}}, regions: map[string]string{},
+	}
+	defer r.client.httpClient.CloseIdleConnections()
+	for _, node := range state.Nodes {
+		if node.PID == 0 {
+			return fmt.Errorf("node=%s is not running: start the cluster with 'coralreel dev up'", node.Name)
+		}
+		r.regions[node.Name] = node.Region
+	}
+	r.nodeNames = slices.Sorted(maps.Keys(r.regions))
+	r.recorder.add(Header{Version: formatVersion, Seed: options.Seed, Regions: r.regions})
+
+	stop := make(chan struct{})
+	var load sync.WaitGroup
+	load.Go(func() { (&workload{runner: r, random: rand.New(rand.NewPCG(options.Seed, 1))}).run(ctx, stop) })
+	err = r.runSchedule(ctx)
+	close(stop)
+	load.Wait()
+	if err == nil {
+		wait.Sleep(ctx, deleteTimeout)
+		videos, _ := r.library.getVideos()
+		fmt.Fprintf(r.Progress, "%8v read back %d videos\n", r.client.getTime().Round(time.Second), len(videos))
+		r.auditVideos(ctx, videos, r.nodeNames)
+	}
+	return errors.Join(cmp.Or(ctx.Err(), err), r.recorder.err, output.Flush())
+}
+
+// runSchedule stops early if repair does not finish, because further faults would exceed the promise.
+func (r *runner) runSchedule(ctx context.Context) error {
+	random := rand.New(rand.NewPCG(r.Seed, 0))
+	for r.waitForRepair(ctx) && r.client.getTime() < r.Duration && wait.Sleep(ctx, faultFreePeriod) {
+		current := drawRound(random, r.regions)
+		err := r.runSteps(ctx, current.inject)
+		if err == nil && wait.Sleep(ctx, current.holdTime) {
+			videos, _ := r.library.getVideos()
+			r.auditVideos(ctx, sampleVideos(videos), current.connected)
+		}
+		// An interrupted run also leaves the cluster whole.
+		if err := errors.Join(err, r.runSteps(context.WithoutCancel(ctx), current.undo)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) runSteps(ctx context.Context, steps []step) error {
+	commands := map[Operation]func(context.Context, ...string) error{
+		OperationKill: r.Cluster.Kill, OperationWipe: r.Cluster.Wipe, OperationRestart: r.Cluster.Restart,
+		OperationPause: r.Cluster.Pause, OperationResume: r.Cluster.Resume, OperationCut: r.Cluster.Cut, OperationHeal: r.Cluster.Heal,
+	}
+	for _, current := range steps {
+		if !wait.Sleep(ctx, current.delay) {
+			return ctx.Err()
+		}
+		event := Event{Operation: current.operation, Targets: current.targets, Start: r.client.getTime()}
+		fmt.Fprintf(r.Progress, "%8v %s %v\n", event.Start.Round(time.Second), event.Operation, event.Targets)
+		if err := commands[current.operation](ctx, current.targets...); err != nil {
+			return fmt.Errorf("%s: targets=%v: %w", current.operation, current.targets, err)
+		}
+		event.End = r.client.getTime()
+		r.recorder.add(event)
+	}
+	return nil
+}
+
+func (r *runner) waitForRepair(ctx context.Context) bool {
+	event := Event{Operation: OperationRepair, Start: r.client.getTime()}
+	err := r.client.checkRepaired(ctx, r.nodeNames[0])
+	for attempt := 1; err != nil && r.client.getTime() < event.Start+repairTimeout && wait.Sleep(ctx, 2*retryInterval); attempt++ {
+		err = r.client.checkRepaired(ctx, r.nodeNames[attempt%len(r.nodeNames)])
+	}
+	if event.End = r.client.getTime(); err != nil {
+		event.Error = err.Error()
+	}
+	fmt.Fprintf(r.Progress, "%8v waited %v for repair %s\n", event.End.Round(time.Second), (event.End - event.Start).Round(time.Millisecond), event.Error)
+	r.recorder.add(event)
+	return err == nil
+}
+
+// sampleVideos returns the newest videos, which the faults interrupted, and a random sample of the rest.
+func sampleVideos(videos []video) []video {
+	if len(videos) <= auditSampleCount {
+		return videos
+	}
+	sample := slices.Clone(videos[len(videos)-auditSampleCount/2:])
+	for len(sample) < auditSampleCount {
+		sample = append(sample, videos[rand.IntN(len(videos))])
+	}
+	return sample
+}
+
+// auditVideos lists the library and reads each of videos, through random ones of nodes.
+func (r *runner) auditVideos(ctx context.Context, videos []video, nodes []string) {
+	var audits errgroup.Group
+	audits.SetLimit(auditConcurrency)
+	audit := func(perform func(node string) Event) {
+		audits.Go(func() error {
+			for deadline := time.Now().Add(auditTimeout); ; {
+				event := perform(nodes[rand.IntN(len(nodes))])
+				event.IsAudit = event.Error == "" || event.Status == http.StatusGone || time.Now().After(deadline)
+				if r.recorder.add(event); event.IsAudit || !wait.Sleep(ctx, retryInterval) {
+					return nil
+				}
+			}
+		})
+	}
+	audit(func(node string) Event { return r.listVideos(ctx, node) })
+	for _, target := range videos {
+		audit(func(node string) Event {
+			return r.client.requestVideo(ctx, Event{Operation: OperationGet, Node: node, Video: target.index}, target.id)
+		})
+	}
+	_ = audits.Wait() // The audits return no errors.
+}
+
+func (r *runner) listVideos(ctx context.Context, node string) Event {
+	event, ids := r.client.list(ctx, node)
+	event.Listed = r.library.findIndexes(ids)
+	return event
+}

@@ -1,0 +1,89 @@
+package checker
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	maxFailedMachines = 2
+	maxStepDelay      = 1500 * time.Millisecond
+	// Faults last from minHoldTime, which outlasts failure detection, to beyond a delete's deadline.
+	minHoldTime  = 3 * time.Second
+	maxHoldTime  = 12 * time.Second
+	maxFlapCount = 6
+)
+
+// step is one `coralreel dev` command, which runs delay after the previous one.
+type step struct {
+	delay     time.Duration
+	operation Operation
+	targets   []string
+}
+
+// round uses the fault budget once: it injects faults, holds them, and undoes them.
+type round struct {
+	inject, undo []step
+	holdTime     time.Duration
+	connected    []string // The nodes that must serve every video while the faults are held.
+}
+
+// drawRound impairs at most one region, or one link, plus maxFailedMachines nodes outside that region.
+func drawRound(random *rand.Rand, regionsByNode map[string]string) round {
+	regions := slices.Compact(slices.Sorted(maps.Values(regionsByNode)))
+	random.Shuffle(len(regions), func(left, right int) { regions[left], regions[right] = regions[right], regions[left] })
+	nodes := slices.Sorted(maps.Keys(regionsByNode))
+	random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+
+	result := round{holdTime: minHoldTime + drawDuration(random, maxHoldTime-minHoldTime)}
+	isRegionImpaired := true
+	switch choice := random.IntN(10); {
+	case choice < 5:
+		result.addProcessFault(random, regions[0])
+	case choice < 7:
+		result.addCut(random, regions[:1])
+	case choice < 9:
+		result.addCut(random, regions[:2])
+		isRegionImpaired = false
+	default:
+		isRegionImpaired = false
+	}
+	if isRegionImpaired {
+		nodes = slices.DeleteFunc(nodes, func(node string) bool { return regionsByNode[node] == regions[0] })
+	}
+	failedCount := min(1+random.IntN(3), maxFailedMachines)
+	for _, node := range nodes[:failedCount] {
+		result.addProcessFault(random, node)
+	}
+	result.connected = nodes[failedCount:]
+	random.Shuffle(len(result.undo), func(left, right int) { result.undo[left], result.undo[right] = result.undo[right], result.undo[left] })
+	return result
+}
+
+func (r *round) addProcessFault(random *rand.Rand, target string) {
+	faults := [][2]Operation{{OperationKill, OperationRestart}, {OperationWipe, OperationRestart}, {OperationPause, OperationResume}}
+	fault := faults[random.IntN(len(faults))]
+	r.inject = append(r.inject, drawStep(random, fault[0], target))
+	r.undo = append(r.undo, drawStep(random, fault[1], target))
+}
+
+// addCut cuts the links that regions names. In one of three rounds they flap first.
+func (r *round) addCut(random *rand.Rand, regions []string) {
+	if random.IntN(3) == 0 {
+		for range 1 + random.IntN(maxFlapCount) {
+			r.inject = append(r.inject, drawStep(random, OperationCut, regions...), drawStep(random, OperationHeal, regions...))
+		}
+	}
+	r.inject = append(r.inject, drawStep(random, OperationCut, regions...))
+	r.undo = append(r.undo, drawStep(random, OperationHeal, regions...))
+}
+
+func drawStep(random *rand.Rand, operation Operation, targets ...string) step {
+	return step{delay: drawDuration(random, maxStepDelay), operation: operation, targets: targets}
+}
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}
