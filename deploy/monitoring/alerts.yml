@@ -79,7 +79,7 @@ groups:
         annotations:
           summary: Node {{ $labels.instance }} has found corrupt records in the last hour.
       - alert: CoralreelDiskNearlyFull
-        expr: coralreel_storage_allocated_bytes / coralreel_storage_limit_bytes > 0.9
+        expr: 1 - coralreel_storage_available_bytes / coralreel_storage_limit_bytes > 0.9
         for: 15m
         labels: { severity: warning }
         annotations:

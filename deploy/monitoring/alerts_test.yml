@@ -15,7 +15,7 @@ tests:
       - { series: 'coralreel_cluster_controller_quorum{instance="a"}', values: 1x120 }
       - { series: 'coralreel_demotion_queue_videos{instance="a"}', values: 9x120 }
       - { series: 'coralreel_demotions_total{instance="a"}', values: 0+5x120 }
-      - { series: 'coralreel_storage_allocated_bytes{instance="a", class="fast"}', values: 50x120 }
+      - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 50x120 }
       - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x120 }
       - { series: 'coralreel_http_requests_total{region="east", kind="read", status="2xx"}', values: 0+10000x120 }
       - { series: 'coralreel_http_requests_total{region="east", kind="read", status="5xx"}', values: 0+1x120 }
@@ -80,7 +80,7 @@ tests:
       - { series: 'coralreel_shed_rebuilds_total{region="east"}', values: 0+1x400 }
       - { series: 'coralreel_storage_failed_volumes{instance="a", class="fast"}', values: 1x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
-      - { series: 'coralreel_storage_allocated_bytes{instance="a", class="fast"}', values: 95x400 }
+      - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 5x400 }
       - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="2xx"}', values: 0+100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="5xx"}', values: 0+1x400 }

@@ -127,31 +127,6 @@ func (s *DiskStore) GetDigests(group uint32, kind Kind) (digests [BucketCount]Di
 	return digests
 }
 
-// GetUsage implements Store. LimitBytes excludes failed volumes, and AllocatedBytes excludes the index.
-func (s *DiskStore) GetUsage() (usage Usage) {
-	for _, v := range s.volumes.Load().volumes {
-		class := &usage.Capacity
-		if v.Class == classFast {
-			class = &usage.Fast
-		}
-		class.VolumeCount++
-		if !v.isHealthy() {
-			class.FailedVolumeCount++
-			continue
-		}
-		own := v.index.getUsage()
-		class.LiveBytes += own.liveBytes
-		class.AllocatedBytes += own.allocatedBytes + v.space.pendingBytes.Load()
-		class.LimitBytes += v.space.limitBytes
-		usage.ReplicaCount += own.RecordCounts[KindReplica]
-		usage.FragmentCount += own.RecordCounts[KindFragment]
-		usage.TombstoneCount += own.RecordCounts[KindTombstone]
-		usage.ReplicaBytes += own.PayloadBytes[KindReplica]
-		usage.FragmentBytes += own.PayloadBytes[KindFragment]
-	}
-	return usage
-}
-
 // ListHealthyDirectories returns the directories of the volumes that are serving.
 func (s *DiskStore) ListHealthyDirectories() (paths []string) {
 	for _, v := range s.volumes.Load().listHealthy() {

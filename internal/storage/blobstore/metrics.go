@@ -25,6 +25,7 @@ func newMetrics(getUsage func() Usage) *metrics {
 		m.addGauge("live_bytes", "Bytes of live records.", labels, func() int64 { return getClassUsage().LiveBytes })
 		m.addGauge("allocated_bytes", "Bytes of records, live or not yet reclaimed.", labels, func() int64 { return getClassUsage().AllocatedBytes })
 		m.addGauge("limit_bytes", "Size limit of the healthy volumes.", labels, func() int64 { return getClassUsage().LimitBytes })
+		m.addGauge("available_bytes", "Bytes that the class can still accept.", labels, func() int64 { return getClassUsage().AvailableBytes })
 		m.addGauge("failed_volumes", "Volumes that are not serving.", labels, func() int64 { return int64(getClassUsage().FailedVolumeCount) })
 	}
 	for kind, getCount := range map[Kind]func() int64{

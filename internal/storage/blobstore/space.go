@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -21,6 +23,7 @@ const (
 // spaceBudget divides a volume into space for payloads and a reserve. Marks and tombstones may use
 // half of the reserve; the rest is for drops, checkpoints and the compaction of one segment.
 type spaceBudget struct {
+	device       vfs.DeviceID // of the file system
 	limitBytes   int64
 	pendingBytes atomic.Int64              // admitted writes and staged replicas that the index does not count yet
 	ampleUsage   atomic.Pointer[diskUsage] // the last measurement, if it had ampleBytes available
@@ -61,6 +64,9 @@ func (v *volume) measureDisk() (totalBytes, availableBytes int64) {
 }
 
 func (v *volume) initializeSpace() {
+	if info, err := v.fileSystem.Stat(v.path); err == nil {
+		v.space.device = info.DeviceID()
+	}
 	v.space.limitBytes, _ = v.measureDisk()
 	if v.limitBytes > 0 {
 		v.space.limitBytes = min(v.space.limitBytes, v.limitBytes)

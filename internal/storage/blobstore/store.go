@@ -124,9 +124,12 @@ type Digest struct {
 
 // ClassUsage describes the volumes of one disk class.
 type ClassUsage struct {
-	LiveBytes         int64 // records that the index refers to, with their headers
-	AllocatedBytes    int64 // LiveBytes plus space that is not reclaimed yet
-	LimitBytes        int64
+	LiveBytes      int64 // records that the index refers to, with their headers
+	AllocatedBytes int64 // LiveBytes plus space that is not reclaimed yet
+	LimitBytes     int64
+	// AvailableBytes is what the class can still accept: the remainder of its limit or the free space of
+	// its file systems, whichever is less, without the reserves. Classes on one file system share it.
+	AvailableBytes    int64
 	VolumeCount       int // configured volumes, failed ones included
 	FailedVolumeCount int
 }
@@ -180,7 +183,7 @@ type Store interface {
 	GetValue(name string) ([]byte, error)
 	// SetValue durably stores a small value. An empty value removes the name.
 	SetValue(name string, value []byte) error
-	// GetUsage returns counters without I/O.
+	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage
 }
 

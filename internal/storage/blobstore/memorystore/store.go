@@ -253,9 +253,12 @@ func (s *Store) GetUsage() blobstore.Usage {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	usage := s.usage
-	usage.Fast = blobstore.ClassUsage{LiveBytes: usage.ReplicaBytes, AllocatedBytes: usage.ReplicaBytes, LimitBytes: limitBytes, VolumeCount: 1}
-	usage.Capacity = blobstore.ClassUsage{LiveBytes: usage.FragmentBytes, AllocatedBytes: usage.FragmentBytes, LimitBytes: limitBytes, VolumeCount: 1}
+	usage.Fast, usage.Capacity = buildClassUsage(usage.ReplicaBytes), buildClassUsage(usage.FragmentBytes)
 	return usage
+}
+
+func buildClassUsage(usedBytes int64) blobstore.ClassUsage {
+	return blobstore.ClassUsage{LiveBytes: usedBytes, AllocatedBytes: usedBytes, LimitBytes: limitBytes, AvailableBytes: limitBytes - usedBytes, VolumeCount: 1}
 }
 
 func buildEntry(id videoid.ID, records []record) blobstore.Entry {
