@@ -33,7 +33,7 @@ type StagedReplica struct {
 func (local *Store) StageReplica() (*StagedReplica, error) {
 	staged, err := local.Blobs.StageReplica()
 	if err != nil {
-		return nil, err
+		return nil, translateError(err)
 	}
 	return &StagedReplica{local: local, staged: staged}, nil
 }
@@ -45,7 +45,7 @@ func (replica *StagedReplica) WriteChunk(index int, chunk []byte) error {
 	}
 	digest := videoid.ComputeDigest(chunk)
 	if err := replica.staged.WriteAt(chunk, int64(index)*videoid.ChunkBytes); err != nil {
-		return err
+		return translateError(err)
 	}
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()

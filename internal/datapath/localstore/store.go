@@ -104,7 +104,7 @@ func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
 	if err == nil && entry.IsDeleted {
 		return entry, videoid.ErrDeleted
 	}
-	return entry, err
+	return entry, translateError(err)
 }
 
 func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request *wire.InspectRequest) (*wire.InspectResponse, error) {
@@ -157,6 +157,10 @@ func translateError(err error) error {
 		return videoid.ErrDeleted
 	case errors.Is(err, blobstore.ErrNotFound), errors.Is(err, blobstore.ErrCorrupt):
 		return wire.ErrMissing
+	case errors.Is(err, blobstore.ErrFull):
+		return fmt.Errorf("%w: %w", wire.ErrDiskFull, err)
+	case errors.Is(err, blobstore.ErrUnavailable):
+		return fmt.Errorf("%w: %w", wire.ErrDiskFailed, err)
 	}
 	return err
 }

@@ -16,7 +16,7 @@ type Target struct {
 }
 
 // Batch describes an operation on many videos that needs one call per node, whatever their groups.
-type Batch[Request, Response, Result any] struct {
+type Batch[Request, Response any, Result wire.Result[Result]] struct {
 	Method wire.Method[Request, Response]
 	IDs    []videoid.ID
 	// GetSlots returns the slots whose current holders take part for IDs[index].
@@ -27,7 +27,7 @@ type Batch[Request, Response, Result any] struct {
 	GetResults func(node clustermap.NodeIndex, response *Response) []Result
 }
 
-// Scatter runs the batch, and yields each result that arrives. A failed call yields nothing.
+// Scatter runs the batch, and yields one result per target. A failed call yields its GetCallStatus.
 func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
 	targetsByNode := map[clustermap.NodeIndex][]Target{}
 	for index, id := range batch.IDs {
@@ -49,12 +49,21 @@ func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view 
 	}
 	return func(yield func(Target, Result) bool) {
 		for reply := range Broadcast(ctx, view, batch.Method, requests, options) {
-			if reply.Err != nil {
-				continue
+			var results []Result
+			status := wire.StatusFailed // for a response that is too short
+			if reply.Err == nil {
+				results = batch.GetResults(reply.Node, reply.Response)
+			} else {
+				status = GetCallStatus(reply.Err)
 			}
-			targets, results := targetsByNode[reply.Node], batch.GetResults(reply.Node, reply.Response)
-			for position := range min(len(targets), len(results)) {
-				if !yield(targets[position], results[position]) {
+			for position, target := range targetsByNode[reply.Node] {
+				var result Result
+				if position < len(results) {
+					result = results[position]
+				} else {
+					result = result.WithStatus(status)
+				}
+				if !yield(target, result) {
 					return
 				}
 			}

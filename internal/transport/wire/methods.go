@@ -5,13 +5,6 @@
 // Decoded byte slices alias the received buffer.
 package wire
 
-import (
-	"errors"
-	"fmt"
-
-	"github.com/coralreel/coralreel/internal/core/videoid"
-)
-
 // Method binds an RPC method number to its request and response types.
 type Method[Request, Response any] uint8
 
@@ -41,62 +34,3 @@ const (
 	Announce      Method[Announcement, Empty]                   = 22
 	DescribeNode  Method[Empty, Document]                       = 23
 )
-
-// Status is the outcome of an operation on one video.
-type Status uint8
-
-const (
-	// StatusFailed is the zero value, so that an absent answer is never a success.
-	StatusFailed Status = iota
-	// StatusOK on a write means fsynced, under the version of the slot list that the caller used.
-	StatusOK
-	// StatusMissing means that the node lacks the record.
-	StatusMissing
-	// StatusCommitted means that the node lacks the replica and has the committed mark.
-	StatusCommitted
-	// StatusDeleted means that the node has a tombstone.
-	StatusDeleted
-	// StatusNotReady means that the node has not yet synchronized the group's tombstones.
-	StatusNotReady
-	// StatusStale means that the group's slot list changed after the caller's map epoch.
-	StatusStale
-	// StatusOverloaded means that admission control shed the request.
-	StatusOverloaded
-	// StatusRedirect names a peer that already has the chunks.
-	StatusRedirect
-)
-
-// The errors that correspond to statuses.
-var (
-	ErrFailed     = errors.New("the holders are unreachable or failed")
-	ErrMissing    = errors.New("the holder lacks the record")
-	ErrCommitted  = errors.New("the holder has released its replica")
-	ErrNotReady   = errors.New("the holder is catching up after a restart")
-	ErrStale      = errors.New("the slot list has changed")
-	ErrOverloaded = errors.New("the node is overloaded, and is shedding cold reads and uploads")
-)
-
-func getStatusErrors() [StatusRedirect]error {
-	return [...]error{ErrFailed, nil, ErrMissing, ErrCommitted, videoid.ErrDeleted, ErrNotReady, ErrStale, ErrOverloaded}
-}
-
-// GetError returns nil for StatusOK, and otherwise the error that GetStatus maps to the status.
-func (status Status) GetError() error {
-	if statusErrors := getStatusErrors(); int(status) < len(statusErrors) {
-		return statusErrors[status]
-	}
-	return fmt.Errorf("unexpected status=%d: %w", status, ErrFailed)
-}
-
-// GetStatus returns the status that reports err to a peer.
-func GetStatus(err error) Status {
-	if err == nil {
-		return StatusOK
-	}
-	for status, statusError := range getStatusErrors() {
-		if errors.Is(err, statusError) {
-			return Status(status)
-		}
-	}
-	return StatusFailed
-}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestStatusAndErrorRoundTrip(t *testing.T) {
-	for status := StatusFailed; status < StatusRedirect; status++ {
+	for status := StatusFailed; status < statusCount; status++ {
 		err := status.GetError()
 		if err != nil {
 			err = fmt.Errorf("wrapped: %w", err)
