@@ -194,11 +194,12 @@ func (c *comparison) measureRun(ctx context.Context, r row, current *measuredSys
 		return runResult{r.getValue(current.systemName, result.Summary), current.rate, c.getUtilization(result), result.Summary}, nil
 	}
 	duration := max(c.duration, loadgen.WindowLength)
-	if current.systemName == systemCoralreel { // One window before its fault, and one after.
-		duration = max(c.duration, 2*loadgen.WindowLength)
+	warmUp := loadgen.HotAge
+	if current.systemName == systemCoralreel { // The warm-up lasts until the policy demotes its first uploads.
+		warmUp, duration = loadgen.MinSteadyLength, max(c.duration, loadgen.MinSteadyLength)
 	}
 	peak, err := loadgen.FindPeakNear(current.rate, current.peakStep, len(c.serverCores), func(rate float64) (*loadgen.Result, error) {
-		result, err := current.runAtRate(ctx, rate, loadgen.HotAge, duration, true)
+		result, err := current.runAtRate(ctx, rate, warmUp, duration, true)
 		if err == nil {
 			c.logger.Info("trial", "system", current.systemName, "rate", rate, "violations", result.Summary.Violations)
 		}

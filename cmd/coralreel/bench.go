@@ -19,6 +19,10 @@ import (
 const (
 	defaultSmallRate = 3000
 	defaultRealRate  = 30
+	// The default peak rates of the transient workloads. A real-size base rate must be a larger share of
+	// its peak to keep a video hot.
+	defaultSmallPeakRate, defaultSmallBaseShare = 18000.0, 0.1
+	defaultRealPeakRate, defaultRealBaseShare   = 120.0, 0.25
 )
 
 // benchRunFlags are the flags of `coralreel bench` itself.
@@ -28,6 +32,7 @@ type benchRunFlags struct {
 	pattern, startAt     string
 	faultName, coreList  string
 	shouldSearchPeakRate bool
+	isBrief              bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -37,26 +42,31 @@ func newBenchCommand() *cobra.Command {
 		Long: `Measure a cluster under open-loop load, and verify every byte.
 
 Without --library, bench first uploads a modest library; a local cluster keeps it for later runs.
-It fails if a read returns wrong bytes or 404. A missed latency limit is reported, and is no failure.`,
+It fails if a read returns wrong bytes or 404, if a mix of at least 1m is not steady, or if a step,
+ramp or move workload misses a limit. A missed limit of another workload is only reported.`,
 		Example: `  coralreel bench
   coralreel bench --workload viral --viral-rate 20000 --viral-ramp 0s
+  coralreel bench --workload move --size real
   coralreel bench --pin-cores 0-3 --fault kill --find-peak`,
 		Args: cobra.NoArgs,
 	}
 	flags := &benchRunFlags{benchFlags: addBenchFlags(command)}
 	flagSet := command.Flags()
-	flagSet.StringVar(&flags.pattern, "workload", string(loadgen.PatternMix), "`NAME`: mix, hot, cold, uploads or viral")
-	flagSet.Float64Var(&flags.workload.Rate, "rate", 0, "reads (or uploads) per second over all shards (default 3000 for small videos, 30 for real size)")
-	flagSet.DurationVar(&flags.workload.Duration, "duration", 2*loadgen.WindowLength, "length of the measured interval")
-	flagSet.DurationVar(&flags.workload.WarmUp, "warm-up", loadgen.HotAge, "unmeasured load before it")
-	flagSet.Float64Var(&flags.workload.Viral.Rate, "viral-rate", 0, "final reads per second of viral videos, on top of the workload (default --rate for the viral workload)")
+	flagSet.StringVar(&flags.pattern, "workload", string(loadgen.PatternMix), "`NAME`: mix, hot, cold, uploads, viral, or the transient step, ramp or move")
+	flagSet.Float64Var(&flags.workload.Rate, "rate", 0, "reads (or uploads) per second over all shards (default 3000 for small videos, 30 for real size; transient: 18000 and 120)")
+	flagSet.Float64Var(&flags.workload.BaseRate, "base-rate", 0, "reads per second of a transient workload outside its peak (default a tenth of --rate for small videos, a quarter for real size)")
+	flagSet.DurationVar(&flags.workload.Duration, "duration", 2*loadgen.WindowLength, "length of the measured interval; step and ramp default to 50s, move to 80s, and --find-peak on the mix to 1m")
+	flagSet.DurationVar(&flags.workload.WarmUp, "warm-up", loadgen.HotAge, "unmeasured load before it; a transient workload defaults to 0s")
+	flagSet.Float64Var(&flags.workload.Viral.Rate, "viral-rate", 0, "final reads per second of viral videos, on top of the workload (default --rate for the viral and ramp workloads)")
 	flagSet.IntVar(&flags.workload.Viral.VideoCount, "viral-videos", 1, "number of videos that share --viral-rate")
-	flagSet.DurationVar(&flags.workload.Viral.Ramp, "viral-ramp", 0, "length of the rise to --viral-rate; 0s is a step (default --duration)")
+	flagSet.DurationVar(&flags.workload.Viral.Ramp, "viral-ramp", 0, "length of the rise to --viral-rate; 0s is a step (default: until the end)")
 	flagSet.BoolVar(&flags.workload.Viral.IsLargest, "viral-largest", false, "make the library's largest reserve videos viral")
 	flagSet.StringVar(&flags.startAt, "start-at", "", "common start `TIME` of several instances, in Unix seconds or RFC 3339")
 	flagSet.StringVar(&flags.faultName, "fault", "", "`kill|pause` the busiest node of a local cluster 10 s into the measured interval")
 	flagSet.StringVar(&flags.coreList, "pin-cores", "", "pin a local cluster's nodes and controllers to a `LIST` such as 0-3")
 	flagSet.BoolVar(&flags.shouldSearchPeakRate, "find-peak", false, "search, from --rate on, the highest rate that holds the limits")
+	flagSet.BoolVar(&flags.isBrief, "brief", false, "print the report as one line")
+	command.MarkFlagsMutuallyExclusive("brief", "find-peak")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runBenchmark(command) }
 	command.AddCommand(newBenchPrepareCommand(flags.benchFlags), newBenchVerifyCommand(flags.benchFlags), newBenchMergeCommand(flags.benchFlags))
 	return command
@@ -93,7 +103,11 @@ func (flags *benchRunFlags) runBenchmark(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(flags.printOutput(result, loadgen.FormatReport(result)), result.CheckIntegrity())
+	format := loadgen.FormatReport
+	if flags.isBrief {
+		format = loadgen.FormatBriefReport
+	}
+	return cmp.Or(flags.printOutput(result, format(result)), result.CheckOutcome())
 }
 
 func runOnTarget(ctx context.Context, options loadgen.Options, local localrun.Options) (*loadgen.Result, error) {
@@ -114,20 +128,12 @@ func (flags *benchRunFlags) resolveWorkload(command *cobra.Command, setup benchS
 	if err != nil {
 		return nil, workload, err
 	}
-	if !command.Flags().Changed("rate") {
-		workload.Rate = selectBySize(library.Size, defaultSmallRate, float64(defaultRealRate))
+	flags.applyDefaults(&workload, library.Size, command.Flags().Changed)
+	if (workload.Pattern == loadgen.PatternViral || workload.Pattern.IsTransient()) && flags.shouldSearchPeakRate {
+		return nil, workload, newUsageError("--find-peak varies a constant --rate, which workload=%s does not have", workload.Pattern)
 	}
-	if workload.Pattern == loadgen.PatternViral {
-		workload.Viral.Rate = cmp.Or(workload.Viral.Rate, workload.Rate)
-	}
-	if !command.Flags().Changed("viral-ramp") {
-		workload.Viral.Ramp = workload.Duration
-	}
-	if workload.Viral.Rate == 0 {
-		workload.Viral = loadgen.Viral{}
-	}
-	if workload.Pattern == loadgen.PatternViral && flags.shouldSearchPeakRate {
-		return nil, workload, newUsageError("--find-peak varies --rate, which the viral workload does not use")
+	if workload.BaseRate != 0 && !workload.Pattern.IsTransient() {
+		return nil, workload, newUsageError("--base-rate needs --workload step, ramp or move")
 	}
 	if err := workload.Validate(library.GetShape()); err != nil {
 		return nil, workload, newUsageError("%v", err)
@@ -136,6 +142,40 @@ func (flags *benchRunFlags) resolveWorkload(command *cobra.Command, setup benchS
 		err = setup.prepareLibrary(command.Context(), library, demoteByAPI, getDefaultConcurrency(library.Size), setup.getDefaultLibraryPath())
 	}
 	return library, workload, err
+}
+
+// applyDefaults sets the values that depend on the pattern and on the size of the videos.
+func (flags *benchRunFlags) applyDefaults(workload *loadgen.Workload, size loadgen.SizeClass, isFlagGiven func(name string) bool) {
+	rate, warmUp, duration := selectBySize(size, defaultSmallRate, float64(defaultRealRate)), workload.WarmUp, workload.Duration
+	if workload.Pattern.IsTransient() {
+		rate, warmUp, duration = selectBySize(size, defaultSmallPeakRate, defaultRealPeakRate), 0, loadgen.QuietLength+3*loadgen.WindowLength
+	}
+	if workload.Pattern == loadgen.PatternMove { // Two windows for each region.
+		duration = loadgen.QuietLength + 6*loadgen.WindowLength
+	} else if workload.Pattern == loadgen.PatternMix && flags.shouldSearchPeakRate {
+		duration = loadgen.MinSteadyLength
+	}
+	if !isFlagGiven("rate") {
+		workload.Rate = rate
+	}
+	if !isFlagGiven("warm-up") {
+		workload.WarmUp = warmUp
+	}
+	if !isFlagGiven("duration") {
+		workload.Duration = duration
+	}
+	if !isFlagGiven("base-rate") && workload.Pattern.IsTransient() {
+		workload.BaseRate = workload.Rate * selectBySize(size, defaultSmallBaseShare, defaultRealBaseShare)
+	}
+	if !isFlagGiven("viral-ramp") {
+		workload.Viral.Ramp = max(0, workload.Duration-workload.GetViralDelay())
+	}
+	if workload.Pattern == loadgen.PatternViral || workload.Pattern == loadgen.PatternRamp {
+		workload.Viral.Rate = cmp.Or(workload.Viral.Rate, workload.Rate)
+	}
+	if workload.Viral.Rate == 0 {
+		workload.Viral = loadgen.Viral{}
+	}
 }
 
 func (flags *benchRunFlags) parseLocalOptions(directory string) (local localrun.Options, err error) {
@@ -197,7 +237,7 @@ func newBenchMergeCommand(flags *benchFlags) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%w; instances need the same --start-at, --warm-up and --duration", err)
 			}
-			return cmp.Or(flags.printOutput(merged, loadgen.FormatReport(merged)), merged.CheckIntegrity())
+			return cmp.Or(flags.printOutput(merged, loadgen.FormatReport(merged)), merged.CheckOutcome())
 		},
 	}
 }

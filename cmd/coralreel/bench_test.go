@@ -70,16 +70,19 @@ func TestBenchRejectsBadFlags(t *testing.T) {
 	t.Parallel()
 	cluster := loadgentest.NewCluster(t, 1, "east")
 	for arguments, expectedText := range map[string]string{
-		"--workload=warm":       `unknown workload="warm"`,
-		"--size=huge":           `unknown size="huge"`,
-		"--rate=0":              "rate=0",
-		"--shard=0/2":           "needs --start-at",
-		"--start-at=tomorrow":   `invalid start-at="tomorrow"`,
-		"--fault=kill":          "need a local cluster",
-		"--pin-cores=x":         `invalid cores="x"`,
-		"prepare":               "pass one --library",
-		"prepare --demote=soon": `unknown demote="soon"`,
-		"verify":                "pass --library",
+		"--workload=warm":                 `unknown workload="warm"`,
+		"--workload=step --duration=20s":  "must be at least 30s",
+		"--workload=move --base-rate=1e6": "baseRate=1e+06",
+		"--base-rate=10":                  "needs --workload step",
+		"--size=huge":                     `unknown size="huge"`,
+		"--rate=0":                        "rate=0",
+		"--shard=0/2":                     "needs --start-at",
+		"--start-at=tomorrow":             `invalid start-at="tomorrow"`,
+		"--fault=kill":                    "need a local cluster",
+		"--pin-cores=x":                   `invalid cores="x"`,
+		"prepare":                         "pass one --library",
+		"prepare --demote=soon":           `unknown demote="soon"`,
+		"verify":                          "pass --library",
 	} {
 		if _, stderr := runBench(t, cluster, exitUsage, strings.Fields(arguments)...); !strings.Contains(stderr, expectedText) {
 			t.Errorf("arguments=%q expectedText=%q stderr=%s", arguments, expectedText, stderr)

@@ -25,7 +25,8 @@ type client struct {
 	idleConnectionCount atomic.Int64
 	dialContext         context.Context // ends when the client closes
 	cancelDials         context.CancelFunc
-	hedgeBudget         hedgeBudget
+	hedgeBudget         requestBudget
+	probeBudget         requestBudget
 
 	failoverCount, hedgeCount, probeCount atomic.Uint64
 	wrongResponseCount                    atomic.Uint64 // includes attempts that lost to a hedge
@@ -78,6 +79,7 @@ func (c *client) getElapsed() time.Duration { return time.Since(c.createdAt) }
 func (c *client) recordResponse(e *endpoint) time.Duration {
 	now := c.getElapsed()
 	e.responseTime.Store(int64(now))
+	e.unansweredCount.Store(0)
 	return now
 }
 
@@ -110,6 +112,7 @@ func (o *operation) execute() {
 		o.lengthBytes /= prefixDivisor
 	}
 	o.client.hedgeBudget.recordRequest()
+	o.client.probeBudget.recordRequest()
 	first := o.client.selectEndpoint(o.region, nil)
 	o.mutex.Lock()
 	o.endpoint, o.runningCount = first, 1
@@ -124,10 +127,10 @@ func (o *operation) hedgeIfUnresponsive() {
 	o.mutex.Lock()
 	current := o.endpoint
 	o.mutex.Unlock()
-	isUnresponsive := o.client.hedgeBudget.canHedge() && o.client.hasStoppedResponding(current)
+	isUnresponsive := o.client.hedgeBudget.canUse(hedgeLimit) && o.client.hasStoppedResponding(current)
 
 	o.mutex.Lock()
-	shouldHedge := !o.isDone && isUnresponsive && o.endpoint == current && o.client.hedgeBudget.tryHedge()
+	shouldHedge := !o.isDone && isUnresponsive && o.endpoint == current && o.client.hedgeBudget.tryUse(hedgeLimit)
 	if shouldHedge {
 		o.runningCount++
 	} else if !o.isDone {
@@ -163,6 +166,7 @@ func (o *operation) sendWithFailover(e *endpoint) {
 }
 
 func (o *operation) sendOnce(e *endpoint) (id videoid.ID, err error) {
+	e.unansweredCount.Add(1)
 	err = o.client.withConnection(e, o.deadline, func(connection net.Conn, memory *buffers) (isReusable bool, err error) {
 		if !o.isUpload {
 			return o.readVideo(e, connection, memory)

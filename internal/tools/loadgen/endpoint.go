@@ -12,8 +12,9 @@ import (
 type endpoint struct {
 	*connectionPool
 
-	responseTime atomic.Int64 // client.getElapsed() when the node last sent bytes
-	isEjected    atomic.Bool  // new requests avoid the node until it answers a health probe
+	responseTime    atomic.Int64 // client.getElapsed() when the node last sent bytes
+	unansweredCount atomic.Int64 // requests sent since responseTime
+	isEjected       atomic.Bool  // new requests avoid the node until it answers a health probe
 
 	probeMutex   sync.Mutex
 	probeDone    chan struct{} // non-nil while a probe is in flight

@@ -30,6 +30,9 @@ func (c *client) hasStoppedResponding(e *endpoint) bool {
 	if e.isEjected.Load() {
 		return true
 	}
+	if !c.admitProbe(e) {
+		return false
+	}
 	for range maxProbeWaitCount {
 		waitStart := c.getElapsed()
 		select {
@@ -46,6 +49,17 @@ func (c *client) hasStoppedResponding(e *endpoint) bool {
 		}
 	}
 	return false
+}
+
+// admitProbe reports whether a probe of e is in flight or within the budget.
+func (c *client) admitProbe(e *endpoint) bool {
+	limit := probeLimit
+	if e.unansweredCount.Load() <= 1 {
+		limit = singleRequestProbeLimit
+	}
+	e.probeMutex.Lock()
+	defer e.probeMutex.Unlock()
+	return e.probeDone != nil || c.probeBudget.tryUse(limit)
 }
 
 // startProbe sends GET /healthz unless a probe is in flight or one ended within minInterval. The

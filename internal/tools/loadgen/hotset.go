@@ -43,14 +43,14 @@ func (set *hotSet) drawRank(random *rand.Rand) int {
 }
 
 // getVideo returns the video that has a rank at a time, in seconds since the start of the warm-up,
-// and whether it is hot by the measurement rules.
-func (set *hotSet) getVideo(rank int, seconds float64) (video *Video, isHot bool) {
+// and whether it is hot by the measurement rules in a region that has sustained that share of regionRate.
+func (set *hotSet) getVideo(rank int, seconds, sustainedShare float64) (video *Video, isHot bool) {
 	video, entrySeconds := &set.initial[rank], 0.0
 	if laterStepCount := int(seconds*set.stepRate) - set.turns[rank] - 1; laterStepCount >= 0 {
 		step := set.turns[rank] + laterStepCount/len(set.initial)*len(set.initial)
 		video = &set.reserve[(set.reserveOffset+step)%len(set.reserve)]
 		entrySeconds = float64(step+1) / set.stepRate
 	}
-	readRate := set.regionRate * set.cumulativeShares[0] / float64(rank+1)
+	readRate := sustainedShare * set.regionRate * set.cumulativeShares[0] / float64(rank+1)
 	return video, readRate >= hotReadRate && seconds-entrySeconds >= HotAge.Seconds()
 }

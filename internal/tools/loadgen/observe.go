@@ -9,7 +9,10 @@ import (
 	"time"
 )
 
-const placementConcurrency = 16
+const (
+	placementConcurrency = 16
+	maxClockSkew         = 500 * time.Millisecond // between the instances of a run
+)
 
 // Fault fails one node.
 type Fault struct {
@@ -35,7 +38,7 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 			return fmt.Errorf("select the node for fault=%s: %w", r.Fault.Name, err)
 		}
 	}
-	if err := r.sleepUntil(ctx, r.Workload.WarmUp); err != nil {
+	if err := r.sleepUntil(ctx, r.Workload.WarmUp-r.result.SampleLead); err != nil {
 		return err
 	}
 	startStatistics := r.getClientStatistics()
@@ -69,6 +72,15 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 	return nil
 }
 
+// computeSampleLead returns how long before the measured interval its first sample starts. A viral video
+// is rebuilt in the interval's first milliseconds, so that sample must have ended by then on every instance.
+func (r *run) computeSampleLead(sampleLength time.Duration) time.Duration {
+	if r.Workload.Viral.Rate == 0 || r.Workload.GetViralDelay() > 0 {
+		return 0
+	}
+	return 2*sampleLength + maxClockSkew
+}
+
 func (r *run) getClientStatistics() ClientStatistics {
 	usage, _ := readProcessUsage(os.Getpid()) // zero on a system without /proc
 	return ClientStatistics{
@@ -93,7 +105,7 @@ func (r *run) selectVictim(ctx context.Context, set *hotSet) error {
 	}
 	var hotVideos []Video
 	for rank := range set.initial {
-		if video, isHot := set.getVideo(rank, (r.Workload.WarmUp + WindowLength).Seconds()); isHot {
+		if video, isHot := set.getVideo(rank, (r.Workload.WarmUp + WindowLength).Seconds(), 1); isHot {
 			hotVideos = append(hotVideos, *video)
 		}
 	}

@@ -19,6 +19,9 @@ func FormatReport(result *Result) string {
 		result.Workload.Pattern, result.Size, result.Workload.Duration, result.Workload.WarmUp, result.InstanceCount)
 	fmt.Fprintf(&text, "%s verified reads/s (%s/s), %.1f uploads/s\n", formatCount(summary.ReadsPerSecond),
 		humanize.Bytes(uint64(float64(summary.ReadBytes)/result.Workload.Duration.Seconds())), summary.UploadsPerSecond)
+	if workload := result.Workload; workload.Pattern.IsTransient() {
+		fmt.Fprintf(&text, "The load changes from %s reads/s after %s; no read is hot in the first %s\n", formatCount(workload.BaseRate), QuietLength, HotAge)
+	}
 	if fault := result.Fault; fault != nil {
 		fmt.Fprintf(&text, "Fault: %s %s at %s; it held %d hot videos, whose reads in its region are listed as \"held\"\n",
 			fault.Name, fault.Node, time.Duration(fault.WindowIndex)*WindowLength, fault.HeldVideoCount)
@@ -42,6 +45,25 @@ func FormatReport(result *Result) string {
 		text.WriteString("All limits hold, and every byte matched.\n")
 	}
 	return text.String()
+}
+
+// FormatBriefReport renders a result as one line, with the hot p99 of each window's worst region.
+func FormatBriefReport(result *Result) string {
+	summary, outcome := &result.Summary, "PASS"
+	if !summary.IsWithinLimits {
+		outcome = "FAIL"
+	}
+	line := fmt.Sprintf("%s %s %s rate=%g hot_p99_ms:", outcome, result.Workload.Pattern, result.Size, result.Workload.Rate)
+	for _, window := range summary.Kinds[KindHot.String()].Windows {
+		line += fmt.Sprintf(" %.0fs=%.1f", (time.Duration(window.WindowIndex) * WindowLength).Seconds(), window.P99)
+	}
+	var failureCount uint64
+	for _, failure := range result.Failures {
+		failureCount += failure.Count
+	}
+	line += fmt.Sprintf(" | cold_p99_ms=%.0f failed=%d cpu_us_per_read=%.0f lag_p99_ms=%.1f",
+		summary.Kinds[KindCold.String()].GetWorstRegionP99(), failureCount, summary.MicrosecondsPerRead, summary.LagP99)
+	return strings.Join(append([]string{line}, summary.Violations...), " | ") + "\n"
 }
 
 func formatKindRows(summary *Summary) []string {
@@ -102,7 +124,7 @@ func formatP99Cell(distribution Distribution) string {
 
 func formatUsageRows(result *Result) []string {
 	summary, servers, client := &result.Summary, result.Summary.Servers, &result.Client
-	seconds := result.Workload.Duration.Seconds()
+	seconds := (result.SampleLead + result.Workload.Duration).Seconds()
 	rows := []string{fmt.Sprintf("Server CPU\t%.2f cores in %d processes, the largest with %s resident",
 		servers.CPUSeconds/seconds, len(result.Processes), humanize.Bytes(uint64(servers.MaxResidentBytes)))}
 	if summary.ReadCount > 0 {

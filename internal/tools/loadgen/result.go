@@ -23,6 +23,10 @@ type Result struct {
 	Failures      map[string]Failure `json:"failures"` // by cause
 	Client        ClientStatistics   `json:"client"`
 	Processes     map[string]Usage   `json:"processes"`
+	// SampleLead is how long before the measured interval Processes and Client start to count.
+	SampleLead time.Duration `json:"sample_lead_ns,omitempty"`
+	// IsPartial marks one instance of a run with a common start time. A merged result is not partial.
+	IsPartial bool `json:"partial,omitempty"`
 	// UnsampledProcesses missed at least one sample, so their usage may be incomplete.
 	UnsampledProcesses []string `json:"unsampled_processes,omitempty"`
 	Series             []Series `json:"series"`
@@ -134,6 +138,7 @@ func (result *Result) formatInterval() string {
 
 func (result *Result) addResult(other *Result) {
 	result.InstanceCount += other.InstanceCount
+	result.SampleLead = max(result.SampleLead, other.SampleLead)
 	result.Fault = cmp.Or(result.Fault, other.Fault)
 	result.Series = append(result.Series, other.Series...)
 	result.UnsampledProcesses = append(result.UnsampledProcesses, other.UnsampledProcesses...)

@@ -72,12 +72,14 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	defer r.admin.httpClient.CloseIdleConnections()
 
 	runSeed := uint64(cmp.Or(options.StartAt, time.Now()).UnixNano())
-	requests := newSchedule(r.Workload, r.Library, len(r.client.regions), r.Shard.Count, runSeed, rand.Uint64())
+	requests := newSchedule(r.Workload, r.Library, r.locateClientRegions(), r.Shard.Count, runSeed, rand.Uint64())
 	if err := r.demoteViralVideos(ctx, requests.viral); err != nil {
 		return nil, err
 	}
+	sampledAt := time.Now()
 	r.meter.sampleProcesses(ctx, "")
-	r.result.StartAt = cmp.Or(options.StartAt, time.Now())
+	r.result.SampleLead, r.result.IsPartial = r.computeSampleLead(time.Since(sampledAt)), !options.StartAt.IsZero()
+	r.result.StartAt = cmp.Or(options.StartAt, time.Now().Add(max(0, r.result.SampleLead-r.Workload.WarmUp)))
 	r.startTime = r.result.StartAt.Sub(r.client.createdAt)
 	r.Logger.Info("run", "workload", r.Workload.Pattern, "rate", r.Workload.Rate, "warm_up", r.Workload.WarmUp, "duration", r.Workload.Duration)
 
@@ -115,6 +117,21 @@ func newRun(options Options) (*run, error) {
 	recentCount := options.Workload.getUploadRate() / float64(options.Shard.Count) * recentUploadAge.Seconds()
 	r.recentUploads.capacity = min(int(recentCount)+1, maxRecentCount)
 	return r, nil
+}
+
+// locateClientRegions numbers the cluster's regions in the order of their names.
+func (r *run) locateClientRegions() (regions clientRegions) {
+	var names []string
+	for _, node := range r.Target.Nodes {
+		names = append(names, node.Region)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	for _, region := range r.client.regions {
+		regions.clusterIndexes = append(regions.clusterIndexes, slices.Index(names, region.name))
+	}
+	regions.clusterCount = len(names)
+	return regions
 }
 
 // demoteViralVideos makes sure that the viral videos start cold, whatever earlier runs did to them.

@@ -225,3 +225,42 @@ func TestRunRejectsBadOptions(t *testing.T) {
 		}
 	}
 }
+
+// The mock counts one rebuild per read. A sample of many nodes takes as long as this slow one.
+func TestFirstSamplePrecedesTheViralReads(t *testing.T) {
+	f := newSmallFixture(t)
+	for _, node := range f.Nodes {
+		node.Intercept(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+			if request.URL.Path == "/metrics" {
+				time.Sleep(500 * time.Millisecond)
+			}
+			next.ServeHTTP(w, request)
+		})
+	}
+	options := f.getOptions(loadgen.PatternViral, 0)
+	options.Workload.Viral = loadgen.Viral{VideoCount: 1, Rate: 100}
+	if summary := runWorkload(t, options).Summary; summary.ReadCount == 0 || summary.Servers.RebuildCount < 0.9*float64(summary.ReadCount) {
+		t.Errorf("rebuildCount=%g readCount=%d", summary.Servers.RebuildCount, summary.ReadCount)
+	}
+}
+
+// With many nodes, each is silent while it answers one slow read.
+func TestSlowReadsCauseFewProbes(t *testing.T) {
+	t.Parallel()
+	cluster := loadgentest.NewCluster(t, 60, "east")
+	library := loadgen.NewLibrary(1, loadgen.SizeSmall, loadgen.LibraryShape{ColdCount: 5}, wholeJob)
+	f := fixture{cluster, loadgen.Batch{Target: cluster.GetTarget(), Library: library, Concurrency: 1, Logger: slog.New(slog.DiscardHandler)}}
+	if err := f.UploadVideos(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.interceptReads(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+		time.Sleep(80 * time.Millisecond)
+		next.ServeHTTP(w, request)
+	})
+	options := f.getOptions(loadgen.PatternCold, 600)
+	options.Workload.Duration = 3 * time.Second
+	// The burst is 500. The margin covers the probes of nodes that a stall of this process ejects.
+	if result := runWorkload(t, options); result.Client.ProbeCount > 800 {
+		t.Errorf("report:\n%s", loadgen.FormatReport(result))
+	}
+}

@@ -42,7 +42,7 @@ type arrival struct {
 // reads. It is a pure function of its arguments.
 type schedule struct {
 	workload    Workload
-	regionCount int
+	profiles    []rateProfile // by client region
 	shardCount  float64
 	random      *rand.Rand
 	hotSet      *hotSet
@@ -54,18 +54,24 @@ type schedule struct {
 }
 
 // newSchedule takes a runSeed that all instances share and an instanceSeed that differs between them.
-func newSchedule(workload Workload, library *Library, regionCount, shardCount int, runSeed, instanceSeed uint64) *schedule {
-	regionRate := workload.getReadRate() / float64(regionCount)
+func newSchedule(workload Workload, library *Library, regions clientRegions, shardCount int, runSeed, instanceSeed uint64) *schedule {
+	regionRate := workload.getReadRate() / float64(len(regions.clusterIndexes))
 	hotRate, stepRate := regionRate, 0.0
+	if workload.Pattern.hasMixShares() {
+		hotRate *= mixHotShare
+	}
 	if workload.Pattern == PatternMix {
 		// Each region promotes each new hot video once, so one region's reads set the drift.
-		hotRate, stepRate = regionRate*mixHotShare, regionRate*mixPromotionsPerRead
+		stepRate = regionRate * mixPromotionsPerRead
 	}
 	s := &schedule{
-		workload: workload, regionCount: regionCount, shardCount: float64(shardCount),
+		workload: workload, shardCount: float64(shardCount),
 		random: rand.New(rand.NewPCG(runSeed, instanceSeed)),
 		hotSet: newHotSet(library.getSection(sectionHot), library.getSection(sectionReserve), hotRate, stepRate, runSeed),
 		cold:   library.getSection(sectionCold),
+	}
+	for _, index := range regions.clusterIndexes {
+		s.profiles = append(s.profiles, newRateProfile(workload, index, regions.clusterCount))
 	}
 	if workload.Viral.Rate > 0 {
 		s.viral = selectViralVideos(workload.Viral, library, s.hotSet.reserveOffset)
@@ -105,34 +111,46 @@ func (s *schedule) drawNextRead(seconds float64) float64 {
 	}
 }
 
-// drawArrival returns the next request, or false after the last.
+// drawArrival returns the next request, or false after the last. Reads and uploads are drawn at the peak
+// rate, and kept with the probability that their region's profile gives.
 func (s *schedule) drawArrival() (arrival, bool) {
-	seconds := min(s.readSeconds, s.uploadSeconds, s.viralSeconds)
-	if seconds >= (s.workload.WarmUp + s.workload.Duration).Seconds() {
-		return arrival{}, false
+	for {
+		seconds := min(s.readSeconds, s.uploadSeconds, s.viralSeconds)
+		if seconds >= (s.workload.WarmUp + s.workload.Duration).Seconds() {
+			return arrival{}, false
+		}
+		regionIndex := s.random.IntN(len(s.profiles))
+		profile := s.profiles[regionIndex]
+		isKept := s.random.Float64() < profile.getMinShare(seconds, seconds)
+		var next arrival
+		switch seconds {
+		case s.readSeconds:
+			next = s.drawRead(seconds, profile.getMinShare(seconds-HotAge.Seconds(), seconds))
+			next.subset = next.kind
+			s.readSeconds = s.drawNextRead(s.readSeconds)
+		case s.uploadSeconds:
+			next = arrival{kind: KindUpload, subset: KindUpload}
+			s.uploadSeconds += s.drawGap(s.workload.getUploadRate())
+		default:
+			next, isKept = s.drawViralRead(seconds-s.getViralStartSeconds()), true
+			s.advanceViral()
+		}
+		if isKept {
+			next.offset, next.regionIndex = time.Duration(seconds*float64(time.Second)), regionIndex
+			return next, true
+		}
 	}
-	var next arrival
-	switch seconds {
-	case s.readSeconds:
-		next = s.drawRead(seconds)
-		next.subset = next.kind
-		s.readSeconds = s.drawNextRead(s.readSeconds)
-	case s.uploadSeconds:
-		next = arrival{kind: KindUpload, subset: KindUpload}
-		s.uploadSeconds += s.drawGap(s.workload.getUploadRate())
-	default:
-		next = s.drawViralRead(seconds - s.workload.WarmUp.Seconds())
-		s.advanceViral()
-	}
-	next.offset = time.Duration(seconds * float64(time.Second))
-	next.regionIndex = s.random.IntN(s.regionCount)
-	return next, true
 }
 
-func (s *schedule) drawRead(seconds float64) arrival {
+func (s *schedule) getViralStartSeconds() float64 {
+	return (s.workload.WarmUp + s.workload.GetViralDelay()).Seconds()
+}
+
+// drawRead takes the lowest share of the peak rate that the read's region had during the last HotAge.
+func (s *schedule) drawRead(seconds, sustainedShare float64) arrival {
 	read := arrival{kind: KindWarm}
 	isCold := s.workload.Pattern == PatternCold
-	if s.workload.Pattern == PatternMix {
+	if s.workload.Pattern.hasMixShares() {
 		quantile := s.random.Float64()
 		isCold = quantile >= mixHotShare+mixRecentShare
 		read.isRecent = quantile >= mixHotShare && !isCold
@@ -143,7 +161,7 @@ func (s *schedule) drawRead(seconds float64) arrival {
 		return read
 	}
 	var isHot bool
-	if read.video, isHot = s.hotSet.getVideo(s.hotSet.drawRank(s.random), seconds); isHot && !read.isRecent {
+	if read.video, isHot = s.hotSet.getVideo(s.hotSet.drawRank(s.random), seconds, sustainedShare); isHot && !read.isRecent {
 		read.kind = KindHot
 	}
 	return read
@@ -152,7 +170,7 @@ func (s *schedule) drawRead(seconds float64) arrival {
 // drawViralRead takes the seconds since the viral process started.
 func (s *schedule) drawViralRead(seconds float64) arrival {
 	read := arrival{kind: KindWarm, subset: KindViral, video: &s.viral[s.random.IntN(len(s.viral))]}
-	streamCount := float64(len(s.viral) * s.regionCount) // one stream per video and region
+	streamCount := float64(len(s.viral) * len(s.profiles)) // one stream per video and region
 	if seconds < s.getViralSeconds(streamCount)+viralStartLength.Seconds() {
 		read.subset = KindViralStart // the expected first read of a stream is less than a second ago
 	}
@@ -169,7 +187,7 @@ func (s *schedule) advanceViral() {
 		return
 	}
 	s.viralExpectedCount += s.drawGap(1)
-	s.viralSeconds = s.workload.WarmUp.Seconds() + s.getViralSeconds(s.viralExpectedCount)
+	s.viralSeconds = s.getViralStartSeconds() + s.getViralSeconds(s.viralExpectedCount)
 }
 
 // getViralSeconds inverts the integral of the viral rate: it returns the time at which all shards

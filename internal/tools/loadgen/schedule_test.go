@@ -10,7 +10,7 @@ import (
 var standardShape = LibraryShape{HotCount: 3000, ReserveCount: 1000, ColdCount: 10_000}
 
 func listArrivals(workload Workload, shardCount int, instanceSeed uint64) (arrivals []arrival) {
-	requests := newSchedule(workload, NewLibrary(1, SizeSmall, standardShape, wholeJob), 3, shardCount, 42, instanceSeed)
+	requests := newSchedule(workload, NewLibrary(1, SizeSmall, standardShape, wholeJob), clientRegions{[]int{0, 1, 2}, 3}, shardCount, 42, instanceSeed)
 	for request, ok := requests.drawArrival(); ok; request, ok = requests.drawArrival() {
 		arrivals = append(arrivals, request)
 	}
@@ -84,7 +84,7 @@ func TestNewHotVideoIsHotOnlyAfterTenSeconds(t *testing.T) {
 	set := newHotSet(library.getSection(sectionHot), library.getSection(sectionReserve), 100, 1.0/30, 1)
 	expectedHotness := map[float64]bool{9: false, 11: true, 29: true, 31: false, 39: false, 41: true, 61: false}
 	for seconds, isExpectedHot := range expectedHotness {
-		if video, isHot := set.getVideo(0, seconds); isHot != isExpectedHot || (video.Index >= sectionReserve) != (seconds > 30) {
+		if video, isHot := set.getVideo(0, seconds, 1); isHot != isExpectedHot || (video.Index >= sectionReserve) != (seconds > 30) {
 			t.Errorf("seconds=%g videoIndex=%#x isHot=%t", seconds, video.Index, isHot)
 		}
 	}

@@ -1,15 +1,9 @@
 package loadgen
 
-import (
-	"fmt"
-	"time"
-)
+import "fmt"
 
-// The limits within which a rate counts.
+// The thresholds of the warnings.
 const (
-	hotLatencyLimit   Milliseconds = 50
-	coldLatencyLimit  Milliseconds = 200
-	maxFailureShare                = 0.001
 	minRebuildShare                = 0.04
 	minCompletedShare              = 0.9
 	maxLag            Milliseconds = 10
@@ -23,6 +17,8 @@ type Summary struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// IsSaturated means that requests completed clearly more slowly than they were scheduled.
 	IsSaturated bool `json:"saturated"`
+	// IsSteady means that the run is a standard mix in a steady state.
+	IsSteady bool `json:"steady"`
 
 	ReadCount             uint64  `json:"verified_reads"`
 	ReadBytes             int64   `json:"verified_bytes"`
@@ -116,7 +112,8 @@ func Summarize(result *Result) Summary {
 	summary.MicrosecondsPerRead = divideOrZero(summary.Servers.CPUSeconds*1e6, readCount)
 	summary.ReadsPerCPUSecond = divideOrZero(readCount, summary.Servers.CPUSeconds)
 	summary.BytesPerCPUSecond = divideOrZero(float64(completed.ReadBytes), summary.Servers.CPUSeconds)
-	summary.Violations = listViolations(result, summary.Kinds)
+	summary.Violations = listViolations(result, &summary)
+	summary.IsSteady = canJudgeSteadyState(result) && len(listSteadyStateViolations(result, summary.Servers)) == 0
 	summary.Warnings = listWarnings(result, &summary)
 	summary.IsWithinLimits = len(summary.Violations) == 0
 	return summary
@@ -143,28 +140,6 @@ func summarizeKinds(list []Series) map[string]KindSummary {
 	return kinds
 }
 
-func listViolations(result *Result, kinds map[string]KindSummary) (violations []string) {
-	if err := result.CheckIntegrity(); err != nil {
-		violations = append(violations, err.Error())
-	}
-	for _, kind := range []Kind{KindHot, KindHeld, KindViral} {
-		if worst := kinds[kind.String()].GetWorstWindow(); worst.P99 >= hotLatencyLimit {
-			violations = append(violations, fmt.Sprintf("%s p99 is %s in region %s from %s on; the limit is %s",
-				kind, worst.P99, worst.Region, time.Duration(worst.WindowIndex)*WindowLength, hotLatencyLimit))
-		}
-	}
-	if worst := kinds[KindCold.String()].GetWorstRegionP99(); worst >= coldLatencyLimit {
-		violations = append(violations, fmt.Sprintf("cold p99 is %s in the worst region; the limit is %s", worst, coldLatencyLimit))
-	}
-	for kind := range kindCount {
-		requests := kinds[kind.String()]
-		if share := divideOrZero(float64(requests.FailureCount), float64(requests.RequestCount)); share >= maxFailureShare {
-			violations = append(violations, fmt.Sprintf("%.2f%% of %s requests failed; the limit is %g%%", 100*share, kind, 100*maxFailureShare))
-		}
-	}
-	return violations
-}
-
 func listWarnings(result *Result, summary *Summary) (warnings []string) {
 	pattern := result.Workload.Pattern
 	if (pattern == PatternMix || pattern == PatternHot) && summary.Kinds[KindHot.String()].RequestCount == 0 {
@@ -174,8 +149,8 @@ func listWarnings(result *Result, summary *Summary) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%.1f%% of reads rebuilt, and the standard mix needs %g%%: use more cold videos or smaller caches",
 			100*summary.RebuildShare, 100*minRebuildShare))
 	}
-	if pattern == PatternMix && len(result.Processes) > 0 && summary.Servers.DemotionCount < float64(summary.ReadCount)*mixDemotionsPerRead/2 {
-		warnings = append(warnings, "the policy demoted under half as many videos as the standard mix needs: use a longer warm-up or a shorter heat.half_life")
+	if pattern == PatternMix && result.Workload.Duration < MinSteadyLength {
+		warnings = append(warnings, fmt.Sprintf("this run does not count as the standard mix: a steady state needs a duration of %s", MinSteadyLength))
 	}
 	if summary.IsSaturated {
 		warnings = append(warnings, fmt.Sprintf("under %g%% as many requests completed in the measured interval as were scheduled in it", 100*minCompletedShare))

@@ -17,7 +17,20 @@ const (
 	PatternCold    Pattern = "cold"    // whole reads, uniform over the cold videos
 	PatternUploads Pattern = "uploads" // uploads only
 	PatternViral   Pattern = "viral"   // no traffic besides Workload.Viral
+
+	// The transient patterns send the standard mix, without drift, at Workload.BaseRate for QuietLength.
+	PatternStep Pattern = "step" // then every region rises to its share of Workload.Rate at once
+	PatternRamp Pattern = "ramp" // then Workload.Viral starts
+	PatternMove Pattern = "move" // then one region after the other has its share of Workload.Rate
 )
+
+// IsTransient reports whether the pattern measures a change of load.
+func (pattern Pattern) IsTransient() bool {
+	return pattern == PatternStep || pattern == PatternRamp || pattern == PatternMove
+}
+
+// hasMixShares reports whether requests are drawn with the shares of the standard mix.
+func (pattern Pattern) hasMixShares() bool { return pattern == PatternMix || pattern.IsTransient() }
 
 // The standard mix.
 const (
@@ -28,7 +41,6 @@ const (
 	mixReadCount         = 600_000.0
 	mixUploadsPerRead    = 1400 / mixReadCount
 	mixPromotionsPerRead = 116 / mixReadCount
-	mixDemotionsPerRead  = 579 / mixReadCount
 	// recentUploadAge is the age up to which an upload counts as recent.
 	recentUploadAge = 10 * time.Second
 )
@@ -53,10 +65,10 @@ const (
 // ParsePattern accepts the name of a pattern.
 func ParsePattern(text string) (Pattern, error) {
 	switch pattern := Pattern(strings.ToLower(strings.TrimSpace(text))); pattern {
-	case PatternMix, PatternHot, PatternCold, PatternUploads, PatternViral:
+	case PatternMix, PatternHot, PatternCold, PatternUploads, PatternViral, PatternStep, PatternRamp, PatternMove:
 		return pattern, nil
 	default:
-		return "", fmt.Errorf("unknown workload=%q: expected mix, hot, cold, uploads or viral", text)
+		return "", fmt.Errorf("unknown workload=%q: expected mix, hot, cold, uploads, viral, step, ramp or move", text)
 	}
 }
 
@@ -64,13 +76,15 @@ func ParsePattern(text string) (Pattern, error) {
 // the clients' regions.
 type Workload struct {
 	Pattern  Pattern       `json:"pattern"`
-	Rate     float64       `json:"rate"` // reads per second; uploads per second for PatternUploads
+	Rate     float64       `json:"rate"`                // reads per second; uploads per second for PatternUploads
+	BaseRate float64       `json:"base_rate,omitempty"` // reads per second of a transient pattern outside its peak
 	Viral    Viral         `json:"viral,omitzero"`
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
 }
 
-// Viral describes cold videos that become popular when the measured interval starts.
+// Viral describes cold videos that become popular when the measured interval starts, or
+// QuietLength later in a transient pattern.
 type Viral struct {
 	VideoCount int           `json:"videos"`
 	Rate       float64       `json:"rate"`    // final reads per second, over all the videos; 0 disables
@@ -80,17 +94,21 @@ type Viral struct {
 
 // Validate checks that the workload can run on a library of the given shape.
 func (workload Workload) Validate(shape LibraryShape) error {
-	needsHot := workload.Pattern == PatternMix || workload.Pattern == PatternHot
-	needsCold := workload.Pattern == PatternMix || workload.Pattern == PatternCold
+	needsHot := workload.Pattern.hasMixShares() || workload.Pattern == PatternHot
+	needsCold := workload.Pattern.hasMixShares() || workload.Pattern == PatternCold
 	viral := workload.Viral
 	switch {
 	case workload.Pattern != PatternViral && !isValidRate(workload.Rate):
 		return fmt.Errorf("rate=%g must be above 0 and at most %g", workload.Rate, maxRate)
-	case (workload.Pattern == PatternViral || viral.Rate != 0) && !isValidRate(viral.Rate):
+	case (workload.Pattern == PatternViral || workload.Pattern == PatternRamp || viral.Rate != 0) && !isValidRate(viral.Rate):
 		return fmt.Errorf("viralRate=%g must be above 0 and at most %g", viral.Rate, maxRate)
 	case workload.Duration <= 0 || workload.WarmUp < 0 || viral.Ramp < 0 || max(workload.Duration, workload.WarmUp) > maxRunLength:
 		return fmt.Errorf("duration=%s must be positive, warmUp=%s and viralRamp=%s must not be negative, and the limit is %s",
 			workload.Duration, workload.WarmUp, viral.Ramp, maxRunLength)
+	case workload.Pattern.IsTransient() && (!isValidRate(workload.BaseRate) || workload.BaseRate > workload.Rate):
+		return fmt.Errorf("baseRate=%g must be above 0 and at most rate=%g", workload.BaseRate, workload.Rate)
+	case workload.Pattern.IsTransient() && workload.Duration < QuietLength+WindowLength:
+		return fmt.Errorf("duration=%s must be at least %s: the load changes after %s", workload.Duration, QuietLength+WindowLength, QuietLength)
 	case needsHot && shape.HotCount == 0:
 		return errors.New("the workload needs hot videos, and the library has none")
 	case needsCold && shape.ColdCount == 0:
@@ -105,6 +123,14 @@ func (workload Workload) Validate(shape LibraryShape) error {
 
 func isValidRate(rate float64) bool { return rate > 0 && rate <= maxRate }
 
+// GetViralDelay returns the time from the start of the measured interval to the start of the viral reads.
+func (workload Workload) GetViralDelay() time.Duration {
+	if workload.Pattern.IsTransient() {
+		return QuietLength
+	}
+	return 0
+}
+
 func (workload Workload) getReadRate() float64 {
 	if workload.Pattern == PatternUploads || workload.Pattern == PatternViral {
 		return 0
@@ -113,10 +139,10 @@ func (workload Workload) getReadRate() float64 {
 }
 
 func (workload Workload) getUploadRate() float64 {
-	switch workload.Pattern {
-	case PatternMix:
+	switch {
+	case workload.Pattern.hasMixShares():
 		return workload.Rate * mixUploadsPerRead
-	case PatternUploads:
+	case workload.Pattern == PatternUploads:
 		return workload.Rate
 	default:
 		return 0
