@@ -35,7 +35,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "408": {description: The body made no progress for 30 s, content: &problem {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
         "413": {description: The body exceeds upload.max_bytes or the limit of its URL, content: *problem}
-        "415": {description: The body is a multipart form or has a Content-Encoding, content: *problem}
+        "415": {description: The body is a multipart form or is encoded, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
     get:
       operationId: listVideos
@@ -126,6 +126,7 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {description: The cluster has the video already, content: *problem}
         "410": {$ref: "#/components/responses/Deleted"}
+        "415": {description: The body is a multipart form or is encoded, content: *problem}
         "422": {description: The cluster lacks the video's placement group, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
 

@@ -47,7 +47,7 @@ func NewHandler(options Options) http.Handler {
 		writeJSON(writer, GetDiscovery(options.Membership.GetMap()))
 	})
 	protected.HandleFunc("GET /v1/videos", server.serveList)
-	protected.HandleFunc("PUT /v1/videos/{id}", server.serveImport)
+	protected.HandleFunc("PUT /v1/videos/{id}", requireWholeBody(server.serveImport))
 	protected.HandleFunc("GET /v1/videos/{id}/placement", server.handleVideo(server.getPlacement))
 	protected.HandleFunc("GET /v1/videos/{id}/explanation", server.handleVideo(server.explainVideo))
 	protected.HandleFunc("POST /v1/videos/{id}/demote", server.handleVideo(server.demoteVideo))
@@ -69,7 +69,7 @@ func NewHandler(options Options) http.Handler {
 		}
 		api.ServeHTTP(writer, request)
 	})
-	return public
+	return closeAmbiguousConnections(public)
 }
 
 // refuseUnmatched answers a request that only the catch-all pattern of routes matches.

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // handleUpload makes every check that needs no body first, so that a client that sent
@@ -66,13 +69,8 @@ type uploadBody struct {
 }
 
 func newUploadBody(request *http.Request, maxBytes int64) (*uploadBody, error) {
-	if strings.HasPrefix(getContentType(request), "multipart/") {
-		return nil, newRequestError(http.StatusUnsupportedMediaType,
-			"multipart forms are not accepted: send the video as the raw body, as in curl --data-binary @FILE")
-	}
-	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
-		return nil, newRequestError(http.StatusUnsupportedMediaType,
-			"Content-Encoding=%q is not accepted: send the video as the raw body", encoding)
+	if err := checkWholeBody(request); err != nil {
+		return nil, err
 	}
 	if request.ContentLength > maxBytes {
 		return nil, newRequestError(http.StatusRequestEntityTooLarge,
@@ -80,6 +78,13 @@ func newUploadBody(request *http.Request, maxBytes int64) (*uploadBody, error) {
 	}
 	digests, err := newDigestVerifier(request)
 	return &uploadBody{request: request, digests: digests, maxBytes: maxBytes}, err
+}
+
+func checkWholeBody(request *http.Request) error {
+	if problem := httputil.FindBodyProblem(request); problem != nil {
+		return newRequestError(problem.Status, "%s", problem.Detail)
+	}
+	return nil
 }
 
 func (body *uploadBody) Read(buffer []byte) (int, error) {
@@ -110,8 +115,5 @@ func (body *uploadBody) checkProgress(readErr error) error {
 	case body.readBytes == 0:
 		return newRequestError(http.StatusBadRequest, "upload is empty: send the video as the raw body")
 	}
-	if err := body.digests.verify(body.request.Trailer); err != nil {
-		return err
-	}
-	return io.EOF
+	return cmp.Or(checkWholeBody(body.request), body.digests.verify(body.request.Trailer), io.EOF)
 }

@@ -209,23 +209,23 @@ func (connection *connection) closeStream() {
 
 var errHeaderTooLarge = errors.New("header is too large")
 
-// inputReader limits the size of a header.
+// inputReader records a header and limits its size.
 type inputReader struct {
-	source         io.Reader
-	isLimited      bool
-	remainingBytes int
-	headerErr      error // the cause of a truncated header, which net/http can report as a syntax error
+	source    io.Reader
+	isLimited bool
+	header    []byte // all input since the start of the request, while isLimited
+	headerErr error  // the cause of a truncated header, which net/http can report as a syntax error
 }
 
 func (input *inputReader) Read(buffer []byte) (byteCount int, err error) {
 	switch {
 	case !input.isLimited:
 		return input.source.Read(buffer)
-	case input.remainingBytes == 0:
+	case len(input.header) == MaxHeaderBytes:
 		err = errHeaderTooLarge
 	default:
-		byteCount, err = input.source.Read(buffer[:min(len(buffer), input.remainingBytes)])
-		input.remainingBytes -= byteCount
+		byteCount, err = input.source.Read(buffer[:min(len(buffer), MaxHeaderBytes-len(input.header))])
+		input.header = append(input.header, buffer[:byteCount]...)
 	}
 	input.headerErr = err
 	return byteCount, err

@@ -57,17 +57,20 @@ func (connection *connection) readGeneralRequest() (*http.Request, int, string) 
 	connection.idleDeadlineAt = time.Time{}
 	_ = connection.stream.SetReadDeadline(time.Now().Add(timeout))
 	input := &connection.input
-	input.isLimited, input.remainingBytes, input.headerErr = true, MaxHeaderBytes-connection.reader.Buffered(), nil
+	buffered, _ := connection.reader.Peek(connection.reader.Buffered()) // Buffered bytes need no I/O.
+	input.isLimited, input.header, input.headerErr = true, bytes.Clone(buffered), nil
 	request, err := parseGeneralRequest(connection.reader)
-	input.isLimited = false
+	isReusable, framingErr := checkFraming(input.header)
+	input.isLimited, input.header = false, nil
 	switch {
 	case err != nil && errors.Is(input.headerErr, errHeaderTooLarge):
 		return nil, http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("request line and header are too large: maxBytes=%d", MaxHeaderBytes)
 	case err != nil && errors.Is(input.headerErr, os.ErrDeadlineExceeded):
 		return nil, http.StatusRequestTimeout, fmt.Sprintf("request header is incomplete: timeout=%s", timeout)
-	case err != nil:
-		return nil, http.StatusBadRequest, fmt.Sprintf("malformed request: %.200v", err)
+	case framingErr != nil || err != nil:
+		return nil, http.StatusBadRequest, fmt.Sprintf("malformed request: %.200v", cmp.Or(framingErr, err))
 	}
+	request.Close = request.Close || !isReusable
 	if expectation := request.Header.Get("Expect"); expectation != "" && !strings.EqualFold(expectation, "100-continue") {
 		return nil, http.StatusExpectationFailed, "the only supported expectation is 100-continue"
 	}

@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - The fast parser accepts only requests that net/http accepts, with the same meaning and length.
-//   - A connection is reused only after its request body was read to the end.
+//   - A connection is reused only after its request body was read to an unambiguous end.
 //   - Every wait for a client has a deadline, and every refusal is a problem document.
 package httpserver
 
