@@ -268,7 +268,10 @@ paths:
               schema:
                 type: object
                 required: [promoted_count, failures]
-                properties: {promoted_count: *count, failures: {type: object, description: The cause by ID, additionalProperties: {type: string}}}
+                properties:
+                  promoted_count: *count
+                  failures: {type: object, description: The cause by ID, additionalProperties: {type: string}}
+                  partly_promoted: {type: object, description: The regions in which a failed ID has its replicas, additionalProperties: {type: array, items: {type: string}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
@@ -429,8 +432,12 @@ components:
         size_bytes: *count
         data_fragments: *count
         total_fragments: *count
-        replicas: {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
-        fragments: {type: array, items: {type: object, required: [node, region, index], properties: {node: {type: string}, region: {type: string}, index: *count}}}
+        replicas: &locations {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
+        fragments: &fragments {type: array, items: {type: object, required: [node, region, index], properties: {node: {type: string}, region: {type: string}, index: *count}}}
+        unreachable_holders: *locations
+        unreachable_fragments: *fragments
+        missing_fragments: *fragments
+        unreadable_reason: {type: string, description: Absent if there is a replica or there are enough fragments}
     Explanation:
       allOf:
         - $ref: "#/components/schemas/Placement"
@@ -468,6 +475,8 @@ components:
         fast_limit_bytes: *count
         capacity_bytes: *count
         capacity_limit_bytes: *count
+        fast_available_bytes: &available {type: integer, format: int64, description: What the tier can still accept. Absent if unknown}
+        capacity_available_bytes: *available
         failed_volumes: *count
         replicas: *count
         replica_bytes: *count
@@ -509,6 +518,12 @@ components:
         deleted_videos: *count
         degraded_videos: {type: integer, description: Videos whose reachable holders fall short of the target layout}
         at_risk_videos: {type: integer, description: Videos that would not survive the further loss of a region plus two machines}
+        unreadable_videos: {type: integer, description: Videos with no replica and too few fragments on the reachable holders}
+        upload_groups: *count
+        unwritable_groups: {type: integer, description: Upload groups with too few reachable candidates that have free space}
+        age_seconds: {type: number, description: The time from collected_at to the response}
+        health: {$ref: "#/components/schemas/Health"}
+        links: {type: array, items: {type: object, properties: {regions: *names, state: {type: string, enum: [connected, cut, unknown]}}}}
         unassessed_groups: {type: integer, description: Groups with too few reachable candidates to count their videos}
         storage_ratio: {type: number}
         totals: {$ref: "#/components/schemas/Report"}
@@ -531,8 +546,25 @@ components:
                   region: {type: string}
                   machine: {type: string}
                   state: &state {type: string, enum: [active, draining, down, removed]}
+                  admin_url: {type: string}
                   reachable: {type: boolean}
                   safe_to_stop: {type: boolean, description: No video is at risk without this machine}
+    Health:
+      type: object
+      required: [verdict, summary, safe_to_stop, findings]
+      properties:
+        verdict: &verdict {type: string, enum: [healthy, degraded, at_risk, unknown, unavailable]}
+        summary: {type: string}
+        first_step: {type: string}
+        safe_to_stop: {type: string}
+        unsafe_to_stop_reason: {type: string}
+        findings:
+          type: array
+          description: The most severe first
+          items:
+            type: object
+            required: [kind, label, verdict, summary]
+            properties: {kind: {type: string}, label: {type: string}, verdict: *verdict, summary: {type: string}, first_step: {type: string}, nodes: *names}
     ControlPlane:
       type: object
       required: [controllers, reachable_count, has_quorum]

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -48,8 +49,11 @@ func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Video\t%s, %s, uploaded %s\n", formatSize(id.GetSizeBytes()), id.GetMediaType(), id.GetCreatedAt().UTC().Format(time.RFC3339))
 	fmt.Fprintf(table, "Group\t%d\n", id.GetGroup())
-	if len(explanation.Replicas)+len(explanation.Fragments) == 0 {
-		fmt.Fprintln(table, "Tier\tunknown: no reachable node holds the video")
+	if explanation.UnreadableReason != "" {
+		fmt.Fprintf(table, "UNREADABLE\t%s\n", explanation.UnreadableReason)
+	}
+	if explanation.Tier == status.TierHot && len(explanation.Replicas) == 0 {
+		fmt.Fprintln(table, "Tier\tunknown: no reachable node holds the video's replica or commit marker")
 	} else {
 		fmt.Fprintf(table, "Tier\t%s\n", explanation.Tier)
 	}
@@ -62,6 +66,8 @@ func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
 	}
 	fmt.Fprintf(table, "Replicas\t%s\n", formatList(replicas))
 	printFragments(table, explanation)
+	printAbsentFragments(table, "unreachable", explanation.UnreachableFragments)
+	printAbsentFragments(table, "missing", explanation.MissingFragments)
 	table.Flush()
 
 	fmt.Fprintln(table, "\nREGION\tOWNER\tVIEWS PER HALF-LIFE\tPROMOTE AT\tRELEASE BELOW\tACTION\tREASON")
@@ -94,6 +100,16 @@ func printFragments(table *tabwriter.Writer, explanation admin.Explanation) {
 	fmt.Fprintf(table, "Fragments\t%d of %d; any %d rebuild the video\n", len(indexes), explanation.TotalFragments, explanation.DataFragments)
 	for _, region := range regions {
 		fmt.Fprintf(table, "  %s\t%s\n", region, strings.Join(holders[region], " "))
+	}
+}
+
+func printAbsentFragments(table *tabwriter.Writer, label string, fragments []status.FragmentLocation) {
+	var holders []string
+	for _, fragment := range fragments {
+		holders = append(holders, fmt.Sprintf("%d:%s", fragment.Index, fragment.Node))
+	}
+	if len(holders) > 0 {
+		fmt.Fprintf(table, "  %s\t%s\n", label, strings.Join(holders, " "))
 	}
 }
 

@@ -14,8 +14,11 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether any video is at risk, and which nodes can be stopped",
-		Long: `Show whether any video is at risk, which nodes can be stopped, and the progress
-of repair and migration. It needs the admin token.
+		Long: `Show the cluster's health with its reasons and the first step, which nodes can be
+stopped, and the progress of repair and migration. It needs the admin token.
+
+The first word is HEALTHY, DEGRADED (something has failed, and every video is
+durable), AT RISK, UNKNOWN, or UNAVAILABLE (reads or uploads fail).
 
 A video is degraded if its reachable holders fall short of the target layout, and
 at risk if it would not survive the further loss of a region plus two machines.
@@ -49,6 +52,9 @@ func runStatus(command *cobra.Command, flags *clientFlags, nodeName string) erro
 	if err != nil {
 		return err
 	}
+	if current.Health.Verdict == "" { // A node of release 0.1.0 sends only the evidence.
+		current.Health = status.Diagnose(&current.Cluster)
+	}
 	if nodeName == "" {
 		return flags.printLine(command.OutOrStdout(), current, formatStatus(current))
 	}
@@ -61,5 +67,5 @@ func runStatus(command *cobra.Command, flags *clientFlags, nodeName string) erro
 	if err := flags.printLine(command.OutOrStdout(), current, formatNodeStatus(current, node)); err != nil || node.IsSafeToStop {
 		return err
 	}
-	return fmt.Errorf("node %s is not safe to stop: %s", node.Name, explainUnsafeStop(current.Cluster))
+	return fmt.Errorf("node %s is not safe to stop: %s", node.Name, current.Health.UnsafeToStopReason)
 }

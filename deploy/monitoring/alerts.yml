@@ -9,6 +9,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanize }} videos would not survive the further loss of a region plus two machines."
+      - alert: CoralreelVideosUnreadable
+        expr: min(coralreel_cluster_unreadable_videos) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanize }} videos have no replica and too few fragments on the reachable nodes."
       - alert: CoralreelDurabilityUnknown
         expr: min(coralreel_cluster_unassessed_groups) > 0 or absent(coralreel_cluster_unassessed_groups)
         for: 5m
@@ -50,6 +56,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Most nodes of {{ $labels.region }} are down.
+      - alert: CoralreelPartition
+        expr: |
+          max(coralreel_cluster_finding{kind="cut_links"}) == 1
+          or (max(coralreel_cluster_finding{kind="unreachable_regions"}) == 1 unless on () avg by (region) (up{job="coralreel"}) < 0.5)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Running regions cannot reach each other. Restart no node; 'coralreel status' names the regions.
       - alert: CoralreelNodeDown
         expr: up{job="coralreel"} == 0 unless on (region) avg by (region) (up{job="coralreel"}) < 0.5
         for: 5m
@@ -95,6 +109,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanizePercentage }} of {{ $labels.kind }} requests fail in {{ $labels.region }}."
+      - alert: CoralreelUploadsRefused
+        expr: max(coralreel_cluster_finding{kind="uploads_refused"}) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Too few reachable nodes have free space to make every upload durable.
       - alert: CoralreelReadsSlow
         # The histogram mixes hot and cold reads, so it is held to the limit of cold ones.
         expr: histogram_quantile(0.99, sum by (region, le) (rate(coralreel_http_read_latency_seconds_bucket[5m]))) > 0.2

@@ -30,12 +30,27 @@ tests:
       - { series: 'up{job="coralreel", region="west", instance="c"}', values: 0x10 }
       - { series: 'coralreel_cluster_unassessed_groups{instance="a"}', values: 0x10 }
       - { series: 'coralreel_cluster_at_risk_videos{instance="a"}', values: 500x10 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="unreachable_regions"}', values: 1x10 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="CoralreelRegionDown"}', value: 1 }
           - { labels: '{alertname="CoralreelVideosAtRisk"}', value: 1 }
+
+  - name: an isolated region raises a partition, and its observer no unreadable videos
+    interval: 1m
+    input_series:
+      - { series: 'up{job="coralreel", region="west", instance="b"}', values: 1x10 }
+      - { series: 'coralreel_cluster_unassessed_groups{instance="a"}', values: 0x10 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="unreachable_regions"}', values: 1x10 }
+      - { series: 'coralreel_cluster_unreadable_videos{instance="a"}', values: 0x10 }
+      - { series: 'coralreel_cluster_unreadable_videos{instance="b"}', values: 500x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="CoralreelPartition"}', value: 1 }
 
   - name: a missing cluster job is not taken for health
     interval: 1m
@@ -73,6 +88,9 @@ tests:
       - { series: 'coralreel_controller_quorum{instance="c"}', values: 1x400 }
       - { series: 'coralreel_controller_quorum{instance="d"}', values: 0x400 }
       - { series: 'coralreel_cluster_demotion_paused{instance="a"}', values: 1x400 }
+      - { series: 'coralreel_cluster_unreadable_videos{instance="a"}', values: 2x400 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="cut_links"}', values: 1x400 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="uploads_refused"}', values: 1x400 }
       - { series: 'coralreel_controller_connected{instance="a"}', values: 0x400 }
       - { series: 'coralreel_unready_groups{instance="a"}', values: 3x400 }
       - { series: 'coralreel_demotion_queue_videos{instance="a"}', values: 9x400 }
@@ -98,8 +116,11 @@ tests:
           - { labels: '{alertname="CoralreelNodeDown"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeWithoutController"}', value: 1 }
+          - { labels: '{alertname="CoralreelPartition"}', value: 1 }
           - { labels: '{alertname="CoralreelReadsSlow"}', value: 1 }
           - { labels: '{alertname="CoralreelRebuildsShed"}', value: 1 }
           - { labels: '{alertname="CoralreelRepairStalled"}', value: 1 }
           - { labels: '{alertname="CoralreelRequestsFailing"}', value: 1 }
+          - { labels: '{alertname="CoralreelUploadsRefused"}', value: 1 }
+          - { labels: '{alertname="CoralreelVideosUnreadable"}', value: 1 }
           - { labels: '{alertname="CoralreelVolumeFailed"}', value: 1 }

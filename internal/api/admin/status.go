@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,9 @@ const metricsMaxAge = 10 * time.Second
 // Status is the body of GET /v1/status.
 type Status struct {
 	status.Cluster
-	ControlPlane membership.ControllerStatus `json:"control_plane"`
+	Health status.Health `json:"health"`
+	// AgeSeconds is the time from CollectedAt to the response, so that a client needs no synchronized clock.
+	AgeSeconds float64 `json:"age_seconds"`
 }
 
 // statusCache runs one collection at a time, because each calls every node.
@@ -58,9 +61,12 @@ func (cache *statusCache) getStatus(ctx context.Context, maxAge time.Duration) (
 
 func (options Options) collectStatus(ctx context.Context) (result Status) {
 	var calls sync.WaitGroup
-	calls.Go(func() { result.ControlPlane = options.Membership.GetControllerStatus(ctx) })
+	var controlPlane membership.ControllerStatus
+	calls.Go(func() { controlPlane = options.Membership.GetControllerStatus(ctx) })
 	result.Cluster = status.Collect(ctx, options.Node.Network.GetView())
 	calls.Wait()
+	result.ControlPlane = controlPlane
+	result.Health = status.Diagnose(&result.Cluster)
 	return result
 }
 
@@ -74,6 +80,7 @@ func (server server) serveStatus(writer http.ResponseWriter, request *http.Reque
 		}
 	}
 	if current, err := server.statuses.getStatus(request.Context(), maxAge); err == nil {
+		current.AgeSeconds = time.Since(current.CollectedAt).Seconds()
 		writeJSON(writer, current)
 	}
 }
@@ -98,6 +105,10 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 		{"committed_videos", "Cold and promoted videos.", float64(current.CommittedVideos)},
 		{"degraded_videos", "Videos whose reachable holders fall short of the target layout.", float64(current.DegradedVideos)},
 		{"at_risk_videos", "Videos that would not survive the further loss of a region plus two machines.", float64(current.AtRiskVideos)},
+		{"unreadable_videos", "Videos with no replica and too few fragments on the reachable holders.", float64(*current.UnreadableVideos)},
+		{"upload_groups", "Groups that are assigned uploads.", float64(current.UploadGroups)},
+		{"unwritable_groups", "Upload groups with too few reachable candidates that have free space.", float64(current.UnwritableGroups)},
+		{"healthy", "1 if the verdict of the status is healthy.", convertFlag[current.Health.Verdict == status.VerdictHealthy]},
 		{"unassessed_groups", "Groups with too few reachable candidates to count their videos.", float64(current.UnassessedGroups)},
 		{"unreachable_nodes", "Nodes of the map that did not answer.", float64(unreachableCount)},
 		{"moving_slots", "Slots with a move in progress.", float64(current.MovingSlots)},
@@ -107,6 +118,10 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 		{"controller_quorum", "1 if the controllers accept membership changes.", convertFlag[current.ControlPlane.HasQuorum]},
 	} {
 		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: "coralreel_cluster_" + gauge.name, Help: gauge.help}).Set(gauge.value)
+	}
+	findings := promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{Name: "coralreel_cluster_finding", Help: "1 if the status has a finding of this kind."}, []string{"kind"})
+	for _, kind := range status.ListFindingKinds() {
+		findings.WithLabelValues(kind).Set(convertFlag[slices.ContainsFunc(current.Health.Findings, func(finding status.Finding) bool { return finding.Kind == kind })])
 	}
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
 }

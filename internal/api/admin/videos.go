@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -134,6 +135,8 @@ type PromotionRequest struct {
 type PromotionResponse struct {
 	PromotedCount int               `json:"promoted_count"`
 	Failures      map[string]string `json:"failures"`
+	// PartlyPromoted has, for those of Failures that have their replicas in some regions, these regions.
+	PartlyPromoted map[string][]string `json:"partly_promoted"`
 }
 
 func (server server) servePromotion(writer http.ResponseWriter, request *http.Request) {
@@ -142,12 +145,15 @@ func (server server) servePromotion(writer http.ResponseWriter, request *http.Re
 		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
 		return
 	}
-	response := PromotionResponse{Failures: map[string]string{}}
+	response := PromotionResponse{Failures: map[string]string{}, PartlyPromoted: map[string][]string{}}
 	for index, err := range server.Node.Promoter.Pin(request.Context(), ids, regions, duration) {
 		if err != nil {
 			response.Failures[ids[index].String()] = err.Error()
 		} else {
 			response.PromotedCount++
+		}
+		if pinError, isPinError := errors.AsType[*promotion.PinError](err); isPinError && len(pinError.PromotedRegions) > 0 {
+			response.PartlyPromoted[ids[index].String()] = pinError.PromotedRegions
 		}
 	}
 	writeJSON(writer, response)

@@ -1,6 +1,9 @@
 package status
 
-import "github.com/coralreel/coralreel/internal/core/clustermap"
+import (
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
 
 // groupHealth is the assessment of one group. The counts come from inventory digests, with no scan, and
 // assume that the holder which lacks the most videos also lacks those that the others lack. That is
@@ -10,6 +13,8 @@ import "github.com/coralreel/coralreel/internal/core/clustermap"
 type groupHealth struct {
 	hotCount, committedCount, deletedCount int
 	degradedCount, atRiskCount             int
+	// undecodableCount is a lower bound on the committed videos with fewer than the data fragments.
+	undecodableCount int
 	// critical holds the slots without which the group's videos would fail the durability rule.
 	critical clustermap.SlotSet
 	// silentCandidates gave no summary.
@@ -54,6 +59,7 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 		stripeShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getFragments)}
 	}
 	health.addTier(stripeShortfalls, allSlots, func(slots clustermap.SlotSet) bool { return clusterMap.IsStripeDurable(group, slots) })
+	health.undecodableCount = countUndecodable(rounds, stripeShortfalls, health.committedCount, allSlots.Count()-clusterMap.GetDataFragmentCount())
 
 	replicas, replicaShortfalls := rounds.compare(candidates, getLive, getLive), map[int]shortfall{}
 	for slot := range candidates.All() {
@@ -65,6 +71,41 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 	}
 	health.addTier(replicaShortfalls, clusterMap.GetPrimarySlots(), func(slots clustermap.SlotSet) bool { return clusterMap.AreReplicasDurable(group, slots) })
 	return health
+}
+
+// countUndecodable returns how many videos are certain to be absent from more than parityCount slots.
+// Two slots are known to lack the same videos only if their digests are equal, or if one lacks all.
+func countUndecodable(rounds summaryRounds, shortfalls map[int]shortfall, committedCount, parityCount int) (undecodableCount int) {
+	type gap struct {
+		digest      wire.Digest
+		absentCount int
+	}
+	emptySlotCount, slotCounts := 0, map[gap]int{}
+	for slot, shortfall := range shortfalls {
+		if shortfall.absentCount >= committedCount {
+			emptySlotCount++
+		} else if shortfall.absentCount > 0 {
+			_, digest := rounds.findExtremes(slot, getFragments)
+			slotCounts[gap{digest, shortfall.absentCount}]++
+		}
+	}
+	if emptySlotCount > parityCount {
+		return committedCount
+	}
+	for shared, slotCount := range slotCounts {
+		if emptySlotCount+slotCount > parityCount {
+			undecodableCount = max(undecodableCount, shared.absentCount)
+		}
+	}
+	return undecodableCount
+}
+
+// countUnreadable leaves out the promotedCount videos that have a replica, if they are known to be among the undecodable ones.
+func (health *groupHealth) countUnreadable(promotedCount int) int {
+	if health.undecodableCount == health.committedCount {
+		return max(0, health.undecodableCount-promotedCount)
+	}
+	return health.undecodableCount
 }
 
 // shortfall counts the videos of one tier that a slot lacks.

@@ -122,3 +122,30 @@ func TestNewVideosDoNotHideMissingOnes(t *testing.T) {
 		t.Errorf("health=%+v, expected 3 committed and 2 hot videos at risk", health)
 	}
 }
+
+func TestCountUnreadable(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 9, 10)
+	testCases := []struct {
+		name                                      string
+		silentCount, promotedCount, expectedCount int
+		getFragments                              func(slot int) wire.Digest // Of slots 0 to 12, if set.
+	}{
+		{"15 of 15 fragments", 12, 0, 0, nil},
+		{"14 of 15 fragments", 13, 0, 100, nil},
+		{"promoted videos have a replica", 13, 30, 70, nil},
+		{"silent holders and others that lack two videos", 2, 30, 2, func(int) wire.Digest { return digestRange(2, 100) }},
+		{"13 holders lack one video", 0, 30, 1, func(int) wire.Digest { return digestRange(1, 100) }},
+		{"13 holders lack different videos", 0, 0, 0, func(slot int) wire.Digest { return digestRange(slot+1, slot+100) }},
+	}
+	for _, testCase := range testCases {
+		summaries := buildSummaries(clusterMap, digestRange(0, 100), wire.Digest{})
+		for slot := 0; slot <= 12 && testCase.getFragments != nil; slot++ {
+			summaries[slot].Fragments = testCase.getFragments(slot)
+		}
+		clear(summaries[len(summaries)-testCase.silentCount:])
+		health := assessGroup(clusterMap, 0, groupSummaries{current: summaryRounds{summaries}})
+		if actualCount := health.countUnreadable(testCase.promotedCount); actualCount != testCase.expectedCount {
+			t.Errorf("%s: actualCount=%d expectedCount=%d", testCase.name, actualCount, testCase.expectedCount)
+		}
+	}
+}

@@ -19,14 +19,25 @@ func getCollectOptions() peer.Options {
 	return peer.Options{Timeout: callTimeout, WaitsUntilDown: true}
 }
 
+// nodeReports has the reports of the reachable nodes.
+type nodeReports map[clustermap.NodeIndex]nodeReport
+
+// countPromoted returns the most replicas of committed videos that one candidate of group has.
+func (reports nodeReports) countPromoted(clusterMap *clustermap.Map, group uint32) (promotedCount int) {
+	for slot := range clusterMap.GetCandidateSlots().All() {
+		promotedCount = max(promotedCount, reports[clusterMap.Groups[group].Slots[slot].Node].PromotedCounts[group])
+	}
+	return promotedCount
+}
+
 // collectReports asks the silent members twice: the first call to a node of another cell opens a
 // connection, and among thousands of simultaneous handshakes one to a healthy node can fail.
-func collectReports(ctx context.Context, view peer.View, members []clustermap.NodeIndex) map[clustermap.NodeIndex]Report {
-	reports := map[clustermap.NodeIndex]Report{}
+func collectReports(ctx context.Context, view peer.View, members []clustermap.NodeIndex) nodeReports {
+	reports := nodeReports{}
 	requests := peer.Address(members, &wire.Empty{})
 	for range 2 {
 		for reply := range peer.Broadcast(ctx, view, wire.DescribeNode, maps.Clone(requests), getCollectOptions()) {
-			var report Report
+			var report nodeReport
 			if reply.Err == nil && json.Unmarshal(reply.Response.JSON, &report) == nil {
 				reports[reply.Node] = report
 				delete(requests, reply.Node)
@@ -38,7 +49,7 @@ func collectReports(ctx context.Context, view peer.View, members []clustermap.No
 
 // assessGroups returns the health of each group, by the reachable nodes' summaries. Each round after
 // the first repeats only the groups that appear degraded.
-func assessGroups(ctx context.Context, view peer.View, reachable map[clustermap.NodeIndex]Report) []groupHealth {
+func assessGroups(ctx context.Context, view peer.View, reachable nodeReports) []groupHealth {
 	healths, summaries := make([]groupHealth, len(view.Groups)), make([]groupSummaries, len(view.Groups))
 	for round := range maxRoundCount {
 		var groups []uint32
@@ -56,7 +67,7 @@ func assessGroups(ctx context.Context, view peer.View, reachable map[clustermap.
 }
 
 // collectRound appends one round to the summaries of each of groups.
-func collectRound(ctx context.Context, view peer.View, groups []uint32, reachable map[clustermap.NodeIndex]Report, summaries []groupSummaries) {
+func collectRound(ctx context.Context, view peer.View, groups []uint32, reachable nodeReports, summaries []groupSummaries) {
 	groupsByNode, destinations := map[clustermap.NodeIndex][]uint32{}, map[clustermap.NodeIndex][]**wire.Summary{}
 	for _, group := range groups {
 		addRequest := func(node clustermap.NodeIndex, destination **wire.Summary) {

@@ -3,8 +3,10 @@ package status
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -25,6 +27,13 @@ type Placement struct {
 	TotalFragments int                `json:"total_fragments"` // Of a complete stripe.
 	Replicas       []Location         `json:"replicas"`
 	Fragments      []FragmentLocation `json:"fragments"`
+	// UnreachableHolders gave no answer, so the lists above may omit their records.
+	UnreachableHolders []Location `json:"unreachable_holders,omitempty"`
+	// Each other fragment of a committed stripe is missing if all of its slot's holders answered, and otherwise unreachable.
+	MissingFragments     []FragmentLocation `json:"missing_fragments,omitempty"`
+	UnreachableFragments []FragmentLocation `json:"unreachable_fragments,omitempty"`
+	// UnreadableReason is empty if there is a replica or there are enough fragments.
+	UnreadableReason string `json:"unreadable_reason,omitempty"`
 }
 
 // Location names a node.
@@ -49,17 +58,19 @@ func FindPlacement(ctx context.Context, view peer.View, id videoid.ID) (Placemen
 		Replicas: []Location{}, Fragments: []FragmentLocation{},
 	}
 	requests := peer.Address(view.GetHolders(id.GetGroup(), view.GetAllSlots()), &wire.InspectRequest{IDs: []videoid.ID{id}})
-	isCommitted := false
+	isCommitted, isSilent := false, map[clustermap.NodeIndex]bool{}
+	var found clustermap.SlotSet
 	for reply := range peer.Broadcast(ctx, view, wire.Inspect, requests, peer.Options{Timeout: callTimeout}) {
+		location := locateNode(view.Map, reply.Node)
 		if reply.Err != nil || len(reply.Response.Holdings) != 1 {
+			isSilent[reply.Node], placement.UnreachableHolders = true, append(placement.UnreachableHolders, location)
 			continue
 		}
-		holding, node := reply.Response.Holdings[0], view.Nodes[reply.Node]
+		holding := reply.Response.Holdings[0]
 		if holding.Status == wire.StatusDeleted {
 			return Placement{}, videoid.ErrDeleted
 		}
-		location := Location{Node: node.Name, Region: view.Regions[node.Region]}
-		isCommitted = isCommitted || holding.IsCommitted
+		isCommitted, found = isCommitted || holding.IsCommitted, found|holding.Fragments
 		if holding.HasReplica {
 			placement.Replicas = append(placement.Replicas, location)
 		}
@@ -72,7 +83,42 @@ func FindPlacement(ctx context.Context, view peer.View, id videoid.ID) (Placemen
 	} else if isCommitted {
 		placement.Tier = TierCold
 	}
-	slices.SortFunc(placement.Replicas, func(left, right Location) int { return cmp.Compare(left.Node, right.Node) })
+	// Fragments without any replica belong to a committed stripe, even if no holder of its marker answers.
+	if isCommitted || found != 0 && len(placement.Replicas) == 0 {
+		placement.addAbsentFragments(view.Map, view.Groups[id.GetGroup()].Slots, view.GetAllSlots()&^found, isSilent)
+	}
+	placement.UnreadableReason = placement.explainUnreadable(found.Count())
+	for _, locations := range [][]Location{placement.Replicas, placement.UnreachableHolders} {
+		slices.SortFunc(locations, func(left, right Location) int { return cmp.Compare(left.Node, right.Node) })
+	}
 	slices.SortFunc(placement.Fragments, func(left, right FragmentLocation) int { return cmp.Compare(left.Index, right.Index) })
 	return placement, nil
+}
+
+func locateNode(clusterMap *clustermap.Map, node clustermap.NodeIndex) Location {
+	return Location{Node: clusterMap.Nodes[node].Name, Region: clusterMap.Regions[clusterMap.Nodes[node].Region]}
+}
+
+func (placement *Placement) addAbsentFragments(clusterMap *clustermap.Map, slots []clustermap.Slot, absent clustermap.SlotSet, isSilent map[clustermap.NodeIndex]bool) {
+	for index := range absent.All() {
+		holder, fragments := slots[index].Node, &placement.MissingFragments
+		if isSilent[slots[index].Previous] {
+			holder = slots[index].Previous
+		}
+		if isSilent[holder] {
+			fragments = &placement.UnreachableFragments
+		}
+		*fragments = append(*fragments, FragmentLocation{Location: locateNode(clusterMap, holder), Index: index})
+	}
+}
+
+func (placement *Placement) explainUnreadable(fragmentCount int) string {
+	switch {
+	case len(placement.Replicas) > 0 || fragmentCount >= placement.DataFragments:
+		return ""
+	case len(placement.UnreachableFragments)+len(placement.MissingFragments) == 0:
+		return "no reachable node holds the video, and " + formatQuantity(len(placement.UnreachableHolders), "holder") + " did not answer"
+	}
+	return fmt.Sprintf("no replica and %d of the %d fragments that a read needs; %d unreachable, %d missing",
+		fragmentCount, placement.DataFragments, len(placement.UnreachableFragments), len(placement.MissingFragments))
 }

@@ -24,12 +24,17 @@ type Report struct {
 	FastLimitBytes     int64 `json:"fast_limit_bytes"`
 	CapacityBytes      int64 `json:"capacity_bytes"`
 	CapacityLimitBytes int64 `json:"capacity_limit_bytes"`
-	FailedVolumes      int64 `json:"failed_volumes"`
-	Replicas           int64 `json:"replicas"`
-	ReplicaBytes       int64 `json:"replica_bytes"`
-	HotReplicaBytes    int64 `json:"hot_replica_bytes"` // Of videos without a committed stripe.
-	Fragments          int64 `json:"fragments"`
-	FragmentBytes      int64 `json:"fragment_bytes"`
+	// The space that a tier can still accept, whatever else fills its disks. It is nil if unknown: on a node
+	// of release 0.1.0, and in a sum that includes such a node or no node.
+	FastAvailableBytes     *int64 `json:"fast_available_bytes,omitempty"`
+	CapacityAvailableBytes *int64 `json:"capacity_available_bytes,omitempty"`
+
+	FailedVolumes   int64 `json:"failed_volumes"`
+	Replicas        int64 `json:"replicas"`
+	ReplicaBytes    int64 `json:"replica_bytes"`
+	HotReplicaBytes int64 `json:"hot_replica_bytes"` // Of videos without a committed stripe.
+	Fragments       int64 `json:"fragments"`
+	FragmentBytes   int64 `json:"fragment_bytes"`
 
 	UnreadyGroups        int64 `json:"unready_groups"`
 	RepairQueue          int64 `json:"repair_queue_records"`
@@ -49,6 +54,16 @@ type Report struct {
 	ReadLatency Histogram `json:"read_latency,omitzero"`
 
 	HottestVideos []heattracker.HotVideo `json:"hottest_videos,omitempty"`
+
+	addedCount int // The reports in a sum.
+}
+
+// nodeReport is the answer to wire.DescribeNode: a Report, and what only the collecting node needs.
+type nodeReport struct {
+	Report
+	CanProbe bool `json:"can_probe"` // The node serves wire.ProbeNodes.
+	// PromotedCounts has the number of replicas of committed videos, by group.
+	PromotedCounts map[uint32]int `json:"promoted_counts"`
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.
@@ -67,7 +82,20 @@ func (report *Report) getMetricFields() map[string]*int64 {
 	}
 }
 
+// addIfKnown returns nil if either operand is nil.
+func addIfKnown(left, right *int64) *int64 {
+	if left == nil || right == nil {
+		return nil
+	}
+	return new(*left + *right)
+}
+
 func (report *Report) add(other Report) {
+	if report.addedCount++; report.addedCount == 1 {
+		report.FastAvailableBytes, report.CapacityAvailableBytes = new(int64), new(int64)
+	}
+	report.FastAvailableBytes = addIfKnown(report.FastAvailableBytes, other.FastAvailableBytes)
+	report.CapacityAvailableBytes = addIfKnown(report.CapacityAvailableBytes, other.CapacityAvailableBytes)
 	report.FastBytes += other.FastBytes
 	report.FastLimitBytes += other.FastLimitBytes
 	report.CapacityBytes += other.CapacityBytes
@@ -116,8 +144,11 @@ func selectHottest(viewRates map[string]float64) (hottest []heattracker.HotVideo
 	return hottest[:min(len(hottest), hottestVideoCount)]
 }
 
-// RegisterHandler makes node answer other nodes' requests for its Report.
+// RegisterHandler makes node answer other nodes' requests for its Report, and for probes of links.
 func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer) {
+	peer.Handle(node.Network, wire.ProbeNodes, func(ctx context.Context, _ peer.Origin, request *wire.NodeList) (*wire.NodeList, error) {
+		return pingNodes(ctx, node.Network.GetView(), request)
+	})
 	peer.Handle(node.Network, wire.DescribeNode, func(context.Context, peer.Origin, *wire.Empty) (*wire.Document, error) {
 		report, err := describeNode(node, metrics)
 		if err != nil {
@@ -128,9 +159,11 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer) {
 	})
 }
 
-func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (Report, error) {
+func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := Report{
+	report := nodeReport{CanProbe: true, PromotedCounts: map[uint32]int{}}
+	report.Report = Report{
+		FastAvailableBytes: &usage.Fast.AvailableBytes, CapacityAvailableBytes: &usage.Capacity.AvailableBytes,
 		FastBytes: usage.Fast.AllocatedBytes, FastLimitBytes: usage.Fast.LimitBytes,
 		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
 		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),
@@ -139,7 +172,9 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (Report, err
 	}
 	for _, group := range node.Local.ListReplicaGroups() {
 		node.Local.VisitReplicas(group, func(replica localstore.Replica) {
-			if !replica.IsCommitted {
+			if replica.IsCommitted {
+				report.PromotedCounts[group]++
+			} else {
 				report.HotReplicaBytes += replica.ID.GetSizeBytes()
 			}
 		})

@@ -4,8 +4,10 @@ package status
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -30,9 +32,14 @@ type Cluster struct {
 	DegradedVideos int `json:"degraded_videos"`
 	// AtRiskVideos would not survive the further loss of a region plus two machines.
 	AtRiskVideos int `json:"at_risk_videos"`
+	// UnreadableVideos have no replica and too few fragments on the reachable holders. Release 0.1.0 omits it.
+	UnreadableVideos *int `json:"unreadable_videos,omitempty"`
 	// UnassessedGroups have more than a region plus two machines of their candidates unreachable.
 	// They may hold videos that no count includes.
 	UnassessedGroups int `json:"unassessed_groups"`
+	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have free space.
+	UploadGroups     int `json:"upload_groups,omitempty"`
+	UnwritableGroups int `json:"unwritable_groups"`
 
 	Totals Report `json:"totals"`
 	// StorageRatio is the bytes allocated to records per byte of video, with the latter derived from
@@ -40,6 +47,9 @@ type Cluster struct {
 	StorageRatio float64  `json:"storage_ratio"`
 	Regions      []Region `json:"regions"`
 	Nodes        []Node   `json:"nodes"`
+	Links        []Link   `json:"links,omitempty"`
+	// ControlPlane is not set by Collect, which asks only nodes.
+	ControlPlane membership.ControllerStatus `json:"control_plane"`
 }
 
 // Node is the state of one node.
@@ -47,6 +57,7 @@ type Node struct {
 	Name        string `json:"name"`
 	Region      string `json:"region"`
 	Machine     string `json:"machine"`
+	AdminURL    string `json:"admin_url,omitempty"`
 	State       string `json:"state"`
 	IsReachable bool   `json:"reachable"`
 	// IsSafeToStop means that every video still satisfies the durability rule without this machine.
@@ -76,7 +87,11 @@ func Collect(ctx context.Context, view peer.View) Cluster {
 	}
 	reports := collectReports(ctx, view, members)
 	cluster.CollectedAt = time.Now()
-	isMachineCritical := cluster.addGroups(view, assessGroups(ctx, view, reports))
+	var probes sync.WaitGroup
+	probes.Go(func() { cluster.Links = probeLinks(ctx, view, members, reports) })
+	isMachineCritical := cluster.addGroups(view, assessGroups(ctx, view, reports), reports)
+	probes.Wait()
+	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports)
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
 	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount())/float64(view.GetAllSlots().Count()) +
 		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots().Count())
@@ -86,7 +101,7 @@ func Collect(ctx context.Context, view peer.View) Cluster {
 	return cluster
 }
 
-func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports map[clustermap.NodeIndex]Report, isMachineCritical map[int]bool) {
+func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports, isMachineCritical map[int]bool) {
 	for _, name := range clusterMap.Regions {
 		cluster.Regions = append(cluster.Regions, Region{Name: name})
 	}
@@ -99,29 +114,30 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		region.Nodes++
 		if isReachable {
 			region.ReachableNodes++
+			region.add(report.Report)
+			cluster.Totals.add(report.Report)
 		}
-		region.add(report)
-		cluster.Totals.add(report)
 		for _, video := range report.HottestVideos {
 			viewRates[video.ID] += video.ViewsPerSecond // Each region reports its own demand.
 		}
 		report.HottestVideos = nil
 		cluster.Nodes = append(cluster.Nodes, Node{
-			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], State: node.State.String(),
-			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report,
+			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
+			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report.Report,
 		})
 	}
 	cluster.Totals.HottestVideos = selectHottest(viewRates)
 }
 
-func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMachineCritical map[int]bool) {
-	isMachineCritical = map[int]bool{}
+func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth, reports nodeReports) (isMachineCritical map[int]bool) {
+	isMachineCritical, cluster.UnreadableVideos = map[int]bool{}, new(0)
 	for group, health := range healths {
 		cluster.HotVideos += health.hotCount
 		cluster.CommittedVideos += health.committedCount
 		cluster.DeletedVideos += health.deletedCount
 		cluster.DegradedVideos += health.degradedCount
 		cluster.AtRiskVideos += health.atRiskCount
+		*cluster.UnreadableVideos += health.countUnreadable(reports.countPromoted(view.Map, uint32(group)))
 		if !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
 		}

@@ -266,6 +266,9 @@ type Digest struct {
 // DigestList holds one digest per bucket.
 type DigestList struct{ Digests []Digest }
 
+// NodeList names the nodes to ping, or those of them that answered.
+type NodeList struct{ Nodes []clustermap.NodeIndex }
+
 // Summary describes a node's inventories of one group.
 type Summary struct {
 	IsSynced                     bool // The node has every tombstone that was acknowledged from its slot.

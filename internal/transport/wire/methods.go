@@ -33,4 +33,5 @@ const (
 	ListVideos    Method[ListVideosRequest, ListVideosResponse] = 21
 	Announce      Method[Announcement, Empty]                   = 22
 	DescribeNode  Method[Empty, Document]                       = 23
+	ProbeNodes    Method[NodeList, NodeList]                    = 43
 )

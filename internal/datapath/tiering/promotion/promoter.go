@@ -112,7 +112,7 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 }
 
 // Pin promotes videos in the given regions ahead of demand, and keeps their replicas for duration.
-// It returns nil for each video that has two replicas in every one of the regions.
+// It returns nil for each video that has two replicas in every one of the regions, and otherwise a *PinError.
 func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) []error {
 	view := promoter.Network.GetView()
 	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
@@ -127,18 +127,17 @@ func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []i
 			return &wire.PinRequest{IDs: ids, DurationMillis: duration.Milliseconds()}
 		},
 	}
-	errs, replicaCounts := make([]error, len(ids)), make([]int, len(ids))
+	outcomes := make([][clustermap.RegionCount]regionOutcome, len(ids))
 	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
-		if status == wire.StatusOK {
-			replicaCounts[target.Index]++
+		if outcome := &outcomes[target.Index][target.Slot/view.Width]; status == wire.StatusOK {
+			outcome.replicaCount++
 		} else {
-			errs[target.Index] = status.GetError()
+			outcome.err = status.GetError()
 		}
 	}
-	for index, replicaCount := range replicaCounts {
-		if errs[index] == nil && replicaCount < clustermap.PrimaryCount*len(regions) {
-			errs[index] = wire.ErrFailed
-		}
+	errs := make([]error, len(ids))
+	for index := range ids {
+		errs[index] = combineOutcomes(view.Map, regions, outcomes[index])
 	}
 	return errs
 }

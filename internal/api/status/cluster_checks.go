@@ -1,0 +1,188 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+func listClusterChecks() []check {
+	return []check{
+		{"unreadable_videos", "Unreadable", detectUnreadableVideos},
+		{"unreachable_regions", "Region unreachable", detectUnreachableRegions},
+		{"unassessed_groups", "Not assessed", detectUnassessedGroups},
+		{"at_risk_videos", "At risk", detectAtRiskVideos},
+		{"uploads_refused", "Uploads refused", detectRefusedUploads},
+		{"cut_links", "Link cut", detectCutLinks},
+		{"degraded_videos", "Degraded", detectDegradedVideos},
+		{"no_quorum", "NO QUORUM", detectLostQuorum},
+		{"unreachable_controllers", "Controller unreachable", detectUnreachableControllers},
+		{"unchecked_links", "Link not checked", detectUncheckedLinks},
+	}
+}
+
+func (cluster *Cluster) listUnreachableRegions() (names []string) {
+	for _, region := range cluster.Regions {
+		if region.Nodes > 0 && region.ReachableNodes == 0 {
+			names = append(names, region.Name)
+		}
+	}
+	return names
+}
+
+// isIsolated reports whether the reporting node reaches no other region. The other two may then be
+// serving, so what fails through this node says nothing about the cluster.
+func (cluster *Cluster) isIsolated() bool { return len(cluster.listUnreachableRegions()) > 1 }
+
+func detectUnreadableVideos(cluster *Cluster) Finding {
+	if cluster.UnreadableVideos == nil || *cluster.UnreadableVideos == 0 || cluster.isIsolated() {
+		return Finding{}
+	}
+	finding := Finding{
+		Verdict: VerdictUnavailable,
+		Summary: fmt.Sprintf("%s cannot be read: %s reaches too few of their fragments.", formatQuantity(*cluster.UnreadableVideos, "video"), cluster.ReportedBy),
+	}
+	if len(cluster.listUnreachableRegions()) == 0 {
+		finding.FirstStep = "Stop no node and wipe no disk. Bring back the unreachable nodes and the failed volumes with their data."
+	}
+	return finding
+}
+
+func detectUnreachableRegions(cluster *Cluster) Finding {
+	regions := cluster.listUnreachableRegions()
+	if len(regions) == 0 {
+		return Finding{}
+	}
+	finding := Finding{Verdict: VerdictDegraded, Nodes: cluster.selectNodeNames(func(node *Node) bool { return slices.Contains(regions, node.Region) })}
+	if cluster.isIsolated() {
+		finding.Verdict = VerdictUnknown
+		finding.Summary = fmt.Sprintf("%s reaches neither %s, so its own region is probably cut off. Uploads and cold reads fail through it.",
+			cluster.ReportedBy, strings.Join(regions, " nor "))
+		finding.FirstStep = "Restart no node. Ask a node of another region; if it answers, send this region's clients there and repair the network."
+		return finding
+	}
+	if cluster.AtRiskVideos > 0 {
+		finding.Verdict = VerdictAtRisk
+	}
+	region := regions[0]
+	if slices.ContainsFunc(cluster.Links, func(link Link) bool { return link.State == LinkConnected && slices.Contains(link.Regions[:], region) }) {
+		finding.Summary = fmt.Sprintf("Region %s does not answer %s, but it is running: it answers other nodes.", region, cluster.ReportedBy)
+		finding.FirstStep = fmt.Sprintf("Restart no node. Repair the network between %s and %s.", cluster.ReportedBy, region)
+		return finding
+	}
+	finding.Summary = fmt.Sprintf("Region %s does not answer: it is cut off or down.", region)
+	finding.FirstStep = fmt.Sprintf("Do not restart its nodes. Send its clients to the other regions, then ask a node of %s: if it answers, repair the network.", region)
+	return finding
+}
+
+func detectUnassessedGroups(cluster *Cluster) Finding {
+	if cluster.UnassessedGroups == 0 {
+		return Finding{}
+	}
+	finding := Finding{
+		Verdict: VerdictUnknown,
+		Summary: fmt.Sprintf("%s reaches too few holders of %s. The counts may omit their videos.", cluster.ReportedBy, formatQuantity(cluster.UnassessedGroups, "group")),
+	}
+	if len(cluster.listUnreachableRegions()) == 0 {
+		finding.FirstStep = "Stop no node. Ask a node of another region, in case this one is cut off."
+	}
+	return finding
+}
+
+func detectAtRiskVideos(cluster *Cluster) Finding {
+	if cluster.AtRiskVideos == 0 || cluster.isIsolated() {
+		return Finding{}
+	}
+	return Finding{
+		Verdict:   VerdictAtRisk,
+		Summary:   formatQuantity(cluster.AtRiskVideos, "video") + " would not survive the further loss of a region plus two machines.",
+		FirstStep: "Stop no node. Bring back any unreachable nodes and failed volumes, and wait for repair.",
+	}
+}
+
+func detectRefusedUploads(cluster *Cluster) Finding {
+	if cluster.UnwritableGroups == 0 || cluster.isIsolated() {
+		return Finding{}
+	}
+	finding := Finding{Verdict: VerdictUnavailable, Summary: "Uploads fail"}
+	if cluster.UnwritableGroups < cluster.UploadGroups {
+		finding = Finding{Verdict: VerdictDegraded, Summary: fmt.Sprintf("Uploads fail in %d of %s", cluster.UnwritableGroups, formatQuantity(cluster.UploadGroups, "group"))}
+	}
+	var causes []string
+	if fullCount := len(cluster.selectNodeNames(isFull)); fullCount > 0 {
+		causes, finding.FirstStep = append(causes, "no free space on "+formatQuantity(fullCount, "node")), freeSpaceStep
+	}
+	if unreachableCount := len(cluster.selectNodeNames(func(node *Node) bool { return !node.IsReachable })); unreachableCount > 0 {
+		causes = append(causes, "no answer from "+formatQuantity(unreachableCount, "node"))
+	}
+	finding.Summary += ": " + strings.Join(causes, ", and ") + "."
+	return finding
+}
+
+// listLinks describes the links that have state. It omits those of skippedRegions.
+func (cluster *Cluster) listLinks(state string, skippedRegions []string) (descriptions []string) {
+	for _, link := range cluster.Links {
+		if link.State == state && !slices.Contains(skippedRegions, link.Regions[0]) && !slices.Contains(skippedRegions, link.Regions[1]) {
+			descriptions = append(descriptions, "between "+link.Regions[0]+" and "+link.Regions[1])
+		}
+	}
+	return descriptions
+}
+
+func detectCutLinks(cluster *Cluster) Finding {
+	links := cluster.listLinks(LinkCut, nil)
+	if len(links) == 0 {
+		return Finding{}
+	}
+	return Finding{
+		Verdict:   VerdictDegraded,
+		Summary:   "No traffic passes " + strings.Join(links, ", or ") + ", although both regions are running.",
+		FirstStep: "Restart no node. Repair the network " + strings.Join(links, ", and ") + ".",
+	}
+}
+
+func detectUncheckedLinks(cluster *Cluster) Finding {
+	links := cluster.listLinks(LinkUnknown, cluster.listUnreachableRegions())
+	if len(links) == 0 {
+		return Finding{}
+	}
+	return Finding{Verdict: VerdictHealthy, Summary: "No node could check the link " + strings.Join(links, ", or ") + ". Nodes of release 0.1.0 cannot."}
+}
+
+func detectDegradedVideos(cluster *Cluster) Finding {
+	if cluster.DegradedVideos == 0 || cluster.isIsolated() {
+		return Finding{}
+	}
+	finding := Finding{Verdict: VerdictDegraded, Summary: formatQuantity(cluster.DegradedVideos, "video") + " below the target layout."}
+	if cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == 0 {
+		finding.Summary += " None is at risk."
+	}
+	return finding
+}
+
+func detectLostQuorum(cluster *Cluster) Finding {
+	controlPlane := cluster.ControlPlane
+	if controlPlane.HasQuorum || cluster.isIsolated() {
+		return Finding{}
+	}
+	return Finding{
+		Verdict: VerdictDegraded,
+		Summary: fmt.Sprintf("The controllers have no quorum (%d of %d answer), so the slots of dead nodes are not reassigned.",
+			controlPlane.ReachableCount, len(controlPlane.Controllers)),
+		FirstStep: "Start the stopped controllers. 'coralreel cluster show' names the problem of each.",
+	}
+}
+
+func detectUnreachableControllers(cluster *Cluster) Finding {
+	var names []string
+	unreachableRegions := cluster.listUnreachableRegions()
+	for _, controller := range cluster.ControlPlane.Controllers {
+		if !controller.IsReachable && !slices.Contains(unreachableRegions, controller.Region) {
+			names = append(names, controller.Name)
+		}
+	}
+	if len(names) == 0 {
+		return Finding{}
+	}
+	return Finding{Verdict: VerdictDegraded, Summary: "No answer from " + formatNames(names) + ".", FirstStep: "Start or replace " + formatNames(names) + "."}
+}

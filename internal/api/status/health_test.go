@@ -1,0 +1,178 @@
+package status
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
+)
+
+func buildReport(fastAvailableBytes, capacityAvailableBytes int64) Report {
+	return Report{FastLimitBytes: 1e9, CapacityLimitBytes: 1e10, FastAvailableBytes: &fastAvailableBytes, CapacityAvailableBytes: &capacityAvailableBytes}
+}
+
+// buildHealthyCluster returns the status that east-0 reports of 3 regions of nodesPerRegion nodes.
+func buildHealthyCluster(nodesPerRegion int) *Cluster {
+	cluster := &Cluster{
+		ReportedBy: "east-0", Videos: 100, UploadGroups: 36, UnreadableVideos: new(0),
+		Links:        []Link{{[2]string{"east", "central"}, LinkConnected}, {[2]string{"east", "west"}, LinkConnected}, {[2]string{"central", "west"}, LinkConnected}},
+		ControlPlane: membership.ControllerStatus{ReachableCount: 3, HasQuorum: true},
+	}
+	for _, region := range []string{"east", "central", "west"} {
+		cluster.Regions = append(cluster.Regions, Region{Name: region, Nodes: nodesPerRegion, ReachableNodes: nodesPerRegion})
+		cluster.ControlPlane.Controllers = append(cluster.ControlPlane.Controllers, membership.ControllerReport{Name: region + "-controller", Region: region, IsReachable: true})
+		for index := range nodesPerRegion {
+			cluster.Nodes = append(cluster.Nodes, Node{
+				Name: fmt.Sprintf("%s-%d", region, index), Region: region, State: "active", IsReachable: true, IsSafeToStop: true, Report: buildReport(9e8, 9e9),
+			})
+		}
+	}
+	return cluster
+}
+
+func (cluster *Cluster) disconnectNode(index int) {
+	cluster.Nodes[index].IsReachable, cluster.Nodes[index].Report = false, Report{}
+	cluster.Regions[index/cluster.Regions[0].Nodes].ReachableNodes--
+}
+
+func (cluster *Cluster) disconnectRegion(region int) {
+	for offset := range cluster.Regions[region].Nodes {
+		cluster.disconnectNode(region*cluster.Regions[region].Nodes + offset)
+	}
+	for index, link := range cluster.Links {
+		if slices.Contains(link.Regions[:], cluster.Regions[region].Name) {
+			cluster.Links[index].State = LinkUnknown
+		}
+	}
+	cluster.ControlPlane.Controllers[region].IsReachable = false
+	cluster.DegradedVideos, cluster.AtRiskVideos = cluster.Videos, cluster.Videos
+}
+
+func TestDiagnose(t *testing.T) {
+	testCases := []struct {
+		name                                              string
+		damage                                            func(*Cluster)
+		expectedVerdict                                   Verdict
+		expectedKinds, expectedSummary, expectedFirstStep string
+	}{
+		{"healthy", func(*Cluster) {}, VerdictHealthy, "", "No video is degraded", ""},
+		{"node down", func(cluster *Cluster) {
+			cluster.disconnectNode(4)
+			cluster.DegradedVideos = 90
+		}, VerdictDegraded, "degraded_videos unreachable_nodes", "90 videos below the target layout. None is at risk.", "start the node"},
+		{"node down and its slots moved", func(cluster *Cluster) {
+			cluster.disconnectNode(4)
+			cluster.Nodes[4].State = "down"
+		}, VerdictHealthy, "down_nodes", "No video is degraded", "replace or remove"},
+		{"failed disk", func(cluster *Cluster) { cluster.Nodes[1].FailedVolumes = 1 }, VerdictDegraded, "failed_volumes", "east-1", "replace that disk"},
+		{"no quorum", func(cluster *Cluster) { cluster.ControlPlane.HasQuorum = false }, VerdictDegraded, "no_quorum", "no quorum", "Start the stopped controllers"},
+		{
+			"controller down", func(cluster *Cluster) { cluster.ControlPlane.Controllers[2].IsReachable = false },
+			VerdictDegraded, "unreachable_controllers", "west-controller", "Start or replace",
+		},
+		{"far link cut", func(cluster *Cluster) { cluster.Links[2].State = LinkCut }, VerdictDegraded, "cut_links", "between central and west", "Restart no node"},
+		{"near link cut", func(cluster *Cluster) {
+			cluster.disconnectRegion(2)
+			cluster.Links[1].State, cluster.Links[2].State = LinkCut, LinkConnected
+		}, VerdictAtRisk, "unreachable_regions at_risk_videos cut_links degraded_videos", "but it is running", "Restart no node"},
+		{
+			"region silent", func(cluster *Cluster) { cluster.disconnectRegion(2) },
+			VerdictAtRisk, "unreachable_regions at_risk_videos degraded_videos", "Region west does not answer", "Do not restart its nodes",
+		},
+		{"own region isolated", func(cluster *Cluster) {
+			cluster.disconnectRegion(1)
+			cluster.disconnectRegion(2)
+			cluster.UnassessedGroups, cluster.UnwritableGroups, cluster.UnreadableVideos, cluster.ControlPlane.HasQuorum = 36, 36, new(100), false
+		}, VerdictUnknown, "unreachable_regions unassessed_groups", "neither central nor west", "Restart no node"},
+		{"region silent and videos unreadable", func(cluster *Cluster) {
+			cluster.disconnectRegion(2)
+			cluster.UnassessedGroups, cluster.UnreadableVideos = 2, new(7)
+		}, VerdictUnavailable, "unreadable_videos unassessed_groups unreachable_regions at_risk_videos degraded_videos", "7 videos cannot be read", "Do not restart"},
+		{"other files fill two regions", func(cluster *Cluster) {
+			for index := 3; index < 9; index++ {
+				cluster.Nodes[index].Report = buildReport(0, 4096)
+			}
+			cluster.UnwritableGroups = 36
+		}, VerdictUnavailable, "uploads_refused full_nodes", "Uploads fail: no free space on 6 nodes.", "Remove other programs' files"},
+		{"some groups unwritable", func(cluster *Cluster) {
+			cluster.disconnectNode(4)
+			cluster.UnwritableGroups = 2
+		}, VerdictDegraded, "uploads_refused unreachable_nodes", "in 2 of 36 groups: no answer from 1 node.", "start the node"},
+		{"other files fill one tier", func(cluster *Cluster) { cluster.Nodes[0].Report = buildReport(0, 9e9) }, VerdictDegraded, "nearly_full_nodes", "east-0", "add nodes"},
+		{"nodes of release 0.1.0", func(cluster *Cluster) {
+			cluster.Nodes[5].FastAvailableBytes, cluster.Nodes[5].CapacityAvailableBytes, cluster.Links[2].State = nil, nil, LinkUnknown
+		}, VerdictHealthy, "unchecked_links unknown_free_space", "No video is degraded", ""},
+		{"node of release 0.1.0 at its limit", func(cluster *Cluster) {
+			cluster.Nodes[5].Report = Report{FastLimitBytes: 1e9, FastBytes: 95e7, CapacityLimitBytes: 1e10}
+		}, VerdictDegraded, "nearly_full_nodes unknown_free_space", "central-2", "add nodes"},
+		{"routine work", func(cluster *Cluster) {
+			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
+		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},
+	}
+	untestedKinds := ListFindingKinds()
+	for _, testCase := range testCases {
+		cluster := buildHealthyCluster(3)
+		testCase.damage(cluster)
+		health := Diagnose(cluster)
+		var kinds []string
+		for _, finding := range health.Findings {
+			kinds = append(kinds, finding.Kind)
+		}
+		untestedKinds = slices.DeleteFunc(untestedKinds, func(kind string) bool { return slices.Contains(kinds, kind) })
+		if health.Verdict != testCase.expectedVerdict || strings.Join(kinds, " ") != testCase.expectedKinds || !strings.Contains(health.Summary, testCase.expectedSummary) ||
+			!strings.Contains(health.FirstStep, testCase.expectedFirstStep) || (health.FirstStep == "") != (testCase.expectedFirstStep == "") {
+			t.Errorf("%s: health=%+v", testCase.name, health)
+		}
+	}
+	if len(untestedKinds) > 0 {
+		t.Errorf("no case has the kinds %q", untestedKinds)
+	}
+}
+
+func TestSummariesOfLargeClusterAreShort(t *testing.T) {
+	cluster := buildHealthyCluster(800)
+	for index := range 700 {
+		cluster.disconnectNode(index)
+	}
+	health := Diagnose(cluster)
+	if len(health.Summary) > 120 || !strings.Contains(health.Summary, "and 694 more") || len(health.Findings[0].Nodes) != 700 {
+		t.Errorf("summary=%q nodeCount=%d", health.Summary, len(health.Findings[0].Nodes))
+	}
+}
+
+func TestSumOfFreeSpaceIsUnknownWithOldReport(t *testing.T) {
+	var sum, old Report
+	if err := json.Unmarshal([]byte(`{"fast_bytes": 1, "fast_limit_bytes": 1000}`), &old); err != nil {
+		t.Fatal(err)
+	}
+	sum.add(buildReport(1, 10))
+	if sum.add(buildReport(2, 20)); *sum.FastAvailableBytes != 3 || *sum.CapacityAvailableBytes != 30 {
+		t.Errorf("fastAvailableBytes=%d capacityAvailableBytes=%d", *sum.FastAvailableBytes, *sum.CapacityAvailableBytes)
+	}
+	sum.add(old)
+	if sum.add(buildReport(2, 20)); sum.FastAvailableBytes != nil || sum.CapacityAvailableBytes != nil {
+		t.Errorf("sum=%+v, expected unknown free space", sum)
+	}
+}
+
+func TestCountUploadGroups(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 9, 10)
+	for fullRegionCount, expectedCount := range []int{0, 0, len(clusterMap.Groups)} {
+		reports := nodeReports{}
+		for index, node := range clusterMap.Nodes {
+			report := buildReport(0, 9e9) // Replicas overflow to the capacity tier.
+			if node.Region < fullRegionCount {
+				report = buildReport(0, 4096)
+			}
+			reports[clustermap.NodeIndex(index)] = nodeReport{Report: report}
+		}
+		if groupCount, unwritableCount := countUploadGroups(clusterMap, reports); groupCount != len(clusterMap.Groups) || unwritableCount != expectedCount {
+			t.Errorf("fullRegionCount=%d: groupCount=%d unwritableCount=%d expectedCount=%d", fullRegionCount, groupCount, unwritableCount, expectedCount)
+		}
+	}
+}

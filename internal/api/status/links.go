@@ -1,0 +1,116 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// sampleMachineCount machines per region ping as many of each other region, so two machines with a
+	// broken route do not look like a cut link. A status costs 54 pings at any cluster size.
+	sampleMachineCount = 3
+	// pingTimeout leaves a prober time to answer within callTimeout.
+	pingTimeout = callTimeout - time.Second
+)
+
+// The states of a Link.
+const (
+	LinkConnected = "connected"
+	LinkCut       = "cut"     // Both regions are running, and no ping crossed the link.
+	LinkUnknown   = "unknown" // One region answers no node, or neither region could be asked to ping.
+)
+
+// Link is the network between two regions.
+type Link struct {
+	Regions [2]string `json:"regions"`
+	State   string    `json:"state"`
+}
+
+// reachability is the evidence on links, indexed by source region and then by target region.
+type reachability struct {
+	wasProbed, wasReached [clustermap.RegionCount][clustermap.RegionCount]bool
+}
+
+// probeLinks asks a sample of each region's nodes to ping the samples of the other regions.
+func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIndex, reports nodeReports) []Link {
+	sample := selectSample(view.Map, members, reports)
+	requests := map[clustermap.NodeIndex]*wire.NodeList{}
+	for _, prober := range sample {
+		if _, isReachable := reports[prober]; isReachable {
+			requests[prober] = &wire.NodeList{Nodes: slices.DeleteFunc(slices.Clone(sample), func(target clustermap.NodeIndex) bool {
+				return view.Nodes[target].Region == view.Nodes[prober].Region
+			})}
+		}
+	}
+	var evidence reachability
+	for node := range reports {
+		evidence.wasReached[view.Region][view.Nodes[node].Region] = true
+	}
+	for reply := range peer.Broadcast(ctx, view, wire.ProbeNodes, requests, getCollectOptions()) {
+		if reply.Err != nil {
+			continue // A node of release 0.1.0 lacks the method.
+		}
+		source := view.Nodes[reply.Node].Region
+		for _, target := range requests[reply.Node].Nodes {
+			region := view.Nodes[target].Region
+			evidence.wasProbed[source][region] = true
+			evidence.wasReached[source][region] = evidence.wasReached[source][region] || slices.Contains(reply.Response.Nodes, target)
+		}
+	}
+	return evidence.classifyLinks(view.Regions)
+}
+
+// selectSample returns one node on each of sampleMachineCount machines per region. It prefers nodes that
+// can probe, then those that answered, then those that should be running.
+func selectSample(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports) (sample []clustermap.NodeIndex) {
+	getRank := func(node clustermap.NodeIndex) int {
+		report, isReachable := reports[node]
+		return slices.Index([]bool{report.CanProbe, isReachable, clusterMap.Nodes[node].State.IsServing(), true}, true)
+	}
+	var machinesByRegion [clustermap.RegionCount][]int
+	for _, member := range slices.SortedStableFunc(slices.Values(members), func(left, right clustermap.NodeIndex) int { return getRank(left) - getRank(right) }) {
+		node := clusterMap.Nodes[member]
+		if machines := &machinesByRegion[node.Region]; len(*machines) < sampleMachineCount && !slices.Contains(*machines, node.Machine) {
+			*machines, sample = append(*machines, node.Machine), append(sample, member)
+		}
+	}
+	return sample
+}
+
+func (evidence reachability) classifyLinks(regionNames [clustermap.RegionCount]string) (links []Link) {
+	isRunning := func(region int) bool {
+		return slices.ContainsFunc(evidence.wasReached[:], func(targets [clustermap.RegionCount]bool) bool { return targets[region] })
+	}
+	for first := range clustermap.RegionCount {
+		for second := first + 1; second < clustermap.RegionCount; second++ {
+			link := Link{Regions: [2]string{regionNames[first], regionNames[second]}, State: LinkUnknown}
+			if evidence.wasReached[first][second] || evidence.wasReached[second][first] {
+				link.State = LinkConnected
+			} else if (evidence.wasProbed[first][second] || evidence.wasProbed[second][first]) && isRunning(first) && isRunning(second) {
+				link.State = LinkCut
+			}
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
+// pingNodes serves wire.ProbeNodes: it returns those of request.Nodes that answer this node.
+func pingNodes(ctx context.Context, view peer.View, request *wire.NodeList) (*wire.NodeList, error) {
+	if slices.ContainsFunc(request.Nodes, func(node clustermap.NodeIndex) bool { return node < 0 || int(node) >= len(view.Nodes) }) {
+		return nil, fmt.Errorf("probe nodes: nodes=%v nodeCount=%d", request.Nodes, len(view.Nodes))
+	}
+	response := &wire.NodeList{}
+	for reply := range peer.Broadcast(ctx, view, wire.Ping, peer.Address(request.Nodes, &wire.PingRequest{}), peer.Options{Timeout: pingTimeout, WaitsUntilDown: true}) {
+		if reply.Err == nil {
+			response.Nodes = append(response.Nodes, reply.Node)
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,75 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+const freeSpaceStep = "Remove other programs' files from the disks, resume demotion if it is paused, or add nodes."
+
+// nodeCheck is a condition of single nodes. To add one, add a field to Report and an entry to listNodeChecks.
+type nodeCheck struct {
+	kind, label string
+	verdict     Verdict
+	// summaryFormat has one %s, for the names of the nodes.
+	summaryFormat, firstStep string
+	// matches also gets unreachable nodes, whose Report is zero, except those of an unreachable region.
+	matches func(*Node) bool
+}
+
+func listNodeChecks() (checks []check) {
+	for _, condition := range []nodeCheck{
+		{
+			"unreachable_nodes", "Unreachable", VerdictDegraded, "No answer from %s.",
+			"Check the machine and the network of each unreachable node, and start the node if it is stopped.",
+			func(node *Node) bool { return !node.IsReachable && node.State != clustermap.StateDown.String() },
+		},
+		{
+			"failed_volumes", "Failed volumes", VerdictDegraded, "A disk has failed on %s.",
+			"The node's log names the failed directory. Mount or replace that disk, and restart the node.",
+			func(node *Node) bool { return node.FailedVolumes > 0 },
+		},
+		{"full_nodes", "Full", VerdictDegraded, "No disk has space for an upload on %s.", freeSpaceStep, isFull},
+		{"nearly_full_nodes", "Over 90% full", VerdictDegraded, "A tier has under a tenth of its space free on %s.", freeSpaceStep, isNearlyFull},
+		{
+			"down_nodes", "Marked down", VerdictHealthy, "No answer from %s for longer than repair.delay.",
+			"Start, replace or remove each node that is marked down.",
+			func(node *Node) bool { return !node.IsReachable && node.State == clustermap.StateDown.String() },
+		},
+		{
+			"repairing_nodes", "Repairing", VerdictHealthy, "Repair or catch-up is in progress on %s.", "",
+			func(node *Node) bool { return node.RepairQueue+node.UnreadyGroups > 0 },
+		},
+		{
+			"draining_nodes", "Draining", VerdictHealthy, "Slots are moving away from %s.", "",
+			func(node *Node) bool { return node.State == clustermap.StateDraining.String() },
+		},
+		{
+			"unknown_free_space", "Free space unknown", VerdictHealthy, "Release 0.1.0, which reports no free space, runs on %s.", "",
+			func(node *Node) bool { return node.IsReachable && node.FastAvailableBytes == nil },
+		},
+	} {
+		checks = append(checks, check{condition.kind, condition.label, condition.detect})
+	}
+	return checks
+}
+
+func (condition nodeCheck) detect(cluster *Cluster) Finding {
+	unreachableRegions := cluster.listUnreachableRegions()
+	names := cluster.selectNodeNames(func(node *Node) bool {
+		return !slices.Contains(unreachableRegions, node.Region) && condition.matches(node)
+	})
+	if len(names) == 0 {
+		return Finding{}
+	}
+	return Finding{Verdict: condition.verdict, Summary: fmt.Sprintf(condition.summaryFormat, formatNames(names)), FirstStep: condition.firstStep, Nodes: names}
+}
+
+func isFull(node *Node) bool { return node.IsReachable && node.isFull() }
+
+func isNearlyFull(node *Node) bool {
+	fast, capacity := node.getTiers()
+	return (fast.isNearlyFull() || capacity.isNearlyFull()) && !node.isFull()
+}

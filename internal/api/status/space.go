@@ -1,0 +1,65 @@
+package status
+
+import "github.com/coralreel/coralreel/internal/core/clustermap"
+
+const (
+	// nearlyFullFraction is the threshold of the alert CoralreelDiskNearlyFull too.
+	nearlyFullFraction = 0.9
+	// typicalVideoBytes is the mean size of a video. A disk that refuses uploads still has a smaller remainder.
+	typicalVideoBytes = 8 << 20
+)
+
+// tierSpace is the space of one tier of a Report.
+type tierSpace struct {
+	allocatedBytes, limitBytes int64
+	availableBytes             *int64
+}
+
+func (report *Report) getTiers() (fast, capacity tierSpace) {
+	return tierSpace{report.FastBytes, report.FastLimitBytes, report.FastAvailableBytes},
+		tierSpace{report.CapacityBytes, report.CapacityLimitBytes, report.CapacityAvailableBytes}
+}
+
+// getMaxAvailableBytes returns the remainder of the limit, an upper bound, if availableBytes is unknown.
+func (space tierSpace) getMaxAvailableBytes() int64 {
+	if space.availableBytes == nil {
+		return space.limitBytes - space.allocatedBytes
+	}
+	return *space.availableBytes
+}
+
+func (space tierSpace) isNearlyFull() bool {
+	return float64(space.limitBytes-space.getMaxAvailableBytes()) > nearlyFullFraction*float64(space.limitBytes)
+}
+
+// isFull is also true of a tier without a working volume, whose limit is zero.
+func (space tierSpace) isFull() bool {
+	return space.limitBytes == 0 || space.isNearlyFull() && space.getMaxAvailableBytes() < typicalVideoBytes
+}
+
+// isFull reports whether neither tier has space for a replica.
+func (report *Report) isFull() bool {
+	fast, capacity := report.getTiers()
+	return fast.isFull() && capacity.isFull()
+}
+
+// countUploadGroups returns the number of groups that take uploads, and of those in which the reachable
+// candidates that have space would not make an upload durable.
+func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports) (groupCount, unwritableCount int) {
+	for index, group := range clusterMap.Groups {
+		if group.UploadWeight == 0 {
+			continue
+		}
+		var writable clustermap.SlotSet
+		for slot := range clusterMap.GetCandidateSlots().All() {
+			if report, isReachable := reports[group.Slots[slot].Node]; isReachable && !report.isFull() {
+				writable = writable.With(slot)
+			}
+		}
+		groupCount++
+		if !clusterMap.AreReplicasDurable(uint32(index), writable) {
+			unwritableCount++
+		}
+	}
+	return groupCount, unwritableCount
+}
