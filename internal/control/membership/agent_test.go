@@ -21,9 +21,12 @@ import (
 // functionCaller answers every request at once.
 type functionCaller func(rpc.Request) rpc.Response
 
-func (f functionCaller) Send(request rpc.Request, done func(rpc.Response)) { done(f(request)) }
-func (functionCaller) GetHealth(string) rpc.Health                         { return rpc.HealthResponsive }
-func (functionCaller) GetRoundTrip(string) time.Duration                   { return 0 }
+func (f functionCaller) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
+	done(f(request))
+	return func() {}
+}
+func (functionCaller) GetHealth(string) rpc.Health       { return rpc.HealthResponsive }
+func (functionCaller) GetRoundTrip(string) time.Duration { return 0 }
 
 func openAgent(t *testing.T, bootstrap *clustermap.Map) *Agent {
 	t.Helper()

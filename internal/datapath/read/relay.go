@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// localRelayDelayDivisor gives the part of the round trip for which a request to the local relay
-	// may wait for others. The remote region takes longer anyway.
-	localRelayDelayDivisor = 4
-	// remoteRelayDelayDivisor gives the part of a tick for which a request to a remote relay may wait.
-	remoteRelayDelayDivisor = 8
 	// relayTurn is how long one node of a cell relays all of its region's small ranges. It is
 	// short, so that the work is even at the time scale of the kernel's scheduler.
 	relayTurn = 64 * time.Millisecond
@@ -71,11 +66,9 @@ func (gathering *gathering) askRegion(queue *relayQueue, expected clustermap.Slo
 	options, arrivalAt := gathering.options, now.Add(gathering.roundTrip/2)
 	options.HandlerTime = gathering.getBatchDelay()
 	if queue.region == view.Region {
-		options.Delay, arrivalAt = gathering.roundTrip/localRelayDelayDivisor, now
-	} else if gathering.batcher != nil {
-		options.Delay = gathering.batcher.getTick(gathering.roundTrip) / remoteRelayDelayDivisor
+		arrivalAt = now
 	}
-	relay := gathering.takeRelay(queue, view.Groups[group], arrivalAt.Add(options.Delay/2))
+	relay := gathering.takeRelay(queue, view.Groups[group], arrivalAt)
 	if relay == clustermap.NoNode {
 		return 0
 	}

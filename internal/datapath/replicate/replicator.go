@@ -26,9 +26,7 @@ const (
 	MaxBatchBytes = 32 << 20
 	// encodingBudgetBytes bounds the videos whose fragments are in memory.
 	encodingBudgetBytes = 2 * MaxBatchBytes
-	// stepDelay lets the small batches of many coordinators share system calls and fsyncs.
-	stepDelay   = 16 * time.Millisecond
-	stepTimeout = time.Minute
+	stepTimeout         = time.Minute
 )
 
 // Options are the dependencies of a Replicator.
@@ -64,7 +62,7 @@ func NewReplicator(options Options) *Replicator {
 
 // GetBulkOptions returns the options of a call that moves or verifies a batch.
 func GetBulkOptions() peer.Options {
-	return peer.Options{Class: rpc.ClassBulk, Timeout: stepTimeout, Delay: stepDelay}
+	return peer.Options{Class: rpc.ClassBulk, Timeout: stepTimeout}
 }
 
 // CutBatch returns the longest prefix of items within the batch limits, and the rest.

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -14,7 +16,9 @@ import (
 const (
 	localRoundTrip       = 400 * time.Microsecond
 	crossRegionRoundTrip = 80 * time.Millisecond
-	maxStall             = 15 * time.Second
+	// frameBytes is the unit in which concurrent messages share a limited link.
+	frameBytes = 64 << 10
+	maxStall   = 15 * time.Second
 	// The silences after which package rpc changes a peer's health, beyond the round trip.
 	suspectSilence      = 30 * time.Millisecond
 	unresponsiveSilence = 300 * time.Millisecond
@@ -29,6 +33,10 @@ var errInjected = errors.New("injected fault")
 // holds its messages, and delivers them late, even after the caller has given up.
 type network struct {
 	cutCounts [clustermap.RegionCount][clustermap.RegionCount]int
+	// linkBytesPerSecond limits each direction between two regions, unless it is 0.
+	linkBytesPerSecond int64
+	linkIdleAt         [clustermap.RegionCount][clustermap.RegionCount]time.Time
+	crossRegionBytes   int64 // Carried by limited links.
 	// Each message is lost with lossRate, and each message or write is stalled with stallRate.
 	lossRate, stallRate float64
 	messageFaultCount   int
@@ -55,8 +63,11 @@ type peerState struct {
 }
 
 type call struct {
-	done    func(rpc.Response) // Nil once the call has ended.
-	timeout *time.Timer
+	done       func(rpc.Response) // Nil once the call has ended.
+	timeout    time.Duration
+	timer      *time.Timer
+	cancels    rpc.CancelTable
+	isCanceled atomic.Bool
 }
 
 func (cluster *cluster) setInterceptor(interceptor func(step) error) {
@@ -160,26 +171,31 @@ func (process *process) GetRoundTrip(name string) time.Duration {
 }
 
 // Send implements rpc.Caller.
-func (process *process) Send(request rpc.Request, done func(rpc.Response)) {
+func (process *process) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
 	process.cluster.mutex.Lock()
 	target := process.findNodeLocked(request.Peer)
 	state := process.getPeerLocked(target)
 	if process.ctx.Err() != nil || state.health == rpc.HealthDown {
 		process.cluster.mutex.Unlock()
 		done(rpc.Response{Err: rpc.ErrPeerDown})
-		return
+		return func() {}
 	}
-	started := &call{done: done}
-	started.timeout = time.AfterFunc(request.Timeout, func() { process.endCall(state, started, rpc.Response{Err: rpc.ErrTimeout}) })
+	started := &call{done: done, timeout: request.Timeout}
+	started.timer = time.AfterFunc(request.Timeout, func() { process.endCall(state, started, rpc.Response{Err: rpc.ErrTimeout}) })
 	state.calls = append(state.calls, started)
 	process.startMonitorLocked(target)
 	server := target.process
 	process.cluster.mutex.Unlock()
 	go func() {
-		if response, isAnswered := process.exchange(server, request); isAnswered {
+		if response, isAnswered := process.exchange(server, started, request); isAnswered {
 			process.endCall(state, started, response)
 		}
 	}()
+	return func() {
+		started.isCanceled.Store(true)
+		started.cancels.Cancel(0)
+		process.endCall(state, started, rpc.Response{Err: context.Canceled})
+	}
 }
 
 func (process *process) endCall(state *peerState, ended *call, response rpc.Response) {
@@ -189,7 +205,7 @@ func (process *process) endCall(state *peerState, ended *call, response rpc.Resp
 	state.calls = slices.DeleteFunc(state.calls, func(other *call) bool { return other == ended })
 	process.cluster.mutex.Unlock()
 	if done != nil {
-		ended.timeout.Stop()
+		ended.timer.Stop()
 		done(response)
 	}
 }
@@ -201,9 +217,9 @@ func (process *process) failCallsLocked(state *peerState) {
 }
 
 // exchange carries one call. Without an answer, the call ends by its timeout or the failure detector.
-func (process *process) exchange(server *process, request rpc.Request) (response rpc.Response, isAnswered bool) {
+func (process *process) exchange(server *process, started *call, request rpc.Request) (response rpc.Response, isAnswered bool) {
 	cluster := process.cluster
-	if server == nil || !cluster.transmit(process, server, request.Delay) {
+	if server == nil || !cluster.transmit(process, server, started, len(request.Body)) {
 		return rpc.Response{}, false
 	}
 	if err := cluster.intercept(step{process: server, method: request.Method}); err != nil {
@@ -214,11 +230,12 @@ func (process *process) exchange(server *process, request rpc.Request) (response
 	}
 	response.Body, response.Err = server.dataPath.Network.HandleRPC(server.ctx, rpc.Incoming{
 		Peer: process.name, Method: request.Method, Class: request.Class, Epoch: request.Epoch, Body: request.Body,
+		Cancellation: rpc.Cancellation{Table: &started.cancels},
 	})
 	if response.Epoch = uint64(server.maps.GetMap().Epoch); response.Err != nil {
 		response.Err = &rpc.RemoteError{Message: response.Err.Error()}
 	}
-	if !cluster.transmit(server, process, request.Delay) {
+	if !cluster.transmit(server, process, started, len(response.Body)) {
 		return rpc.Response{}, false
 	}
 	if err := cluster.intercept(step{process: process, method: request.Method, isResponse: true}); err != nil {
@@ -234,13 +251,13 @@ func (cluster *cluster) waitUntilRunning(target *process) bool {
 }
 
 // transmit takes the time of one message, and reports whether it arrives.
-func (cluster *cluster) transmit(sender, receiver *process, maxBatchingDelay time.Duration) bool {
-	if !cluster.waitUntilRunning(sender) {
+func (cluster *cluster) transmit(sender, receiver *process, current *call, sizeBytes int) bool {
+	if !cluster.waitUntilRunning(sender) || !cluster.occupyLink(sender.node, receiver.node, current, sizeBytes) {
 		return false
 	}
 	cluster.mutex.Lock()
 	roundTrip := getRoundTrip(sender.node, receiver.node)
-	latency := roundTrip/2 + cluster.drawDurationLocked(roundTrip/8+maxBatchingDelay) + cluster.drawStallLocked()
+	latency := roundTrip/2 + cluster.drawDurationLocked(roundTrip/8) + cluster.drawStallLocked()
 	isLost := cluster.random.Float64() < cluster.lossRate
 	if isLost {
 		cluster.lastLossAt = time.Now()
@@ -250,6 +267,28 @@ func (cluster *cluster) transmit(sender, receiver *process, maxBatchingDelay tim
 	cluster.waitUntil(func() bool { return !cluster.isCutLocked(sender.node, receiver.node) || sender.ctx.Err() != nil })
 	cluster.withLock(func() { isLost = isLost || cluster.isCutLocked(sender.node, receiver.node) })
 	return !isLost && cluster.waitUntilRunning(receiver)
+}
+
+// occupyLink takes the time that a message needs on a limited link, and reports false if its call was
+// canceled first. As in package rpc, that time does not expire the call.
+func (cluster *cluster) occupyLink(source, target *node, current *call, sizeBytes int) bool {
+	var bytesPerSecond int64
+	cluster.withLock(func() { bytesPerSecond = cluster.linkBytesPerSecond })
+	if bytesPerSecond == 0 || source.region == target.region {
+		return true
+	}
+	if current.timer.Stop() {
+		defer current.timer.Reset(current.timeout)
+	}
+	for ; sizeBytes > 0 && !current.isCanceled.Load(); sizeBytes -= frameBytes {
+		cluster.mutex.Lock()
+		idleAt, sentBytes := &cluster.linkIdleAt[source.region][target.region], int64(min(sizeBytes, frameBytes))
+		delay := max(time.Until(*idleAt), 0) + time.Duration(sentBytes*int64(time.Second)/bytesPerSecond)
+		*idleAt, cluster.crossRegionBytes = time.Now().Add(delay), cluster.crossRegionBytes+sentBytes
+		cluster.mutex.Unlock()
+		time.Sleep(delay)
+	}
+	return sizeBytes <= 0
 }
 
 // startMonitorLocked starts the failure detector for a peer that cannot answer. As in package rpc,

@@ -53,8 +53,6 @@ func Broadcast[Request, Response any](ctx context.Context, view View, method wir
 		if options.WaitsUntilDown {
 			ticker.Stop() // The transport fails the calls to a node that is down.
 		}
-		ctx, cancel := context.WithTimeout(ctx, options.Timeout)
-		defer cancel()
 		for len(pending) > 0 {
 			for _, reply := range awaitReplies(ctx, view, replies, ticker.C, pending) {
 				index := slices.Index(pending, reply.Node)

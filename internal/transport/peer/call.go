@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -16,8 +17,7 @@ import (
 type Options struct {
 	Class       rpc.Class
 	Timeout     time.Duration
-	Delay       time.Duration // See rpc.Request, for HandlerTime too.
-	HandlerTime time.Duration
+	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
 }
@@ -27,6 +27,7 @@ type Origin struct {
 	Name  string
 	Epoch clustermap.Epoch
 	Class rpc.Class
+	rpc.Cancellation
 }
 
 // handler serves one method: from another node through serve, and from this node through function.
@@ -58,29 +59,26 @@ func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]
 	if err := network.maps.CatchUp(ctx, request.Peer, epoch); err != nil {
 		return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
 	}
-	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class}, request.Body)
+	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class, Cancellation: request.Cancellation}, request.Body)
 	if err != nil {
 		return nil, err
 	}
-	return appendMessage(request.BorrowBuffer(), response), nil
+	return encodeMessage(response), nil
 }
 
 // Start calls a method on node, which may be this node, and passes the outcome to done exactly
-// once. Neither Start nor done may block. The request must not change afterwards.
+// once. Neither Start nor done may block. The request must not change afterwards. cancel ends the
+// call with context.Canceled, unless it has ended.
 func Start[Request, Response any](view View, node clustermap.NodeIndex, method wire.Method[Request, Response],
 	request *Request, options Options, done func(*Response, error),
-) {
-	network, name := view.network, view.Nodes[node].Name
+) (cancel func()) {
 	if node == view.Self {
-		function := network.handlers[method].function.(func(context.Context, Origin, *Request) (*Response, error))
-		go func() {
-			done(function(network.ctx, Origin{Name: name, Epoch: view.Epoch, Class: options.Class}, request))
-		}()
-		return
+		return startLocally(view, method, request, options, done)
 	}
-	network.caller.Send(rpc.Request{
+	network, name := view.network, view.Nodes[node].Name
+	return network.caller.Send(rpc.Request{
 		Peer: name, Method: uint8(method), Class: options.Class, Epoch: uint64(view.Epoch),
-		Timeout: options.Timeout, Delay: options.Delay, HandlerTime: options.HandlerTime, Body: appendMessage(nil, request),
+		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Body: encodeMessage(request),
 	}, func(response rpc.Response) {
 		if response.Err != nil {
 			done(nil, fmt.Errorf("call node=%s: %w", name, response.Err))
@@ -92,6 +90,29 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 		}
 		done(decodeMessage[Response](response.Body))
 	})
+}
+
+// startLocally runs the handler without encoding, under the same timeout and cancellation as a remote one.
+func startLocally[Request, Response any](view View, method wire.Method[Request, Response],
+	request *Request, options Options, done func(*Response, error),
+) (cancel func()) {
+	origin := Origin{Name: view.Nodes[view.Self].Name, Epoch: view.Epoch, Class: options.Class, Cancellation: rpc.Cancellation{Table: &rpc.CancelTable{}}}
+	var hasEnded atomic.Bool
+	end := func(response *Response, err error) {
+		if !hasEnded.Swap(true) {
+			done(response, err)
+		}
+	}
+	timer := time.AfterFunc(options.Timeout, func() { end(nil, fmt.Errorf("call node=%s: %w", origin.Name, rpc.ErrTimeout)) })
+	function := view.network.handlers[method].function.(func(context.Context, Origin, *Request) (*Response, error))
+	go func() {
+		defer timer.Stop()
+		end(function(view.network.ctx, origin, request))
+	}()
+	return func() {
+		end(nil, context.Canceled)
+		origin.Table.Cancel(origin.CallID)
+	}
 }
 
 // Notify calls a method whose outcome does not matter.
@@ -109,8 +130,8 @@ func Call[Request, Response any](ctx context.Context, view View, node clustermap
 	return response, err
 }
 
-func appendMessage(buffer []byte, message any) []byte {
-	body, err := message.(msgp.Marshaler).MarshalMsg(buffer)
+func encodeMessage(message any) []byte {
+	body, err := message.(msgp.Marshaler).MarshalMsg(nil)
 	if err != nil {
 		panic(fmt.Sprintf("encode message: type=%T: %v", message, err))
 	}

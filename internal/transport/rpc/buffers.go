@@ -34,17 +34,3 @@ func (pool *bufferPool) put(buffer []byte) {
 		pool.large.Put((*[largeBufferBytes]byte)(buffer[:largeBufferBytes]))
 	}
 }
-
-// bufferLoan records the buffer that a handler has borrowed for its response.
-type bufferLoan struct {
-	pool   *bufferPool
-	buffer []byte
-}
-
-// end takes the buffer back, unless the send queue refers to the response instead of copying it.
-func (loan *bufferLoan) end(response []byte) {
-	if len(response) <= maxSmallBytes || len(response) > smallBufferBytes {
-		loan.pool.put(loan.buffer)
-	}
-	loan.buffer = nil
-}

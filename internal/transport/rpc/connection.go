@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"crypto/tls"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // session is an authenticated TLS connection and the socket below it.
@@ -16,8 +18,8 @@ type session struct {
 // receiver consumes the input of a connection, on its reading goroutine.
 type receiver interface {
 	handleMessage(incoming message) error
-	// handleProgress reports that part of a large message has arrived.
-	handleProgress()
+	// handleProgress reports that part of a large message has arrived, transferTime after the previous part.
+	handleProgress(transferTime time.Duration)
 }
 
 // connection sends and receives messages. It queues them until a session is attached.
@@ -26,10 +28,9 @@ type receiver interface {
 // and starts a goroutine only if the socket is full or the queue is still not empty.
 type connection struct {
 	transport *Transport
-	// flushAt is the instant by which the queue must be sent, or 0 if no frame is delayed.
-	flushAt   atomic.Int64
-	isDelayed bool        // listed in transport.delayed, and guarded by its mutex
 	isClosed  atomic.Bool // set under mutex
+	// progressAt is when the latest part of an incomplete large message arrived, or 0. Only the reading goroutine uses it.
+	progressAt instant
 
 	mutex      sync.Mutex // never held during a system call that moves bytes
 	session    *session   // set once
@@ -63,21 +64,19 @@ func (connection *connection) enqueueControl(control header) {
 	_ = connection.enqueueMessage(&message{header: control})
 }
 
-func (connection *connection) cancel(callID uint64) {
+// dropMessage discards the unsent part of a large message.
+func (connection *connection) dropMessage(callID uint64) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	connection.queue.cancel(callID)
 }
 
-// scheduleFlush sends a message that was just enqueued, by deadline if that is not 0. isBurst predicts that more will follow as
-// soon as other runnable goroutines have run.
-func (connection *connection) scheduleFlush(outgoing *message, deadline instant, isBurst bool) {
-	switch {
-	case deadline > 0 && len(outgoing.body) <= maxSmallBytes:
-		connection.transport.delayed.add(connection, deadline)
-	case isBurst:
+// scheduleFlush sends what was just enqueued. isBurst predicts that more will follow as soon as the other
+// runnable goroutines have run, and then they all share one write.
+func (connection *connection) scheduleFlush(isBurst bool) {
+	if isBurst {
 		connection.flushAfterYield()
-	default:
+	} else {
 		connection.flush()
 	}
 }
@@ -163,7 +162,6 @@ func (connection *connection) writeRemainder(batch, remainder []byte) {
 // encryptBatch reads the senders' bodies under the mutex, so none is read after cancel or close.
 func (connection *connection) encryptBatch() []byte {
 	connection.mutex.Lock()
-	connection.flushAt.Store(0) // every delayed frame is small, and so leaves with this batch
 	err := connection.queue.writeBatch(connection.session.tls)
 	connection.mutex.Unlock()
 	if err != nil {
@@ -203,14 +201,24 @@ func (connection *connection) decodeAvailable(input *decoder, target receiver) e
 			return readErr
 		}
 		incoming, isComplete, err := input.advance(byteCount)
+		connection.reportProgress(input.isReadingLargeMessage(), target)
 		if isComplete {
 			err = target.handleMessage(incoming)
-		} else if input.isReadingLargeMessage() {
-			target.handleProgress()
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return ErrClosed
+}
+
+func (connection *connection) reportProgress(isIncomplete bool, target receiver) {
+	if !isIncomplete && connection.progressAt == 0 {
+		return
+	}
+	now := connection.transport.readClock()
+	target.handleProgress(now - cmp.Or(connection.progressAt, now))
+	if connection.progressAt = 0; isIncomplete {
+		connection.progressAt = now
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // handshakeGracePeriod is how long a handshake continues after its dial was given up. Both sides have
@@ -98,18 +99,18 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 		cancel()
 		return nil, ErrClosed
 	}
-	peer.connections[class] = opened
-	opened.startSilenceLocked(now, getHandshakeAllowance(peer.getRoundTrip(), route.IsCrossRegion))
+	peer.connections[class], peer.isCrossRegion = opened, route.IsCrossRegion
+	opened.startResponseTimerLocked(now, health.GetHandshakeAllowance(peer.getRoundTrip(), route.IsCrossRegion))
 	return opened, nil
 }
 
 // installSession attaches established to target. If target is nil or was given up, the session becomes
-// the interactive connection, unless there is one that is not overdue.
+// the interactive connection, unless there is one that has not timed out.
 func (peer *peer) installSession(target *outbound, established *session, roundTrip time.Duration) {
 	now := peer.transport.readClock()
 	peer.mutex.Lock()
 	if (target == nil || peer.connections[target.class] != target) && peer.needsConnectionLocked() {
-		peer.removeOverdueLocked()
+		peer.removeTimedOutLocked()
 		target = newOutbound(peer, ClassInteractive, now)
 		peer.connections[ClassInteractive] = target
 	}

@@ -38,7 +38,7 @@ const (
 	frameResponse               // the message is the body
 	frameError                  // the message is the text of the error
 	framePing                   // asks for a framePong
-	framePong                   // with timestamp 0, it is unsolicited and reports progress on a large request
+	framePong                   // with a timestamp of -T, it is unsolicited: large requests have been arriving for T more
 	frameContinuation           // the next payload of an incomplete message
 	frameAbort                  // discards an incomplete message
 )

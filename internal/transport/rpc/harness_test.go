@@ -79,7 +79,7 @@ func (cluster *testCluster) startTransport(name string, options Options) *Transp
 }
 
 func echoBody(_ context.Context, request Incoming) ([]byte, error) {
-	return append(request.BorrowBuffer(), request.Body...), nil
+	return request.Body, nil
 }
 
 func callServer(client *Transport, body []byte) Response {

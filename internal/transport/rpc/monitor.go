@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 const (
@@ -15,19 +17,19 @@ const (
 	sweepInterval = time.Second
 	// timerSlack is the lateness of a timer in a process that is running normally.
 	timerSlack = 2 * time.Millisecond
-	// keepAliveInterval is the silence after which a kept connection without calls is pinged. It exceeds
+	// keepAliveInterval is the time without input after which a persistent connection without calls is pinged. It exceeds
 	// the usual gap between two rounds of repair, whose calls make the ping unnecessary.
 	keepAliveInterval = time.Minute
-	// idleTimeout closes an unused connection that is not kept. It is long, because a gateway calls
+	// idleTimeout closes an unused connection that is not persistent. It is long, because a gateway calls
 	// each of hundreds of owners only now and then, and a handshake costs as much as a dozen calls.
 	idleTimeout = 10 * time.Minute
-	// unusedPeerTimeout ends the probes of a peer that is down and not kept.
+	// unusedPeerTimeout ends the probes of a peer that is down and not persistent.
 	unusedPeerTimeout = time.Minute
 )
 
 var (
-	errIdle   = errors.New("connection was idle")
-	errSilent = fmt.Errorf("no answer for %v", downSilence)
+	errIdle            = errors.New("connection was idle")
+	errResponseTimeout = fmt.Errorf("no answer for %v", health.DownTimeout)
 )
 
 // monitor does all timed work of the client side, on one timer: timeouts, pings, health and probes.
@@ -35,8 +37,9 @@ type monitor struct {
 	alarm *alarm
 	// pauseTotal sums the lateness of the timer: the time for which the process was stopped or starved.
 	pauseTotal atomic.Int64
-	// congestion is the average of updateCongestion. Each sweep halves it, since pongs can be rare.
-	congestion atomic.Int64
+	// Each is a health.QueueDelay, which every sweep halves, since pongs can be rare. A full link between
+	// regions must not delay the failover from a local peer.
+	localQueueDelay, crossRegionQueueDelay atomic.Int64
 }
 
 func (monitor *monitor) getPauseTotal() time.Duration {
@@ -62,7 +65,8 @@ func (monitor *monitor) run(ctx context.Context, transport *Transport) {
 		isSweep := now >= nextSweepAt
 		if isSweep {
 			nextSweepAt = roundUp(now+1, sweepInterval)
-			monitor.congestion.Store(monitor.congestion.Load() / 2)
+			monitor.localQueueDelay.Store(monitor.localQueueDelay.Load() / 2)
+			monitor.crossRegionQueueDelay.Store(monitor.crossRegionQueueDelay.Load() / 2)
 		}
 		nextCheckAt = nextSweepAt
 		for _, known := range transport.listPeers() {
@@ -88,7 +92,7 @@ func (peer *peer) checkHealth(isSweep bool) {
 	state := inspection{now: peer.transport.readClock(), nextCheckAt: never}
 	for class := range peer.connections {
 		// Read again for each class, because a failure of one connection can remove both.
-		if open := peer.connections[class]; open != nil && open != peer.overdue {
+		if open := peer.connections[class]; open != nil && open != peer.timedOut {
 			open.checkLocked(&state, isSweep)
 		}
 	}
@@ -97,7 +101,7 @@ func (peer *peer) checkHealth(isSweep bool) {
 	}
 	peer.checkAt.Store(int64(state.nextCheckAt))
 	if isSweep {
-		peer.openIfKeptLocked(state.now)
+		peer.openIfPersistentLocked(state.now)
 	}
 	peer.mutex.Unlock()
 	for _, open := range state.unflushed {
@@ -109,8 +113,8 @@ func (peer *peer) checkHealth(isSweep bool) {
 }
 
 func (peer *peer) checkProbeLocked(state *inspection) {
-	if !peer.isKept && state.now-instant(peer.neededAt.Load()) >= unusedPeerTimeout {
-		peer.removeOverdueLocked()
+	if !peer.isPersistent && state.now-instant(peer.neededAt.Load()) >= unusedPeerTimeout {
+		peer.removeTimedOutLocked()
 		peer.setHealthLocked(HealthResponsive) // as if never contacted
 		return
 	}
@@ -124,12 +128,12 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 	pingAt := target.expireCallsLocked(state)
 	if isSweep && len(target.calls) == 0 && !target.isAwaitingAnswer {
 		target.calls = nil // a map never shrinks
-		isKept := target.peer.isKept && target.class == ClassInteractive
-		if !isKept && state.now-target.usedAt >= idleTimeout {
+		isPersistent := target.peer.isPersistent && target.class == ClassInteractive
+		if !isPersistent && state.now-target.usedAt >= idleTimeout {
 			target.removeLocked(errIdle, nil)
 			return
 		}
-		if isKept && state.now-target.heardAt >= keepAliveInterval {
+		if isPersistent && state.now-target.lastReceivedAt >= keepAliveInterval {
 			pingAt = state.now
 		}
 	}
@@ -138,7 +142,7 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 		state.unflushed[target.class] = target
 	}
 	if target.isAwaitingAnswer {
-		target.checkSilenceLocked(state)
+		target.checkResponseTimeoutLocked(state)
 	} else {
 		state.nextCheckAt = min(state.nextCheckAt, pingAt)
 	}
@@ -148,41 +152,41 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 func (target *outbound) expireCallsLocked(state *inspection) (pingAt instant) {
 	pingAt, roundTrip := never, target.peer.getRoundTrip()
 	for callID, pending := range target.calls {
-		if pending.deadline > state.now {
-			state.nextCheckAt = min(state.nextCheckAt, pending.deadline)
-			pingAt = min(pingAt, getPingDeadline(pending.dueAt, target.heardAt, roundTrip))
+		if deadline := target.getDeadlineLocked(pending); deadline > state.now {
+			state.nextCheckAt = min(state.nextCheckAt, deadline)
+			pingAt = min(pingAt, health.GetPingDeadline(pending.dueAt, target.lastReceivedAt, roundTrip))
 			continue
 		}
 		delete(target.calls, callID)
 		if pending.isLarge {
-			target.cancel(callID)
+			target.dropMessage(callID)
 			state.unflushed[target.class] = target
 		}
-		if target.heardAt <= pending.sentAt {
+		if target.lastReceivedAt <= pending.sentAt {
 			pingAt = state.now // otherwise calls with very short timeouts would never reveal a silent peer
 		}
 		state.failures = append(state.failures, failure{pending.done, fmt.Errorf("%w: peer=%q method=%d timeout=%v",
-			ErrTimeout, target.peer.name, pending.method, pending.deadline-pending.sentAt)})
+			ErrTimeout, target.peer.name, pending.method, pending.timeout)})
 	}
 	return pingAt
 }
 
-func (target *outbound) checkSilenceLocked(state *inspection) {
+func (target *outbound) checkResponseTimeoutLocked(state *inspection) {
 	peer := target.peer
-	health, untilNextCheck := classifySilence(target.measureSilenceLocked(state.now), peer.getRoundTrip())
-	isOtherConnectionAlive := peer.heardAt > target.askedAt
+	verdict, untilNextCheck := health.ClassifyWait(target.measureResponseWaitLocked(state.now), peer.getRoundTrip())
+	isOtherConnectionAlive := peer.lastReceivedAt > target.askedAt
 	switch {
-	case health <= peer.getHealth() && health != HealthDown:
+	case verdict <= peer.getHealth() && verdict != HealthDown:
 	case target.session != nil && target.session.socket.hasUnreadInput():
 		untilNextCheck = checkPeriod // the answer has arrived, and this process is the slow one
-	case health == HealthDown && isOtherConnectionAlive:
-		state.failures = target.removeLocked(newPeerDownError(peer.name, errSilent), state.failures)
+	case verdict == HealthDown && isOtherConnectionAlive:
+		state.failures = target.removeLocked(newPeerDownError(peer.name, errResponseTimeout), state.failures)
 		return
-	case health == HealthDown:
-		peer.markSilentLocked(state)
+	case verdict == HealthDown:
+		peer.markTimedOutLocked(state)
 		return
 	case !isOtherConnectionAlive:
-		peer.setHealthLocked(health)
+		peer.setHealthLocked(verdict)
 	}
 	state.nextCheckAt = min(state.nextCheckAt, state.now+untilNextCheck)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 const (
@@ -14,12 +16,14 @@ const (
 )
 
 type call struct {
-	done     func(Response)
-	method   uint8
-	isLarge  bool
-	sentAt   instant
-	dueAt    instant // sentAt plus the request's delay and handler time
-	deadline instant
+	done    func(Response)
+	method  uint8
+	isLarge bool
+	sentAt  instant
+	dueAt   instant // sentAt plus the request's handler time
+	timeout time.Duration
+	// priorTransferTime is the connection's transferTime at sentAt.
+	priorTransferTime time.Duration
 }
 
 // failure is a call that has ended with an error. Its callback runs after the peer's mutex is released.
@@ -41,21 +45,23 @@ type outbound struct {
 	class      Class
 	cancelDial context.CancelFunc
 
-	calls      map[uint64]call
-	lastCallID uint64
-	usedAt     instant // start of the latest call
-	heardAt    instant
+	calls          map[uint64]call
+	lastCallID     uint64
+	usedAt         instant // start of the latest call
+	lastReceivedAt instant
+	// transferTime sums the time during which a large message was under way, in either direction.
+	transferTime time.Duration
 
 	// The state of an unanswered ping or handshake.
 	isAwaitingAnswer bool
 	askedAt          instant
-	silentSince      instant       // askedAt plus the pauses of this process
-	allowance        time.Duration // the part of the silence that a healthy peer needs too
-	countedPauses    time.Duration // the monitor's total at the last adjustment of silentSince
+	waitingSince     instant       // askedAt plus the pauses of this process
+	allowance        time.Duration // the part of the wait that a healthy peer needs too
+	countedPauses    time.Duration // the monitor's total at the last adjustment of waitingSince
 }
 
 func newOutbound(owner *peer, class Class, now instant) *outbound {
-	return &outbound{connection: newConnection(owner.transport), peer: owner, class: class, usedAt: now, heardAt: now}
+	return &outbound{connection: newConnection(owner.transport), peer: owner, class: class, usedAt: now, lastReceivedAt: now}
 }
 
 func (target *outbound) run() {
@@ -65,7 +71,7 @@ func (target *outbound) run() {
 }
 
 // addCallLocked enqueues request, and reports whether it is part of a burst.
-func (target *outbound) addCallLocked(request *message, timeout, delay time.Duration, done func(Response), now instant) (isBurst bool, err error) {
+func (target *outbound) addCallLocked(request *message, timeout, handlerTime time.Duration, done func(Response), now instant) (isBurst bool, err error) {
 	if len(target.calls) >= maxCallCount {
 		return false, fmt.Errorf("%w: callCount=%d", ErrQueueFull, len(target.calls))
 	}
@@ -80,11 +86,16 @@ func (target *outbound) addCallLocked(request *message, timeout, delay time.Dura
 	isBurst = len(target.calls) > 0 && now-target.usedAt < burstInterval
 	added := call{
 		done: done, method: request.method, isLarge: len(request.body) > maxSmallBytes,
-		sentAt: now, dueAt: now + delay, deadline: now + min(timeout, never/2),
+		sentAt: now, dueAt: now + handlerTime, timeout: min(timeout, never/2), priorTransferTime: target.transferTime,
 	}
 	target.calls[request.callID], target.usedAt = added, now
-	target.peer.scheduleCheckLocked(min(added.deadline, getPingDeadline(added.dueAt, now, target.peer.getRoundTrip())))
+	target.peer.scheduleCheckLocked(min(target.getDeadlineLocked(added), health.GetPingDeadline(added.dueAt, now, target.peer.getRoundTrip())))
 	return isBurst, nil
+}
+
+// getDeadlineLocked returns the instant at which a call expires, unless large messages move before then.
+func (target *outbound) getDeadlineLocked(pending call) instant {
+	return pending.sentAt + pending.timeout + target.transferTime - pending.priorTransferTime
 }
 
 func (target *outbound) handleMessage(incoming message) error {
@@ -122,9 +133,11 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if pingSentAt > 0 {
-		congestion := &target.transport.monitor.congestion
-		congestion.Store(int64(updateCongestion(time.Duration(congestion.Load()), now-pingSentAt-peer.getRoundTrip())))
-		peer.roundTrip.Store(int64(updateRoundTrip(peer.getRoundTrip(), now-pingSentAt)))
+		queueDelay := peer.getQueueDelayLocked()
+		queueDelay.Store(int64(health.QueueDelay(queueDelay.Load()).AddSample(now - pingSentAt - peer.getRoundTrip())))
+		peer.roundTrip.Store(int64(health.UpdateRoundTrip(peer.getRoundTrip(), now-pingSentAt)))
+	} else {
+		target.transferTime -= pingSentAt
 	}
 	if peer.incarnation != 0 && peer.incarnation != incarnation {
 		peer.isRecoveryDue = true
@@ -133,16 +146,17 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) {
 	target.recordAnswerLocked(now)
 }
 
-func (target *outbound) handleProgress() {
+func (target *outbound) handleProgress(transferTime time.Duration) {
 	now := target.transport.readClock()
 	target.peer.mutex.Lock()
 	defer target.peer.mutex.Unlock()
+	target.transferTime += transferTime
 	target.recordAnswerLocked(now)
 }
 
 func (target *outbound) recordAnswerLocked(now instant) {
 	if target.peer.connections[target.class] == target {
-		target.heardAt, target.isAwaitingAnswer = now, false
+		target.lastReceivedAt, target.isAwaitingAnswer = now, false
 		target.peer.markResponsiveLocked(now)
 	}
 }
@@ -175,20 +189,20 @@ func (target *outbound) removeLocked(cause error, failures []failure) []failure 
 
 func (target *outbound) enqueuePingLocked(now instant) {
 	target.enqueueControl(header{frameType: framePing, callID: uint64(now)})
-	target.startSilenceLocked(now, 0)
+	target.startResponseTimerLocked(now, 0)
 }
 
-func (target *outbound) startSilenceLocked(now instant, allowance time.Duration) {
-	target.isAwaitingAnswer, target.askedAt, target.silentSince, target.allowance = true, now, now, allowance
+func (target *outbound) startResponseTimerLocked(now instant, allowance time.Duration) {
+	target.isAwaitingAnswer, target.askedAt, target.waitingSince, target.allowance = true, now, now, allowance
 	target.countedPauses = target.transport.monitor.getPauseTotal()
-	_, untilNextCheck := classifySilence(-allowance, target.peer.getRoundTrip())
+	_, untilNextCheck := health.ClassifyWait(-allowance, target.peer.getRoundTrip())
 	target.peer.scheduleCheckLocked(now + untilNextCheck)
 }
 
-// measureSilenceLocked returns for how long this process has been running without an answer.
-func (target *outbound) measureSilenceLocked(now instant) time.Duration {
+// measureResponseWaitLocked returns for how long this process has been running without an answer.
+func (target *outbound) measureResponseWaitLocked(now instant) time.Duration {
 	pauseTotal := target.transport.monitor.getPauseTotal()
-	target.silentSince = min(target.silentSince+pauseTotal-target.countedPauses, now)
+	target.waitingSince = min(target.waitingSince+pauseTotal-target.countedPauses, now)
 	target.countedPauses = pauseTotal
-	return now - target.silentSince - target.allowance - congestionFactor*time.Duration(target.transport.monitor.congestion.Load())
+	return now - target.waitingSince - target.allowance - health.QueueDelay(target.peer.getQueueDelayLocked().Load()).GetAllowance()
 }

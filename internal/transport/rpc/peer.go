@@ -21,27 +21,36 @@ type peer struct {
 
 	// neededAt is the instant of the latest call or health query while the peer was down.
 	neededAt atomic.Int64
-	// answerDueAt is the instant until which probes wait for a handshake in progress or for the overdue
+	// answerDueAt is the instant until which probes wait for a handshake in progress or for the timed-out
 	// connection, or 0 if there is neither.
 	answerDueAt atomic.Int64
 
-	mutex         sync.Mutex
-	connections   [classCount]*outbound // while the peer is down, at most the interactive one
-	overdue       *outbound             // the connection that has been silent since the peer went down, if any
-	isKept        bool
-	isClosed      bool
-	heardAt       instant // on either connection
-	incarnation   uint64  // 0 until the first pong
-	isRecoveryDue bool    // the next answer triggers Options.OnRecovery
-	downErr       error   // for calls while the peer is down
-	acceptedAt    instant // of the latest inbound connection, or 0
-	nextProbeAt   instant
-	probeCount    int
+	mutex          sync.Mutex
+	connections    [classCount]*outbound // while the peer is down, at most the interactive one
+	timedOut       *outbound             // the connection that has received nothing since the peer went down, if any
+	isPersistent   bool
+	isCrossRegion  bool // as of the latest dial
+	isClosed       bool
+	lastReceivedAt instant // on either connection
+	incarnation    uint64  // 0 until the first pong
+	isRecoveryDue  bool    // the next answer triggers Options.OnRecovery
+	downErr        error   // for calls while the peer is down
+	acceptedAt     instant // of the latest inbound connection, or 0
+	nextProbeAt    instant
+	probeCount     int
 }
 
 func newPeerDownError(peerName string, cause error) error {
 	// The cause is text only: an io.EOF or a timeout of the connection is not one of the call.
 	return fmt.Errorf("%w: peer=%q: %s", ErrPeerDown, peerName, cause.Error())
+}
+
+// getQueueDelayLocked returns the health.QueueDelay that this peer shares with the others at its distance.
+func (peer *peer) getQueueDelayLocked() *atomic.Int64 {
+	if peer.isCrossRegion {
+		return &peer.transport.monitor.crossRegionQueueDelay
+	}
+	return &peer.transport.monitor.localQueueDelay
 }
 
 func (peer *peer) getHealth() Health { return Health(peer.health.Load()) }
@@ -56,24 +65,26 @@ func (peer *peer) lowerRoundTripLocked(upperBound time.Duration) {
 }
 
 // startCall returns an error only if done will never run.
-func (peer *peer) startCall(request *Request, done func(Response)) error {
+func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(), err error) {
 	outgoing := message{
 		header{frameType: frameRequest, method: request.Method, class: request.Class, epoch: request.Epoch},
 		request.Body,
 	}
-	now, tick, isBurst := peer.transport.readClock(), getTick(request.Delay), false
+	now, isBurst := peer.transport.readClock(), false
 	peer.mutex.Lock()
 	target, err := peer.getConnectionLocked(request.Class, now)
 	if err == nil {
-		if isBurst, err = target.addCallLocked(&outgoing, request.Timeout, tick+request.HandlerTime, done, now); err != nil {
+		if isBurst, err = target.addCallLocked(&outgoing, request.Timeout, request.HandlerTime, done, now); err != nil {
 			err = fmt.Errorf("send request: peer=%q method=%d: %w", peer.name, request.Method, err)
 		}
 	}
 	peer.mutex.Unlock()
-	if err == nil {
-		target.scheduleFlush(&outgoing, getFlushDeadline(now, tick), isBurst)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	target.scheduleFlush(isBurst)
+	callID := outgoing.callID
+	return func() { target.cancelCall(callID) }, nil
 }
 
 func (peer *peer) getConnectionLocked(class Class, now instant) (*outbound, error) {
@@ -89,15 +100,15 @@ func (peer *peer) getConnectionLocked(class Class, now instant) (*outbound, erro
 	return peer.openLocked(class, now)
 }
 
-func (peer *peer) setKept(isKept bool) {
+func (peer *peer) setPersistent(isPersistent bool) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.isKept = isKept
-	peer.openIfKeptLocked(peer.transport.readClock())
+	peer.isPersistent = isPersistent
+	peer.openIfPersistentLocked(peer.transport.readClock())
 }
 
-func (peer *peer) openIfKeptLocked(now instant) {
-	if peer.isKept {
+func (peer *peer) openIfPersistentLocked(now instant) {
+	if peer.isPersistent {
 		// After an error, the next probe or sweep tries again.
 		_, _ = peer.getConnectionLocked(ClassInteractive, now)
 	}
@@ -111,10 +122,10 @@ func (peer *peer) scheduleCheckLocked(deadline instant) {
 }
 
 func (peer *peer) markResponsiveLocked(now instant) {
-	peer.heardAt = now
+	peer.lastReceivedAt = now
 	if peer.getHealth() != HealthResponsive {
 		peer.setHealthLocked(HealthResponsive)
-		peer.overdue = nil
+		peer.timedOut = nil
 		peer.answerDueAt.Store(0)
 	}
 	if peer.isRecoveryDue {
@@ -132,18 +143,18 @@ func (peer *peer) markResponsiveLocked(now instant) {
 	peer.checkAt.Store(int64(never))
 }
 
-func (peer *peer) setHealthLocked(health Health) {
-	if previous := Health(peer.health.Swap(uint32(health))); previous != health {
-		peer.transport.metrics.healthChanges.WithLabelValues(health.String()).Inc()
+func (peer *peer) setHealthLocked(state Health) {
+	if previous := Health(peer.health.Swap(uint32(state))); previous != state {
+		peer.transport.metrics.healthChanges.WithLabelValues(state.String()).Inc()
 	}
-	peer.isRecoveryDue = peer.isRecoveryDue || health >= HealthUnresponsive
+	peer.isRecoveryDue = peer.isRecoveryDue || state >= HealthUnresponsive
 }
 
 // markDownLocked closes both connections and appends their calls to failures.
 func (peer *peer) markDownLocked(cause error, failures []failure) []failure {
 	now := peer.transport.readClock()
 	peer.downErr = newPeerDownError(peer.name, cause)
-	if !errors.Is(cause, errSilent) {
+	if !errors.Is(cause, errResponseTimeout) {
 		peer.answerDueAt.Store(0)
 	}
 	if peer.getHealth() != HealthDown {

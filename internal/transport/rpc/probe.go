@@ -16,59 +16,59 @@ const (
 	// slowProbeInterval applies instead while the peer's machine answers and its process does not. That
 	// process is paused or overloaded, unless a proxy answers for it, and a handshake adds to its load.
 	slowProbeInterval = 3 * time.Second
-	// rejectedProbeInterval follows a probe that a kept peer in another region rejected. Its process is
+	// rejectedProbeInterval follows a probe that a persistent peer in another region rejected. Its process is
 	// gone, and the next one will dial first. Each probe costs a ClientHello of 1.5 KB if a proxy accepts it.
 	rejectedProbeInterval = 8 * probeInterval
 	// probeSpreadPerPeer, times the number of known peers, is the most by which the next probe of a
-	// local peer that is not kept is put off. Every gateway of a region probes a restarted node, and
+	// local peer that is not persistent is put off. Every gateway of a region probes a restarted node, and
 	// hundreds of handshakes at once time each other out indefinitely (journal/scale.md).
 	probeSpreadPerPeer = 20 * time.Millisecond
 	// maxTotalProbeCount bounds the probes of a process, and beyond maxOverlappingProbeCount each peer
-	// gets one, or none if its machine still answers on the overdue connection. Without that,
+	// gets one, or none if its machine still answers on the timed-out connection. Without that,
 	// the handshakes of a large cluster that starts at once time each other out.
 	maxTotalProbeCount       = 32
 	maxOverlappingProbeCount = 8
 )
 
-// markSilentLocked marks the peer down, and appends its calls to failures. The interactive connection
-// stays open as overdue: a peer that was only slow or paused recovers on it, without a handshake.
-func (peer *peer) markSilentLocked(state *inspection) {
-	kept := peer.connections[ClassInteractive]
-	hasSession := kept != nil && kept.session != nil
-	if peer.answerDueAt.Load() != 0 || hasSession && kept.session.socket.isOutputAcknowledged() {
+// markTimedOutLocked marks the peer down, and appends its calls to failures. The interactive connection
+// stays open as peer.timedOut: a peer that was only slow or paused recovers on it, without a handshake.
+func (peer *peer) markTimedOutLocked(state *inspection) {
+	interactive := peer.connections[ClassInteractive]
+	hasSession := interactive != nil && interactive.session != nil
+	if peer.answerDueAt.Load() != 0 || hasSession && interactive.session.socket.isOutputAcknowledged() {
 		peer.answerDueAt.Store(int64(state.now + slowProbeInterval))
 	}
 	if !hasSession {
-		state.failures = peer.markDownLocked(errSilent, state.failures)
+		state.failures = peer.markDownLocked(errResponseTimeout, state.failures)
 		return
 	}
 	peer.connections[ClassInteractive] = nil // hides it from markDownLocked
-	state.failures = peer.markDownLocked(errSilent, state.failures)
-	peer.connections[ClassInteractive], peer.overdue = kept, kept
-	for callID, pending := range kept.calls {
+	state.failures = peer.markDownLocked(errResponseTimeout, state.failures)
+	peer.connections[ClassInteractive], peer.timedOut = interactive, interactive
+	for callID, pending := range interactive.calls {
 		if pending.isLarge {
-			kept.cancel(callID)
+			interactive.dropMessage(callID)
 		}
 		state.failures = append(state.failures, failure{pending.done, peer.downErr})
 	}
-	kept.calls = nil
-	if !kept.isAwaitingAnswer {
-		kept.enqueuePingLocked(state.now)
+	interactive.calls = nil
+	if !interactive.isAwaitingAnswer {
+		interactive.enqueuePingLocked(state.now)
 	}
-	state.unflushed[ClassInteractive] = kept
+	state.unflushed[ClassInteractive] = interactive
 }
 
-// needsConnectionLocked reports whether the interactive connection is missing or overdue.
+// needsConnectionLocked reports whether the interactive connection is missing or has timed out.
 func (peer *peer) needsConnectionLocked() bool {
 	open := peer.connections[ClassInteractive]
-	return !peer.isClosed && (open == nil || open == peer.overdue)
+	return !peer.isClosed && (open == nil || open == peer.timedOut)
 }
 
-func (peer *peer) removeOverdueLocked() {
-	if peer.overdue != nil && peer.overdue == peer.connections[ClassInteractive] {
-		peer.overdue.removeLocked(errSilent, nil) // it has no calls
+func (peer *peer) removeTimedOutLocked() {
+	if peer.timedOut != nil && peer.timedOut == peer.connections[ClassInteractive] {
+		peer.timedOut.removeLocked(errResponseTimeout, nil) // it has no calls
 	}
-	peer.overdue = nil
+	peer.timedOut = nil
 }
 
 // probeIfDown dials at once, because the peer has just connected to this process.
@@ -87,7 +87,7 @@ func (peer *peer) startProbeLocked(now instant) {
 	// All peers share the ticks, so that one wake-up probes a whole region.
 	peer.nextProbeAt = roundUp(now+probeInterval/2, probeInterval)
 	route, ok := transport.options.Resolve(peer.name)
-	if !peer.isKept && !route.IsCrossRegion {
+	if !peer.isPersistent && !route.IsCrossRegion {
 		peer.nextProbeAt += rand.N(time.Duration(len(transport.listPeers()))*probeSpreadPerPeer + 1).Truncate(probeInterval)
 	}
 	if !ok || !peer.needsConnectionLocked() || now < instant(peer.answerDueAt.Load()) || peer.exceedsProbeLimitLocked(route) {
@@ -105,11 +105,11 @@ func (peer *peer) exceedsProbeLimitLocked(route Route) bool {
 		return true
 	case totalCount < maxOverlappingProbeCount:
 		return false
-	case peer.probeCount > 0 || peer.overdue != nil && peer.overdue.session.socket.isOutputAcknowledged():
+	case peer.probeCount > 0 || peer.timedOut != nil && peer.timedOut.session.socket.isOutputAcknowledged():
 		return true
 	}
 	// The probes of an unreachable region must not hold up those of the local part of the cell.
-	return totalCount >= maxTotalProbeCount && (route.IsCrossRegion || !peer.isKept)
+	return totalCount >= maxTotalProbeCount && (route.IsCrossRegion || !peer.isPersistent)
 }
 
 func (peer *peer) runProbe(route Route, startedAt instant) {
@@ -132,7 +132,7 @@ func (peer *peer) runProbe(route Route, startedAt instant) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.downErr = newPeerDownError(peer.name, err)
-	if peer.isKept && route.IsCrossRegion && (peer.acceptedAt == 0 || startedAt-peer.acceptedAt > rejectedProbeInterval) {
+	if peer.isPersistent && route.IsCrossRegion && (peer.acceptedAt == 0 || startedAt-peer.acceptedAt > rejectedProbeInterval) {
 		peer.nextProbeAt = roundUp(startedAt+rejectedProbeInterval/2, rejectedProbeInterval)
 	}
 }

@@ -96,7 +96,7 @@ func TestProbesAreLimitedWhileManyAreInProgress(t *testing.T) {
 		{maxTotalProbeCount, 0, true, false, false},
 	} {
 		client.probeCount.Store(testCase.totalCount)
-		probed := &peer{transport: client, probeCount: testCase.peerCount, isKept: testCase.isKept}
+		probed := &peer{transport: client, probeCount: testCase.peerCount, isPersistent: testCase.isKept}
 		if isSkipped := probed.exceedsProbeLimitLocked(Route{IsCrossRegion: testCase.isCrossRegion}); isSkipped != testCase.expectsSkip {
 			t.Errorf("%+v: isSkipped=%t", testCase, isSkipped)
 		}

@@ -1,7 +1,7 @@
 // Package rpc carries calls between the processes of a cluster, and detects which peers answer.
 //
 // A caller opens one mutually authenticated TLS 1.3 connection per peer and Class, and multiplexes
-// its calls on it. frame.go documents the wire format, and health.go the failure detector.
+// its calls on it. frame.go documents the wire format, and package health the failure detector.
 //
 // Invariants:
 //   - Send never blocks, and the callback of each call runs exactly once, with no lock held.
@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // MaxMessageBytes is the largest body of a request or a response.
@@ -63,12 +64,10 @@ type Request struct {
 	Class  Class
 	// Epoch is the caller's map epoch.
 	Epoch uint64
-	// Timeout is required.
+	// Timeout is required. Time during which the connection carries large messages does not count, so a
+	// call never expires because of a full link. A link that carries nothing makes the peer down instead.
 	Timeout time.Duration
-	// Delay is how long the request may wait to share a write with other frames. Zero sends at once.
-	// Responses never wait: those of requests that arrived together leave together anyway.
-	Delay time.Duration
-	// HandlerTime is how long the handler is expected to take. That much silence costs no ping.
+	// HandlerTime is how long the handler is expected to take. The peer is not pinged before then.
 	HandlerTime time.Duration
 	// Body must not be modified until the call has ended. It is never read afterwards.
 	Body []byte
@@ -92,18 +91,8 @@ type Incoming struct {
 	Epoch  uint64
 	// Body is owned by the handler.
 	Body []byte
-
-	loan *bufferLoan
-}
-
-// BorrowBuffer returns an empty buffer, or nil, to which the handler may append its response. It
-// must be called at most once, and nothing else may keep the buffer.
-func (incoming Incoming) BorrowBuffer() []byte {
-	if incoming.loan == nil {
-		return nil
-	}
-	incoming.loan.buffer = incoming.loan.pool.getSmall()
-	return incoming.loan.buffer
+	// Cancellation lets a long handler stop when its caller cancels.
+	Cancellation
 }
 
 // Handler answers a request. It may block, and ctx ends only at shutdown. The returned bytes must
@@ -115,50 +104,40 @@ type RemoteError struct{ Message string }
 
 func (err *RemoteError) Error() string { return err.Message }
 
-// Health is the failure detector's state for one peer. Larger is worse.
-type Health uint8
+// Health is the failure detector's state for one peer.
+type Health = health.State
 
+// The states of a peer.
 const (
-	// HealthResponsive is also the state of a peer that was never contacted.
-	HealthResponsive Health = iota
-	// HealthSuspect means that a ping has been unanswered for the round trip plus 10 ms. The
-	// ping is sent once a call has met silence for the round trip plus 20 ms.
-	HealthSuspect
-	// HealthUnresponsive means that the silence has lasted for the round trip plus 300 ms.
-	HealthUnresponsive
-	// HealthDown means that a dial failed, a connection broke, or the peer was silent for 3 s.
-	// Calls fail at once until it answers, or a background probe succeeds.
-	HealthDown
+	HealthResponsive   = health.Responsive
+	HealthSuspect      = health.Suspect
+	HealthUnresponsive = health.Unresponsive
+	HealthDown         = health.Down
 )
-
-// String returns the lower-case name of the state.
-func (health Health) String() string {
-	return [...]string{"responsive", "suspect", "unresponsive", "down"}[health]
-}
 
 // Caller is the client side of a transport.
 type Caller interface {
 	// Send starts a call and never blocks. done runs exactly once, possibly before Send returns,
-	// and must not block.
-	Send(request Request, done func(Response))
+	// and must not block. cancel ends the call with context.Canceled, unless it has ended.
+	Send(request Request, done func(Response)) (cancel func())
 	// GetHealth is cheap enough to poll.
 	GetHealth(peer string) Health
 	// GetRoundTrip estimates the minimum network round trip, or returns 0 if it is unknown.
 	GetRoundTrip(peer string) time.Duration
 }
 
-// Call sends request and waits for its response or for the end of ctx. In the latter case the call
-// continues until its timeout, so request.Body must stay unmodified.
+// Call sends request and waits for its response. It cancels the call if ctx ends first.
 func Call(ctx context.Context, caller Caller, request Request) Response {
 	if err := ctx.Err(); err != nil {
 		return Response{Err: err}
 	}
 	responses := make(chan Response, 1)
-	caller.Send(request, func(response Response) { responses <- response })
+	cancel := caller.Send(request, func(response Response) { responses <- response })
 	select {
 	case response := <-responses:
 		return response
 	case <-ctx.Done():
+		cancel()
 		return Response{Err: ctx.Err()}
 	}
 }

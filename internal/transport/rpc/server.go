@@ -80,10 +80,11 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 type inbound struct {
 	*connection
 	peerName       string
+	cancels        CancelTable
 	unstartedCount atomic.Int32 // requests whose worker has not run yet
 	// State of the reading goroutine.
 	isRegionKnown  bool
-	nextProgressAt instant // 0 until a large request starts to arrive
+	unreportedTime time.Duration // for which large requests have been arriving since the latest report
 }
 
 func (source *inbound) run() {
@@ -111,7 +112,11 @@ func (source *inbound) resolveRegion() {
 func (source *inbound) handleMessage(incoming message) error {
 	switch incoming.frameType {
 	case frameRequest:
-		source.nextProgressAt = 0
+		if incoming.method == methodCancel {
+			source.cancels.Cancel(incoming.callID)
+			source.dropMessage(incoming.callID)
+			return nil
+		}
 		source.unstartedCount.Add(1)
 		if !source.transport.workers.submitJob(job{source, incoming}) {
 			source.unstartedCount.Add(-1)
@@ -126,13 +131,10 @@ func (source *inbound) handleMessage(incoming message) error {
 	return nil
 }
 
-func (source *inbound) handleProgress() {
-	now := source.transport.readClock()
-	if source.nextProgressAt == 0 {
-		source.nextProgressAt = now + progressInterval
-	} else if now >= source.nextProgressAt {
-		source.nextProgressAt = now + progressInterval
-		source.sendPong(0)
+func (source *inbound) handleProgress(transferTime time.Duration) {
+	if source.unreportedTime += transferTime; source.unreportedTime >= progressInterval {
+		source.sendPong(uint64(-source.unreportedTime))
+		source.unreportedTime = 0
 	}
 }
 
@@ -141,13 +143,13 @@ func (source *inbound) sendPong(timestamp uint64) {
 	source.flush()
 }
 
-func (source *inbound) answerRequest(request message, loan *bufferLoan) {
+func (source *inbound) answerRequest(request message) {
 	source.unstartedCount.Add(-1)
 	transport := source.transport
 	body, err := transport.options.Handler(transport.handlerContext, Incoming{
-		Peer: source.peerName, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body, loan: loan,
+		Peer: source.peerName, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body,
+		Cancellation: Cancellation{Table: &source.cancels, CallID: request.callID},
 	})
-	defer loan.end(body)
 	if transport.networkContext.Err() != nil {
 		return // the caller sees a broken connection, not the handler's reaction to shutdown
 	}
@@ -170,5 +172,5 @@ func (source *inbound) sendResponse(request *header, body []byte, err error) {
 			return
 		}
 	}
-	source.scheduleFlush(&response, 0, source.unstartedCount.Load() > 0)
+	source.scheduleFlush(source.unstartedCount.Load() > 0)
 }

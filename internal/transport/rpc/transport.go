@@ -20,7 +20,6 @@ type Transport struct {
 	buffers     bufferPool
 	yielder     pollYielder
 	workers     workerPool
-	delayed     delayedFlusher
 	monitor     monitor
 
 	// networkContext ends before handlerContext, so that no handler's shutdown error is sent.
@@ -30,7 +29,7 @@ type Transport struct {
 
 	probeCount atomic.Int32 // dials to peers that are down
 
-	keepMutex sync.Mutex // serializes KeepConnected
+	persistentMutex sync.Mutex // serializes KeepConnected
 
 	mutex       sync.RWMutex
 	peersByName map[string]*peer
@@ -42,10 +41,9 @@ var _ Caller = (*Transport)(nil)
 
 // NewTransport returns a Transport that can send at once. The caller must Close it.
 func NewTransport(options Options) *Transport {
-	now := time.Now()
 	transport := &Transport{
 		options:     applyDefaults(options),
-		origin:      now.Add(-time.Duration(now.UnixNano()) % maxDelay),
+		origin:      time.Now(),
 		incarnation: rand.Uint64() | 1,
 		metrics:     newMetrics(options.Registerer),
 		peersByName: make(map[string]*peer),
@@ -53,8 +51,7 @@ func NewTransport(options Options) *Transport {
 	transport.networkContext, transport.stopNetwork = context.WithCancel(context.Background())
 	transport.handlerContext, transport.stopHandlers = context.WithCancel(context.Background())
 	transport.workers.transport = transport
-	transport.delayed.alarm, transport.monitor.alarm = newAlarm(transport.origin), newAlarm(transport.origin)
-	transport.goroutines.Go(func() { transport.delayed.run(transport.networkContext) })
+	transport.monitor.alarm = newAlarm(transport.origin)
 	transport.goroutines.Go(func() { transport.monitor.run(transport.networkContext, transport) })
 	return transport
 }
@@ -76,28 +73,31 @@ func applyDefaults(options Options) Options {
 }
 
 // Send implements Caller.
-func (transport *Transport) Send(request Request, done func(Response)) {
-	if err := transport.startCall(&request, done); err != nil {
+func (transport *Transport) Send(request Request, done func(Response)) (cancel func()) {
+	cancel, err := transport.startCall(&request, done)
+	if err != nil {
 		done(Response{Err: err})
+		return func() {}
 	}
+	return cancel
 }
 
-func (transport *Transport) startCall(request *Request, done func(Response)) error {
-	if request.Timeout <= 0 || request.Delay < 0 || request.Class >= classCount || len(request.Body) > MaxMessageBytes {
-		return fmt.Errorf("%w: timeout=%v (must be positive) delay=%v class=%d bodyBytes=%d (at most %d)",
-			ErrInvalidRequest, request.Timeout, request.Delay, request.Class, len(request.Body), MaxMessageBytes)
+func (transport *Transport) startCall(request *Request, done func(Response)) (cancel func(), err error) {
+	if request.Timeout <= 0 || request.Method == methodCancel || request.Class >= classCount || len(request.Body) > MaxMessageBytes {
+		return nil, fmt.Errorf("%w: timeout=%v (must be positive) method=%d class=%d bodyBytes=%d (at most %d)",
+			ErrInvalidRequest, request.Timeout, request.Method, request.Class, len(request.Body), MaxMessageBytes)
 	}
 	target := transport.findPeer(request.Peer)
 	if target == nil {
 		if _, ok := transport.options.Resolve(request.Peer); !ok {
-			return fmt.Errorf("%w: peer=%q", ErrUnknownPeer, request.Peer)
+			return nil, fmt.Errorf("%w: peer=%q", ErrUnknownPeer, request.Peer)
 		}
 		target = transport.addPeer(request.Peer)
 	}
 	return target.startCall(request, done)
 }
 
-// GetHealth implements Caller. A peer that is down is probed for as long as it is kept, called or
+// GetHealth implements Caller. A peer that is down is probed for as long as it is persistent, called or
 // queried. A minute later it counts as never contacted.
 func (transport *Transport) GetHealth(peerName string) Health {
 	known := transport.findPeer(peerName)
@@ -122,14 +122,14 @@ func (transport *Transport) GetRoundTrip(peerName string) time.Duration {
 // KeepConnected replaces the set of peers whose interactive connection is opened now and stays open.
 // Every other connection opens on demand and closes after ten minutes without calls.
 func (transport *Transport) KeepConnected(peerNames []string) {
-	transport.keepMutex.Lock()
-	defer transport.keepMutex.Unlock()
-	isKept := make(map[*peer]bool, len(peerNames))
+	transport.persistentMutex.Lock()
+	defer transport.persistentMutex.Unlock()
+	isPersistent := make(map[*peer]bool, len(peerNames))
 	for _, name := range peerNames {
-		isKept[transport.addPeer(name)] = true
+		isPersistent[transport.addPeer(name)] = true
 	}
 	for _, known := range transport.listPeers() {
-		known.setKept(isKept[known])
+		known.setPersistent(isPersistent[known])
 	}
 }
 

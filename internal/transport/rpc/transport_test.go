@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 func generateBytes(seed, sizeBytes int) []byte {
@@ -64,7 +65,6 @@ func TestConcurrentCallsOfAllSizesReturnTheirOwnBytes(t *testing.T) {
 				body := generateBytes(callerIndex*100+callIndex, sizes[(callerIndex+callIndex)%len(sizes)])
 				response := Call(t.Context(), client, Request{
 					Peer: "server", Class: Class(callerIndex % 2), Timeout: testTimeout, Body: body,
-					Delay: time.Duration(callerIndex%3) * time.Millisecond,
 				})
 				if response.Err != nil || !bytes.Equal(response.Body, body) {
 					t.Errorf("bodyBytes=%d responseBytes=%d err=%v", len(body), len(response.Body), response.Err)
@@ -82,7 +82,7 @@ func TestInvalidRequestsFailBeforeSendReturns(t *testing.T) {
 		expectedErr error
 	}{
 		{Request{Peer: "client"}, ErrInvalidRequest},
-		{Request{Peer: "client", Timeout: time.Second, Delay: -1}, ErrInvalidRequest},
+		{Request{Peer: "client", Timeout: time.Second, Method: methodCancel}, ErrInvalidRequest},
 		{Request{Peer: "client", Timeout: time.Second, Class: 2}, ErrInvalidRequest},
 		{Request{Peer: "absent", Timeout: time.Second}, ErrUnknownPeer},
 	} {
@@ -110,7 +110,7 @@ func TestSlowHandlerTimesOutOnlyItsOwnCall(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{Handler: newBlockingHandler(new(atomic.Int32))})
 	client := cluster.startTransport("client", Options{})
-	responses := sendAsynchronously(client, Request{Peer: "server", Method: 1, Timeout: downSilence + 500*time.Millisecond})
+	responses := sendAsynchronously(client, Request{Peer: "server", Method: 1, Timeout: health.DownTimeout + 500*time.Millisecond})
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	if err := (<-responses).Err; !errors.Is(err, ErrTimeout) || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("err=%v, expected ErrTimeout", err)
@@ -118,16 +118,6 @@ func TestSlowHandlerTimesOutOnlyItsOwnCall(t *testing.T) {
 	if downCount := countHealthChanges(t, client, HealthDown); downCount != 0 {
 		t.Errorf("downCount=%v, expected 0", downCount)
 	}
-}
-
-func TestImmediateFrameCarriesDelayedFrames(t *testing.T) {
-	cluster := newTestCluster(t)
-	cluster.startTransport("server", Options{})
-	client := cluster.startTransport("client", Options{})
-	testsupport.RequireSuccess(t, callServer(client, nil).Err)
-	responses := sendAsynchronously(client, Request{Peer: "server", Timeout: 5 * time.Second, Delay: maxDelay})
-	testsupport.WaitUntil(t, testTimeout, "the delayed call ends", func() bool { return callServer(client, nil).Err == nil && len(responses) == 1 })
-	testsupport.RequireSuccess(t, (<-responses).Err)
 }
 
 func TestSendToStoppedPeerIsBounded(t *testing.T) {

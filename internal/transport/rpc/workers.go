@@ -46,9 +46,8 @@ func (pool *workerPool) submitJob(submitted job) bool {
 }
 
 func (pool *workerPool) runWorker(jobs chan job) {
-	loan := &bufferLoan{pool: &pool.transport.buffers}
 	for next := range jobs {
-		next.source.answerRequest(next.request, loan)
+		next.source.answerRequest(next.request)
 		if !pool.markIdle(jobs) {
 			return
 		}

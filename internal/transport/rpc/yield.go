@@ -14,7 +14,7 @@ import (
 // that never blocks delays each small request of a busy process by that long. runtime.Gosched does
 // not help, because the goroutine stays runnable. Waiting for a byte on a pipe does.
 type pollYielder struct {
-	mutex          sync.Mutex // transfers take turns
+	mutex          sync.Mutex // serializes the transfers
 	reader, writer *os.File   // opened by the first yield
 	rawReader      syscall.RawConn
 }

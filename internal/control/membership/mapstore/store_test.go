@@ -23,15 +23,16 @@ type peerCaller struct {
 	callCount, totalBytes atomic.Int64
 }
 
-func (c *peerCaller) Send(request rpc.Request, done func(rpc.Response)) {
+func (c *peerCaller) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
 	if request.Peer == "paused" {
 		time.AfterFunc(request.Timeout, func() { done(rpc.Response{Err: rpc.ErrTimeout}) })
-		return
+		return func() {}
 	}
 	body, err := c.respond(rpc.Incoming{Method: request.Method, Body: request.Body})
 	c.callCount.Add(1)
 	c.totalBytes.Add(int64(len(body)))
 	time.AfterFunc(c.delay, func() { done(rpc.Response{Body: body, Err: err}) })
+	return func() {}
 }
 
 func (*peerCaller) GetHealth(string) rpc.Health       { return rpc.HealthResponsive }

@@ -7,78 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
-
-func TestClassifySilence(t *testing.T) {
-	const millisecond = time.Millisecond
-	for _, testCase := range []struct {
-		silence, roundTrip time.Duration
-		expectedHealth     Health
-		expectedInterval   time.Duration
-	}{
-		{-430 * millisecond, 0, HealthResponsive, maxSilenceStep},
-		{9 * millisecond, 0, HealthResponsive, millisecond},
-		{10 * millisecond, 0, HealthSuspect, maxSilenceStep},
-		{89 * millisecond, 80 * millisecond, HealthResponsive, millisecond},
-		{279 * millisecond, 80 * millisecond, HealthSuspect, millisecond},
-		{280 * millisecond, 80 * millisecond, HealthUnresponsive, maxSilenceStep},
-		{400 * millisecond, 400 * millisecond, HealthResponsive, 10 * millisecond},
-		{3 * time.Second, time.Minute, HealthDown, 0},
-	} {
-		health, interval := classifySilence(testCase.silence, testCase.roundTrip)
-		if health != testCase.expectedHealth || interval != testCase.expectedInterval {
-			t.Errorf("%+v: health=%v interval=%v", testCase, health, interval)
-		}
-	}
-}
-
-func TestPingsBackOffDuringLongCall(t *testing.T) {
-	const roundTrip = time.Millisecond
-	if firstPingAt := getPingDeadline(time.Second, 0, roundTrip); firstPingAt != time.Second+roundTrip+minPingMargin {
-		t.Errorf("firstPingAt=%v, expected it after the delay, the round trip and the margin", firstPingAt)
-	}
-	pingCount := 0
-	for heardAt := instant(0); heardAt < 10*time.Second; pingCount++ {
-		heardAt = getPingDeadline(0, heardAt, roundTrip) + roundTrip
-	}
-	if pingCount < 20 || pingCount > 26 {
-		t.Errorf("pingCount=%d in 10 s, expected 20 to 26", pingCount)
-	}
-}
-
-func TestRoundTripStaysNearMinimum(t *testing.T) {
-	estimate := updateRoundTrip(updateRoundTrip(0, time.Second), 80*time.Millisecond)
-	if afterOutlier := updateRoundTrip(estimate, time.Minute); estimate != 80*time.Millisecond || afterOutlier != 85*time.Millisecond {
-		t.Errorf("estimate=%v afterOutlier=%v", estimate, afterOutlier)
-	}
-}
-
-func TestCongestionFollowsManyLatePongsButNotOne(t *testing.T) {
-	congestion := updateCongestion(0, time.Hour)
-	if congestionFactor*congestion > unresponsiveSilence {
-		t.Errorf("after one late pong: congestion=%v", congestion)
-	}
-	for range 50 {
-		congestion = updateCongestion(congestion, 500*time.Millisecond)
-	}
-	if health, _ := classifySilence(time.Second-congestionFactor*congestion, 0); health != HealthResponsive {
-		t.Errorf("with every pong 500 ms late, 1 s of silence gives health=%v", health)
-	}
-}
-
-func TestDelaysShareTicks(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		now := instant(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "now"))
-		delay := time.Duration(rapid.Int64Range(int64(time.Millisecond), int64(2*maxDelay)).Draw(t, "delay"))
-		tick := getTick(delay)
-		if deadline := getFlushDeadline(now, tick); deadline <= now || deadline > now+delay || deadline%tick != 0 || maxDelay%tick != 0 || 2*tick <= min(delay, maxDelay) {
-			t.Fatalf("tick=%v deadline=%v", tick, deadline)
-		}
-	})
-}
 
 func TestSilentCutEscalatesAndHeals(t *testing.T) {
 	t.Parallel()
@@ -92,9 +23,9 @@ func TestSilentCutEscalatesAndHeals(t *testing.T) {
 	if err := callServer(client, nil).Err; !errors.Is(err, ErrPeerDown) {
 		t.Fatalf("err=%v, expected ErrPeerDown", err)
 	}
-	for _, health := range []Health{HealthSuspect, HealthUnresponsive, HealthDown} {
-		if countHealthChanges(t, client, health) == 0 {
-			t.Errorf("the peer was never %v", health)
+	for _, state := range []Health{HealthSuspect, HealthUnresponsive, HealthDown} {
+		if countHealthChanges(t, client, state) == 0 {
+			t.Errorf("the peer was never %v", state)
 		}
 	}
 	if responses := sendAsynchronously(client, Request{Peer: "server", Timeout: testTimeout}); len(responses) != 1 {
@@ -121,7 +52,7 @@ func TestShortTimeoutsRevealSilentPeer(t *testing.T) {
 	})
 }
 
-func TestKeptPeerIsReconnectedAfterRestart(t *testing.T) {
+func TestPersistentPeerIsReconnectedAfterRestart(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	server := cluster.startTransport("server", Options{})
@@ -145,7 +76,7 @@ func TestInboundConnectionTriggersProbe(t *testing.T) {
 	known := client.addPeer("server")
 	known.mutex.Lock()
 	known.nextProbeAt = time.Hour
-	known.markDownLocked(errSilent, nil)
+	known.markDownLocked(errResponseTimeout, nil)
 	known.mutex.Unlock()
 	server.KeepConnected([]string{"client"})
 	waitForHealth(t, client, HealthResponsive)
@@ -164,7 +95,7 @@ func makeIdle(client *Transport) {
 	known.checkHealth(true)
 }
 
-func TestIdleConnectionsCloseUnlessKeptAndRestartIsStillNoticed(t *testing.T) {
+func TestIdleConnectionsCloseUnlessPersistentAndRestartIsStillNoticed(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	server := cluster.startTransport("server", Options{})
@@ -187,7 +118,7 @@ func TestIdleConnectionsCloseUnlessKeptAndRestartIsStillNoticed(t *testing.T) {
 	}
 }
 
-func TestKeepAliveFindsSilentKeptPeerWithoutCalls(t *testing.T) {
+func TestKeepAliveFindsSilentPersistentPeerWithoutCalls(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})
@@ -201,16 +132,13 @@ func TestKeepAliveFindsSilentKeptPeerWithoutCalls(t *testing.T) {
 		known.mutex.Lock()
 		defer known.mutex.Unlock()
 		if open := known.connections[ClassInteractive]; open != nil {
-			open.heardAt = -keepAliveInterval
+			open.lastReceivedAt = -keepAliveInterval
 		}
 		return known.getHealth() >= HealthUnresponsive
 	})
 }
 
 func TestCrossRegionHandshakeIsNotSilence(t *testing.T) {
-	if health, _ := classifySilence(4*100*time.Millisecond-getHandshakeAllowance(0, true), 0); health != HealthResponsive {
-		t.Errorf("health=%v after two round trips of 200 ms", health)
-	}
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})
 	cluster.insertLink("server", 40*time.Millisecond)
@@ -232,7 +160,7 @@ func TestOwnPauseIsNotSilence(t *testing.T) {
 	// The callback of a timeout runs on the monitor, so blocking it pauses the monitor.
 	resumed := make(chan struct{})
 	client.Send(Request{Peer: "server", Timeout: time.Millisecond}, func(Response) {
-		time.Sleep(downSilence + 200*time.Millisecond)
+		time.Sleep(health.DownTimeout + 200*time.Millisecond)
 		close(resumed)
 	})
 	<-resumed
@@ -250,7 +178,7 @@ func TestUnreadAnswerIsNotSilence(t *testing.T) {
 	results := make(chan (<-chan Response))
 	client.Send(Request{Peer: "server", Timeout: testTimeout}, func(Response) {
 		responses := sendAsynchronously(client, Request{Peer: "server", Timeout: testTimeout})
-		time.Sleep(downSilence + 500*time.Millisecond)
+		time.Sleep(health.DownTimeout + 500*time.Millisecond)
 		results <- responses
 	})
 	testsupport.RequireSuccess(t, (<-<-results).Err)
@@ -263,18 +191,18 @@ func TestProbesOfPeerOutsideCellAreSpreadInLargeRegion(t *testing.T) {
 	for index := range peerCount {
 		client.addPeer(fmt.Sprint("node-", index))
 	}
-	for _, isKept := range []bool{false, true} {
+	for _, isPersistent := range []bool{false, true} {
 		known, probeTimes := client.addPeer("node-0"), map[instant]bool{}
 		known.mutex.Lock()
-		known.isKept = isKept
+		known.isPersistent = isPersistent
 		for range probeCount {
 			known.startProbeLocked(0)
 			probeTimes[known.nextProbeAt] = true
 		}
-		known.isKept = false
+		known.isPersistent = false
 		known.mutex.Unlock()
-		if isSpread := len(probeTimes) > 1; isSpread == isKept {
-			t.Errorf("isKept=%v: distinctProbeTimeCount=%d", isKept, len(probeTimes))
+		if isSpread := len(probeTimes) > 1; isSpread == isPersistent {
+			t.Errorf("isPersistent=%v: distinctProbeTimeCount=%d", isPersistent, len(probeTimes))
 		}
 	}
 }

@@ -1,0 +1,61 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+func TestCancelEndsTheCallAndItsWatchingHandler(t *testing.T) {
+	started, ended := make(chan struct{}), make(chan struct{})
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{Handler: func(ctx context.Context, request Incoming) ([]byte, error) {
+		ctx, stop := request.WatchCancel(ctx)
+		defer stop()
+		close(started)
+		<-ctx.Done()
+		close(ended)
+		return nil, ctx.Err()
+	}})
+	responses := make(chan Response, 2)
+	cancel := cluster.startTransport("client", Options{}).Send(Request{Peer: "server", Timeout: testTimeout}, func(response Response) { responses <- response })
+	<-started
+	cancel()
+	cancel()
+	<-ended
+	if err := (<-responses).Err; !errors.Is(err, context.Canceled) || len(responses) != 0 {
+		t.Errorf("err=%v extraResponseCount=%d, expected one context.Canceled", err, len(responses))
+	}
+}
+
+func TestCancelDropsTheUnsentPartOfAResponse(t *testing.T) {
+	const responseBytes = 128 << 20
+	cluster := newTestCluster(t)
+	server := cluster.startTransport("server", Options{Handler: func(_ context.Context, request Incoming) ([]byte, error) {
+		return make([]byte, responseBytes>>request.Method), nil
+	}})
+	cluster.insertLink("server", time.Millisecond)
+	client := cluster.startTransport("client", Options{})
+	cluster.routes.Store("client", Route{IsCrossRegion: true})
+	cancel := client.Send(Request{Peer: "server", Timeout: testTimeout}, func(Response) {})
+	testsupport.WaitUntil(t, testTimeout, "the response starts", func() bool { return readMetric(t, server.metrics.crossRegionBytes) > 1<<20 })
+	cancel()
+	// The canceled response would get half of the connection for as long as this one takes.
+	testsupport.RequireSuccess(t, Call(t.Context(), client, Request{Peer: "server", Method: 2, Timeout: testTimeout}).Err)
+	if sentBytes := readMetric(t, server.metrics.crossRegionBytes); sentBytes > responseBytes*7/16 {
+		t.Errorf("sentBytes=%.0f, expected little more than the second response of %d", sentBytes, responseBytes/4)
+	}
+}
+
+func TestTransferTimeDoesNotCountTowardTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	cluster.insertLink("server", 20*time.Millisecond) // At most 64 KiB per delay, so each direction takes 2.5 s.
+	client := cluster.startTransport("client", Options{})
+	testsupport.RequireSuccess(t, callServer(client, nil).Err)
+	testsupport.RequireSuccess(t, Call(t.Context(), client, Request{Peer: "server", Timeout: 2 * time.Second, Body: make([]byte, 8<<20)}).Err)
+}
