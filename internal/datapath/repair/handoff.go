@@ -18,7 +18,6 @@ import (
 
 const (
 	maxConcurrentHandoffs = 8
-	handoffRetryDelay     = 2 * time.Second
 	// fragmentCostBytes is lower than minRecordCostBytes, because a handoff decodes nothing.
 	fragmentCostBytes = 8 << 10
 )
@@ -36,7 +35,7 @@ func (repairer *Repairer) runHandoff(ctx context.Context) {
 	for timeout := time.Hour; repairer.handoffTrigger.Wait(ctx, timeout); {
 		timeout = time.Hour
 		if !repairer.handOffAll(ctx) {
-			timeout = handoffRetryDelay
+			timeout = retryDelay
 		}
 	}
 }
@@ -122,7 +121,7 @@ func (handoff handoff) isNewHolderSynced(ctx context.Context) bool {
 	for _, holders := range view.Groups[handoff.group].Slots {
 		if holders.Previous == view.Self {
 			request := &wire.SummarizeRequest{Groups: []uint32{handoff.group}}
-			response, err := peer.Call(ctx, view, holders.Node, wire.Summarize, request, peer.Options{Timeout: summarizeTimeout})
+			response, err := peer.Call(ctx, view, holders.Node, wire.Summarize, request, peer.Options{Timeout: callTimeout})
 			return err == nil && len(response.Summaries) == 1 && response.Summaries[0].IsSynced && !response.Summaries[0].IsStale
 		}
 	}

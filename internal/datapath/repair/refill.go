@@ -33,10 +33,10 @@ type task struct {
 	margin    int                  // How many more records the video can lose.
 }
 
-// runRefill rebuilds what each survey shows to be missing.
-func (repairer *Repairer) runRefill(ctx context.Context) {
-	for repairer.refillTrigger.Wait(ctx, time.Hour) {
-		current := repairer.latestSurvey.Load()
+// runBackfill rebuilds what each survey shows to be missing.
+func (repairer *Repairer) runBackfill(ctx context.Context) {
+	for repairer.backfillTrigger.Wait(ctx, time.Hour) {
+		current := repairer.latestRound.Load()
 		if current == nil {
 			continue
 		}
@@ -45,7 +45,7 @@ func (repairer *Repairer) runRefill(ctx context.Context) {
 		tasks = repairer.prioritizeTasks(ctx, current.view, tasks)
 		repairer.pendingCount.Store(int64(len(tasks)))
 		// Progress calls for another round at once, and work left to other nodes for one soon.
-		if repairer.executeTasks(ctx, current.view, tasks) > 0 || len(tasks) < foundCount && wait.Sleep(ctx, followUpDelay) {
+		if repairer.executeTasks(ctx, current.view, tasks) > 0 || len(tasks) < foundCount && wait.Sleep(ctx, retryDelay) {
 			repairer.RequestSync()
 		}
 	}

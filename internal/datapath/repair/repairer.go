@@ -51,9 +51,9 @@ type Options struct {
 // Repairer runs the background loops of one node.
 type Repairer struct {
 	Options
-	limiter                                    *rate.Limiter
-	syncTrigger, refillTrigger, handoffTrigger wait.Trigger
-	latestSurvey                               atomic.Pointer[survey]
+	limiter                                      *rate.Limiter
+	syncTrigger, backfillTrigger, handoffTrigger wait.Trigger
+	latestRound                                  atomic.Pointer[summaryRound]
 
 	mutex                 sync.Mutex
 	filledEnds, emptyEnds []placement.MoveEnd
@@ -71,7 +71,7 @@ func NewRepairer(options Options) *Repairer {
 	}
 	repairer := &Repairer{
 		Options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(options.BytesPerSecond/8+1)),
-		syncTrigger: wait.NewTrigger(), refillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
+		syncTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
 		repairedCount:  newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
 		repairedBytes:  newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
 		handedOffCount: newCounter("coralreel_handed_off_records_total", "Records that this node dropped after handing them off."),
@@ -87,7 +87,7 @@ func NewRepairer(options Options) *Repairer {
 // Run repairs until ctx ends.
 func (repairer *Repairer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, runLoop := range []func(context.Context){repairer.runSync, repairer.runRefill, repairer.runHandoff, repairer.runScrub} {
+	for _, runLoop := range []func(context.Context){repairer.runSync, repairer.runBackfill, repairer.runHandoff, repairer.runScrub} {
 		loops.Go(func() { runLoop(ctx) })
 	}
 	loops.Wait()

@@ -44,7 +44,7 @@ func (set *taskSet) isFull() bool {
 }
 
 // findTasks compares the groups, those with the fewest responsive holders first.
-func (repairer *Repairer) findTasks(ctx context.Context, current *survey) []task {
+func (repairer *Repairer) findTasks(ctx context.Context, current *summaryRound) []task {
 	view, set := current.view, &taskSet{tasks: map[videoid.ID]task{}}
 	groups := slices.DeleteFunc(slices.Clone(current.groups), func(group uint32) bool {
 		return !view.HoldsSlotIn(group, view.GetAllSlots()) || !repairer.Local.Groups.IsReady(group)
@@ -75,7 +75,7 @@ func (repairer *Repairer) findTasks(ctx context.Context, current *survey) []task
 // groupScan finds the tasks of one group. A failed comparison does not stop the others.
 type groupScan struct {
 	repairer *Repairer
-	survey   *survey
+	survey   *summaryRound
 	group    uint32
 	tasks    *taskSet
 
@@ -85,7 +85,7 @@ type groupScan struct {
 
 // findGroupTasks pulls a group's committed marks, which decide whether a video needs replicas or
 // fragments, and then looks for those.
-func (repairer *Repairer) findGroupTasks(ctx context.Context, current *survey, group uint32, set *taskSet) (foundCount int, err error) {
+func (repairer *Repairer) findGroupTasks(ctx context.Context, current *summaryRound, group uint32, set *taskSet) (foundCount int, err error) {
 	view, scan := current.view, &groupScan{repairer: repairer, survey: current, group: group, tasks: set}
 	slot, _ := view.FindSlot(group, view.Self)
 	if view.GetCandidateSlots().Has(slot) {
@@ -164,7 +164,7 @@ func (scan *groupScan) addTasks(template task, ids []videoid.ID) error {
 // isHandoffExpected reports whether a live previous holder of the slot has fragments to hand over,
 // which is far cheaper than rebuilding them. Waiting for the end of the move instead could deadlock:
 // that holder keeps its replicas, and so the move open, until the stripe is durable.
-func (current *survey) isHandoffExpected(group uint32, slot int) bool {
+func (current *summaryRound) isHandoffExpected(group uint32, slot int) bool {
 	view := current.view
 	previous := view.Groups[group].Slots[slot].Previous
 	if previous == clustermap.NoNode || !view.IsResponsive(previous) || view.Nodes[previous].State == clustermap.StateDown {

@@ -9,50 +9,38 @@ import (
 )
 
 const (
-	// Periodic rounds find what no event has announced. A round calls most of the cell, so the mean
-	// interval grows with the cell, within these bounds, and the rate of calls does not.
-	syncIntervalPerNode = 2 * time.Second / 3
-	minSyncInterval     = 20 * time.Second
-	maxSyncInterval     = 2 * time.Minute
-	// followUpDelay repeats a round that an event started, for the writes that were in flight.
-	followUpDelay = 3 * time.Second
-	// Rounds are at least minSyncGap apart, and minReadySyncGap once every group is served. Until then,
-	// retries back off from the one to the other.
-	minSyncGap      = 100 * time.Millisecond
-	minReadySyncGap = time.Second
-	// A requested round starts at a random time within spreadPerNode for each node of the cell
-	// beyond unspreadNodeCount, and within maxRoundDelay.
-	spreadPerNode     = 100 * time.Millisecond
-	maxRoundDelay     = 20 * time.Second
-	unspreadNodeCount = 45
-	// Answers that take longer than congestedLatency put the next round off by congestionFactor
-	// times the excess, up to maxCongestionDelay.
-	congestedLatency   = 250 * time.Millisecond
-	congestionFactor   = 16
-	maxCongestionDelay = 10 * time.Second
+	// roundInterval is the mean time between periodic rounds, which find what no event has announced.
+	// A round calls most of the cell, so above roundIntervalNodeCount nodes the interval grows with
+	// the cell, and the rate of calls does not.
+	roundInterval          = 20 * time.Second
+	roundIntervalNodeCount = 30
+	// retryDelay is the time after which a requested round is repeated, for the writes that were in
+	// flight during it, and after which an unfinished handoff is.
+	retryDelay = 2 * time.Second
+	// Rounds are at least minRoundGap apart, and minReadyRoundGap once every group is served. Until
+	// then, retries back off from minRoundGap to minReadyRoundGap.
+	minRoundGap      = 100 * time.Millisecond
+	minReadyRoundGap = time.Second
+	// maxUnjitteredNodeCount is the largest cell in which a requested round starts without jitter.
+	maxUnjitteredNodeCount = 45
 )
 
 // runSync pulls tombstones, opens groups for reads, and starts the other loops' rounds.
 func (repairer *Repairer) runSync(ctx context.Context) {
-	retryDelay, isRequested := minSyncGap, true
-	var previousLatency time.Duration
+	backoff, isRequested := minRoundGap, true
 	for ctx.Err() == nil {
 		unreadyCount := repairer.syncTombstones(ctx)
-		repairer.refillTrigger.Fire()
+		repairer.backfillTrigger.Fire()
 		repairer.handoffTrigger.Fire()
-		// One slow round is no evidence: this process may have been paused during it.
-		latency := repairer.latestSurvey.Load().medianLatency
-		wait.Sleep(ctx, getCongestionDelay(min(latency, previousLatency)))
-		previousLatency = latency
 		if unreadyCount > 0 {
-			wait.Sleep(ctx, retryDelay)
+			wait.Sleep(ctx, backoff)
 			repairer.syncTrigger.Clear() // The retry also serves a pending request.
-			retryDelay, isRequested = min(2*retryDelay, minReadySyncGap), true
+			backoff, isRequested = min(2*backoff, minReadyRoundGap), true
 		} else {
-			retryDelay, isRequested = minSyncGap, repairer.waitForNextRound(ctx, isRequested)
+			backoff, isRequested = minRoundGap, repairer.waitForNextRound(ctx, isRequested)
 		}
 		if isRequested {
-			repairer.spreadRound(ctx)
+			repairer.waitForJitter(ctx)
 		}
 	}
 }
@@ -60,30 +48,30 @@ func (repairer *Repairer) runSync(ctx context.Context) {
 // waitForNextRound waits for a request or for the periodic round, and reports which it was.
 // wasRequested tells the same of the round that has just ended.
 func (repairer *Repairer) waitForNextRound(ctx context.Context, wasRequested bool) (isRequested bool) {
-	interval := getSyncInterval(repairer.Network.GetView().CountCellNodes())
+	interval := computeRoundInterval(repairer.Network.GetView().CountCellNodes())
 	timeout := interval/2 + rand.N(interval)
 	if wasRequested {
-		timeout = followUpDelay
+		timeout = retryDelay
 	}
-	wait.Sleep(ctx, minSyncGap)
+	wait.Sleep(ctx, minRoundGap)
 	startedAt := time.Now()
 	if !repairer.syncTrigger.Wait(ctx, timeout) {
 		return false
 	}
 	isRequested = time.Since(startedAt) < timeout
 	if repairer.countUnreadyGroups() == 0 {
-		wait.Sleep(ctx, minReadySyncGap-minSyncGap-time.Since(startedAt))
+		wait.Sleep(ctx, minReadyRoundGap-minRoundGap-time.Since(startedAt))
 	}
 	return isRequested
 }
 
-// spreadRound delays a requested round by a random time, unless a group waits to be served.
+// waitForJitter delays a requested round by a random time, unless a group waits to be served.
 //
 // A round calls most of the cell, and one event reaches all of its nodes at once. Without the
-// delay, a large cell's rounds congest the network, and each peer that goes silent and recovers in
+// delay, a large cell's rounds congest the network, and each peer that times out and recovers in
 // that congestion requests more rounds (journal/scale.md).
-func (repairer *Repairer) spreadRound(ctx context.Context) {
-	startAt := time.Now().Add(rand.N(getMaxRoundDelay(repairer.Network.GetView().CountCellNodes()) + 1))
+func (repairer *Repairer) waitForJitter(ctx context.Context) {
+	startAt := time.Now().Add(rand.N(computeMaxJitter(repairer.Network.GetView().CountCellNodes()) + 1))
 	for time.Until(startAt) > 0 && repairer.countUnreadyGroups() == 0 {
 		if !repairer.syncTrigger.Wait(ctx, time.Until(startAt)) {
 			return
@@ -91,16 +79,11 @@ func (repairer *Repairer) spreadRound(ctx context.Context) {
 	}
 }
 
-func getMaxRoundDelay(cellNodeCount int) time.Duration {
-	return min(time.Duration(max(0, cellNodeCount-unspreadNodeCount))*spreadPerNode, maxRoundDelay)
+// computeMaxJitter allows minRoundGap for each node of the cell beyond maxUnjitteredNodeCount.
+func computeMaxJitter(cellNodeCount int) time.Duration {
+	return min(time.Duration(max(0, cellNodeCount-maxUnjitteredNodeCount))*minRoundGap, roundInterval)
 }
 
-func getSyncInterval(cellNodeCount int) time.Duration {
-	return min(max(time.Duration(cellNodeCount)*syncIntervalPerNode, minSyncInterval), maxSyncInterval)
-}
-
-// getCongestionDelay returns the pause after a round whose median answer took latency. In a congested
-// cluster peers keep going silent and recovering, and each recovery requests another round.
-func getCongestionDelay(latency time.Duration) time.Duration {
-	return min(congestionFactor*max(0, latency-congestedLatency), maxCongestionDelay)
+func computeRoundInterval(cellNodeCount int) time.Duration {
+	return roundInterval * time.Duration(max(cellNodeCount, roundIntervalNodeCount)) / roundIntervalNodeCount
 }

@@ -5,23 +5,21 @@ import (
 	"time"
 )
 
-func TestPeriodicRoundsKeepAConstantCallRate(t *testing.T) {
-	for _, nodeCount := range []int{30, 48, 72, 180} {
-		if callsPerSecond := float64(nodeCount) / getSyncInterval(nodeCount).Seconds(); callsPerSecond > 1.51 {
-			t.Errorf("nodeCount=%d: callsPerSecond=%.2f, expected at most 1.5", nodeCount, callsPerSecond)
-		}
+func TestRoundTimingFollowsCellSize(t *testing.T) {
+	testCases := []struct {
+		nodeCount                        int
+		expectedInterval, expectedJitter time.Duration
+	}{
+		{9, 20 * time.Second, 0},
+		{30, 20 * time.Second, 0},
+		{48, 32 * time.Second, 300 * time.Millisecond},
+		{180, 2 * time.Minute, 13500 * time.Millisecond},
+		{300, 200 * time.Second, 20 * time.Second},
 	}
-	if shortest, longest := getSyncInterval(9), getSyncInterval(300); shortest != 20*time.Second || longest != 2*time.Minute {
-		t.Errorf("shortest=%v longest=%v", shortest, longest)
-	}
-}
-
-func TestOnlyCongestionDelaysTheNextRound(t *testing.T) {
-	for latency, expectedDelay := range map[time.Duration]time.Duration{
-		0: 0, 200 * time.Millisecond: 0, 500 * time.Millisecond: 4 * time.Second, time.Minute: maxCongestionDelay,
-	} {
-		if actualDelay := getCongestionDelay(latency); actualDelay != expectedDelay {
-			t.Errorf("latency=%v: actualDelay=%v expectedDelay=%v", latency, actualDelay, expectedDelay)
+	for _, testCase := range testCases {
+		interval, jitter := computeRoundInterval(testCase.nodeCount), computeMaxJitter(testCase.nodeCount)
+		if interval != testCase.expectedInterval || jitter != testCase.expectedJitter {
+			t.Errorf("%+v: interval=%v jitter=%v", testCase, interval, jitter)
 		}
 	}
 }

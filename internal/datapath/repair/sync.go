@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -21,11 +23,17 @@ func (repairer *Repairer) countUnreadyGroups() int {
 func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	view := repairer.Network.GetView()
 	observation := repairer.Local.Groups.Observe(view)
-	current := repairer.takeSurvey(ctx, view)
+	current := repairer.collectSummaries(ctx, view)
 	hasQuorum := make([]bool, len(current.groups))
-	forEach(ctx, current.groups, maxConcurrentGroups, func(index int, group uint32) {
-		hasQuorum[index] = hasTombstoneQuorum(view.Map, group, repairer.pullTombstones(ctx, view, group, current.answers[group]))
-	})
+	var pulls errgroup.Group
+	pulls.SetLimit(maxConcurrentGroups)
+	for index, group := range current.groups {
+		pulls.Go(func() error {
+			hasQuorum[index] = hasTombstoneQuorum(view.Map, group, repairer.pullTombstones(ctx, view, group, current.answers[group]))
+			return nil
+		})
+	}
+	_ = pulls.Wait() // Each outcome is in hasQuorum.
 	var readyGroups []uint32
 	for index, group := range current.groups {
 		// A quorum of an outdated slot list need not meet the one that acknowledged a tombstone.
@@ -34,7 +42,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		}
 	}
 	observation.MarkReady(readyGroups)
-	repairer.latestSurvey.Store(current)
+	repairer.latestRound.Store(current)
 	return repairer.countUnreadyGroups()
 }
 

@@ -113,24 +113,26 @@ func TestRequestedRoundsAreSpreadOnlyInLargeCell(t *testing.T) {
 	}
 }
 
-func TestSlowAnswersSpaceRequestedRounds(t *testing.T) {
+// A round takes one answerDelay, and the next one starts a second after its end, however many were requested.
+func TestRequestedRoundsAreCoalesced(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		const duration, peerCount = time.Minute, clustermap.RegionCount*clustermap.CandidateCount - 1
+		const duration, answerDelay, requestInterval = time.Minute, time.Second, 50 * time.Millisecond
+		const peerCount = clustermap.RegionCount*clustermap.CandidateCount - 1
 		owner, answerCount := cluster.getHolder(0), 0
-		cluster.delaySteps(time.Second, func(current step) bool {
+		cluster.delaySteps(answerDelay, func(current step) bool {
 			isAnswer := isResponse(current, wire.Summarize, owner)
 			if isAnswer {
 				cluster.withLock(func() { answerCount++ })
 			}
 			return isAnswer
 		})
-		for range duration / time.Second {
+		for range duration / requestInterval {
 			cluster.getProcess(owner).dataPath.HandleRecovery(cluster.getSpareNode(0).name)
-			time.Sleep(time.Second)
+			time.Sleep(requestInterval)
 		}
 		cluster.withLock(func() {
-			if roundCount := answerCount / peerCount; roundCount < 5 || roundCount > 8 {
-				t.Errorf("roundCount=%d in duration=%v, expected one about every 11 s", roundCount, duration)
+			if roundCount := answerCount / peerCount; roundCount < 25 || roundCount > 30 {
+				t.Errorf("roundCount=%d in duration=%v, expected one about every 2 s", roundCount, duration)
 			}
 		})
 	})

@@ -10,18 +10,17 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const summarizeTimeout = 5 * time.Second
+// callTimeout bounds a call that needs at most one disk operation per video.
+const callTimeout = 5 * time.Second
 
-// survey is the outcome of one round of summaries.
-type survey struct {
+// summaryRound holds the inventory digests that the peers returned in one round.
+type summaryRound struct {
 	view    peer.View
 	takenAt time.Time
 	groups  []uint32
 	answers map[uint32][]answer // By group, local nodes first.
 	// isStale holds the groups whose slot list a peer knows to have changed since view.
 	isStale map[uint32]bool
-	// medianLatency is over the peers that answered.
-	medianLatency time.Duration
 }
 
 type answer struct {
@@ -29,9 +28,9 @@ type answer struct {
 	summary wire.Summary
 }
 
-// takeSurvey collects summaries with one call per peer.
-func (repairer *Repairer) takeSurvey(ctx context.Context, view peer.View) *survey {
-	result := &survey{view: view, takenAt: time.Now(), groups: repairer.listGroups(view), answers: map[uint32][]answer{}, isStale: map[uint32]bool{}}
+// collectSummaries collects summaries with one call per peer.
+func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View) *summaryRound {
+	result := &summaryRound{view: view, takenAt: time.Now(), groups: repairer.listGroups(view), answers: map[uint32][]answer{}, isStale: map[uint32]bool{}}
 	groupsByNode := map[clustermap.NodeIndex][]uint32{}
 	for _, group := range result.groups {
 		slots := repairer.chooseSlotsToAsk(view, group)
@@ -42,10 +41,7 @@ func (repairer *Repairer) takeSurvey(ctx context.Context, view peer.View) *surve
 			groupsByNode[node] = append(groupsByNode[node], group)
 		}
 	}
-	var latencies []time.Duration // Ascending.
-	for node, summaries := range peer.Summarize(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: summarizeTimeout}) {
-		latencies = append(latencies, time.Since(result.takenAt))
-		result.medianLatency = latencies[len(latencies)/2]
+	for node, summaries := range peer.Summarize(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
 		for index, group := range groupsByNode[node] {
 			// The candidates of an outdated map may have handed their tombstones off.
 			if summaries[index].IsStale {
