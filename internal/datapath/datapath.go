@@ -20,6 +20,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
+	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
@@ -66,6 +67,7 @@ type Node struct {
 	*read.Reader
 
 	ctx      context.Context
+	failures *failurelog.Log
 	feed     *deletion.Feed
 	uploader *upload.Uploader
 	reporter *heatreport.Reporter
@@ -80,7 +82,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		return nil, fmt.Errorf("node name=%q is not in the cluster map", options.Name)
 	}
 	network, codec := peer.NewNetwork(ctx, self, options.Maps, options.Caller), erasure.NewCodec(clusterMap.Width)
-	node := &Node{Network: network, ctx: ctx}
+	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Values: options.Store,
 		Purge:    func(id videoid.ID) { node.Purge(id) },
@@ -104,7 +106,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, CanJoinTree: options.CacheBytes > 0,
 		IsDeleted: node.feed.IsDeleted, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Abort: node.feed.Abort})
+	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})
 	pacer := admission.NewPacer(node.GetReadRate)
 	replicator := replicate.NewReplicator(replicate.Options{
 		Network: network, Local: node.Local, Reader: node.Reader, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
@@ -136,7 +138,7 @@ func (node *Node) Run() {
 	loops.Go(func() { node.repairer.Run(node.ctx) })
 	loops.Go(func() { node.reporter.Run(node.ctx, heatreport.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
-	loops.Go(func() { wait.RunPeriodically(node.ctx, time.Minute, node.Local.ExpireUploads) })
+	loops.Go(func() { wait.RunPeriodically(node.ctx, time.Second, node.Local.ExpireUploads) })
 	loops.Wait()
 }
 

@@ -1,24 +1,15 @@
 package localstore
 
 import (
-	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-const (
-	// stagingIdleTimeout frees an upload whose gateway has crashed. It exceeds the gateway's own
-	// timeout for a silent client.
-	stagingIdleTimeout = 2 * time.Minute
-	// maxStagedChunks is 1 GiB, the largest configurable upload.
-	maxStagedChunks = 4096
-	// maxStagedUploads bounds the files that unfinished uploads keep open.
-	maxStagedUploads = 4096
-)
+// maxStagedChunks is 1 GiB, the largest configurable upload.
+const maxStagedChunks = 4096
 
 // StagedReplica is a replica that arrives chunk by chunk, possibly before its ID is known.
 type StagedReplica struct {
@@ -71,73 +62,3 @@ func (replica *StagedReplica) Seal(id videoid.ID) error {
 
 // Cancel discards the staged chunks.
 func (replica *StagedReplica) Cancel() { replica.staged.Abort() }
-
-// UploadKey names an upload before it has an ID.
-type UploadKey = [videoid.KeyBytes]byte
-
-// stagingTable holds the uploads in progress.
-type stagingTable struct {
-	mutex   sync.Mutex
-	uploads map[UploadKey]*stagedUpload
-}
-
-type stagedUpload struct {
-	replica    *StagedReplica
-	lastUsedAt time.Time
-}
-
-func newStagingTable() *stagingTable { return &stagingTable{uploads: map[UploadKey]*stagedUpload{}} }
-
-// GetUpload returns the staged replica of an upload, starting it if need be.
-func (local *Store) GetUpload(key UploadKey) (*StagedReplica, error) {
-	table := local.uploads
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	upload := table.uploads[key]
-	if upload == nil {
-		if len(table.uploads) >= maxStagedUploads {
-			return nil, errors.New("too many uploads are in progress")
-		}
-		replica, err := local.StageReplica()
-		if err != nil {
-			return nil, err
-		}
-		upload = &stagedUpload{replica: replica}
-		table.uploads[key] = upload
-	}
-	upload.lastUsedAt = time.Now()
-	return upload.replica, nil
-}
-
-// TakeUpload removes an upload from the table, and returns its staged replica or nil.
-func (local *Store) TakeUpload(key UploadKey) *StagedReplica {
-	table := local.uploads
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	upload := table.uploads[key]
-	if upload == nil {
-		return nil
-	}
-	delete(table.uploads, key)
-	return upload.replica
-}
-
-// CountUploads returns the number of uploads that have staged chunks on this node.
-func (local *Store) CountUploads() int {
-	local.uploads.mutex.Lock()
-	defer local.uploads.mutex.Unlock()
-	return len(local.uploads.uploads)
-}
-
-// ExpireUploads cancels the uploads that have been idle for stagingIdleTimeout.
-func (local *Store) ExpireUploads() {
-	table := local.uploads
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for key, upload := range table.uploads {
-		if time.Since(upload.lastUsedAt) > stagingIdleTimeout {
-			upload.replica.Cancel()
-			delete(table.uploads, key)
-		}
-	}
-}

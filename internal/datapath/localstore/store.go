@@ -41,13 +41,13 @@ type Store struct {
 	Groups *GroupTable
 
 	replicas *replicaTable
-	uploads  *stagingTable
+	uploads  *uploadTable
 	leases   *leaseTable
 }
 
 // Open loads the holder's state from the store, and registers its handlers.
 func Open(options Options) (*Store, error) {
-	local := &Store{Options: options, uploads: newStagingTable(), leases: newLeaseTable()}
+	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable()}
 	var err error
 	if local.Groups, err = openGroupTable(options.Blobs, options.Network.GetView()); err != nil {
 		return nil, err

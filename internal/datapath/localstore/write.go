@@ -1,7 +1,6 @@
 package localstore
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -15,23 +14,11 @@ import (
 
 // PutReplica verifies and stores a video of one chunk.
 func (local *Store) PutReplica(id videoid.ID, video []byte) error {
-	return local.PutReplicas([]wire.Video{{ID: id, Data: video}})
-}
-
-// PutReplicas is PutReplica with one fsync for all videos. After an error, any of them may be missing.
-func (local *Store) PutReplicas(videos []wire.Video) error {
-	records := make([]blobstore.Record, len(videos))
-	for index, video := range videos {
-		if err := (Span{Chunks: [][]byte{video.Data}}).Verify(wire.ChunkRange{ID: video.ID, Count: 1}); err != nil {
-			return err
-		}
-		records[index] = blobstore.Record{Key: GetReplicaKey(video.ID), Payload: video.Data}
+	if err := (Span{Chunks: [][]byte{video}}).Verify(wire.ChunkRange{ID: id, Count: 1}); err != nil {
+		return err
 	}
-	errs := local.Blobs.Put(records)
-	for index := range videos {
-		local.replicas.refreshVideo(videos[index].ID)
-	}
-	return translateError(cmp.Or(errs...))
+	defer local.replicas.refreshVideo(id)
+	return translateError(local.Blobs.Put([]blobstore.Record{{Key: GetReplicaKey(id), Payload: video}})[0])
 }
 
 // PutMarks stores committed marks. Only a stripe that has satisfied the durability rule gets one.

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
+
+const surveyTimeout = 4 * time.Second
 
 var (
 	// ErrAlreadyStored reports the import of a video that is durable already.
@@ -32,9 +35,9 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 	if err := checkAbsent(ctx, view, id); err != nil {
 		return err
 	}
-	targets := chooseTargets(view.Map, group, view.GetResponsiveSlots(group, view.GetCandidateSlots()))
+	targets := selectTargets(view, group)
 	if targets == 0 {
-		return ErrNotDurable
+		return describeUnusableGroup(view, group)
 	}
 	// The key names the staged chunks. A fresh one keeps concurrent imports of an ID apart.
 	transfer := &transfer{uploader: uploader, view: view, fields: videoid.Fields{Group: group}, targets: targets}
@@ -50,7 +53,7 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 // fails later: the candidates without one are too few to make replicas durable.
 func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) error {
 	group := id.GetGroup()
-	census := peer.Survey(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, peer.Options{Timeout: finishTimeout})[0]
+	census := peer.Survey(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, peer.Options{Timeout: surveyTimeout})[0]
 	switch {
 	case census.IsDeleted:
 		return videoid.ErrDeleted

@@ -4,72 +4,146 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// handleWriteReplica performs one step of an upload here and on the nodes that it forwards to.
-func (uploader *Uploader) handleWriteReplica(ctx context.Context, origin peer.Origin, request *wire.WriteReplicaRequest) (*wire.WriteResponse, error) {
-	view := uploader.Network.GetView()
+// forwardGracePeriod is how long a forwarder holds its region's first acknowledgement back for the
+// others. The gateway fetches a later one with AwaitWrite, at the cost of a round trip.
+const forwardGracePeriod = 20 * time.Millisecond
+
+// target stores the uploads of all gateways, and forwards their steps inside its region.
+type target struct {
+	network *peer.Network
+	local   *localstore.Store
+	// pendingWrites holds a *pendingWrite by wire.AwaitWriteRequest, for each node in a response's Pending.
+	pendingWrites sync.Map
+}
+
+// pendingWrite is one step on one node of the forwarder's region.
+type pendingWrite struct {
+	done   chan struct{}
+	status wire.Status // Valid once done is closed.
+}
+
+func registerTarget(network *peer.Network, local *localstore.Store) {
+	target := &target{network: network, local: local}
+	peer.Handle(network, wire.WriteReplica, target.handleWriteReplica)
+	peer.Handle(network, wire.AwaitWrite, target.handleAwaitWrite)
+	peer.Handle(network, wire.RenewUpload, target.handleRenewUpload)
+}
+
+func (target *target) handleWriteReplica(_ context.Context, origin peer.Origin, request *wire.WriteReplicaRequest) (*wire.WriteResponse, error) {
+	view := target.network.GetView()
+	if request.Step > wire.WriteStepCancel {
+		return nil, fmt.Errorf("write replica: step=%d is not supported", request.Step)
+	}
 	if slices.ContainsFunc(request.Forward, func(node clustermap.NodeIndex) bool { return node < 0 || int(node) >= len(view.Nodes) }) {
 		return nil, fmt.Errorf("forward an upload: nodes=%v nodeCount=%d", request.Forward, len(view.Nodes))
 	}
-	response := &wire.WriteResponse{}
-	if request.Step == wire.WriteStepCollect {
-		response.Nodes = uploader.collectVideo(ctx, view, request)
-	} else {
-		response.Nodes = uploader.performAndForward(ctx, view, origin, request)
+	if len(request.Forward) > 0 {
+		return target.forwardStep(view, origin, request), nil
 	}
-	// The forwarded steps carried this node's epoch, so this one check ties them all to the gateway's.
-	isFinalStep := request.Step != wire.WriteStepAppend && request.Step != wire.WriteStepCancel
-	if isFinalStep && uploader.Local.CheckVersion(request.ID, origin.Epoch) != nil {
-		response.Nodes = nil
+	err := target.performStep(request)
+	if err == nil {
+		err = target.checkVersion(request, origin.Epoch)
+	}
+	response := &wire.WriteResponse{}
+	response.AddStatus(view.Self, wire.GetStatus(err))
+	return response, nil
+}
+
+// checkVersion fails a step that stores a replica if the group's slot list has changed since epoch.
+func (target *target) checkVersion(request *wire.WriteReplicaRequest, epoch clustermap.Epoch) error {
+	if request.Step == wire.WriteStepWhole || request.Step == wire.WriteStepSeal {
+		return target.local.CheckVersion(request.ID, epoch)
+	}
+	return nil
+}
+
+func (target *target) performStep(request *wire.WriteReplicaRequest) error {
+	switch request.Step {
+	case wire.WriteStepWhole:
+		return target.local.PutReplica(request.ID, request.Data)
+	case wire.WriteStepAppend:
+		return target.local.AppendUpload(request.UploadKey, request.Version >= wire.UploadVersion, request.ChunkIndex, request.Data)
+	case wire.WriteStepSeal:
+		return target.local.SealUpload(request.UploadKey, request.ID)
+	default:
+		target.local.CancelUpload(request.UploadKey)
+		return nil
+	}
+}
+
+// forwardStep performs a step here and on request.Forward. It returns once every node has answered,
+// or forwardGracePeriod after the first success, so that a stalled disk delays no other node's answer.
+func (target *target) forwardStep(view peer.View, origin peer.Origin, request *wire.WriteReplicaRequest) *wire.WriteResponse {
+	nodes, response := append([]clustermap.NodeIndex{view.Self}, request.Forward...), &wire.WriteResponse{}
+	// Each node compares the slot list with that of view.Epoch. This check ties view to the gateway's epoch.
+	if err := target.checkVersion(request, origin.Epoch); err != nil {
+		for _, node := range nodes {
+			response.AddStatus(node, wire.GetStatus(err))
+		}
+		return response
+	}
+	forwarded := *request
+	forwarded.Forward = nil
+	writes, answered := map[clustermap.NodeIndex]*pendingWrite{}, make(chan clustermap.NodeIndex, len(nodes))
+	for _, node := range nodes {
+		if writes[node] != nil {
+			continue
+		}
+		write := &pendingWrite{done: make(chan struct{})}
+		writes[node] = write
+		startWrite(view, node, &forwarded, func(status wire.Status) {
+			write.status = status
+			close(write.done)
+			answered <- node
+		})
+	}
+	var graceEnded <-chan time.Time
+	for len(writes) > 0 {
+		select {
+		case node := <-answered:
+			response.AddStatus(node, writes[node].status)
+			delete(writes, node)
+		case <-graceEnded:
+			target.deferWrites(request, writes, response)
+			return response
+		}
+		if graceEnded == nil && len(response.Nodes) > 0 && request.Version >= wire.UploadVersion {
+			graceEnded = time.After(forwardGracePeriod)
+		}
+	}
+	return response
+}
+
+// deferWrites lists writes as pending in response, and keeps them for AwaitWrite.
+func (target *target) deferWrites(request *wire.WriteReplicaRequest, writes map[clustermap.NodeIndex]*pendingWrite, response *wire.WriteResponse) {
+	for node, write := range writes {
+		key := wire.AwaitWriteRequest{UploadKey: request.UploadKey, ChunkIndex: request.ChunkIndex, Node: node}
+		target.pendingWrites.Store(key, write)
+		time.AfterFunc(stepTimeout, func() { target.pendingWrites.Delete(key) })
+		response.Pending = append(response.Pending, node)
+	}
+}
+
+func (target *target) handleAwaitWrite(_ context.Context, _ peer.Origin, request *wire.AwaitWriteRequest) (*wire.WriteResponse, error) {
+	response := &wire.WriteResponse{}
+	if value, isPending := target.pendingWrites.LoadAndDelete(*request); isPending {
+		write := value.(*pendingWrite)
+		<-write.done // The call ends by its timeout.
+		response.AddStatus(request.Node, write.status)
 	}
 	return response, nil
 }
 
-// performAndForward returns the nodes on which the step succeeded.
-func (uploader *Uploader) performAndForward(ctx context.Context, view peer.View, origin peer.Origin, request *wire.WriteReplicaRequest) (nodes []clustermap.NodeIndex) {
-	forwarded := *request
-	forwarded.Forward = nil
-	replies := peer.Broadcast(ctx, view, wire.WriteReplica, peer.Address(request.Forward, &forwarded), peer.Options{Class: origin.Class, Timeout: chunkTimeout})
-	if err := uploader.performStep(request); err == nil {
-		nodes = append(nodes, view.Self)
-	}
-	for reply := range replies {
-		if reply.Err == nil {
-			nodes = append(nodes, reply.Response.Nodes...)
-		}
-	}
-	return nodes
-}
-
-func (uploader *Uploader) performStep(request *wire.WriteReplicaRequest) error {
-	if request.Step == wire.WriteStepWhole {
-		return uploader.Local.PutReplica(request.ID, request.Data)
-	}
-	if request.Step == wire.WriteStepBatch {
-		if len(request.Videos) == 0 { // A forwarder of an older version drops the field.
-			return wire.ErrMissing
-		}
-		return uploader.Local.PutReplicas(request.Videos)
-	}
-	if request.Step == wire.WriteStepAppend {
-		replica, err := uploader.Local.GetUpload(request.UploadKey)
-		if err != nil {
-			return err
-		}
-		return replica.WriteChunk(request.ChunkIndex, request.Data)
-	}
-	replica := uploader.Local.TakeUpload(request.UploadKey)
-	if replica == nil {
-		return wire.ErrMissing
-	}
-	if request.Step == wire.WriteStepSeal {
-		return replica.Seal(request.ID)
-	}
-	replica.Cancel()
-	return nil
+func (target *target) handleRenewUpload(_ context.Context, _ peer.Origin, request *wire.RenewUploadRequest) (*wire.Empty, error) {
+	target.local.RenewUpload(request.UploadKey)
+	return &wire.Empty{}, nil
 }

@@ -2,9 +2,9 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,24 +12,20 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/datapath/failurelog"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
-	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
-	// windowChunks is the unacknowledged part of one upload: 16 MiB per cross-region round trip.
+	// windowChunks bounds the chunks of one upload that lack a quorum: 16 MiB per cross-region round trip.
 	windowChunks = 64
-	// chunkTimeout is long, because a silent peer is abandoned long before it.
-	chunkTimeout = 20 * time.Second
-	// finishTimeout bounds the time from the last byte to the answer, for a small video. A large one
-	// gets the time to copy it once more at restoreBytesPerSecond.
-	finishTimeout         = 4 * time.Second
-	restoreBytesPerSecond = 4 << 20
-	maxCompletionRounds   = 6
-	completionRetryDelay  = 100 * time.Millisecond
+	// renewalInterval lets a staged upload outlast several lost renewals.
+	renewalInterval = localstore.UploadLeaseDuration / 5
 )
+
+var errTargetDropped = errors.New("an upload continues without one target")
 
 // transfer is one upload at its gateway.
 type transfer struct {
@@ -38,10 +34,13 @@ type transfer struct {
 	fields       videoid.Fields
 	chunkDigests []videoid.Digest
 	wholeVideo   []byte // Set if the video is shorter than a chunk, and so is sent in one step.
-	isBatched    bool   // wholeVideo first goes through a collector.
+	// appends counts, by slot, the chunks whose outcome is outstanding. A seal must follow all of them.
+	appends map[int]*sync.WaitGroup
 
-	mutex   sync.Mutex
-	targets clustermap.SlotSet // The slots that have acknowledged every step so far.
+	mutex sync.Mutex
+	// targets holds the slots that have failed no step, and have neither sealed nor been canceled.
+	targets  clustermap.SlotSet
+	failures peer.Failures
 }
 
 func (transfer *transfer) addChunk(chunk []byte) {
@@ -55,25 +54,30 @@ func (transfer *transfer) getTargets() clustermap.SlotSet {
 	return transfer.targets
 }
 
-// streamChunks stages chunk, and the rest of body, on the targets.
+func (transfer *transfer) getFailures() peer.Failures {
+	transfer.mutex.Lock()
+	defer transfer.mutex.Unlock()
+	return maps.Clone(transfer.failures)
+}
+
+// streamChunks stages chunk, and the rest of body, on the targets. It returns once each chunk has a
+// quorum. The caller must then call finish or cancel.
 func (transfer *transfer) streamChunks(ctx context.Context, chunk []byte, body io.Reader) (err error) {
+	transfer.appends = map[int]*sync.WaitGroup{}
+	for slot := range transfer.targets.All() {
+		transfer.appends[slot] = &sync.WaitGroup{}
+	}
+	time.AfterFunc(renewalInterval, transfer.renewLeases)
 	var window errgroup.Group
 	window.SetLimit(windowChunks)
-	defer func() { _ = window.Wait() }() // A failed step only shrinks the targets.
 	for index := 0; len(chunk) > 0; index++ {
-		if transfer.getTargets() == 0 {
-			return ErrNotDurable
-		}
-		if err := transfer.uploader.inFlight.Acquire(ctx, videoid.ChunkBytes); err != nil {
+		if err := transfer.checkFeasible(); err != nil {
 			return err
 		}
 		transfer.addChunk(chunk)
-		request := wire.WriteReplicaRequest{Step: wire.WriteStepAppend, ChunkIndex: index, Data: chunk}
-		window.Go(func() error {
-			defer transfer.uploader.inFlight.Release(videoid.ChunkBytes)
-			transfer.runStep(ctx, request, peer.Options{Class: rpc.ClassBulk, Timeout: chunkTimeout})
-			return nil
-		})
+		if err := transfer.startChunk(ctx, &window, index, chunk); err != nil {
+			return err
+		}
 		if len(chunk) < videoid.ChunkBytes {
 			break
 		}
@@ -81,134 +85,147 @@ func (transfer *transfer) streamChunks(ctx context.Context, chunk []byte, body i
 			return err
 		}
 	}
+	return window.Wait()
+}
+
+// checkFeasible fails once no target is left, or too many candidates have disks that refuse writes.
+func (transfer *transfer) checkFeasible() error {
+	view, group, failures := transfer.view, transfer.fields.Group, transfer.getFailures()
+	usable := view.GetCandidateSlots()
+	for slot := range usable.All() {
+		if isPermanent(failures[view.GetNode(group, slot)]) {
+			usable = usable.Without(slot)
+		}
+	}
+	if len(failures) > 0 && (transfer.getTargets() == 0 || !view.AreReplicasDurable(group, usable)) {
+		return failures.WrapError(view.Map, ErrNotDurable)
+	}
 	return nil
 }
 
-// runStep performs one step on the targets, and removes those that do not acknowledge it.
-func (transfer *transfer) runStep(ctx context.Context, request wire.WriteReplicaRequest, options peer.Options) {
-	request.UploadKey = transfer.fields.Key
-	acknowledged, unreached := transfer.sendRequests(ctx, transfer.buildRequests(request), options)
-	// Every target forwards some chunks, so otherwise one failure would cost a region all its targets.
-	if request.Step == wire.WriteStepAppend && len(unreached) > 0 {
-		repeated, _ := transfer.sendRequests(ctx, peer.Address(unreached, &request), options)
-		acknowledged |= repeated
+// startChunk sends one chunk once the gateway's budget and the upload's window have room for it.
+func (transfer *transfer) startChunk(ctx context.Context, window *errgroup.Group, index int, chunk []byte) error {
+	budget := transfer.uploader.budget
+	if err := budget.acquireChunk(ctx); err != nil {
+		return err
 	}
-	transfer.mutex.Lock()
-	defer transfer.mutex.Unlock()
-	transfer.targets &= acknowledged
-}
-
-// sendRequests also returns the responsive nodes whose forwarder has failed.
-func (transfer *transfer) sendRequests(ctx context.Context, requests map[clustermap.NodeIndex]*wire.WriteReplicaRequest, options peer.Options,
-) (acknowledged clustermap.SlotSet, unreached []clustermap.NodeIndex) {
-	view := transfer.view
-	for reply := range peer.Broadcast(ctx, view, wire.WriteReplica, requests, options) {
-		if reply.Err != nil {
-			unreached = append(unreached, requests[reply.Node].Forward...)
-			continue
-		}
-		acknowledged |= findSlots(view, transfer.fields.Group, reply.Response.Nodes)
+	targets := transfer.getTargets()
+	for slot := range targets.All() {
+		transfer.appends[slot].Add(1)
 	}
-	return acknowledged, slices.DeleteFunc(unreached, func(node clustermap.NodeIndex) bool { return !view.IsResponsive(node) })
-}
-
-// findSlots returns the slots of a group that nodes hold.
-func findSlots(view peer.View, group uint32, nodes []clustermap.NodeIndex) (slots clustermap.SlotSet) {
-	for _, node := range nodes {
-		if slot, isHolder := view.FindSlot(group, node); isHolder {
-			slots = slots.With(slot)
-		}
-	}
-	return slots
-}
-
-// buildRequests addresses a step to each target of the gateway's own region, and to one target of each
-// remote region, which forwards it. The forwarders take turns by chunk, because a connection carries
-// only one congestion window and one send buffer per round trip.
-func (transfer *transfer) buildRequests(step wire.WriteReplicaRequest) map[clustermap.NodeIndex]*wire.WriteReplicaRequest {
-	view, targets := transfer.view, transfer.getTargets()
-	requests := map[clustermap.NodeIndex]*wire.WriteReplicaRequest{}
-	for region := range clustermap.RegionCount {
-		var nodes []clustermap.NodeIndex
-		for slot := range (targets & view.GetRegionSlots(region)).All() {
-			nodes = append(nodes, view.GetNode(transfer.fields.Group, slot))
-		}
-		if region == view.Region || len(nodes) == 0 {
-			maps.Copy(requests, peer.Address(nodes, &step))
-			continue
-		}
-		request, position := step, step.ChunkIndex%len(nodes)
-		requests[nodes[position]] = &request
-		request.Forward = slices.Delete(nodes, position, position+1)
-	}
-	return requests
-}
-
-func (transfer *transfer) cancel() {
-	for node, request := range transfer.buildRequests(wire.WriteReplicaRequest{Step: wire.WriteStepCancel, UploadKey: transfer.fields.Key}) {
-		peer.Notify(transfer.view, node, wire.WriteReplica, request, peer.Options{Class: rpc.ClassBulk, Timeout: chunkTimeout})
-	}
-}
-
-// finish makes the video durable under id.
-func (transfer *transfer) finish(ctx context.Context, id videoid.ID) error {
-	group := transfer.fields.Group
-	timeout := finishTimeout + time.Duration(id.GetSizeBytes())*time.Second/restoreBytesPerSecond
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	request := wire.WriteReplicaRequest{Step: wire.WriteStepSeal, ID: id}
-	if transfer.wholeVideo != nil {
-		request.Step, request.Data = wire.WriteStepWhole, transfer.wholeVideo
-	}
-	options := peer.Options{Timeout: timeout / 2}
-	var failed clustermap.SlotSet
-	attempted := transfer.targets
-	if !transfer.isBatched || !transfer.storeThroughCollector(ctx, request, options.Timeout) {
-		transfer.runStep(ctx, request, options)
-	}
-	for round := range maxCompletionRounds {
-		if transfer.view.AreReplicasDurable(group, transfer.targets) {
-			return nil
-		}
-		// The first failure of a slot may have been its forwarder's. After that, others are preferred.
-		if round > 0 {
-			failed |= attempted &^ transfer.targets
-		}
-		if !wait.Sleep(ctx, time.Duration(round)*completionRetryDelay) {
-			break
-		}
-		attempted = transfer.completeReplicas(ctx, request, failed, options)
-	}
-	if transfer.view.AreReplicasDurable(group, transfer.targets) {
+	appendStep := transfer.newStep(wire.WriteReplicaRequest{Step: wire.WriteStepAppend, ChunkIndex: index, Data: chunk})
+	window.Go(func() error {
+		appendStep.sendToRegions(targets)
+		pending := transfer.awaitQuorum(appendStep, targets)
+		budget.inFlight.Release(1)
+		go func() {
+			defer budget.retained.Release(1)
+			transfer.awaitRemainingTargets(appendStep, pending)
+		}()
 		return nil
-	}
-	return ErrNotDurable
+	})
+	return nil
 }
 
-// completeReplicas adds holders to a video that is not yet durable, and returns the slots that it asked.
-func (transfer *transfer) completeReplicas(ctx context.Context, request wire.WriteReplicaRequest, failed clustermap.SlotSet, options peer.Options) clustermap.SlotSet {
-	view, group := transfer.uploader.Network.GetView(), transfer.fields.Group
-	source := clustermap.NoNode
-	for slot := range transfer.targets.All() {
-		source = transfer.view.GetNode(group, slot)
+// awaitQuorum returns once the targets that have staged the chunk would be durable, or no other can follow.
+func (transfer *transfer) awaitQuorum(appendStep *step, pending clustermap.SlotSet) (stillPending clustermap.SlotSet) {
+	var staged clustermap.SlotSet
+	for pending&transfer.getTargets() != 0 && !transfer.view.AreReplicasDurable(appendStep.group, staged) {
+		received := <-appendStep.outcomes
+		transfer.recordAppend(received)
+		if pending = pending.Without(received.slot); received.status == wire.StatusOK {
+			staged = staged.With(received.slot)
+		}
 	}
-	if !view.IsUnchangedSince(group, transfer.view.Epoch) {
-		transfer.targets = 0 // Acknowledgements under two versions could count one copy twice.
+	return pending
+}
+
+// awaitRemainingTargets drops the targets that lack the chunk peer.LagTimeout after its quorum.
+func (transfer *transfer) awaitRemainingTargets(appendStep *step, pending clustermap.SlotSet) {
+	for lagged := time.After(peer.LagTimeout); pending != 0; {
+		select {
+		case received := <-appendStep.outcomes:
+			transfer.recordAppend(received)
+			pending = pending.Without(received.slot)
+		case <-lagged:
+			// Another chunk may have cost a target meanwhile. Then the lagging ones are needed.
+			if targets := transfer.getTargets(); targets&pending != 0 && !transfer.view.AreReplicasDurable(appendStep.group, targets&^pending) {
+				continue
+			}
+			appendStep.trackLag(pending)
+			for slot := range pending.All() {
+				transfer.recordAppend(outcome{slot, wire.StatusStalled})
+			}
+			return
+		}
 	}
-	transfer.view = view
-	stored, responsive := transfer.targets, view.GetResponsiveSlots(group, view.GetCandidateSlots())
-	targets := chooseTargets(view.Map, group, stored|responsive&^failed)
-	if targets == 0 {
-		targets = chooseTargets(view.Map, group, stored|responsive)
+}
+
+func (transfer *transfer) recordAppend(received outcome) {
+	if received.status != wire.StatusOK {
+		transfer.removeTarget(received)
 	}
-	targets &^= stored
-	if transfer.wholeVideo != nil {
-		transfer.targets = targets
-		transfer.runStep(ctx, request, options)
-		transfer.targets |= stored
-		return targets
+	transfer.appends[received.slot].Done()
+}
+
+// removeTarget ends the upload on one target. Unless the target has sealed, it is told to free its chunks.
+func (transfer *transfer) removeTarget(last outcome) {
+	node := transfer.view.GetNode(transfer.fields.Group, last.slot)
+	transfer.mutex.Lock()
+	hasFailed := transfer.targets.Has(last.slot) && last.status != wire.StatusOK
+	if transfer.targets = transfer.targets.Without(last.slot); hasFailed {
+		transfer.failures.SetStatus(node, last.status)
 	}
-	restore := wire.RestoreRequest{IDs: []videoid.ID{request.ID}, Source: source}
-	transfer.targets |= peer.CollectAcknowledgements(peer.RestoreReplicas(ctx, view, targets, restore, options), 1)[0]
-	return targets
+	transfer.mutex.Unlock()
+	if hasFailed {
+		transfer.uploader.Failures.RecordFailure(failurelog.UploadTarget, peer.Failures{node: last.status}.WrapError(transfer.view.Map, errTargetDropped))
+		transfer.sendCancel(node)
+	}
+}
+
+// sealTarget seals the upload on one slot once that slot has every chunk, and reports to sealStep.
+func (transfer *transfer) sealTarget(sealStep *step, slot int) {
+	transfer.appends[slot].Wait()
+	node := sealStep.getNode(slot)
+	if !transfer.getTargets().Has(slot) {
+		sealStep.outcomes <- outcome{slot, transfer.getFailures()[node]}
+		return
+	}
+	startWrite(transfer.view, node, &sealStep.request, func(status wire.Status) {
+		go transfer.removeTarget(outcome{slot, status}) // It may log, and a callback must not block.
+		sealStep.outcomes <- outcome{slot, status}
+	})
+}
+
+// cancel frees the chunks on all remaining targets.
+func (transfer *transfer) cancel() {
+	transfer.mutex.Lock()
+	targets := transfer.targets
+	transfer.targets = 0
+	transfer.mutex.Unlock()
+	for slot := range targets.All() {
+		transfer.sendCancel(transfer.view.GetNode(transfer.fields.Group, slot))
+	}
+}
+
+// sendCancel is best effort: a target that misses it frees the chunks when their lease ends.
+func (transfer *transfer) sendCancel(node clustermap.NodeIndex) {
+	request := &wire.WriteReplicaRequest{Step: wire.WriteStepCancel, UploadKey: transfer.fields.Key}
+	peer.Notify(transfer.view, node, wire.WriteReplica, request, peer.Options{Timeout: stepTimeout})
+}
+
+// renewLeases keeps the staged chunks while the upload has targets, however slowly its client sends.
+func (transfer *transfer) renewLeases() {
+	targets, request := transfer.getTargets(), &wire.RenewUploadRequest{UploadKey: transfer.fields.Key}
+	for slot := range targets.All() {
+		peer.Notify(transfer.view, transfer.view.GetNode(transfer.fields.Group, slot), wire.RenewUpload, request, peer.Options{Timeout: stepTimeout})
+	}
+	if targets != 0 {
+		time.AfterFunc(renewalInterval, transfer.renewLeases)
+	}
+}
+
+func (transfer *transfer) newStep(request wire.WriteReplicaRequest) *step {
+	request.UploadKey = transfer.fields.Key
+	return newStep(transfer.view, transfer.fields.Group, request)
 }

@@ -1,15 +1,17 @@
 // Package upload stores new videos as replicas.
 //
 // The gateway sends the body once to each region, where a target forwards each chunk to the others.
-// Targets that it missed then fetch the video from those that have it. Frequent uploads of less than a
-// chunk travel in batches: see collector.go.
+// Each target's outcome reaches the gateway by itself, and no step waits for more targets than are
+// durable. Candidates replace failed targets by fetching the video from those that have it.
+//
+// The gateway's side is uploader.go (admission), transfer.go (chunks) and finish.go (durability), which
+// send through step.go and decide by plan.go. target.go is the receiving side.
 //
 // Invariant: an ID is revealed only after fsynced replicas, acknowledged under one version of the
 // group's slot list, satisfy the durability rule.
 package upload
 
 import (
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -20,11 +22,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -34,26 +35,23 @@ import (
 const (
 	// maxGroupDraws finds a usable group almost surely while one in four is usable.
 	maxGroupDraws = 64
-	// maxDrawDelay is the last of the doubling delays between draws: 1.5 s in all.
-	maxDrawDelay = 8 * completionRetryDelay
 	// congestionDelay keeps admitted uploads far from their timeout. One that times out has cost six
 	// writes, and then costs its tombstones too.
 	congestionDelay = 400 * time.Millisecond
 	maxQueueDelay   = 4 * time.Second
-	// inFlightBudgetBytes bounds the unacknowledged chunks of all uploads together.
-	inFlightBudgetBytes = 32 << 20
-	// maxUploadCount bounds the uploads in progress, each of which buffers up to two chunks outside that budget.
+	// maxUploadCount bounds the uploads in progress, each of which buffers up to two chunks outside the chunkBudget.
 	maxUploadCount = 512
 )
 
 // ErrNotDurable reports an upload that was refused because too few holders stored it.
-var ErrNotDurable = errors.New("too few holders are reachable to survive the loss of a region plus two machines")
+var ErrNotDurable = errors.New("too few holders can store the video to survive the loss of a region plus two machines")
 
 // Options are the dependencies of an Uploader.
 type Options struct {
-	Network *peer.Network
-	Local   *localstore.Store
-	Signer  *videoid.Signer
+	Network  *peer.Network
+	Local    *localstore.Store
+	Signer   *videoid.Signer
+	Failures *failurelog.Log
 	// Abort removes, as far as it can, a video whose upload this gateway has refused.
 	Abort func(id videoid.ID)
 }
@@ -62,14 +60,12 @@ type Options struct {
 type Uploader struct {
 	Options
 	admission   *admission.Controller
-	inFlight    *semaphore.Weighted
+	budget      chunkBudget
 	buffers     sync.Pool
 	uploadCount atomic.Int32
-	batches     batchTable
 
-	mutex       sync.Mutex
-	random      *rand.Rand
-	sharedDraws sharedDraws
+	mutex  sync.Mutex
+	random *rand.Rand
 }
 
 // NewUploader returns an Uploader, and registers its handlers.
@@ -77,20 +73,31 @@ func NewUploader(options Options) *Uploader {
 	uploader := &Uploader{
 		Options:   options,
 		admission: admission.NewController(admission.Options{CongestionDelay: congestionDelay, MaxQueueDelay: maxQueueDelay}),
-		inFlight:  semaphore.NewWeighted(inFlightBudgetBytes),
+		budget:    newChunkBudget(),
 		buffers:   sync.Pool{New: func() any { return new([videoid.ChunkBytes]byte) }},
-		batches:   batchTable{batches: map[batchKey]*batch{}},
 		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
-	peer.Handle(options.Network, wire.WriteReplica, uploader.handleWriteReplica)
+	registerTarget(options.Network, options.Local)
 	return uploader
 }
 
 // Upload stores body, and returns its ID once it is durable. An error from body publishes nothing.
 func (uploader *Uploader) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
+	id, err := uploader.storeVideo(ctx, body, mediaType)
+	if errors.Is(err, ErrNotDurable) || errors.Is(err, wire.ErrOverloaded) {
+		uploader.Failures.RecordFailure(failurelog.Upload, err)
+	}
+	return id, err
+}
+
+func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
 	defer uploader.uploadCount.Add(-1)
 	if uploader.uploadCount.Add(1) > maxUploadCount {
 		return videoid.ID{}, fmt.Errorf("%w: maxUploadCount=%d", wire.ErrOverloaded, maxUploadCount)
+	}
+	// A refusal precedes the body. The draw is repeated afterwards, because a chunk may take minutes.
+	if _, err := uploader.startTransfer(ctx, mediaType); err != nil {
+		return videoid.ID{}, err
 	}
 	firstChunk, err := uploader.readChunk(body)
 	if err != nil {
@@ -99,36 +106,48 @@ func (uploader *Uploader) Upload(ctx context.Context, body io.Reader, mediaType 
 	if len(firstChunk) == 0 {
 		return videoid.ID{}, errors.New("the body is empty")
 	}
-	// A longer video proceeds at its client's pace, and is limited by the budget of chunks in flight.
-	isWhole := len(firstChunk) < videoid.ChunkBytes
-	if isWhole {
-		if err := uploader.admission.Acquire(ctx, int64(len(firstChunk))); err != nil {
-			return videoid.ID{}, err
-		}
+	if len(firstChunk) < videoid.ChunkBytes {
+		return uploader.storeWholeVideo(ctx, firstChunk, mediaType)
 	}
-	random := uploader.chooseRandom(isWhole)
-	view, group, targets, err := uploader.awaitGroup(ctx, random)
-	if isWhole {
-		defer func(startedAt time.Time) {
-			uploader.admission.Release(int64(len(firstChunk)), time.Since(startedAt), view.GetCrossRegionRoundTrip(group))
-		}(time.Now())
-	}
+	transfer, err := uploader.startTransfer(ctx, mediaType)
 	if err != nil {
 		return videoid.ID{}, err
 	}
-	fields := videoid.Fields{Group: group, MediaType: mediaType}
-	_, _ = cryptorand.Read(fields.Key[:]) // It never fails.
-	transfer := &transfer{uploader: uploader, view: view, fields: fields, targets: targets}
-	if isWhole {
-		transfer.wholeVideo, transfer.isBatched = firstChunk, random != uploader.random
-	} else if err := transfer.streamChunks(ctx, firstChunk, body); err != nil {
+	if err := transfer.streamChunks(ctx, firstChunk, body); err != nil {
 		transfer.cancel()
 		return videoid.ID{}, err
 	}
+	return transfer.publishVideo(ctx)
+}
+
+// storeWholeVideo stores a video of less than a chunk in one step. It costs fsyncs rather than bytes,
+// so a concurrency limit admits it instead of the chunkBudget.
+func (uploader *Uploader) storeWholeVideo(ctx context.Context, video []byte, mediaType videoid.MediaType) (videoid.ID, error) {
+	if err := uploader.admission.Acquire(ctx, int64(len(video))); err != nil {
+		return videoid.ID{}, err
+	}
+	var roundTrip time.Duration
+	defer func(startedAt time.Time) {
+		uploader.admission.Release(int64(len(video)), time.Since(startedAt), roundTrip)
+	}(time.Now())
+	transfer, err := uploader.startTransfer(ctx, mediaType)
+	if err != nil {
+		return videoid.ID{}, err
+	}
+	roundTrip = transfer.view.GetCrossRegionRoundTrip(transfer.fields.Group)
+	transfer.wholeVideo = video
+	transfer.addChunk(video)
+	return transfer.publishVideo(ctx)
+}
+
+// publishVideo issues the ID of the complete body, and makes the video durable under it.
+func (transfer *transfer) publishVideo(ctx context.Context) (videoid.ID, error) {
+	_, transfer.fields.RootDigest = videoid.BuildManifest(transfer.chunkDigests)
+	transfer.fields.CreatedAt = time.Now()
+	id := transfer.uploader.Signer.Issue(transfer.fields)
 	// From here on the outcome must not depend on whether the client is still connected.
-	id := transfer.issueID()
 	if err := transfer.finish(context.WithoutCancel(ctx), id); err != nil {
-		uploader.Abort(id)
+		transfer.uploader.Abort(id)
 		return videoid.ID{}, err
 	}
 	return id, nil
@@ -153,61 +172,44 @@ func (uploader *Uploader) readChunk(body io.Reader) ([]byte, error) {
 	return append([]byte(nil), buffer[:length]...), nil
 }
 
-// chooseRandom returns uploader.random, or the shared source of a batched upload.
-func (uploader *Uploader) chooseRandom(isWhole bool) *rand.Rand {
-	if !isWhole {
-		return uploader.random
+// startTransfer draws a usable group, and outlasts a stall that has made peers unresponsive for a moment.
+func (uploader *Uploader) startTransfer(ctx context.Context, mediaType videoid.MediaType) (*transfer, error) {
+	for startedAt := time.Now(); ; {
+		view := uploader.Network.GetView()
+		group, targets := uploader.drawGroup(view)
+		if targets != 0 {
+			started := &transfer{uploader: uploader, view: view, fields: videoid.Fields{Group: group, MediaType: mediaType}, targets: targets}
+			_, _ = cryptorand.Read(started.fields.Key[:]) // It never fails.
+			return started, nil
+		}
+		if time.Since(startedAt) >= blockedTimeout || !wait.Sleep(ctx, pollInterval) {
+			return nil, describeUnusableGroup(view, group)
+		}
 	}
+}
+
+// drawGroup returns a group with its targets, or the last group drawn and no targets.
+func (uploader *Uploader) drawGroup(view peer.View) (group uint32, targets clustermap.SlotSet) {
 	uploader.mutex.Lock()
 	defer uploader.mutex.Unlock()
-	return cmp.Or(uploader.sharedDraws.startUpload(uploader.Network.GetView(), time.Now()), uploader.random)
+	for drawCount := 0; targets == 0 && drawCount < maxGroupDraws; drawCount++ {
+		group = view.DrawUploadGroup(view.Self, uploader.random)
+		targets = selectTargets(view, group)
+	}
+	return group, targets
 }
 
-// awaitGroup draws a usable group, and outlasts a stall that has made peers unresponsive for a moment.
-func (uploader *Uploader) awaitGroup(ctx context.Context, random *rand.Rand) (view peer.View, group uint32, targets clustermap.SlotSet, err error) {
-	for delay := completionRetryDelay; ; delay *= 2 {
-		view = uploader.Network.GetView()
-		if group, targets, err = uploader.drawGroup(view, random); err == nil || delay > maxDrawDelay || !wait.Sleep(ctx, delay) {
-			return view, group, targets, err
-		}
+// selectTargets is chooseTargets among the responsive candidates, without the lagging ones if possible.
+func selectTargets(view peer.View, group uint32) clustermap.SlotSet {
+	responsive := view.GetResponsiveSlots(group, view.GetCandidateSlots())
+	if targets := chooseTargets(view.Map, group, responsive&^view.GetLaggingSlots(group, responsive)); targets != 0 {
+		return targets
 	}
+	return chooseTargets(view.Map, group, responsive)
 }
 
-func (uploader *Uploader) drawGroup(view peer.View, random *rand.Rand) (uint32, clustermap.SlotSet, error) {
-	uploader.mutex.Lock()
-	defer uploader.mutex.Unlock()
-	for range maxGroupDraws {
-		group := view.DrawUploadGroup(view.Self, random)
-		if targets := chooseTargets(view.Map, group, view.GetResponsiveSlots(group, view.GetCandidateSlots())); targets != 0 {
-			return group, targets, nil
-		}
-	}
-	return 0, 0, ErrNotDurable
-}
-
-// chooseTargets returns the slots to write among the usable candidates: two per region if that is
-// durable, else all of them, which is 3+3 with a region unreachable, else none.
-func chooseTargets(clusterMap *clustermap.Map, group uint32, usable clustermap.SlotSet) clustermap.SlotSet {
-	var targets clustermap.SlotSet
-	for slot := range usable.All() {
-		if (targets & clusterMap.GetRegionSlots(slot/clusterMap.Width)).Count() < clustermap.PrimaryCount {
-			targets = targets.With(slot)
-		}
-	}
-	for _, choice := range []clustermap.SlotSet{targets, usable} {
-		if clusterMap.AreReplicasDurable(group, choice) {
-			return choice
-		}
-	}
-	return 0
-}
-
-// issueID returns the ID of the complete body.
-func (transfer *transfer) issueID() videoid.ID {
-	if transfer.wholeVideo != nil {
-		transfer.addChunk(transfer.wholeVideo)
-	}
-	_, transfer.fields.RootDigest = videoid.BuildManifest(transfer.chunkDigests)
-	transfer.fields.CreatedAt = time.Now()
-	return transfer.uploader.Signer.Issue(transfer.fields)
+func describeUnusableGroup(view peer.View, group uint32) error {
+	var failures peer.Failures
+	failures.AddUnresponsive(view, group, view.GetCandidateSlots())
+	return failures.WrapError(view.Map, ErrNotDurable)
 }

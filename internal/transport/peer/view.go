@@ -28,6 +28,7 @@ type Network struct {
 	self     clustermap.NodeIndex
 	maps     MapSource
 	caller   rpc.Caller
+	lags     lagTable
 	handlers [256]handler // Written only before the node serves.
 }
 

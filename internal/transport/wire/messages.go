@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -15,7 +17,7 @@ import (
 //msgp:replace Status with:uint8
 //msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
 //msgp:vartuple CellRange CellResult ReadCellsRequest ReadCellsResponse GatherCellsRequest GatherResponse BadCellReport
-//msgp:vartuple WriteReplicaRequest Video WriteResponse RestoreRequest Fragment PutFragmentsRequest
+//msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
 //msgp:vartuple Evidence ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
@@ -124,11 +126,11 @@ const (
 	WriteStepSeal
 	// WriteStepCancel discards the staged chunks.
 	WriteStepCancel
-	// WriteStepCollect is WriteStepWhole through a batch. Forward lists the targets of every region.
-	WriteStepCollect
-	// WriteStepBatch stores all of Videos, which belong to the group of ID.
-	WriteStepBatch
+	// Steps 4 and 5 are the batches of release 0.1.0, which repeats a refused batch as WriteStepWhole.
 )
+
+// UploadVersion is the version from which a gateway calls RenewUpload and AwaitWrite.
+const UploadVersion = 1
 
 // WriteReplicaRequest is one step of an upload.
 type WriteReplicaRequest struct {
@@ -138,17 +140,32 @@ type WriteReplicaRequest struct {
 	ChunkIndex int
 	Data       []byte                 `msg:",zerocopy,limit=536870912"`
 	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
-	Videos     []Video
+	Reserved   []msgp.Raw             // The videos of a batch of release 0.1.0.
+	Version    uint8                  // The gateway's UploadVersion, or 0.
 }
 
-// Video is a whole video of one chunk.
-type Video struct {
-	ID   videoid.ID
-	Data []byte `msg:",zerocopy,limit=536870912"`
+// NodeStatus is the outcome of a step on one node.
+type NodeStatus struct {
+	Node   clustermap.NodeIndex
+	Status Status
 }
 
-// WriteResponse lists the nodes on which the step succeeded.
-type WriteResponse struct{ Nodes []clustermap.NodeIndex }
+// WriteResponse reports a step on the receiver, and on the nodes that it forwarded to.
+type WriteResponse struct {
+	Nodes    []clustermap.NodeIndex // The step succeeded on these.
+	Failures []NodeStatus
+	Pending  []clustermap.NodeIndex // The step is still running on these. AwaitWrite returns each outcome.
+}
+
+// AwaitWriteRequest asks a forwarder for the outcome of a step on a node that it reported as pending.
+type AwaitWriteRequest struct {
+	UploadKey  [16]byte
+	ChunkIndex int
+	Node       clustermap.NodeIndex
+}
+
+// RenewUploadRequest extends the lease of an upload's staged chunks.
+type RenewUploadRequest struct{ UploadKey [16]byte }
 
 // RestoreRequest asks a node to hold verified replicas, fetching those that it lacks.
 type RestoreRequest struct {

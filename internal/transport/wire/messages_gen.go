@@ -19,8 +19,8 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
-	for za0017 := range z.IDs {
-		o = msgp.AppendBytes(o, (z.IDs[za0017])[:])
+	for za0016 := range z.IDs {
+		o = msgp.AppendBytes(o, (z.IDs[za0016])[:])
 	}
 	o = msgp.AppendBool(o, z.HasGap)
 	return
@@ -50,10 +50,10 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.IDs = make([]videoid.ID, zb0002)
 		}
-		for za0017 := range z.IDs {
-			bts, err = msgp.ReadExactBytes(bts, (z.IDs[za0017])[:])
+		for za0016 := range z.IDs {
+			bts, err = msgp.ReadExactBytes(bts, (z.IDs[za0016])[:])
 			if err != nil {
-				err = msgp.WrapError(err, "IDs", za0017)
+				err = msgp.WrapError(err, "IDs", za0016)
 				return
 			}
 		}
@@ -83,6 +83,72 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AwaitWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.UploadKey)[:])
+	o = msgp.AppendInt(o, z.ChunkIndex)
+	o = msgp.AppendInt32(o, int32(z.Node))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AwaitWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.UploadKey)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "UploadKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChunkIndex, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChunkIndex")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int32
+			zb0002, bts, err = msgp.ReadInt32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = clustermap.NodeIndex(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AwaitWriteRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.IntSize + msgp.Int32Size
 	return
 }
 
@@ -2013,6 +2079,67 @@ func (z *NodeList) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z NodeStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt32(o, int32(z.Node))
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int32
+			zb0002, bts, err = msgp.ReadInt32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = clustermap.NodeIndex(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeStatus) Msgsize() (s int) {
+	s = 1 + msgp.Int32Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2832,6 +2959,50 @@ func (z *ReleaseRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RenewUploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, (z.UploadKey)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RenewUploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.UploadKey)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "UploadKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RenewUploadRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3344,70 +3515,6 @@ func (z *Summary) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Video) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Video) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0002 > 536870912 {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if uint32(len(bts)) < zb0002 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		z.Data = bts[:zb0002]
-		bts = bts[zb0002:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Video) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Data)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3476,8 +3583,8 @@ func (z Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, (z.UploadKey)[:])
 	o = msgp.AppendBytes(o, (z.ID)[:])
@@ -3487,13 +3594,15 @@ func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Forward {
 		o = msgp.AppendInt32(o, int32(z.Forward[za0003]))
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Videos)))
-	for za0004 := range z.Videos {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Videos[za0004].ID)[:])
-		o = msgp.AppendBytes(o, z.Videos[za0004].Data)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
+	for za0004 := range z.Reserved {
+		o, err = z.Reserved[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved", za0004)
+			return
+		}
 	}
+	o = msgp.AppendUint8(o, z.Version)
 	return
 }
 
@@ -3593,61 +3702,32 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0006 uint32
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Videos")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0006 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Videos) >= int(zb0006) {
-			z.Videos = (z.Videos)[:zb0006]
+		if cap(z.Reserved) >= int(zb0006) {
+			z.Reserved = (z.Reserved)[:zb0006]
 		} else {
-			z.Videos = make([]Video, zb0006)
+			z.Reserved = make([]msgp.Raw, zb0006)
 		}
-		for za0004 := range z.Videos {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0004 := range z.Reserved {
+			bts, err = z.Reserved[za0004].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Videos", za0004)
+				err = msgp.WrapError(err, "Reserved", za0004)
 				return
 			}
-			for zb0007 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Videos[za0004].ID)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Videos", za0004, "ID")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadBytesHeader(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Videos", za0004, "Data")
-					return
-				}
-				if zb0008 > 536870912 {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if uint32(len(bts)) < zb0008 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				z.Videos[za0004].Data = bts[:zb0008]
-				bts = bts[zb0008:]
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3667,20 +3747,32 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReplicaRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
-	for za0004 := range z.Videos {
-		s += 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Videos[za0004].Data)
+	for za0004 := range z.Reserved {
+		s += z.Reserved[za0004].Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
 		o = msgp.AppendInt32(o, int32(z.Nodes[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Failures)))
+	for za0002 := range z.Failures {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt32(o, int32(z.Failures[za0002].Node))
+		o = msgp.AppendUint8(o, uint8(z.Failures[za0002].Status))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+	for za0003 := range z.Pending {
+		o = msgp.AppendInt32(o, int32(z.Pending[za0003]))
 	}
 	return
 }
@@ -3723,6 +3815,94 @@ func (z *WriteResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failures")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Failures) >= int(zb0004) {
+			z.Failures = (z.Failures)[:zb0004]
+		} else {
+			z.Failures = make([]NodeStatus, zb0004)
+		}
+		for za0002 := range z.Failures {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failures", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				{
+					var zb0006 int32
+					zb0006, bts, err = msgp.ReadInt32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Failures", za0002, "Node")
+						return
+					}
+					z.Failures[za0002].Node = clustermap.NodeIndex(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				{
+					var zb0007 uint8
+					zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Failures", za0002, "Status")
+						return
+					}
+					z.Failures[za0002].Status = Status(zb0007)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+		if zb0008 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pending) >= int(zb0008) {
+			z.Pending = (z.Pending)[:zb0008]
+		} else {
+			z.Pending = make([]clustermap.NodeIndex, zb0008)
+		}
+		for za0003 := range z.Pending {
+			{
+				var zb0009 int32
+				zb0009, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pending", za0003)
+					return
+				}
+				z.Pending[za0003] = clustermap.NodeIndex(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3737,7 +3917,7 @@ func (z *WriteResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Int32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Int32Size)) + msgp.ArrayHeaderSize + (len(z.Failures) * (13 + msgp.Int32Size + msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.Pending) * (msgp.Int32Size))
 	return
 }
 

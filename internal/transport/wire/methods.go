@@ -35,3 +35,9 @@ const (
 	DescribeNode  Method[Empty, Document]                       = 23
 	ProbeNodes    Method[NodeList, NodeList]                    = 43
 )
+
+// The further methods of an upload.
+const (
+	AwaitWrite  Method[AwaitWriteRequest, WriteResponse] = 33
+	RenewUpload Method[RenewUploadRequest, Empty]        = 34
+)

@@ -11,8 +11,8 @@ type guard struct {
 func listGuards() []guard {
 	return []guard{
 		{
-			"an upload is acknowledged only when durable", "internal/datapath/upload/transfer.go",
-			"}\n\treturn ErrNotDurable", "}\n\treturn nil",
+			"an upload is acknowledged only when durable", "internal/datapath/upload/finish.go",
+			"return completion.describeRefusal(now)", "return nil",
 			"TestUploadOnFourReplicasIsRefused",
 		},
 		{

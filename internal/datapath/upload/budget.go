@@ -1,0 +1,38 @@
+package upload
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	maxInFlightChunks = 32 << 20 / videoid.ChunkBytes
+	// maxRetainedChunks leaves 64 MiB for the chunks that only a lagging target still lacks.
+	maxRetainedChunks = 3 * maxInFlightChunks
+)
+
+// chunkBudget bounds the chunks that a gateway's uploads hold together. An upload asks for one chunk
+// at a time, and the semaphores are FIFO, so waiting uploads advance round-robin.
+type chunkBudget struct {
+	inFlight *semaphore.Weighted // Held until the chunk has a quorum.
+	retained *semaphore.Weighted // Held until every target has the chunk or is dropped.
+}
+
+func newChunkBudget() chunkBudget {
+	return chunkBudget{inFlight: semaphore.NewWeighted(maxInFlightChunks), retained: semaphore.NewWeighted(maxRetainedChunks)}
+}
+
+// acquireChunk takes one unit of each semaphore.
+func (budget chunkBudget) acquireChunk(ctx context.Context) error {
+	if err := budget.retained.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	err := budget.inFlight.Acquire(ctx, 1)
+	if err != nil {
+		budget.retained.Release(1)
+	}
+	return err
+}
