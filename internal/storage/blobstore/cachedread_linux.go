@@ -11,19 +11,17 @@ import (
 // run another goroutine on that thread's processor.
 const maxCachedReadBytes = 64 << 10
 
-// ReadAt takes a short read from the page cache with a call that cannot block, and so may bypass the
+// readFromPageCache fills a short buffer with a call that cannot block, and so may bypass the
 // scheduler. An ordinary call wakes the runtime's monitor thread, which costs more than the read.
-func (file *readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if file.descriptor != vfs.InvalidFd && len(buffer) <= maxCachedReadBytes {
-		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
-		vector.SetLen(len(buffer))
-		byteCount, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, file.descriptor, uintptr(unsafe.Pointer(&vector)), 1,
-			uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-		if errno == 0 && int(byteCount) == len(buffer) {
-			return len(buffer), nil
-		}
+func readFromPageCache(descriptor uintptr, buffer []byte, offset int64) (isComplete bool) {
+	if descriptor == vfs.InvalidFd || len(buffer) > maxCachedReadBytes {
+		return false
 	}
-	return file.File.ReadAt(buffer, offset)
+	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+	vector.SetLen(len(buffer))
+	byteCount, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	return errno == 0 && int(byteCount) == len(buffer)
 }
 
 // disableAccessTime spares the first read after each write an update of the inode. It fails, harmlessly,

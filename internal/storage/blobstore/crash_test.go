@@ -215,7 +215,7 @@ func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 	storetest.PutRecords(t, h, storetest.NewRecord(5, blobstore.KindTombstone, 0))
 }
 
-func TestReadErrorFailsVolumeAndDeletesNothing(t *testing.T) {
+func TestDeadDiskFailsVolumeAndDeletesNothing(t *testing.T) {
 	var injectedErr atomic.Pointer[syscall.Errno]
 	h := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
 		if err := injectedErr.Load(); err != nil && op.Kind == errorfs.OpFileReadAt {

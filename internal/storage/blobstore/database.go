@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +18,7 @@ import (
 
 const (
 	indexDirectoryName = "index"
+	manifestPrefix     = "MANIFEST-"
 	ingestFileName     = "checkpoint.tmp"
 	// blockCacheBytes holds the index blocks of 34 million entries, which leaves just under one disk
 	// read per lookup. It is shared by all volumes and allocated on demand.
@@ -34,9 +36,10 @@ var (
 // sorted tables, which is atomic and durable, so it needs neither a WAL nor a memtable.
 // It is created by the first checkpoint, and reads as empty before.
 type database struct {
-	directory directory
-	cache     *pebble.Cache
-	onError   func(error) // receives the errors of Pebble's background goroutines
+	directory  directory
+	badSectors *badSectorTracker
+	cache      *pebble.Cache
+	onError    func(error) // receives the errors of Pebble's background goroutines
 
 	fatalOnce sync.Once
 	fatal     chan struct{} // closed once Pebble has called Fatalf; it may hold its locks for ever
@@ -49,13 +52,13 @@ type database struct {
 	isClosed  bool
 }
 
-func newDatabase(directory directory, cache *pebble.Cache, onError func(error)) *database {
-	return &database{directory: directory, cache: cache, onError: onError, fatal: make(chan struct{})}
+func newDatabase(directory directory, badSectors *badSectorTracker, cache *pebble.Cache, onError func(error)) *database {
+	return &database{directory: directory, badSectors: badSectors, cache: cache, onError: onError, fatal: make(chan struct{})}
 }
 
 func (d *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                  indexFileSystem{d.directory.fileSystem, pebbleLogger{d}},
+		FS:                  indexFileSystem{d.directory.fileSystem, pebbleLogger{d}, d.badSectors},
 		Cache:               d.cache,
 		Logger:              pebbleLogger{d},
 		FormatMajorVersion:  pebble.FormatTableFormatV6, // the first with a checksummed table footer
@@ -88,9 +91,25 @@ func (d *database) openReadOnly() error {
 	if err := d.directory.checkExists(indexDirectoryName); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	if err := d.syncManifests(); err != nil {
+		return err
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.openLocked(true)
+}
+
+// syncManifests makes the checkpoint that Pebble will load a durable one, because compaction unlinks
+// segments on the strength of it. A table is fsynced before a MANIFEST refers to it.
+func (d *database) syncManifests() error {
+	indexDirectory := directory{d.directory.fileSystem, d.directory.getPath(indexDirectoryName)}
+	names, err := indexDirectory.fileSystem.List(indexDirectory.path)
+	for _, name := range names {
+		if strings.HasPrefix(name, manifestPrefix) {
+			err = errors.Join(err, indexDirectory.syncAndEvictFile(name))
+		}
+	}
+	return errors.Join(err, indexDirectory.syncEntries())
 }
 
 func (d *database) openLocked(isReadOnly bool) error {
@@ -251,6 +270,9 @@ func (d *database) close() error {
 
 // markCorruption adds errIndexCorrupt to the errors that a rebuild of the index resolves.
 func markCorruption(err error) error {
+	if errors.Is(err, errBadSector) { // It is not wrapped, because ErrCorrupt would blame a record.
+		return fmt.Errorf("%w: %s", errIndexCorrupt, err.Error())
+	}
 	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF)) {
 		return fmt.Errorf("%w: %w", errIndexCorrupt, err)
 	}

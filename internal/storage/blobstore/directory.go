@@ -84,11 +84,18 @@ func (d directory) syncEntries() error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// createDurably creates the directory and its missing parents.
+// createDurably creates the directory and its missing parents. It also fsyncs the entry of the deepest
+// one that exists, because an earlier call may have crashed just after creating it.
 func (d directory) createDurably() error {
 	parent := directory{d.fileSystem, d.fileSystem.PathDir(d.path)}
-	if _, err := d.fileSystem.Stat(d.path); !errors.Is(err, fs.ErrNotExist) || parent.path == d.path {
+	switch _, err := d.fileSystem.Stat(d.path); {
+	case parent.path == d.path, err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
+	case err == nil:
+		if err := parent.syncEntries(); !errors.Is(err, fs.ErrPermission) { // Then another user created it.
+			return err
+		}
+		return nil
 	}
 	if err := parent.createDurably(); err != nil {
 		return err

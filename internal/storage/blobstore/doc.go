@@ -7,7 +7,8 @@
 //
 // Invariants:
 //
-//  1. A record enters the index, and is acknowledged, only after its fdatasync succeeded.
+//  1. A record enters the index, and is acknowledged, only after its fdatasync succeeded. Replay
+//     reads the disk, not the page cache (pagecache.go).
 //  2. A record's bytes are reclaimed only after the record that supersedes it is fsynced, and a
 //     segment is unlinked only after a checkpoint that has no use for it.
 //  3. All records of one video and kind are on one volume, and a tombstone is the video's only record
@@ -15,8 +16,9 @@
 //     returning volume can break this; reconcile.go restores it before the volume serves.
 //  4. A video's index entries change only under its lock (videolocks.go). Readers take no such lock:
 //     after a failed checksum they check under the lock whether the record has moved.
-//  5. An I/O error fails the volume and deletes nothing. Only bytes that were read and proved wrong
-//     or absent cost a record.
+//  5. Only bytes that proved wrong, absent or unreadable on a working disk (badsector.go) cost a
+//     record. Any other I/O error fails the volume and deletes nothing.
+//  6. A copy is dropped in favor of another only if that one was just fsynced or verified.
 //
 // Lock order: DiskStore.mutationGate, video locks, DiskStore.checkpointGate, the log, index.mutex.
 package blobstore

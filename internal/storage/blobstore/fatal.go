@@ -26,7 +26,8 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 // its own goroutines. It also gives tables the reads of readOnlyFile.
 type indexFileSystem struct {
 	vfs.FS
-	logger pebbleLogger
+	logger     pebbleLogger
+	badSectors *badSectorTracker
 }
 
 type indexDirectory struct {
@@ -36,11 +37,11 @@ type indexDirectory struct {
 
 // Open implements vfs.FS.
 func (f indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := openReadOnlyFile(f.FS, name, options...)
+	file, err := f.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
 	}
-	return &file, nil
+	return &readOnlyFile{file, name, f.badSectors}, nil
 }
 
 // OpenDir implements vfs.FS.

@@ -1,8 +1,10 @@
 package blobstore
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,25 +14,31 @@ const maxOpenFileCount = 256
 
 // fileCache keeps segment and blob files open for reading. Reads are uniform, so eviction is random.
 type fileCache struct {
-	directory directory
+	directory  directory
+	badSectors *badSectorTracker
 
 	mutex         sync.RWMutex
 	files         map[fileName]*sharedFile // nil once closed
 	evictionCount uint64
 }
 
-// readOnlyFile takes short reads from the page cache without the scheduler: see cachedread_linux.go.
+// readOnlyFile is a segment, a blob or a table of the index.
 type readOnlyFile struct {
 	vfs.File
-	descriptor uintptr
+	path       string
+	badSectors *badSectorTracker
 }
 
-func openReadOnlyFile(fileSystem vfs.FS, path string, options ...vfs.OpenOption) (readOnlyFile, error) {
-	file, err := fileSystem.Open(path, options...)
-	if err != nil {
-		return readOnlyFile{}, err
+// ReadAt returns errBadSector for a range that a working disk cannot read.
+func (file *readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if readFromPageCache(file.Fd(), buffer, offset) {
+		return len(buffer), nil
 	}
-	return readOnlyFile{file, file.Fd()}, nil
+	byteCount, err := file.File.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) {
+		return file.badSectors.retryRead(file.File, file.path, buffer, offset)
+	}
+	return byteCount, err
 }
 
 type sharedFile struct {
@@ -59,7 +67,7 @@ func (c *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	disableAccessTime(file.descriptor)
+	disableAccessTime(file.Fd())
 	if !name.isBlob {
 		vfs.RandomReadsOption.Apply(file.File) // In a segment, the kernel's read-ahead would fetch other videos.
 	}
@@ -76,11 +84,12 @@ func (c *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 
 // openFile bypasses the cache, and so notices a file that was deleted or replaced.
 func (c *fileCache) openFile(name fileName) (*sharedFile, error) {
-	opened, err := openReadOnlyFile(c.directory.fileSystem, c.directory.getPath(name.String()))
+	path := c.directory.getPath(name.String())
+	opened, err := c.directory.fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{readOnlyFile: opened}
+	file := &sharedFile{readOnlyFile: readOnlyFile{opened, path, c.badSectors}}
 	file.referenceCount.Store(1)
 	return file, nil
 }

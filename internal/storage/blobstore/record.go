@@ -233,8 +233,8 @@ func (e extent) verifyBlocks(file io.ReaderAt) error {
 	return nil
 }
 
-// errFileDamaged is the ErrCorrupt of a truncated or deleted file, which affects other records too.
-var errFileDamaged = fmt.Errorf("file is truncated or missing: %w", ErrCorrupt)
+// errFileDamaged is the ErrCorrupt of a truncated, deleted or partly unreadable file, which affects other records too.
+var errFileDamaged = fmt.Errorf("file is truncated, missing or unreadable: %w", ErrCorrupt)
 
 func readFull(file io.ReaderAt, buffer []byte, offset int64) error {
 	byteCount, err := file.ReadAt(buffer, offset)

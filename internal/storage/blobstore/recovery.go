@@ -34,10 +34,15 @@ func (v *volume) open(indexErr error) (result recovery, err error) {
 		return result, fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
 	v.lock = lock
-	v.files = fileCache{directory: v.directory, files: map[fileName]*sharedFile{}}
+	v.badSectors = &badSectorTracker{directory: v.directory, sectors: map[filePage]struct{}{}}
+	v.files = fileCache{directory: v.directory, badSectors: v.badSectors, files: map[fileName]*sharedFile{}}
 	v.log.volume, v.log.leaderLeft.L = v, &v.log.mutex
 	v.initializeSpace()
 	v.resetIndex()
+	// A crash may have interrupted the rename of IDENTITY or STATE, or the creation of the index.
+	if err := v.syncEntries(); err != nil {
+		return result, fmt.Errorf("fsync the directory: %w", err)
+	}
 	if indexErr == nil {
 		if result, err = v.recoverIndex(); !errors.Is(err, errIndexCorrupt) {
 			return result, err
@@ -53,7 +58,7 @@ func (v *volume) open(indexErr error) (result recovery, err error) {
 }
 
 func (v *volume) resetIndex() {
-	v.index = newIndex(newDatabase(v.directory, v.blockCache, func(err error) {
+	v.index = newIndex(newDatabase(v.directory, v.badSectors, v.blockCache, func(err error) {
 		// During recovery the next lookup meets the same corruption, and rebuilds the index.
 		if v.maintenance.isStarted() || !errors.Is(err, errIndexCorrupt) {
 			_ = v.handleError(err) // A shortage is retried by the next checkpoint.
@@ -182,23 +187,25 @@ func (r *replayer) replaySegment(from position) error {
 	if info.Size() <= int64(from.Offset) {
 		return nil
 	}
-	// After the crash of a process the tail may exist only in the page cache.
-	if err := file.SyncData(); err != nil {
+	if err := v.syncAndEvictFile(fileName{number: from.Segment}.String()); err != nil {
 		return err
 	}
 	records := newScanner(v.codec, file, from)
 	err = records.scanRecords(func(record *header, at position) error { return r.replayRecord(records, record, at) })
-	r.hasLostRecords = r.hasLostRecords || records.hasLostRecords
+	r.hasLostRecords = r.hasLostRecords || records.hasLostRecords || records.hasBadSector
+	if records.hasBadSector {
+		v.index.updateSegment(from.Segment, func(segment *segmentState) { segment.isDamaged = true })
+	}
 	return err
 }
 
 func (r *replayer) replayRecord(records *scanner, record *header, at position) error {
 	v := r.volume
-	if isIntact, err := r.isPayloadIntact(records, record, at); err != nil || !isIntact {
-		return err
-	}
 	entry, err := v.index.appendEntry(nil, &record.ID)
 	if err != nil {
+		return err
+	}
+	if isIntact, err := r.isPayloadIntact(records, record, at, entry); err != nil || !isIntact {
 		return err
 	}
 	v.index.applyOperations([]*operation{{header: *record, entry: &entry, at: at}})
@@ -215,22 +222,29 @@ func (r *replayer) replayRecord(records *scanner, record *header, at position) e
 	return v.index.persistCheckpoint(v.index.captureCheckpoint())
 }
 
-// isPayloadIntact reports false for a torn, corrupt or reclaimed record, which must not replace an older one.
-func (r *replayer) isPayloadIntact(records *scanner, record *header, at position) (bool, error) {
-	switch record.action {
-	case actionLink:
-		// The number must not be used again while this record exists, even though its blob is gone.
-		r.volume.index.summary.LastFile = max(r.volume.index.summary.LastFile, record.argument)
-		return r.blobs[record.argument], nil // A blob is fsynced before its link is written.
-	case actionPut:
-		_, payload := r.volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
-		if err := payload.verifyBlocks(records); !errors.Is(err, ErrCorrupt) {
-			return true, err
-		}
-		return false, nil
-	default:
+// isPayloadIntact reports false for a torn, corrupt or reclaimed record, which must not replace the older one in entry.
+func (r *replayer) isPayloadIntact(records *scanner, record *header, at position, entry locations) (bool, error) {
+	v := r.volume
+	if record.action == actionDrop || record.action == actionVoid {
 		return record.action == actionDrop, nil
 	}
+	name, payload := v.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
+	var err error
+	if record.action == actionPut {
+		err = payload.verifyBlocks(records)
+	} else {
+		// The number must not be used again while this record exists, even though its blob is gone.
+		v.index.summary.LastFile = max(v.index.summary.LastFile, name.number)
+		// A blob is fsynced before its link is written, so it is read only if it would replace another copy.
+		if older, hasOlder := entry.findRecord(KindReplica, 0); !r.blobs[name.number] || !hasOlder || older.blob == name.number {
+			return r.blobs[name.number], nil
+		}
+		err = v.withReopenedFile(nil, name, func(file *sharedFile) error { return payload.verifyBlocks(file) })
+	}
+	if errors.Is(err, ErrCorrupt) {
+		return false, nil
+	}
+	return true, err
 }
 
 // getHoleBytes returns the part of a file that occupies no blocks.

@@ -23,6 +23,8 @@ type scanner struct {
 	// hasLostRecords reports invalid bytes before the start of a later group commit. Those bytes had
 	// been fsynced, so they are corruption and not a torn tail.
 	hasLostRecords bool
+	// hasBadSector reports unreadable pages. The search for headers sees zeros in their place.
+	hasBadSector bool
 }
 
 func newScanner(codec *codec, file io.ReaderAt, start position) *scanner {
@@ -66,6 +68,9 @@ func (s *scanner) skipToNextMagic(source []byte) {
 func (s *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
 	if offset < s.windowOffset || offset+int64(minimumBytes) > s.windowOffset+int64(len(s.window)) {
 		byteCount, err := s.file.ReadAt(s.window[:scanWindowBytes], offset)
+		if errors.Is(err, errBadSector) {
+			byteCount, err = s.readPages(s.window[:scanWindowBytes], offset)
+		}
 		s.window, s.windowOffset = s.window[:byteCount], offset
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
@@ -74,12 +79,30 @@ func (s *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
 	return s.window[offset-s.windowOffset:], nil
 }
 
+// readPages fills buffer one page at a time, with zeros for each unreadable page.
+func (s *scanner) readPages(buffer []byte, offset int64) (totalBytes int, err error) {
+	for totalBytes < len(buffer) && err == nil {
+		start := offset + int64(totalBytes)
+		page := buffer[totalBytes:min(len(buffer), totalBytes+pageBytes-int(start%pageBytes))]
+		var byteCount int
+		if byteCount, err = s.file.ReadAt(page, start); errors.Is(err, errBadSector) {
+			clear(page)
+			byteCount, err, s.hasBadSector = len(page), nil, true
+		}
+		totalBytes += byteCount
+	}
+	return totalBytes, err
+}
+
 // ReadAt serves short reads from the window, so that small payloads cost no system call.
 func (s *scanner) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) > scanWindowBytes {
 		return s.file.ReadAt(buffer, offset)
 	}
 	source, err := s.peekBytes(offset, len(buffer))
+	if s.hasBadSector { // The zeros in the window could equal the payload, and pass for readable.
+		return s.file.ReadAt(buffer, offset)
+	}
 	if err == nil && len(source) < len(buffer) {
 		err = io.EOF
 	}

@@ -101,20 +101,6 @@ type Entry struct {
 	Fragments   uint64 // one bit per fragment index
 }
 
-// HasKind reports whether the video has a record of the kind.
-func (entry *Entry) HasKind(kind Kind) bool {
-	switch kind {
-	case KindReplica:
-		return entry.HasReplica
-	case KindFragment:
-		return entry.Fragments != 0
-	case KindMark:
-		return entry.IsCommitted
-	default:
-		return entry.IsDeleted
-	}
-}
-
 // Digest summarizes the videos of one bucket that have a record of one kind.
 // A video with two fragments counts once.
 type Digest struct {

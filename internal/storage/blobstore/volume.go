@@ -21,13 +21,14 @@ type volume struct {
 	metrics    *metrics
 	onFailure  func(*volume, error) // called once, possibly under locks
 
-	failure atomic.Pointer[error]
-	lock    io.Closer
-	codec   *codec
-	index   *index
-	files   fileCache
-	log     segmentLog
-	space   spaceBudget
+	failure    atomic.Pointer[error]
+	lock       io.Closer
+	codec      *codec
+	index      *index
+	files      fileCache
+	badSectors *badSectorTracker
+	log        segmentLog
+	space      spaceBudget
 
 	checkpointMutex sync.Mutex
 	maintenance     maintenanceTimer

@@ -3,23 +3,27 @@ package mapstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // FileName is the name of the persisted map in each directory. Its content is clustermap.Map.Encode.
 const FileName = "cluster.map"
+
+const temporarySuffix = ".tmp"
 
 // loadNewestMap returns the newest valid map, and the directories that do not belong to another cluster.
 func loadNewestMap(options Options) (*clustermap.Map, []string, error) {
 	newest, bootstrapErr := ReadMapFile(options.BootstrapMapPath)
 	var directories []string
 	for _, directory := range options.Directories {
-		persisted, err := ReadMapFile(filepath.Join(directory, FileName))
+		persisted, err := readDurableMap(options.FileSystem, directory)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
@@ -41,10 +45,25 @@ func loadNewestMap(options Options) (*clustermap.Map, []string, error) {
 	return newest, directories, nil
 }
 
+// readDurableMap first fsyncs the directory entries that lead to the map, because the process that wrote
+// it may have crashed before it did so. The content is durable: a file is renamed only after its fsync succeeded.
+func readDurableMap(fileSystem vfs.FS, directory string) (*clustermap.Map, error) {
+	if err := syncDirectoryAndParent(fileSystem, directory); err != nil {
+		return nil, fmt.Errorf("read cluster map: %w", err)
+	}
+	return readMapFile(fileSystem, filepath.Join(directory, FileName))
+}
+
 // ReadMapFile reads and decodes the map at path.
-func ReadMapFile(path string) (*clustermap.Map, error) {
-	data, err := os.ReadFile(path)
+func ReadMapFile(path string) (*clustermap.Map, error) { return readMapFile(vfs.Default, path) }
+
+func readMapFile(fileSystem vfs.FS, path string) (*clustermap.Map, error) {
+	file, err := fileSystem.Open(path)
 	if err != nil {
+		return nil, fmt.Errorf("read cluster map: %w", err)
+	}
+	data, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("read cluster map: %w", err)
 	}
 	decoded, err := clustermap.Decode(data)
@@ -58,7 +77,7 @@ func ReadMapFile(path string) (*clustermap.Map, error) {
 func persistMap(options Options, encodedMap []byte) error {
 	var failures []error
 	for _, directory := range options.Directories {
-		if err := WriteFile(directory, FileName, encodedMap); err != nil {
+		if err := writeFile(options.FileSystem, directory, FileName, encodedMap); err != nil {
 			failures = append(failures, err)
 		}
 	}
@@ -74,24 +93,47 @@ func persistMap(options Options, encodedMap []byte) error {
 // WriteFile atomically and durably replaces the file name in directory.
 // It creates directory if the parent of directory exists.
 func WriteFile(directory, name string, data []byte) error {
-	if err := os.Mkdir(directory, 0o700); err == nil {
-		if err := fsutil.SyncDirectory(filepath.Dir(directory)); err != nil {
-			return err
-		}
-	} else if !errors.Is(err, fs.ErrExist) {
+	return writeFile(vfs.Default, directory, name, data)
+}
+
+func writeFile(fileSystem vfs.FS, directory, name string, data []byte) error {
+	if _, err := fileSystem.Stat(filepath.Dir(directory)); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, name)
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := fileSystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.Write(slices.Clone(data)) // vfs.File may modify its argument.
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, fileSystem.Remove(path+temporarySuffix))
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := fileSystem.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
-	return fsutil.SyncDirectory(directory)
+	return syncDirectoryAndParent(fileSystem, directory)
+}
+
+// syncDirectoryAndParent makes the entries of directory durable, and its own entry. It skips a parent
+// that it may not read, in which another user has created directory.
+func syncDirectoryAndParent(fileSystem vfs.FS, directory string) error {
+	if err := syncDirectory(fileSystem, directory); err != nil {
+		return err
+	}
+	if err := syncDirectory(fileSystem, filepath.Dir(directory)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

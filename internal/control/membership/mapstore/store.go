@@ -8,10 +8,13 @@
 package mapstore
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
@@ -24,6 +27,8 @@ type Options struct {
 	// CheckMap, if set, can reject the installation of a newer map.
 	CheckMap func(*clustermap.Map) error
 	Logger   *slog.Logger
+	// FileSystem holds Directories. It is the operating system's if nil.
+	FileSystem vfs.FS
 }
 
 // Store is safe for concurrent use.
@@ -44,6 +49,7 @@ type Store struct {
 
 // Open loads the newest valid map among the bootstrap file and the directories. It writes nothing.
 func Open(options Options) (*Store, error) {
+	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
 	newest, directories, err := loadNewestMap(options)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,72 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+)
+
+// maxBadSectorCount is the number of unreadable positions above which a disk counts as dead.
+const maxBadSectorCount = 1024
+
+// errBadSector reports a range that a working disk cannot read. It is an errFileDamaged, so the record
+// counts as corrupt, and compaction of its segment finds the other records in that sector.
+var errBadSector = fmt.Errorf("bad sector: %w", errFileDamaged)
+
+// badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
+type badSectorTracker struct {
+	directory directory
+
+	mutex   sync.Mutex
+	sectors map[filePage]struct{} // the first page of each failed read; at most maxBadSectorCount
+}
+
+type filePage struct {
+	path      string
+	pageIndex int64
+}
+
+// retryRead follows a ReadAt of the file at path that returned EIO. It returns errBadSector only if
+// the disk reads another file and then fails the same read again, so a transient error costs nothing.
+func (tracker *badSectorTracker) retryRead(file io.ReaderAt, path string, buffer []byte, offset int64) (int, error) {
+	if err := tracker.probeDisk(); err != nil {
+		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, syscall.EIO, err)
+	}
+	byteCount, err := file.ReadAt(buffer, offset)
+	if !errors.Is(err, syscall.EIO) {
+		return byteCount, err
+	}
+	if probeErr := tracker.probeDisk(); probeErr != nil {
+		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, err, probeErr)
+	}
+	if !tracker.addSector(filePage{path, offset / pageBytes}) {
+		return 0, fmt.Errorf("badSectorCount exceeds %d: %w", maxBadSectorCount, err)
+	}
+	return 0, fmt.Errorf("read path=%q offset=%d length=%d: %w", path, offset, len(buffer), errBadSector)
+}
+
+// probeDisk reads the identity file from the disk, not from the page cache. It needs no free space.
+func (tracker *badSectorTracker) probeDisk() error {
+	file, err := tracker.directory.fileSystem.Open(tracker.directory.getPath(identityFileName))
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(file)
+	if err := evictPages(file); err != nil {
+		return err
+	}
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	return err
+}
+
+func (tracker *badSectorTracker) addSector(page filePage) (isWithinLimit bool) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if _, isKnown := tracker.sectors[page]; !isKnown && len(tracker.sectors) == maxBadSectorCount {
+		return false
+	}
+	tracker.sectors[page] = struct{}{}
+	return true
+}

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package blobstore
-
-func disableAccessTime(uintptr) {}

@@ -1,0 +1,38 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// pageEvicter is a file without a descriptor that has a page cache of its own, as in a disk model.
+type pageEvicter interface{ EvictPages() }
+
+// evictPages removes the clean pages of file from the page cache. It covers the whole file, because
+// the kernel keeps a folio that a range covers only in part.
+func evictPages(file vfs.File) error {
+	if evicter, isEvicter := file.(pageEvicter); isEvicter {
+		evicter.EvictPages()
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED)
+	}
+	return nil
+}
+
+// syncAndEvictFile makes later reads of a file, which an earlier process wrote, return only durable bytes.
+// The fdatasync writes the pages that a crash left dirty. It does not write those of a failed
+// fdatasync, which Linux marks clean and keeps: only eviction replaces them with the disk's content.
+func (d directory) syncAndEvictFile(name string) error {
+	file, err := d.fileSystem.Open(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.SyncData(), evictPages(file), file.Close()); err != nil {
+		return fmt.Errorf("sync and evict: path=%q: %w", d.getPath(name), err)
+	}
+	return nil
+}

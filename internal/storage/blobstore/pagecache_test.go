@@ -1,0 +1,114 @@
+package blobstore_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/diskmodel"
+)
+
+// processCrash ends a process at its fsync number syncIndex: that fsync fails or never starts, and no write follows.
+type processCrash struct {
+	syncIndex     int64
+	isSyncFailure bool
+	syncCount     atomic.Int64
+}
+
+func (crash *processCrash) hasCrashed() bool { return crash.syncCount.Load() >= crash.syncIndex }
+
+// wrapFileSystem returns the view that the crashing process has of disk.
+func (crash *processCrash) wrapFileSystem(disk *diskmodel.FileSystem) *errorfs.FS {
+	var isSyncFailing atomic.Bool
+	disk.InjectSyncError = func(string) error {
+		if isSyncFailing.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData; isSync && crash.syncCount.Add(1) == crash.syncIndex && crash.isSyncFailure {
+			isSyncFailing.Store(true)
+		} else if crash.hasCrashed() && isWrite(op) && op.Kind != errorfs.OpFileClose {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+// forEachCrash runs test with a crash at each fsync in turn, until the test has too few fsyncs to crash.
+func forEachCrash(t *testing.T, test func(*testing.T, *processCrash) (hasCrashed bool)) {
+	for _, isSyncFailure := range []bool{false, true} {
+		for syncIndex, hasCrashed := int64(1), true; hasCrashed; syncIndex += int64(getSampleStride()) {
+			hasCrashed = false
+			t.Run(fmt.Sprintf("isSyncFailure=%t,syncIndex=%d", isSyncFailure, syncIndex), func(t *testing.T) {
+				hasCrashed = test(t, &processCrash{syncIndex: syncIndex, isSyncFailure: isSyncFailure})
+			})
+		}
+	}
+}
+
+// TestRestartCountsOnlyDurableRecords crashes the process, which keeps the page cache, and cuts the power
+// after the restart. That must lose nothing that the restarted store showed or acknowledged.
+func TestRestartCountsOnlyDurableRecords(t *testing.T) {
+	t.Parallel()
+	steps, keys := buildWorkload()
+	steps = slices.Insert(steps, 1, func(store blobstore.Store) error { return store.SetValue("name", []byte("value")) })
+	models := buildModels(t, steps)
+	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
+		disk := diskmodel.New()
+		h := newModelHarness(t, disk)
+		crash.syncCount.Store(math.MinInt64) // The fsyncs of Open do not count.
+		h.restartWith(func() { h.options.FileSystem = crash.wrapFileSystem(disk) })
+		crash.syncCount.Store(0)
+		stepIndex := -1
+		for stepIndex+1 < len(steps) && !crash.hasCrashed() {
+			stepIndex++
+			_ = steps[stepIndex](h) // The crash fails it.
+		}
+		hasCrashed := crash.hasCrashed()
+		_ = h.Close()
+		if !hasCrashed {
+			return false
+		}
+		h = newModelHarness(t, disk)
+		expectOneOf(t, h, keys, models[stepIndex], models[stepIndex+1])
+		value, err := h.GetValue("name")
+		h.expectSuccess(err)
+		afterPowerLoss := newModelHarness(t, disk.CloneAfterPowerLoss())
+		expectSameContent(t, afterPowerLoss, h)
+		afterPowerLoss.expectValue(string(value))
+
+		h.expectSuccess(steps[stepIndex](h))
+		afterPowerLoss = newModelHarness(t, disk.CloneAfterPowerLoss())
+		expectSameContent(t, afterPowerLoss, models[stepIndex+1])
+		expectOneOf(t, afterPowerLoss, keys, models[stepIndex+1])
+		return true
+	})
+}
+
+func TestInterruptedFormatBecomesDurable(t *testing.T) {
+	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
+		disk := diskmodel.New()
+		_, err := blobstore.Format(newOptions(crash.wrapFileSystem(disk), "/data"))
+		if !errors.Is(err, syscall.EIO) {
+			storetest.ExpectError(t, err, nil)
+			return false
+		}
+		h, record := newModelHarness(t, disk), storetest.NewRecord(1, blobstore.KindFragment, 10)
+		storetest.PutRecords(t, h, record)
+		image := disk.CloneAfterPowerLoss()
+		h.restartWith(func() { h.options.FileSystem = image })
+		storetest.ExpectRecords(t, h, record)
+		h.expectFailedVolumeCount(0)
+		return true
+	})
+}
