@@ -183,6 +183,7 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 		reads := nodeCount * load * seconds
 		return status.Report{
 			FastBytes: nodeCount * 6e11, FastLimitBytes: nodeCount * 2e12, CapacityBytes: nodeCount * 187e11, CapacityLimitBytes: nodeCount * 3e13,
+			FastAvailableBytes: new(nodeCount * 14e11), CapacityAvailableBytes: new(nodeCount * 113e11),
 			Reads: reads, ServedBytes: reads * 83e5, CrossRegionSentBytes: reads * 2e5,
 			ReadLatency: status.Histogram{BoundsSeconds: []float64{0.001, 0.1}, Counts: []uint64{uint64(reads * 9 / 10), uint64(reads), uint64(reads)}},
 		}
@@ -202,6 +203,7 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 	current.Totals = buildReport(2400, 250)
 	current.Totals.HottestVideos = []heattracker.HotVideo{{ID: markupName, ViewsPerSecond: 200_000}}
 	current.ControlPlane = membership.ControllerStatus{Controllers: make([]membership.ControllerReport, 3), ReachableCount: 3, HasQuorum: true}
+	current.Health = status.Diagnose(&current.Cluster)
 	return current
 }
 
@@ -226,7 +228,7 @@ func TestLargeClusterStaysReadable(t *testing.T) {
 	b.waitForValue(`document.getElementById("regions").offsetHeight < 600 && document.documentElement.scrollWidth <= innerWidth`, "true")
 	b.waitForValue(`document.querySelector("#traffic .figure").innerText`, ",")
 	b.runActions(chromedp.Click(chromedp.CSS(`[data-node="central-310"]`)))
-	b.waitForText("1 failed volume")
+	b.waitForText("central-310 Failed volumes")
 	b.waitForText(markupName + " in central")
 	b.waitForValue(`document.querySelector("main img") === null`, "true")
 	b.saveScreenshot("health")

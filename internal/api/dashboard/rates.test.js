@@ -32,7 +32,7 @@ test("rates leave out restarted and returning nodes", () => {
   assert.equal(sample.total.cross_region_sent_bytes, 500);
   assert.equal(sample.total.medianSeconds, 0.01);
   assert.equal(sample.total.p99Seconds.toFixed(4), "0.0982");
-  assert.equal(sample.regions.get("west").reads, 0);
+  assert.ok(Number.isNaN(sample.regions.get("west").reads));
   assert.ok(Number.isNaN(sample.regions.get("west").p99Seconds));
 });
 

@@ -27,10 +27,11 @@ export interface Report extends Counters {
   fast_limit_bytes: number;
   capacity_bytes: number;
   capacity_limit_bytes: number;
-  failed_volumes: number;
+  /** Absent if unknown. */
+  fast_available_bytes?: number;
+  capacity_available_bytes?: number;
   replicas: number;
   fragments: number;
-  unready_groups: number;
   repair_queue_records: number;
   demotion_queue_replicas: number;
   read_latency?: Histogram;
@@ -41,6 +42,7 @@ export interface NodeStatus extends Report {
   name: string;
   region: string;
   machine: string;
+  admin_url?: string;
   state: string;
   reachable: boolean;
   safe_to_stop: boolean;
@@ -52,7 +54,28 @@ export interface RegionStatus extends Report {
   reachable_nodes: number;
 }
 
+export type Verdict = "healthy" | "degraded" | "at_risk" | "unknown" | "unavailable";
+
+export interface Finding {
+  kind: string;
+  label: string;
+  verdict: Verdict;
+  summary: string;
+  nodes?: string[];
+}
+
+export interface Health {
+  verdict: Verdict;
+  summary: string;
+  first_step?: string;
+  safe_to_stop: string;
+  unsafe_to_stop_reason?: string;
+  findings: Finding[];
+}
+
 export interface Status {
+  health: Health;
+  age_seconds: number;
   collected_at: string;
   reported_by: string;
   epoch: number;
@@ -63,13 +86,29 @@ export interface Status {
   committed_videos: number;
   deleted_videos: number;
   degraded_videos: number;
-  at_risk_videos: number;
+  unreadable_videos: number;
   unassessed_groups: number;
   storage_ratio: number;
   totals: Report;
   regions: RegionStatus[];
   nodes: NodeStatus[];
-  control_plane: { controllers: unknown[]; reachable_count: number; has_quorum: boolean };
+  control_plane: { controllers: unknown[]; reachable_count: number };
+}
+
+/** The latest status. With a staleReason it supports no verdict. */
+export interface Snapshot {
+  status: Status | undefined;
+  ageSeconds: number;
+  staleReason: string | undefined;
+}
+
+export interface Location {
+  node: string;
+  region: string;
+}
+
+export interface FragmentLocation extends Location {
+  index: number;
 }
 
 export interface Policy {
@@ -85,17 +124,22 @@ export interface Explanation {
   size_bytes: number;
   data_fragments: number;
   total_fragments: number;
-  replicas: { node: string; region: string }[];
-  fragments: { node: string; region: string; index: number }[];
+  replicas: Location[];
+  fragments: FragmentLocation[];
+  unreachable_holders?: Location[];
+  unreachable_fragments?: FragmentLocation[];
+  missing_fragments?: FragmentLocation[];
+  unreadable_reason?: string;
   regions: { region: string; policy: Policy }[];
 }
 
 export interface PromotionResponse {
   promoted_count: number;
   failures: Record<string, string>;
+  partly_promoted: Record<string, string[]>;
 }
 
-/** Events per second between two statuses. A latency is NaN without reads. */
+/** Events per second between two statuses. All are NaN if no node answered both, and a latency also without reads. */
 export interface Rates extends Counters {
   medianSeconds: number;
   p99Seconds: number;

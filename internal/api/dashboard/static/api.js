@@ -3,7 +3,8 @@
 /** @import { DiscoveredNode, Explanation, PromotionResponse, Status } from "../types.js" */
 
 const TOKEN_KEY = "coralreel.token";
-const REQUEST_TIMEOUT_MILLISECONDS = 120_000;
+const QUERY_TIMEOUT_MILLISECONDS = 30_000;
+const CHANGE_TIMEOUT_MILLISECONDS = 120_000;
 
 /** An error response, with the cause that the node named. */
 export class StatusError extends Error {
@@ -32,44 +33,51 @@ export function setToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** @param {string} method @param {string} path @param {object} [body] */
-async function callAdmin(method, path, body) {
-  // The URL is relative, so the page also works under a proxy's path prefix.
-  const response = await fetch(`../v1/${path}`, {
-    method,
-    headers: { Authorization: `Bearer ${getToken()}` },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
-  });
-  if (!response.ok) throw new StatusError(response.status, await response.text());
-  return response.json();
+/** @param {string} method @param {string} path @param {number} timeoutMilliseconds @param {object} [body] */
+async function callAdmin(method, path, timeoutMilliseconds, body) {
+  const headers = new Headers({ Authorization: `Bearer ${getToken()}` });
+  const signal = AbortSignal.timeout(timeoutMilliseconds);
+  let response;
+  let text;
+  try {
+    // The URL is relative, so the page also works under a proxy's path prefix.
+    response = await fetch(`../v1/${path}`, { method, headers, signal, body: body && JSON.stringify(body) });
+    text = await response.text();
+  } catch (cause) {
+    const problem = signal.aborted ? `did not answer within ${timeoutMilliseconds / 1000} s` : "cannot be reached from this browser";
+    throw new Error(`The node at ${location.host} ${problem}.`, { cause });
+  }
+  if (!response.ok) throw new StatusError(response.status, text);
+  return JSON.parse(text);
 }
 
 /** @returns {Promise<DiscoveredNode>} */
-export function fetchNode() {
-  return callAdmin("GET", "node");
+export function fetchNode(timeoutMilliseconds = QUERY_TIMEOUT_MILLISECONDS) {
+  return callAdmin("GET", "node", timeoutMilliseconds);
 }
 
 /** @param {number} maxAgeSeconds @returns {Promise<Status>} */
 export function fetchStatus(maxAgeSeconds) {
-  return callAdmin("GET", `status?max_age=${maxAgeSeconds}s`);
+  return callAdmin("GET", `status?max_age=${maxAgeSeconds}s`, QUERY_TIMEOUT_MILLISECONDS);
 }
 
 /** @param {string} id @returns {Promise<Explanation>} */
 export function fetchExplanation(id) {
-  return callAdmin("GET", `videos/${encodeURIComponent(id)}/explanation`);
+  return callAdmin("GET", `videos/${encodeURIComponent(id)}/explanation`, QUERY_TIMEOUT_MILLISECONDS);
 }
 
-/** @param {string} id */
+/** @param {string} id @returns {Promise<string>} The outcome. */
 export async function demoteVideo(id) {
-  await callAdmin("POST", `videos/${encodeURIComponent(id)}/demote`);
+  await callAdmin("POST", `videos/${encodeURIComponent(id)}/demote`, CHANGE_TIMEOUT_MILLISECONDS);
+  return "Demoted. Reads may promote it again.";
 }
 
-/** @param {string} id */
+/** @param {string} id @returns {Promise<string>} The outcome. */
 export async function promoteVideo(id) {
   /** @type {PromotionResponse} */
-  const response = await callAdmin("POST", "promotions", { ids: [id] });
-  if (response.promoted_count === 0) throw new Error(response.failures[id]);
+  const response = await callAdmin("POST", "promotions", CHANGE_TIMEOUT_MILLISECONDS, { ids: [id] });
+  if (response.promoted_count > 0) return "Promoted in every region for one half-life.";
+  return `${response.partly_promoted[id] ? "Partly" : "Not promoted:"} ${response.failures[id]}.`;
 }
 
 /**

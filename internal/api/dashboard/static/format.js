@@ -24,9 +24,14 @@ export function formatBytes(sizeBytes) {
   return `${formatNumber(sizeBytes / 1000 ** exponent)} ${BYTE_UNITS[exponent]}`;
 }
 
-/** @param {number} usedBytes @param {number} limitBytes */
-export function formatUsage(usedBytes, limitBytes) {
-  return limitBytes > 0 ? `${formatBytes(usedBytes)} of ${formatBytes(limitBytes)}` : UNKNOWN;
+/** @param {number} usedBytes @param {number | undefined} availableBytes */
+export function formatUsage(usedBytes, availableBytes) {
+  return `${formatBytes(usedBytes)}, ${availableBytes === undefined ? "free space unknown" : `${formatBytes(availableBytes)} free`}`;
+}
+
+/** @param {number} seconds */
+export function formatAge(seconds) {
+  return seconds < 120 ? `${Math.floor(seconds)} s` : `${formatNumber(Math.floor(seconds / 60))} min`;
 }
 
 /** @param {number} seconds */

@@ -1,8 +1,10 @@
-// The session: sign-in, navigation, polling and the forms.
+// The session: sign-in, navigation and the forms.
 
-import { fetchNode, fetchStatus, getToken, StatusError, setToken, uploadVideo } from "./api.js";
+import { fetchNode, getToken, StatusError, setToken, uploadVideo } from "./api.js";
 import { getElement } from "./dom.js";
 import { formatError } from "./format.js";
+import { renderConnection, renderHealth } from "./health.js";
+import { StatusMonitor } from "./monitor.js";
 import { renderNodes } from "./nodes.js";
 import { renderOverview } from "./overview.js";
 import { computeSample } from "./rates.js";
@@ -10,9 +12,6 @@ import { showVideo } from "./video.js";
 
 /** @import { Rates, Sample, Status } from "../types.js" */
 
-/** A status calls every node, so the interval grows with the cluster: 10 s at 2,400 nodes. */
-const MIN_POLL_SECONDS = 2;
-const NODES_PER_POLL_SECOND = 240;
 const MAX_HISTORY_SAMPLES = 90;
 
 class Session {
@@ -23,6 +22,8 @@ class Session {
   /** @type {Rates[]} */
   #history = [];
   #navigation = new AbortController();
+  #isCurrent = false;
+  #monitor = new StatusMonitor(() => this.#renderSnapshot(), signOut);
   #publicURL;
 
   /** @param {string} publicURL */
@@ -39,42 +40,33 @@ class Session {
     this.#navigate();
   }
 
-  /** Polls while the tab is visible, until the token is refused. */
-  async pollStatus() {
-    for (;;) {
-      try {
-        if (!document.hidden) this.#showStatus(await fetchStatus(this.#getPollSeconds()));
-      } catch (error) {
-        if (error instanceof StatusError && error.status === 401) return signOut();
-        document.body.classList.add("stale");
-        getElement("connection").textContent = `Not current: ${formatError(error)}. Retrying…`;
-      }
-      await new Promise((resolve) => setTimeout(resolve, 1000 * this.#getPollSeconds()));
-    }
+  start() {
+    this.#monitor.start();
   }
 
-  #getPollSeconds() {
-    return Math.max(MIN_POLL_SECONDS, Math.ceil((this.#status?.nodes.length ?? 0) / NODES_PER_POLL_SECOND));
-  }
-
-  /** @param {Status} status */
-  #showStatus(status) {
+  #renderSnapshot() {
+    const snapshot = this.#monitor.getSnapshot();
+    renderConnection(snapshot);
+    const { status } = snapshot;
     const previous = this.#status;
+    const isCurrent = snapshot.staleReason === undefined;
+    if (!status || (status === previous && isCurrent === this.#isCurrent)) return;
     this.#status = status;
-    if (previous && Date.parse(status.collected_at) > Date.parse(previous.collected_at)) {
+    this.#isCurrent = isCurrent;
+    if (!isCurrent) {
+      this.#sample = undefined;
+    } else if (previous && Date.parse(status.collected_at) > Date.parse(previous.collected_at)) {
       this.#sample = computeSample(previous, status);
       this.#history = [...this.#history, this.#sample.total].slice(-MAX_HISTORY_SAMPLES);
     }
-    document.body.classList.remove("stale");
-    const time = new Date(status.collected_at).toLocaleTimeString();
-    getElement("connection").textContent = `As seen from ${status.reported_by} at ${time}, map epoch ${status.epoch}`;
-    renderOverview(status, this.#history);
+    renderHealth(status, isCurrent);
+    renderOverview(status, this.#sample?.total, this.#history, isCurrent);
     this.#renderNodes();
     if (!previous) this.#navigate(); // A video's page needs the names of the regions.
   }
 
   #renderNodes() {
-    if (this.#status) renderNodes(this.#status, this.#sample);
+    if (this.#status) renderNodes(this.#status, this.#sample, this.#isCurrent);
   }
 
   /** @param {Event} event */
@@ -152,7 +144,7 @@ async function signIn() {
   errorOutput.textContent = "";
   form.inert = true;
   try {
-    void new Session((await fetchNode()).url).pollStatus();
+    new Session((await fetchNode()).url).start();
   } catch (error) {
     const isRefused = error instanceof StatusError && error.status === 401;
     if (isRefused) setToken("");

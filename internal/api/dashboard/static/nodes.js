@@ -2,11 +2,10 @@
 
 import { createElement, createFacts, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatDuration, formatNumber, formatQuantity } from "./format.js";
-import { createTierMeters } from "./overview.js";
+import { createTierMeters, getUsedFraction } from "./overview.js";
 
-/** @import { NodeStatus, RegionStatus, Sample, Status } from "../types.js" */
+/** @import { Finding, NodeStatus, RegionStatus, Sample, Status } from "../types.js" */
 
-const NEARLY_FULL_FRACTION = 0.9;
 const MAX_LISTED_NODES = 4;
 /** The squares of one region cover about this area, within these sizes. */
 const GRID_AREA_PIXELS = 50_000;
@@ -15,22 +14,27 @@ const MAX_SQUARE_PIXELS = 30;
 /** The lightest shade of a measure stays visible. */
 const MIN_LEVEL_PERCENT = 12;
 
-/** @param {NodeStatus} node @returns {[colorClass: string, condition: string]} */
-function describeHealth(node) {
-  if (!node.reachable) return ["critical", "unreachable"];
-  if (node.failed_volumes > 0) return ["warning", formatQuantity(node.failed_volumes, "failed volume")];
-  if (node.fast_bytes > NEARLY_FULL_FRACTION * node.fast_limit_bytes) return ["warning", "fast tier over 90% full"];
-  if (node.capacity_bytes > NEARLY_FULL_FRACTION * node.capacity_limit_bytes) return ["warning", "capacity tier over 90% full"];
-  if (node.unready_groups > 0) return ["busy", "catching up"];
-  if (node.repair_queue_records > 0) return ["busy", "repairing"];
-  return node.state === "active" ? ["healthy", "healthy"] : ["busy", node.state];
+/** @typedef {(node: NodeStatus) => [colorClass: string, condition: string]} NodeDescriber */
+
+/** A node's condition is the most severe finding that names it. @param {Status} status @param {boolean} isCurrent @returns {NodeDescriber} */
+function createDescriber(status, isCurrent) {
+  /** @type {Map<string, Finding>} */
+  const findings = new Map(status.health.findings.toReversed().flatMap((finding) => (finding.nodes ?? []).map((name) => [name, finding])));
+  return (node) => {
+    const finding = findings.get(node.name);
+    if (!isCurrent) return ["unknown", "Unknown"];
+    if (!finding) return ["healthy", "Healthy"];
+    if (finding.kind === "unreachable_regions") return ["unknown", finding.label];
+    if (!node.reachable) return ["critical", finding.label];
+    return [finding.verdict === "healthy" ? "busy" : "warning", finding.label];
+  };
 }
 
 /**
  * @typedef {object} Measure What shades the squares instead of health.
  * @property {string} colorClass
  * @property {string} maxLabel
- * @property {(node: NodeStatus) => number} getFraction
+ * @property {(node: NodeStatus) => number} getFraction NaN if unknown.
  */
 
 /** @param {Sample | undefined} sample @returns {Measure | undefined} */
@@ -41,13 +45,13 @@ function getMeasure(sample) {
       return {
         colorClass: "fast",
         maxLabel: `${formatNumber(maxRate)} reads/s`,
-        getFraction: (node) => (sample?.nodes.get(node.name)?.reads ?? 0) / maxRate,
+        getFraction: (node) => (sample?.nodes.get(node.name)?.reads ?? Number.NaN) / (maxRate || 1),
       };
     }
     case "fast":
-      return { colorClass: "fast", maxLabel: "full", getFraction: (node) => node.fast_bytes / node.fast_limit_bytes };
+      return { colorClass: "fast", maxLabel: "full", getFraction: (node) => getUsedFraction(node, "fast") };
     case "capacity":
-      return { colorClass: "cold", maxLabel: "full", getFraction: (node) => node.capacity_bytes / node.capacity_limit_bytes };
+      return { colorClass: "cold", maxLabel: "full", getFraction: (node) => getUsedFraction(node, "capacity") };
     default:
       return undefined;
   }
@@ -55,15 +59,17 @@ function getMeasure(sample) {
 
 /** @param {string} colorClass @param {number} [fraction] */
 function createSquare(colorClass, fraction) {
+  if (Number.isNaN(fraction)) return createElement("span", "node unknown");
   const square = createElement("span", `node ${colorClass}`);
   if (fraction !== undefined) {
-    square.style.setProperty("--level", `${Math.round(MIN_LEVEL_PERCENT + (100 - MIN_LEVEL_PERCENT) * Math.min(fraction || 0, 1))}%`);
+    square.style.setProperty("--level", `${Math.round(MIN_LEVEL_PERCENT + (100 - MIN_LEVEL_PERCENT) * Math.min(fraction, 1))}%`);
   }
   return square;
 }
 
-/** @param {Status} status @param {Sample | undefined} sample */
-export function renderNodes(status, sample) {
+/** @param {Status} status @param {Sample | undefined} sample @param {boolean} isCurrent */
+export function renderNodes(status, sample, isCurrent) {
+  const describeNode = createDescriber(status, isCurrent);
   const measure = getMeasure(sample);
   const query = getElement("node-query", HTMLInputElement).value.trim().toLowerCase();
   const selected = query
@@ -75,11 +81,19 @@ export function renderNodes(status, sample) {
   getElement("regions").style.setProperty("--size", `${squarePixels}px`);
   const regions = status.regions.map((region) => {
     const nodes = status.nodes.filter((node) => node.region === region.name);
-    return createRegion(region, nodes, createGrid(nodes, measure, selected), sample);
+    const grid = createGrid(nodes, describeNode, measure, selected);
+    return createElement(
+      "div",
+      "",
+      createRegionTitle(region, isCurrent),
+      grid,
+      ...createRegionFigures(region, nodes, describeNode, sample),
+    );
   });
   updateContent("regions", ...regions);
   renderLegend(measure);
-  if (selected) updateContent("node-detail", ...createNodeDetail(selected, sample));
+  if (selected)
+    updateContent("node-detail", ...createNodeDetail(selected, describeNode, describeStop(selected, status, isCurrent), sample));
   else updateContent("node-detail", ...(query ? [createElement("p", "muted", "No node has that name.")] : []));
 }
 
@@ -93,17 +107,17 @@ function renderLegend(measure) {
       ]
     : [
         [createSquare("healthy"), "healthy"],
-        [createSquare("busy"), "repairing or draining"],
-        [createSquare("warning"), "disk failed or full"],
+        [createSquare("busy"), "notice"],
+        [createSquare("warning"), "needs attention"],
       ];
-  entries.push([createSquare("critical"), "unreachable"]);
+  entries.push([createSquare("critical"), "unreachable"], [createSquare("unknown"), "unknown"]);
   updateContent("legend", ...entries.flatMap(([square, label]) => [square, new Text(label)]));
 }
 
-/** @param {NodeStatus[]} nodes @param {Measure | undefined} measure @param {NodeStatus | undefined} selected */
-function createGrid(nodes, measure, selected) {
+/** @param {NodeStatus[]} nodes @param {NodeDescriber} describeNode @param {Measure | undefined} measure @param {NodeStatus | undefined} selected */
+function createGrid(nodes, describeNode, measure, selected) {
   const squares = nodes.map((node) => {
-    const [colorClass, condition] = describeHealth(node);
+    const [colorClass, condition] = describeNode(node);
     const square = measure && node.reachable ? createSquare(measure.colorClass, measure.getFraction(node)) : createSquare(colorClass);
     square.title = `${node.name}: ${condition}`;
     square.dataset.node = node.name;
@@ -115,43 +129,50 @@ function createGrid(nodes, measure, selected) {
   return grid;
 }
 
-/** @param {RegionStatus} region @param {NodeStatus[]} nodes @param {Node} grid @param {Sample | undefined} sample */
-function createRegion(region, nodes, grid, sample) {
+/** @param {RegionStatus} region @param {boolean} isCurrent */
+function createRegionTitle(region, isCurrent) {
+  const nodeCount = formatQuantity(region.nodes, "node");
+  const isKnown = isCurrent && region.reachable_nodes > 0;
+  const text = isKnown ? `${formatNumber(region.reachable_nodes)} of ${nodeCount} up` : `${nodeCount}, state unknown`;
+  const label = createElement("span", isCurrent && region.reachable_nodes < region.nodes ? "error" : "muted", text);
+  return createElement("div", "row", createElement("h3", "", region.name), label);
+}
+
+/** @param {RegionStatus} region @param {NodeStatus[]} nodes @param {NodeDescriber} describeNode @param {Sample | undefined} sample */
+function createRegionFigures(region, nodes, describeNode, sample) {
+  if (region.reachable_nodes === 0) {
+    return [createFacts(["Fast tier", "Capacity tier", "Reads", "Sent to other regions"].map((label) => [label, "unknown"]))];
+  }
   const rates = sample?.regions.get(region.name);
-  const upText = `${formatNumber(region.reachable_nodes)} of ${formatQuantity(region.nodes, "node")} up`;
   /** @type {[string, string][]} */
   const facts = [
     ["Reads", `${formatNumber(rates?.reads ?? Number.NaN)}/s · p99 ${formatDuration(rates?.p99Seconds ?? Number.NaN)}`],
     ["Sent to other regions", `${formatBytes(rates?.cross_region_sent_bytes ?? Number.NaN)}/s`],
   ];
-  for (const [label, colorClass] of [
-    ["Unreachable", "critical"],
-    ["Disk failed or full", "warning"],
-  ]) {
-    const names = nodes.filter((node) => describeHealth(node)[0] === colorClass).map((node) => node.name);
-    const rest = names.length > MAX_LISTED_NODES ? ` and ${formatNumber(names.length - MAX_LISTED_NODES)} more` : "";
-    if (names.length > 0) facts.push([label, names.slice(0, MAX_LISTED_NODES).join(", ") + rest]);
+  const faultyNodes = nodes.filter((node) => ["critical", "warning"].includes(describeNode(node)[0]));
+  for (const [condition, members] of Map.groupBy(faultyNodes, (node) => describeNode(node)[1])) {
+    const names = members.slice(0, MAX_LISTED_NODES).map((node) => node.name);
+    const rest = members.length > names.length ? ` and ${formatNumber(members.length - names.length)} more` : "";
+    facts.push([condition, names.join(", ") + rest]);
   }
-  const upLabel = createElement("span", region.reachable_nodes < region.nodes ? "error" : "muted", upText);
-  return createElement(
-    "div",
-    "",
-    createElement("div", "row", createElement("h3", "", region.name), upLabel),
-    grid,
-    ...createTierMeters(region),
-    createFacts(facts),
-  );
+  return [...createTierMeters(region), createFacts(facts)];
 }
 
-/** @param {NodeStatus} node @param {Sample | undefined} sample */
-function createNodeDetail(node, sample) {
-  const [colorClass, condition] = describeHealth(node);
+/** @param {NodeStatus} node @param {Status} status @param {boolean} isCurrent */
+function describeStop(node, status, isCurrent) {
+  if (!isCurrent) return "unknown";
+  return node.safe_to_stop ? "yes" : `no: ${status.health.unsafe_to_stop_reason}`;
+}
+
+/** @param {NodeStatus} node @param {NodeDescriber} describeNode @param {string} stopText @param {Sample | undefined} sample */
+function createNodeDetail(node, describeNode, stopText, sample) {
+  const [colorClass, condition] = describeNode(node);
   const rates = sample?.nodes.get(node.name);
   const title = createElement("h3", "", `${node.name} `, createElement("span", `badge ${colorClass}`, condition));
   const identity = createFacts([
     ["Machine", `${node.machine} in ${node.region}`],
     ["State in the map", node.state],
-    ["Safe to stop", node.safe_to_stop ? "yes" : "no"],
+    ["Safe to stop", stopText],
   ]);
   if (!node.reachable) return [title, identity];
   const activity = createFacts([

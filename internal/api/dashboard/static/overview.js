@@ -1,62 +1,34 @@
-// The overview page, except for its regions and nodes.
+// The overview page, except for its health, regions and nodes.
 
-import { createElement, createFacts, createLink, createMeter, createSparkline, getElement, updateContent } from "./dom.js";
+import { createElement, createFacts, createLink, createMeter, createSparkline, updateContent } from "./dom.js";
 import { formatBytes, formatDuration, formatLabel, formatNumber, formatQuantity, formatUsage } from "./format.js";
 
 /** @import { Rates, Report, Status } from "../types.js" */
 
 const MAX_HOTTEST_VIDEOS = 6;
 
-/** @param {Status} status @param {Rates[]} history The cluster's rates, oldest first. */
-export function renderOverview(status, history) {
+/**
+ * @param {Status} status @param {Rates | undefined} rates
+ * @param {Rates[]} history The cluster's rates, oldest first. @param {boolean} isCurrent
+ */
+export function renderOverview(status, rates, history, isCurrent) {
   /** @param {keyof Rates} name */
-  const getRate = (name) => history.at(-1)?.[name] ?? Number.NaN;
-  renderClusterHealth(status);
-  renderTraffic(history, getRate);
+  const getRate = (name) => rates?.[name] ?? Number.NaN;
+  const reachableCount = status.nodes.filter((node) => node.reachable).length;
+  const isPartial = reachableCount < status.nodes.length;
+  const coverage = `Traffic, storage and repair figures cover ${formatNumber(reachableCount)} of ${formatQuantity(status.nodes.length, "node")}.`;
+  updateContent("coverage", ...(isPartial ? [new Text(`${coverage} Those of the others are unknown.`)] : []));
+  renderTraffic(history, getRate, isPartial);
   renderStorage(status);
-  renderProgress(status, getRate);
+  renderProgress(status, getRate, isCurrent);
   renderHottest(status.totals.hottest_videos ?? []);
 }
 
-/** @param {Status} status @returns {[colorClass: string, title: string, detail: string]} */
-function describeClusterHealth(status) {
-  if (status.unassessed_groups > 0) {
-    const groups = formatQuantity(status.unassessed_groups, "group");
-    return [
-      "critical",
-      "Unknown",
-      `${status.reported_by} reaches too few holders of ${groups}. If it is cut off, open another node's dashboard.`,
-    ];
-  }
-  if (status.at_risk_videos > 0) {
-    return [
-      "critical",
-      "At risk",
-      `${formatQuantity(status.at_risk_videos, "video")} would not survive the further loss of a region plus two machines.`,
-    ];
-  }
-  if (status.degraded_videos > 0) {
-    return ["warning", "Degraded", `${formatQuantity(status.degraded_videos, "video")} below the target layout. None is at risk.`];
-  }
-  return ["healthy", "Healthy", "No video is degraded or at risk."];
-}
-
-/** @param {Status} status */
-function renderClusterHealth(status) {
-  const [colorClass, title, detail] = describeClusterHealth(status);
-  const unreachableCount = status.nodes.filter((node) => !node.reachable).length;
-  const safeCount = status.nodes.filter((node) => node.reachable && node.safe_to_stop).length;
-  const sentences = [detail];
-  if (unreachableCount > 0) sentences.push(`${formatQuantity(unreachableCount, "node")} unreachable.`);
-  if (safeCount === status.nodes.length - unreachableCount) sentences.push("Any one machine is safe to stop.");
-  else sentences.push(safeCount === 0 ? "No node is safe to stop." : `Only some nodes (${formatNumber(safeCount)}) are safe to stop.`);
-  if (!status.control_plane.has_quorum) sentences.push("The controllers have no quorum, so membership changes wait.");
-  getElement("cluster-health").className = `cluster-health ${colorClass}`;
-  updateContent("cluster-health", createElement("strong", "", title), new Text(sentences.join(" ")));
-}
-
-/** @param {Rates[]} history @param {(name: keyof Rates) => number} getRate */
-function renderTraffic(history, getRate) {
+/** @param {Rates[]} history @param {(name: keyof Rates) => number} getRate @param {boolean} isPartial Sums are lower bounds. */
+function renderTraffic(history, getRate, isPartial) {
+  /** @param {(value: number) => string} format @returns {(value: number) => string} */
+  const markLowerBound = (format) => (value) => (isPartial && !Number.isNaN(value) ? `≥ ${format(value)}` : format(value));
+  const [formatCount, formatSize] = [markLowerBound(formatNumber), markLowerBound(formatBytes)];
   /** @param {string} title @param {keyof Rates} name @param {(value: number) => string} format @param {string} unit @param {string} note */
   const createTile = (title, name, format, unit, note) =>
     createElement(
@@ -69,7 +41,7 @@ function renderTraffic(history, getRate) {
     );
   updateContent(
     "traffic",
-    createTile("Reads", "reads", formatNumber, "/s", `${formatNumber(getRate("failed_reads"))}/s failed`),
+    createTile("Reads", "reads", formatCount, "/s", `${formatCount(getRate("failed_reads"))}/s failed`),
     createTile(
       "Time to first chunk",
       "p99Seconds",
@@ -77,19 +49,24 @@ function renderTraffic(history, getRate) {
       "p99",
       `${formatDuration(getRate("medianSeconds"))} median, hot and cold reads`,
     ),
-    createTile("Served", "served_bytes", formatBytes, "/s", `${formatNumber(getRate("uploads"))} uploads/s`),
-    createTile("Cross-region traffic", "cross_region_sent_bytes", formatBytes, "/s", `${formatNumber(getRate("rebuilds"))} rebuilds/s`),
+    createTile("Served", "served_bytes", formatSize, "/s", `${formatCount(getRate("uploads"))} uploads/s`),
+    createTile("Cross-region traffic", "cross_region_sent_bytes", formatSize, "/s", `${formatCount(getRate("rebuilds"))} rebuilds/s`),
   );
+}
+
+/** Counts whatever else fills the disks as used. NaN if unknown. @param {Report} report @param {"fast" | "capacity"} tier */
+export function getUsedFraction(report, tier) {
+  return 1 - (report[`${tier}_available_bytes`] ?? Number.NaN) / report[`${tier}_limit_bytes`];
 }
 
 /** @param {Report} report */
 export function createTierMeters(report) {
   return [
-    createMeter("Fast tier", formatUsage(report.fast_bytes, report.fast_limit_bytes), report.fast_bytes / report.fast_limit_bytes, "fast"),
+    createMeter("Fast tier", formatUsage(report.fast_bytes, report.fast_available_bytes), getUsedFraction(report, "fast"), "fast"),
     createMeter(
       "Capacity tier",
-      formatUsage(report.capacity_bytes, report.capacity_limit_bytes),
-      report.capacity_bytes / report.capacity_limit_bytes,
+      formatUsage(report.capacity_bytes, report.capacity_available_bytes),
+      getUsedFraction(report, "capacity"),
       "cold",
     ),
   ];
@@ -98,30 +75,42 @@ export function createTierMeters(report) {
 /** @param {Status} status */
 function renderStorage(status) {
   const ratio = status.storage_ratio > 0 ? `${status.storage_ratio.toFixed(2)}×` : "–";
+  const formatCount = (/** @type {number} */ count) => (status.unassessed_groups > 0 ? "≥ " : "") + formatNumber(count);
   updateContent(
     "storage",
     createElement("div", "figure", ratio, createElement("small", "", " stored per byte of video")),
     ...createTierMeters(status.totals),
     createFacts([
-      ["Videos", formatNumber(status.videos)],
-      ["Hot", formatNumber(status.hot_videos)],
-      ["Cold or promoted", formatNumber(status.committed_videos)],
-      ["Deleted", formatNumber(status.deleted_videos)],
+      ["Videos", formatCount(status.videos)],
+      ["Hot", formatCount(status.hot_videos)],
+      ["Cold or promoted", formatCount(status.committed_videos)],
+      ["Deleted", formatCount(status.deleted_videos)],
     ]),
   );
 }
 
-/** @param {Status} status @param {(name: keyof Rates) => number} getRate */
-function renderProgress(status, getRate) {
+/** @param {Status} status @param {boolean} isCurrent */
+function createLayoutMeter(status, isCurrent) {
+  const label = "At target layout";
+  if (!isCurrent || status.unassessed_groups > 0) return createMeter(label, "unknown", Number.NaN, "unknown");
+  if (status.degraded_videos === 0) return createMeter(label, "all videos", 1, "healthy");
+  const unreadableText = status.unreadable_videos > 0 ? `, ${formatNumber(status.unreadable_videos)} unreadable` : "";
+  return createMeter(
+    label,
+    `${formatNumber(status.degraded_videos)} degraded${unreadableText}`,
+    1 - status.degraded_videos / status.videos,
+    "warning",
+  );
+}
+
+/** @param {Status} status @param {(name: keyof Rates) => number} getRate @param {boolean} isCurrent */
+function renderProgress(status, getRate, isCurrent) {
   const { totals, control_plane: controlPlane } = status;
-  const completeCount = status.videos - status.degraded_videos;
-  const completeFraction = status.videos > 0 ? completeCount / status.videos : 1;
-  const completeText = status.degraded_videos > 0 ? `${formatNumber(status.degraded_videos)} degraded` : "all videos";
   /** @param {"demotions" | "promotions" | "repaired_records"} name */
   const formatCounter = (name) => `${formatNumber(totals[name])} · ${formatNumber(getRate(name))}/s`;
   updateContent(
     "progress",
-    createMeter("At target layout", completeText, completeFraction, status.degraded_videos > 0 ? "warning" : "healthy"),
+    createLayoutMeter(status, isCurrent),
     createFacts([
       ["Repair queue", formatQuantity(totals.repair_queue_records, "record")],
       ["Repaired", formatCounter("repaired_records")],
@@ -129,10 +118,7 @@ function renderProgress(status, getRate) {
       ["Demoted", formatCounter("demotions")],
       ["Promoted", formatCounter("promotions")],
       ["Slots moving", formatNumber(status.moving_slots)],
-      [
-        "Controllers",
-        `${controlPlane.reachable_count} of ${controlPlane.controllers.length}${controlPlane.has_quorum ? "" : ", no quorum"}`,
-      ],
+      ["Controllers", isCurrent ? `${controlPlane.reachable_count} of ${controlPlane.controllers.length} answer` : "unknown"],
     ]),
   );
 }

@@ -37,18 +37,20 @@ export function computeSample(earlier, later) {
 function computeRates(pairs, seconds) {
   /** @param {(node: NodeStatus) => number} getCount */
   const sumIncrease = (getCount) => pairs.reduce((sum, [earlier, later]) => sum + Math.max(0, getCount(later) - getCount(earlier)), 0);
+  /** @param {(node: NodeStatus) => number} getCount */
+  const computeRate = (getCount) => (pairs.length > 0 ? sumIncrease(getCount) / seconds : Number.NaN);
   const shape = pairs[0]?.[1].read_latency ?? { bounds_seconds: [], counts: [] };
   const latency = { ...shape, counts: shape.counts.map((_, index) => sumIncrease((node) => node.read_latency?.counts[index] ?? 0)) };
   return {
-    reads: sumIncrease((node) => node.reads) / seconds,
-    failed_reads: sumIncrease((node) => node.failed_reads) / seconds,
-    uploads: sumIncrease((node) => node.uploads) / seconds,
-    served_bytes: sumIncrease((node) => node.served_bytes) / seconds,
-    cross_region_sent_bytes: sumIncrease((node) => node.cross_region_sent_bytes) / seconds,
-    rebuilds: sumIncrease((node) => node.rebuilds) / seconds,
-    demotions: sumIncrease((node) => node.demotions) / seconds,
-    promotions: sumIncrease((node) => node.promotions) / seconds,
-    repaired_records: sumIncrease((node) => node.repaired_records) / seconds,
+    reads: computeRate((node) => node.reads),
+    failed_reads: computeRate((node) => node.failed_reads),
+    uploads: computeRate((node) => node.uploads),
+    served_bytes: computeRate((node) => node.served_bytes),
+    cross_region_sent_bytes: computeRate((node) => node.cross_region_sent_bytes),
+    rebuilds: computeRate((node) => node.rebuilds),
+    demotions: computeRate((node) => node.demotions),
+    promotions: computeRate((node) => node.promotions),
+    repaired_records: computeRate((node) => node.repaired_records),
     medianSeconds: computeQuantile(latency, 0.5),
     p99Seconds: computeQuantile(latency, 0.99),
   };

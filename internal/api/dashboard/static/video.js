@@ -2,9 +2,9 @@
 
 import { demoteVideo, fetchExplanation, promoteVideo, StatusError } from "./api.js";
 import { createElement, createFacts, createLink, createMeter, getElement, updateContent } from "./dom.js";
-import { formatBytes, formatDuration, formatError, formatLabel, formatNumber } from "./format.js";
+import { formatBytes, formatDuration, formatError, formatLabel, formatNumber, formatQuantity } from "./format.js";
 
-/** @import { Explanation, Policy } from "../types.js" */
+/** @import { Explanation, Location, Policy } from "../types.js" */
 
 const REFRESH_MILLISECONDS = 2000;
 
@@ -12,7 +12,7 @@ const REFRESH_MILLISECONDS = 2000;
 const TIER_DESCRIPTIONS = {
   hot: "replicas, and no committed stripe",
   promoted: "a committed stripe, and replicas where it is watched",
-  cold: "fragments only; a read rebuilds it",
+  cold: "fragments only",
 };
 
 /**
@@ -33,6 +33,8 @@ export async function showVideo(id, publicURL, regionNames, signal) {
     if (signal.aborted) return;
     if (result instanceof Error) {
       errorOutput.textContent = formatError(result);
+      updateContent("video-facts");
+      updateContent("video-regions");
       if (result instanceof StatusError && result.status < 500) {
         content.hidden = true;
         getElement("player", HTMLVideoElement).pause();
@@ -42,7 +44,7 @@ export async function showVideo(id, publicURL, regionNames, signal) {
       errorOutput.textContent = "";
       content.hidden = false;
       renderFacts(result, url);
-      updateContent("video-regions", ...regionNames.map((name, index) => createRegion(result, name, index, regionNames.length)));
+      updateContent("video-regions", ...regionNames.map((name) => createRegion(result, name)));
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
   }
@@ -71,15 +73,15 @@ function attachPlayer(url, publicURL, signal) {
 function attachActions(id, signal) {
   const output = getElement("video-action");
   output.textContent = "";
-  for (const { name, change, pendingText, doneText } of [
-    { name: "promote", change: promoteVideo, pendingText: "Promoting…", doneText: "Promoted in every region for one half-life." },
-    { name: "demote", change: demoteVideo, pendingText: "Demoting…", doneText: "Demoted. Reads may promote it again." },
+  for (const { name, change, pendingText } of [
+    { name: "promote", change: promoteVideo, pendingText: "Promoting…" },
+    { name: "demote", change: demoteVideo, pendingText: "Demoting…" },
   ]) {
     const button = getElement(name, HTMLButtonElement);
     const runChange = async () => {
       button.disabled = true;
       output.textContent = pendingText;
-      const outcome = await change(id).then(() => doneText, formatError);
+      const outcome = await change(id).catch(formatError);
       button.disabled = false;
       if (!signal.aborted) output.textContent = outcome;
     };
@@ -91,11 +93,16 @@ function attachActions(id, signal) {
 function renderFacts(video, url) {
   const fragmentCount = new Set(video.fragments.map((fragment) => fragment.index)).size;
   const tier =
-    video.replicas.length + fragmentCount === 0
-      ? createElement("span", "error", "unknown: no reachable node holds it")
+    video.tier === "hot" && video.replicas.length === 0
+      ? createElement("span", "error", "unknown: no reachable node has its replica or commit marker")
       : createElement("span", "", createElement("span", `badge ${video.tier}`, video.tier), TIER_DESCRIPTIONS[video.tier]);
   updateContent(
     "video-facts",
+    createElement(
+      "p",
+      "cluster-health critical",
+      ...(video.unreadable_reason ? [createElement("strong", "", "Unreadable"), video.unreadable_reason] : []),
+    ),
     createFacts([
       ["Tier", tier],
       ["Size", formatBytes(video.size_bytes)],
@@ -109,18 +116,23 @@ function renderFacts(video, url) {
   );
 }
 
-/** @param {Explanation} video @param {string} name @param {number} regionIndex @param {number} regionCount */
-function createRegion(video, name, regionIndex, regionCount) {
-  const replicas = video.replicas
-    .filter((replica) => replica.region === name)
-    .map((replica) => createElement("span", "badge fast", replica.node));
-  const width = video.total_fragments / regionCount;
-  const fragments = Array.from({ length: width }, (_, offset) => {
-    const index = regionIndex * width + offset;
-    const holder = video.fragments.find((fragment) => fragment.index === index)?.node;
-    return createElement("span", `badge ${holder ? "cold" : "critical"}`, createElement("b", "", `${index} `), holder ?? "missing");
-  });
-  const hasStripe = video.tier !== "hot" || video.fragments.length > 0;
+/** @param {Explanation} video @param {string} name */
+function createRegion(video, name) {
+  /** @param {Location} location */
+  const isInRegion = (location) => location.region === name;
+  const replicas = video.replicas.filter(isInRegion).map((replica) => createElement("span", "badge fast", replica.node));
+  const fragments = [
+    ...video.fragments.map((fragment) => ({ ...fragment, colorClass: "cold", suffix: "" })),
+    ...(video.unreachable_fragments ?? []).map((fragment) => ({ ...fragment, colorClass: "unknown", suffix: " unreachable" })),
+    ...(video.missing_fragments ?? []).map((fragment) => ({ ...fragment, colorClass: "critical", suffix: " missing" })),
+  ]
+    .filter(isInRegion)
+    .sort((left, right) => left.index - right.index)
+    .map(({ index, node, colorClass, suffix }) =>
+      createElement("span", `badge ${colorClass}`, createElement("b", "", `${index} `), node + suffix),
+    );
+  const unreachableCount = video.unreachable_holders?.filter(isInRegion).length ?? 0;
+  const emptyText = unreachableCount > 0 ? `Unknown: no answer from ${formatQuantity(unreachableCount, "holder")}` : "None";
   const policy = video.regions.find((region) => region.region === name)?.policy;
   return createElement(
     "section",
@@ -128,9 +140,9 @@ function createRegion(video, name, regionIndex, regionCount) {
     createElement("h2", "", name),
     ...(policy ? createHeat(policy, replicas.length > 0) : [createElement("p", "error", "The region does not answer.")]),
     createElement("h3", "", "Replicas"),
-    replicas.length > 0 ? createElement("div", "", ...replicas) : createElement("p", "muted", "None"),
+    replicas.length > 0 ? createElement("div", "", ...replicas) : createElement("p", "muted", emptyText),
     createElement("h3", "", "Fragments"),
-    hasStripe ? createElement("div", "fragments", ...fragments) : createElement("p", "muted", "None"),
+    fragments.length > 0 ? createElement("div", "fragments", ...fragments) : createElement("p", "muted", emptyText),
   );
 }
 

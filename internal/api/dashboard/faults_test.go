@@ -1,0 +1,199 @@
+//go:build external
+
+package dashboard_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/coralreel/coralreel/internal/api/admin/admintest"
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
+)
+
+const bannerText = `document.getElementById("cluster-health").innerText`
+
+func (b browser) requireSuccess(err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b browser) signIn(url, token string) {
+	b.Helper()
+	b.runActions(chromedp.Navigate(url))
+	b.typeText("#token", token+"\r")
+}
+
+// waitForBanner waits until the banner shows all of expectedTexts at once.
+func (b browser) waitForBanner(expectedTexts ...string) {
+	b.Helper()
+	admintest.WaitUntil(b.T, func() error {
+		text := b.evaluateText(bannerText)
+		for _, expectedText := range expectedTexts {
+			if !strings.Contains(text, expectedText) {
+				return errors.New("the banner lacks " + expectedText + ": " + text)
+			}
+		}
+		return nil
+	})
+}
+
+func (b browser) requireNoText(unexpectedTexts ...string) {
+	b.Helper()
+	text := b.evaluateText("document.body.innerText")
+	for _, unexpectedText := range unexpectedTexts {
+		if strings.Contains(text, unexpectedText) {
+			b.Errorf("the page shows %q:\n%s", unexpectedText, text)
+		}
+	}
+}
+
+// TestFaults shares one cluster. Each case starts on the overview of east-0, and leaves the cluster healthy.
+func TestFaults(t *testing.T) {
+	// The limits keep the free space of the test machine out of the verdict.
+	cluster := admintest.Start(t, devcluster.Options{Settings: []string{"storage.fast_limit_bytes=16MiB", "storage.capacity_limit_bytes=16MiB"}})
+	id, _ := cluster.UploadVideo(t, 2_000_000)
+	demoteVideo := func() error {
+		if response, body := cluster.CallAdmin(t, http.MethodPost, "/v1/videos/"+id.String()+"/demote", cluster.Token, nil); response.StatusCode != http.StatusOK {
+			return errors.New(body)
+		}
+		return nil
+	}
+	admintest.WaitUntil(t, demoteVideo)
+	for _, testCase := range []struct {
+		name string
+		run  func(b browser, cluster *admintest.Cluster, videoHash string)
+	}{
+		{"own node", testOwnNodeFails},
+		{"far link", testFarLinkIsCut},
+		{"region", testRegionIsCut},
+		{"quorum", testQuorumIsLost},
+		{"disk", testDiskFails},
+		{"unreadable video", testVideoIsUnreadable},
+		{"full disks", testDisksAreFull},
+	} {
+		if !t.Run(testCase.name, func(t *testing.T) {
+			b := startBrowser(t)
+			b.signIn(cluster.Nodes[0].AdminURL, cluster.Token)
+			b.waitForBanner("Healthy", "any one machine")
+			testCase.run(b, cluster, "#/videos/"+id.String())
+		}) {
+			return
+		}
+	}
+}
+
+func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {
+	const maxDelay = 5 * time.Second
+	b.typeText("#node-query", "west-1")
+	for _, fault := range []struct {
+		inject, repair func(context.Context, ...string) error
+		expectedReason string
+	}{{cluster.Pause, cluster.Resume, "did not answer within"}, {cluster.Kill, cluster.Restart, "cannot be reached"}} {
+		b.waitForText("Safe to stop\nyes")
+		b.requireSuccess(fault.inject(b.Context(), "east-0"))
+		injectedAt := time.Now()
+		b.waitForText("Not current")
+		if delay := time.Since(injectedAt); delay > maxDelay {
+			b.Errorf("delay=%v maxDelay=%v", delay, maxDelay)
+		}
+		b.waitForText(fault.expectedReason)
+		b.waitForText(" s old")
+		b.requireNoText("Healthy", "\nyes", "any one machine", "nodes up", "all videos", "Failed to fetch")
+		b.waitForValue(`document.querySelectorAll("#regions .node:not(.unknown)").length === 0`, "true")
+		b.waitForValue(`[...document.querySelectorAll("#stale-links a")].map((link) => link.href)`, cluster.Nodes[3].AdminURL+"/dashboard/")
+		b.saveScreenshot("stale")
+		b.requireSuccess(fault.repair(b.Context(), "east-0"))
+	}
+}
+
+func testFarLinkIsCut(b browser, cluster *admintest.Cluster, _ string) {
+	b.requireSuccess(cluster.Cut(b.Context(), "central", "west"))
+	b.waitForBanner("Degraded", "between central and west", "Restart no node")
+	b.saveScreenshot("link")
+	b.requireSuccess(cluster.Heal(b.Context()))
+}
+
+func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
+	b.requireSuccess(cluster.Cut(b.Context(), "west"))
+	b.waitForBanner("At risk", "Region west does not answer", "Do not restart its nodes", "west-0")
+	b.waitForValue(`document.querySelector("#regions > :last-child").innerText`, "Reads\nunknown")
+	b.waitForValue(`document.querySelector("#regions .node.critical") === null`, "true")
+	b.waitForText("≥ 0/s failed")
+	b.saveScreenshot("region")
+
+	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.waitForText("6 of 9")
+	b.runActions(chromedp.Click(chromedp.CSS("#promote")))
+	b.waitForText("Partly promoted in east and central; west confirmed 0 of 2 replicas")
+	b.requireNoText("missing")
+	b.saveScreenshot("promotion")
+
+	b.signIn(cluster.Nodes[6].AdminURL, cluster.Token)
+	b.waitForBanner("Unknown", "west-0 reaches neither east nor central", "Restart no node")
+	b.saveScreenshot("isolated")
+	b.requireSuccess(cluster.Heal(b.Context()))
+}
+
+func testQuorumIsLost(b browser, cluster *admintest.Cluster, _ string) {
+	b.requireSuccess(cluster.Kill(b.Context(), "central-controller-0", "west-controller-0"))
+	b.waitForBanner("Degraded", "no quorum", "Start the stopped controllers")
+	b.saveScreenshot("quorum")
+	b.requireSuccess(cluster.Restart(b.Context(), "central-controller-0", "west-controller-0"))
+}
+
+// testDiskFails removes a fast disk. It holds no record of the cold video, so no count of videos shows the fault.
+func testDiskFails(b browser, cluster *admintest.Cluster, _ string) {
+	node := cluster.Nodes[7]
+	b.requireSuccess(cluster.Kill(b.Context(), node.Name))
+	b.requireSuccess(os.Rename(node.FastDirectory, node.FastDirectory+".unmounted"))
+	b.requireSuccess(cluster.Restart(b.Context(), node.Name))
+	b.waitForBanner("Degraded", "A disk has failed on "+node.Name, "replace that disk")
+	b.saveScreenshot("disk")
+	b.requireSuccess(cluster.Kill(b.Context(), node.Name))
+	b.requireSuccess(errors.Join(os.RemoveAll(node.FastDirectory), os.Rename(node.FastDirectory+".unmounted", node.FastDirectory)))
+	b.requireSuccess(cluster.Restart(b.Context(), node.Name))
+}
+
+func testVideoIsUnreadable(b browser, cluster *admintest.Cluster, videoHash string) {
+	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.waitForText("9 of 9")
+	b.runActions(chromedp.Click(chromedp.CSS("#demote")))
+	b.waitForText("fragments only")
+	stopped := []string{"east-2", "central-1", "central-2", "west-0", "west-1", "west-2"}
+	b.requireSuccess(cluster.Kill(b.Context(), stopped...))
+	b.requireSuccess(cluster.Wipe(b.Context(), "east-1"))
+	b.requireSuccess(cluster.Restart(b.Context(), "east-1"))
+	b.waitForText("2 of the 3 fragments that a read needs; 6 unreachable, 1 missing")
+	b.waitForText("east-1 missing")
+	b.waitForText("east-2 unreachable")
+	b.saveScreenshot("video")
+	b.runActions(chromedp.Click(chromedp.CSS(".brand")))
+	b.waitForBanner("Unavailable", "1 video cannot be read")
+	b.saveScreenshot("overview")
+	b.requireSuccess(cluster.Restart(b.Context(), stopped...))
+}
+
+func testDisksAreFull(b browser, cluster *admintest.Cluster, _ string) {
+	// The Go client would repeat the refused upload.
+	for statusCode := http.StatusCreated; statusCode == http.StatusCreated; {
+		request, err := http.NewRequestWithContext(b.ctx, http.MethodPost, cluster.Nodes[0].URL+"/v1/videos", bytes.NewReader(make([]byte, 500_000)))
+		b.requireSuccess(err)
+		request.Header.Set("Authorization", "Bearer "+cluster.Token)
+		response, err := http.DefaultClient.Do(request)
+		b.requireSuccess(err)
+		statusCode = response.StatusCode
+		b.requireSuccess(response.Body.Close())
+	}
+	b.waitForBanner("Uploads fail", "no free space on")
+	b.saveScreenshot("full")
+}
