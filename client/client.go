@@ -15,6 +15,8 @@ package client
 
 import (
 	"cmp"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -57,8 +59,11 @@ type Options struct {
 	// StallTimeout fails an attempt that transfers no byte for this long. Time
 	// spent waiting for the caller does not count. Default 10 s.
 	StallTimeout time.Duration
-	// Transport sends the requests, for example with a private CA. By default
-	// the client has a connection pool of its own.
+	// RootCAs verify the certificates of https endpoints. For nodes under the
+	// cluster's CA, fill it from authority/ca.crt. By default the system's apply.
+	RootCAs *x509.CertPool
+	// Transport sends the requests, and excludes RootCAs. By default the client
+	// has a connection pool of its own.
 	Transport http.RoundTripper
 }
 
@@ -80,6 +85,9 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("create client: MaxAttempts=%d, HedgeDelay=%s and StallTimeout=%s must not be negative",
 			options.MaxAttempts, options.HedgeDelay, options.StallTimeout)
 	}
+	if options.RootCAs != nil && options.Transport != nil {
+		return nil, errors.New("create client: RootCAs has no effect on a supplied Transport: set only one of them")
+	}
 	options.Token = trimInput(options.Token)
 	if strings.ContainsFunc(options.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("create client: the token contains a space or a character that is not printable ASCII")
@@ -93,7 +101,7 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	if options.Transport == nil {
-		c.ownedTransport = newTransport()
+		c.ownedTransport = newTransport(options.RootCAs)
 		c.options.Transport = c.ownedTransport
 	}
 	return c, nil
@@ -114,9 +122,11 @@ func (c *Client) configureEndpoints() (err error) {
 	return nil
 }
 
-func newTransport() *http.Transport {
+func newTransport(rootCAs *x509.CertPool) *http.Transport {
 	return &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
+		TLSClientConfig:       &tls.Config{RootCAs: rootCAs},
+		ForceAttemptHTTP2:     true,
 		DisableCompression:    true,
 		MaxIdleConnsPerHost:   maxIdleConnectionsPerEndpoint,
 		IdleConnTimeout:       time.Minute,

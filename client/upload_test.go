@@ -77,7 +77,7 @@ func TestUploadRejectsAnIDForOtherBytes(t *testing.T) {
 
 func TestStreamIsRetriedOnlyBeforeItsFirstByte(t *testing.T) {
 	cluster, content := clienttest.Start(t, 2), generateContent(20*chunkBytes)
-	transport := newTransport()
+	transport := newTransport(nil)
 	transport.ExpectContinueTimeout = time.Hour
 	defer transport.CloseIdleConnections()
 	c := newTestClient(t, cluster.Endpoints, Options{Transport: transport})

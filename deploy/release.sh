@@ -27,7 +27,7 @@ build_archive() {
 }
 
 build_package() {
-	local root="$staging_directory/package"
+	local root="$staging_directory/package" installed_kib
 	install -D "$staging_directory/coralreel" "$root/usr/bin/coralreel"
 	install -d "$root/lib/systemd/system" "$root/usr/share/doc/coralreel" "$root/DEBIAN"
 	cp -r deploy/systemd/. "$root/lib/systemd/system"
@@ -35,9 +35,10 @@ build_package() {
 	install -D -m 0644 -t "$root/usr/lib/modules-load.d" deploy/modules-load/coralreel.conf
 	copy_documentation "$root/usr/share/doc/coralreel"
 	install deploy/debian/postinst deploy/debian/prerm "$root/DEBIAN"
+	installed_kib="$(du -sk --apparent-size "$root" | cut -f1)"
 	# In a Debian version, a tilde sorts a pre-release before its release.
 	sed -e "s/@VERSION@/${version//-/\~}/" -e "s/@ARCHITECTURE@/$architecture/" \
-		-e "s/@INSTALLED_KIB@/$(du -sk --apparent-size "$root" | cut -f1)/" deploy/debian/control >"$root/DEBIAN/control"
+		-e "s/@INSTALLED_KIB@/$installed_kib/" deploy/debian/control >"$root/DEBIAN/control"
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/coralreel_${version}_$architecture.deb" >/dev/null
 }
 

@@ -47,6 +47,10 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Plan for epoch %d:\n", plan.Epoch)
+	if len(plan.ChangedURLs) > 0 {
+		printChangedURLs(&text, plan.ChangedURLs)
+		return text.String()
+	}
 	if isPaused := request.IsDemotionPaused; isPaused != nil {
 		fmt.Fprintf(&text, "  Demotion becomes %s. No data moves.\n", formatDemotion(*isPaused))
 		return text.String()

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/control/provision"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 const authorityFlagUsage = "reuse the cluster key of another cluster's authority `DIR`, to import its videos; the CA and tokens are new"
@@ -29,6 +31,9 @@ func newInitCommand() *cobra.Command {
 		Short: "Generate the secrets and the per-process directories of a cluster",
 		Long: `Generate a cluster's secrets, and one self-contained directory per node and controller
 with its configuration, credentials and bootstrap map. Nothing is ever overwritten.
+
+Both HTTP listeners get TLS under the cluster's CA, unless the topology supplies certificates
+or says plaintext = true. stripe.width defaults to the machines of the smallest region, up to 9.
 
 With --add, write the directories of the nodes that were appended to the topology of a
 running cluster. Those that its map lacks are added to the map, and slots start to move to them.`,
@@ -64,39 +69,66 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 	if err != nil {
 		return err
 	}
-	var issued []provision.IssuedProcess
 	if flags.isAdding {
-		issued, err = provision.AddNodes(command.Context(), topology, flags.outputDirectory)
-	} else if issued, err = provision.CreateCluster(topology, flags.outputDirectory, flags.authorityDirectory); errors.Is(err, fs.ErrExist) {
-		err = fmt.Errorf("%w; pass --add to extend that cluster, or another --output", err)
+		return runAddNodes(command, topology, flags)
 	}
-	if err != nil {
+	deployment, err := provision.CreateCluster(topology, flags.outputDirectory, flags.authorityDirectory)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%w; pass --add to extend that cluster, or another --output", err)
+	} else if err != nil {
 		return err
 	}
+	authorityDirectory := provision.GetAuthorityDirectory(flags.outputDirectory)
 	if flags.isJSON {
+		return json.NewEncoder(output).Encode(struct {
+			AuthorityDirectory string `json:"authority_directory"`
+			*provision.Deployment
+		}{authorityDirectory, deployment})
+	}
+	printIssuedProcesses(output, deployment.Processes)
+	fmt.Fprintf(output, "  coralreel controller --config DIR/%s --initialize\n\n", provision.ConfigFileName)
+	printStripeLayout(output, deployment.StripeLayout)
+	fmt.Fprintf(output, "\nBack up %s and keep it private: every video ID depends on its cluster.key.\n"+
+		"The tokens are in its admin.tokens and upload.tokens.\n", authorityDirectory)
+	if topology.IsPlaintext {
+		fmt.Fprintln(output, "plaintext = true: listeners without a certificate send tokens and videos in clear text.")
+	} else {
+		fmt.Fprintf(output, "The nodes serve HTTPS. To trust the cluster's CA:\n  export %s=%s\n",
+			config.CAFileVariable, quoteShellWord(filepath.Join(authorityDirectory, "ca.crt")))
+	}
+	return nil
+}
+
+func runAddNodes(command *cobra.Command, topology provision.Topology, flags initFlags) error {
+	output := command.OutOrStdout()
+	issued, err := provision.AddNodes(command.Context(), topology, flags.outputDirectory)
+	switch {
+	case err != nil:
+		return err
+	case flags.isJSON:
 		return json.NewEncoder(output).Encode(map[string]any{
 			"authority_directory": provision.GetAuthorityDirectory(flags.outputDirectory),
 			"processes":           issued,
 		})
+	case len(issued) == 0:
+		fmt.Fprintf(output, "Every node of the topology already has a directory in %s.\n", flags.outputDirectory)
+	default:
+		printIssuedProcesses(output, issued)
 	}
-	printIssuedProcesses(output, issued, flags)
 	return nil
 }
 
-func printIssuedProcesses(output io.Writer, issued []provision.IssuedProcess, flags initFlags) {
-	if len(issued) == 0 {
-		fmt.Fprintf(output, "Every node of the topology already has a directory in %s.\n", flags.outputDirectory)
-		return
-	}
+func printIssuedProcesses(output io.Writer, issued []provision.IssuedProcess) {
 	for _, process := range issued {
 		fmt.Fprintln(output, process.Directory)
 	}
 	fmt.Fprintf(output, "\nCopy each directory to its machine and run there, with --initialize on the first start only:\n"+
 		"  coralreel node --config DIR/%s --initialize\n", provision.ConfigFileName)
-	if !flags.isAdding {
-		fmt.Fprintf(output, "  coralreel controller --config DIR/%s --initialize\n\n"+
-			"Back up %s and keep it private: every video ID depends on its cluster.key.\n"+
-			"The tokens are in its admin.tokens and upload.tokens.\n",
-			provision.ConfigFileName, provision.GetAuthorityDirectory(flags.outputDirectory))
+}
+
+func printStripeLayout(output io.Writer, layout provision.StripeLayout) {
+	fmt.Fprintf(output, "stripe.width = %d: the storage ratio of cold videos is %.2f bytes per byte. It cannot change later.\n", layout.Width, layout.StorageRatio)
+	if layout.SpareMachineCount == 0 {
+		fmt.Fprintln(output, "A region has no spare machine, so a dead one there is repaired only once you replace it or add a node.")
 	}
 }

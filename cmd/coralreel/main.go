@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 const (
@@ -41,6 +44,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return exitSuccess
 	}
 	root.PrintErrln("coralreel:", err)
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		root.PrintErrf("To trust the cluster's CA, pass --ca-file deployment/authority/ca.crt, or set %s.\n", config.CAFileVariable)
+	}
 	if _, isUsageError := errors.AsType[usageError](err); isUsageError || !hasStarted {
 		if command.HasParent() && !command.HasSubCommands() {
 			root.PrintErrln("Usage:", command.UseLine())

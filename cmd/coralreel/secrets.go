@@ -38,13 +38,15 @@ The cluster key never changes, because every video ID depends on it.`
 	var flags secretsFlags
 	command.PersistentFlags().StringVarP(&flags.outputDirectory, "output", "o", "deployment", "output `DIR` of 'coralreel init'")
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the written directories as JSON")
+	command.AddCommand(newEnableTLSCommand(&flags))
 	for _, step := range []rotationStep{
 		{"renew", "Give every process a new key and certificate", nil, ""},
 		{"add-tokens", "Generate new admin and upload tokens, and keep the old ones valid", (*secrets.Authority).AddTokens,
 			"Then give clients the first lines of authority/admin.tokens and upload.tokens, and run 'coralreel secrets retire-tokens'."},
 		{"retire-tokens", "Invalidate all but the newest tokens", (*secrets.Authority).RetireTokens, ""},
 		{"add-ca", "Generate the next CA, and trust it besides the current one", (*secrets.Authority).AddCA,
-			"Then restart the controllers one at a time, because etcd reads CA certificates only at start, and run 'coralreel secrets switch-ca'."},
+			"Then give authority/ca.crt to every client, proxy and Prometheus that trusts the cluster's CA, and restart the\n" +
+				"controllers one at a time, because etcd reads CA certificates only at start. Then run 'coralreel secrets switch-ca'."},
 		{"switch-ca", "Sign every certificate with the next CA", (*secrets.Authority).SwitchCA,
 			"Then run 'coralreel secrets retire-ca'."},
 		{"retire-ca", "Stop trusting the previous CA", (*secrets.Authority).RetireCA,

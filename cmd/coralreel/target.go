@@ -45,6 +45,7 @@ type targetFlags struct {
 	endpoints      []string
 	adminEndpoints []string
 	token          string
+	caPath         string
 }
 
 func addTargetFlags(command *cobra.Command) *targetFlags {
@@ -54,6 +55,7 @@ func addTargetFlags(command *cobra.Command) *targetFlags {
 	flagSet.StringSliceVar(&flags.endpoints, "endpoint", nil, "`URL` of a node (repeatable or comma-separated; default $"+config.EndpointVariable+")")
 	flagSet.StringSliceVar(&flags.adminEndpoints, "admin-endpoint", nil, "admin `URL` of a node (default $"+config.AdminEndpointVariable+", else discovered)")
 	flagSet.StringVar(&flags.token, "token", "", "upload or admin `TOKEN` (default $"+config.TokenVariable+")")
+	flagSet.StringVar(&flags.caPath, "ca-file", "", "PEM `FILE` with the CA of the nodes' certificates, such as deployment/authority/ca.crt (default $"+config.CAFileVariable+")")
 	return flags
 }
 
@@ -69,6 +71,9 @@ func resolveDirectory(flagValue string) string {
 // resolve selects the cluster without network traffic. Flags take precedence
 // over the environment, and among either, endpoints over a directory.
 func (flags *targetFlags) resolve() (target, error) {
+	if err := trustCAFile(cmp.Or(flags.caPath, os.Getenv(config.CAFileVariable))); err != nil {
+		return target{}, err
+	}
 	endpoints, adminEndpoints := flags.endpoints, flags.adminEndpoints
 	if flags.directory == "" && len(endpoints)+len(adminEndpoints) == 0 {
 		endpoints = strings.Split(os.Getenv(config.EndpointVariable), ",")

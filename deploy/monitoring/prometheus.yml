@@ -9,6 +9,9 @@ rule_files:
 scrape_configs:
   # The admin listener of every node, with a region label. /metrics needs no token.
   - job_name: coralreel
+    scheme: https # For nodes that serve plain HTTP, delete scheme and tls_config from both jobs.
+    tls_config:
+      ca_file: coralreel-ca.crt # A copy of deployment/authority/ca.crt.
     static_configs:
       - targets: [east-0.example.com:7001, east-1.example.com:7001, east-2.example.com:7001]
         labels: { region: east }
@@ -24,6 +27,9 @@ scrape_configs:
 
   # The whole cluster as seen from one node per region. Each scrape calls every node, so list no more.
   - job_name: coralreel-cluster
+    scheme: https
+    tls_config:
+      ca_file: coralreel-ca.crt
     metrics_path: /v1/status/metrics
     scrape_interval: 1m
     scrape_timeout: 45s

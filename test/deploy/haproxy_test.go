@@ -12,13 +12,14 @@ import (
 
 func startHAProxy(t *testing.T, cluster *testcluster.Cluster) string {
 	address := cluster.AllocateAddress()
-	path := adaptConfiguration(t, cluster, "deploy/haproxy/haproxy.cfg", "bind :443", "bind "+address, "/etc/haproxy/videos.pem", cluster.PrivateCA.ServerPath)
+	path := adaptConfiguration(t, cluster, "deploy/haproxy/haproxy.cfg", "bind :443", "bind "+address,
+		"/etc/haproxy/videos.pem", cluster.PrivateCA.ServerPath, "/etc/haproxy/coralreel-ca.crt", cluster.GetCAPath())
 	return startProxy(t, exec.Command("haproxy", "-dW", "-db", "-f", path), address)
 }
 
 // TestRollingRestartFailsNoRequest follows the upgrade runbook. The caches are off, so every read needs peers.
 func TestRollingRestartFailsNoRequest(t *testing.T) {
-	cluster := testcluster.Deploy(t, testcluster.Options{Settings: []string{"cache.memory_bytes = 0"}})
+	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true, Settings: []string{"cache.memory_bytes = 0"}})
 	load := startLoad(t, cluster, startHAProxy(t, cluster))
 	restartControllers(cluster)
 	for _, node := range cluster.Nodes {
@@ -33,7 +34,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 }
 
 func TestHAProxyStreamsAndFailsOver(t *testing.T) {
-	cluster := testcluster.Deploy(t, testcluster.Options{})
+	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true})
 	proxyURL := startHAProxy(t, cluster)
 	video := checkUploadIsStreamed(t, cluster, proxyURL)
 	checkRanges(t, cluster, proxyURL, video)

@@ -3,12 +3,15 @@
 package deploy
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -29,7 +32,7 @@ http {
 
 func startNginx(t *testing.T, cluster *testcluster.Cluster) string {
 	address, directory := cluster.AllocateAddress(), cluster.Directory
-	includePath := adaptConfiguration(t, cluster, "deploy/nginx/coralreel.conf", "listen 443", "listen "+address,
+	includePath := adaptConfiguration(t, cluster, "deploy/nginx/coralreel.conf", "listen 443", "listen "+address, "/etc/nginx/coralreel-ca.crt", cluster.GetCAPath(),
 		"/etc/nginx/videos.pem", cluster.PrivateCA.ServerPath, "/var/cache/nginx/coralreel", filepath.Join(directory, "cache"))
 	path := filepath.Join(directory, "nginx.conf")
 	testcluster.Require(t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, includePath), 0o600))
@@ -37,7 +40,7 @@ func startNginx(t *testing.T, cluster *testcluster.Cluster) string {
 }
 
 func TestNginxCachesVideosButNoErrors(t *testing.T) {
-	cluster := testcluster.Deploy(t, testcluster.Options{Settings: []string{"cache.memory_bytes = 0"}})
+	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true, Settings: []string{"cache.memory_bytes = 0"}})
 	proxyURL := startNginx(t, cluster)
 	expectRead := func(id, byteRange string, expectedStatus int, expectedCacheStatus string) {
 		t.Helper()
@@ -55,7 +58,7 @@ func TestNginxCachesVideosButNoErrors(t *testing.T) {
 	deleted := cluster.Upload([]byte("deleted"))
 	cluster.Run("delete", deleted.ID, "--endpoint", proxyURL)
 	for range 2 {
-		expectRead("unknown", "0-", http.StatusNotFound, "MISS")
+		expectRead(strings.Repeat("A", len(deleted.ID)), "0-", http.StatusNotFound, "MISS")
 		expectRead(deleted.ID, "0-", http.StatusGone, "MISS")
 	}
 
@@ -79,11 +82,23 @@ func TestNginxCachesVideosButNoErrors(t *testing.T) {
 	expectRead(uncached.ID, "0-", http.StatusPartialContent, "MISS")
 	expectRead(uncached.ID, "0-", http.StatusPartialContent, "HIT")
 
-	// A takedown reaches the cache only through a purge.
+	// A takedown reaches the cache only through a purge, which covers every URL of the video.
+	expectRead(cached.ID+"/manifest", "0-", http.StatusPartialContent, "MISS")
+	otherPaths := []string{cached.ID + "/manifest", cached.ID + "%2Fmanifest?a", cached.ID + ".mp4", cached.ID + ".Other"}
+	for _, path := range otherPaths {
+		expectRead(path, "0-", http.StatusPartialContent, "HIT")
+	}
 	cluster.Run("delete", cached.ID)
 	expectRead(cached.ID, "3000000-", http.StatusPartialContent, "HIT")
 	testcluster.Require(t, exec.Command(testcluster.GetSourcePath("deploy/nginx/purge.sh"), cached.ID, filepath.Join(cluster.Directory, "cache")).Run())
 	for _, byteRange := range []string{"0-", "3000000-", "-1"} {
 		expectRead(cached.ID, byteRange, http.StatusGone, "MISS")
+		expectRead(cached.ID+"/manifest", byteRange, http.StatusGone, "MISS")
 	}
+	testcluster.Require(t, filepath.WalkDir(filepath.Join(cluster.Directory, "cache"), func(path string, entry fs.DirEntry, err error) error {
+		if content, _ := os.ReadFile(path); err == nil && !entry.IsDir() && bytes.Contains(content, []byte(cached.ID)) {
+			return fmt.Errorf("path=%q still has a part of the purged video", path)
+		}
+		return err
+	}))
 }

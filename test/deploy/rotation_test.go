@@ -14,9 +14,10 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// TestRotationUnderLoad follows the rotation runbooks on a cluster whose listeners serve HTTPS.
+// TestRotationUnderLoad follows the rotation runbooks on a cluster whose public listeners have a supplied
+// certificate, and whose admin listeners have one under the cluster's CA.
 func TestRotationUnderLoad(t *testing.T) {
-	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true, Settings: []string{"cache.memory_bytes = 0"}})
+	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true, SuppliesCertificate: true, Settings: []string{"cache.memory_bytes = 0"}})
 	idleNode := cluster.Nodes[len(cluster.Nodes)-1] // It takes no requests, so it can restart without a load balancer.
 	load := startLoad(t, cluster, getNodeURLs(cluster.Nodes[:len(cluster.Nodes)-1])...)
 	runStep := func(step string) {
@@ -45,14 +46,12 @@ func TestRotationUnderLoad(t *testing.T) {
 
 	expectedCertificate := cluster.PrivateCA.IssueServerCertificate()
 	runStep("renew")
-	for _, address := range []string{cluster.Nodes[0].Address, cluster.Nodes[0].AdminAddress} {
-		connection, err := tls.Dial("tcp", address, cluster.PrivateCA.NewTLSConfig())
-		testcluster.Require(t, err)
-		if !connection.ConnectionState().PeerCertificates[0].Equal(expectedCertificate) {
-			t.Errorf("address=%s serves the previous certificate", address)
-		}
-		testcluster.Require(t, connection.Close())
+	connection, err := tls.Dial("tcp", cluster.Nodes[0].Address, cluster.PrivateCA.NewTLSConfig())
+	testcluster.Require(t, err)
+	if !connection.ConnectionState().PeerCertificates[0].Equal(expectedCertificate) {
+		t.Error("the public listener serves the previous certificate")
 	}
+	testcluster.Require(t, connection.Close())
 
 	oldCredentials, err := secrets.LoadCredentials(filepath.Join(idleNode.ConfigDirectory, "credentials"))
 	testcluster.Require(t, err)
@@ -65,6 +64,9 @@ func TestRotationUnderLoad(t *testing.T) {
 	for _, process := range cluster.GetProcesses() {
 		expectRejection(t, process.RPCAddress, oldCredentials)
 	}
+	// Only a reloaded certificate verifies under the new CA.
+	cluster.Client.CloseIdleConnections()
+	expectOldTokens(http.StatusUnauthorized, http.StatusUnauthorized)
 	cluster.Run("cluster", "pause-demotion", "--yes")
 	load.finish()
 	checkCommandsOverTLS(t, cluster)
@@ -84,9 +86,12 @@ func checkCommandsOverTLS(t *testing.T, cluster *testcluster.Cluster) {
 	if content := cluster.Run("download", id); content != "content" || !strings.Contains(cluster.Run("list"), id) {
 		t.Errorf("id=%s is not listed, or has content=%q", id, content)
 	}
+	if _, err := cluster.TryRun("status", "--ca-file", "clip"); err == nil || !strings.Contains(err.Error(), "no PEM certificate") {
+		t.Errorf("with a malformed --ca-file: err=%v", err)
+	}
 	untrusting := cluster.NewCommand("status")
-	untrusting.Env = append(untrusting.Env, "SSL_CERT_FILE=")
-	if output, err := untrusting.CombinedOutput(); err == nil || !strings.Contains(string(output), "unknown authority") {
-		t.Errorf("without SSL_CERT_FILE: err=%v output=%s", err, output)
+	untrusting.Env = append(untrusting.Env, "CORALREEL_CA_FILE=")
+	if output, err := untrusting.CombinedOutput(); err == nil || !strings.Contains(string(output), "pass --ca-file") {
+		t.Errorf("without CORALREEL_CA_FILE: err=%v output=%s", err, output)
 	}
 }

@@ -24,7 +24,7 @@ type operator struct {
 // TestRecoveryRunbooks applies one runbook after another to the same videos, and reads all of them
 // through every node after each.
 func TestRecoveryRunbooks(t *testing.T) {
-	operator := &operator{t: t, Cluster: testcluster.Deploy(t, testcluster.Options{Settings: []string{"cache.memory_bytes = 0"}})}
+	operator := &operator{t: t, Cluster: testcluster.Deploy(t, testcluster.Options{HasTLS: true, Settings: []string{"cache.memory_bytes = 0"}})}
 	for index := range 20 {
 		video := operator.Upload(testcluster.GenerateContent(1000 + index*index*2000))
 		if operator.videos = append(operator.videos, video); index%2 == 0 {

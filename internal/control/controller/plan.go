@@ -18,8 +18,14 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest) (*clust
 		return nil, protocol.ChangePlan{}, err
 	}
 	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow
-	if !changesPlacement && request.IsDemotionPaused == nil {
-		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, grow or is_demotion_paused")
+	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
+	switch {
+	case len(request.SetURLs) > 0 && hasOtherChanges:
+		return nil, protocol.ChangePlan{}, errors.New("set_urls cannot be combined with another change")
+	case len(request.SetURLs) > 0:
+		return planURLChange(current, request.SetURLs)
+	case !hasOtherChanges:
+		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, grow, set_urls or is_demotion_paused")
 	}
 	next, plan := current, placement.Plan{}
 	if changesPlacement {
@@ -40,10 +46,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest) (*clust
 // convertChange normalizes the spaces and the letter case of the names in request.
 func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
 	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow}
-	nodeNames := make([]string, len(current.Nodes))
-	for index := range current.Nodes {
-		nodeNames[index] = current.Nodes[index].Name
-	}
+	nodeNames := listNodeNames(current)
 	for _, name := range request.Drain {
 		change.Drain = append(change.Drain, matchName(name, nodeNames))
 	}

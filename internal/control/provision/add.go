@@ -19,6 +19,7 @@ import (
 // outputDirectory. A bootstrap map must contain its node, so AddNodes first adds
 // to the running cluster those that its map lacks. It is safe to repeat.
 func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([]IssuedProcess, error) {
+	topology.IsPlaintext = topology.IsPlaintext || isPlaintextDeployment(outputDirectory)
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
@@ -47,7 +48,7 @@ func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([
 	if len(contacts) == 0 { // The operator has kept only the authority.
 		contacts = newNodes
 	}
-	clusterMap, err := registerNodes(ctx, authority.GetAdminToken(), contacts, newNodes)
+	clusterMap, err := registerNodes(ctx, authority, contacts, newNodes)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +60,7 @@ func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([
 
 // FindNewNodes returns the nodes of topology that clusterMap lacks.
 func FindNewNodes(topology Topology, clusterMap *clustermap.Map) ([]protocol.NewNode, error) {
+	topology.IsPlaintext = topology.IsPlaintext || isPlaintextMap(clusterMap)
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)

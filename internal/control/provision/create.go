@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
@@ -49,10 +50,16 @@ type IssuedProcess struct {
 	Directory string `json:"directory"`
 }
 
+// Deployment is the result of CreateCluster.
+type Deployment struct {
+	StripeLayout
+	Processes []IssuedProcess `json:"processes"`
+}
+
 // CreateCluster generates the secrets and the first map of a new cluster, and writes them to
 // outputDirectory, which must be absent or empty. Unless predecessorAuthorityDirectory is empty, it
 // reuses the cluster key there, so that the predecessor's videos can be imported.
-func CreateCluster(topology Topology, outputDirectory, predecessorAuthorityDirectory string) ([]IssuedProcess, error) {
+func CreateCluster(topology Topology, outputDirectory, predecessorAuthorityDirectory string) (*Deployment, error) {
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
@@ -75,7 +82,7 @@ func CreateCluster(topology Topology, outputDirectory, predecessorAuthorityDirec
 	if err != nil {
 		return nil, err
 	}
-	return listIssued(clusterPlan.processes, outputDirectory), nil
+	return &Deployment{describeStripeLayout(clusterPlan.cluster, clusterMap), listIssued(clusterPlan.processes, outputDirectory)}, nil
 }
 
 func createAuthority(directory, predecessorDirectory string) (*secrets.Authority, error) {
@@ -107,14 +114,19 @@ func writeProcesses(authority *secrets.Authority, processes []processPlan, encod
 }
 
 func writeProcess(authority *secrets.Authority, process processPlan, encodedMap []byte, directory string) error {
-	encodedSettings, err := process.settings.Encode()
-	if err != nil {
-		return fmt.Errorf("encode configuration: name=%s: %w", process.name, err)
-	}
 	return errors.Join(
 		authority.IssueCredentials(process.name, filepath.Join(directory, credentialsDirectoryName)),
-		renameio.WriteFile(filepath.Join(directory, ConfigFileName), encodedSettings, 0o644, renameio.WithTempDir(directory)),
+		process.listener.issueCertificate(authority, directory),
+		writeSettings(config.Merge(process.settings, process.listener.settings), directory),
 		renameio.WriteFile(filepath.Join(directory, mapFileName), encodedMap, 0o644, renameio.WithTempDir(directory)))
+}
+
+func writeSettings(settings config.Values, directory string) error {
+	encodedSettings, err := settings.Encode()
+	if err != nil {
+		return fmt.Errorf("encode configuration: name=%v: %w", settings["name"], err)
+	}
+	return renameio.WriteFile(filepath.Join(directory, ConfigFileName), encodedSettings, 0o644, renameio.WithTempDir(directory))
 }
 
 // publishDirectory fills a private staging directory and durably renames it to directory.

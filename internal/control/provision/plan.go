@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"net/url"
 	"path"
 	"regexp"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const (
@@ -34,15 +34,17 @@ type plan struct {
 	cluster   placement.ClusterSpec // without a ClusterID
 	processes []processPlan
 
-	shared config.Values
-	owners map[string]string // of each name, address and directory, to detect a second use
+	isPlaintext bool
+	shared      config.Values
+	owners      map[string]string // of each name, address and directory, to detect a second use
 }
 
 // processPlan is the directory of one process.
 type processPlan struct {
 	name      string
-	directory string // relative to the output directory
-	settings  config.Values
+	directory string        // relative to the output directory
+	settings  config.Values // without those of listener
+	listener  listenerPlan
 }
 
 func buildPlan(topology Topology) (*plan, error) {
@@ -57,12 +59,15 @@ func buildPlan(topology Topology) (*plan, error) {
 	if err := sharedConfig.Apply(shared, ""); err != nil {
 		return nil, err
 	}
-	result := &plan{shared: shared, owners: map[string]string{}}
-	result.cluster.Width = sharedConfig.Stripe.Width
+	result := &plan{isPlaintext: topology.IsPlaintext, shared: shared, owners: map[string]string{}}
 	for regionIndex, region := range topology.Regions {
 		if err := result.addRegion(regionIndex, region); err != nil {
 			return nil, fmt.Errorf("region %q: %w", region.Name, err)
 		}
+	}
+	result.cluster.Width = sharedConfig.Stripe.Width
+	if _, hasWidth := shared["stripe.width"]; !hasWidth {
+		result.cluster.Width = chooseStripeWidth(result.cluster)
 	}
 	return result, nil
 }
@@ -116,14 +121,17 @@ func (p *plan) addNode(regionName string, node Node) error {
 	if err != nil {
 		return err
 	}
+	added := &p.processes[len(p.processes)-1]
+	publicURL, publicErr := p.planListener(added, listenerSpec{"http", "url", node.URL, process.Host, process.Port})
+	adminURL, adminErr := p.planListener(added, listenerSpec{"admin", "admin_url", node.AdminURL, process.Host, process.Port + 1})
 	spec := placement.NodeSpec{
 		Name:     process.Name,
 		Region:   regionName,
 		Machine:  cmp.Or(normalizeName(node.Machine), process.Host),
 		Weight:   weight,
 		Endpoint: process.getEndpoint(process.Port + 2),
-		URL:      chooseURL(node.URL, effective.HTTP.TLSCertificateFile != "", process.Host, process.Port),
-		AdminURL: chooseURL(node.AdminURL, effective.Admin.TLSCertificateFile != "", process.Host, process.Port+1),
+		URL:      publicURL,
+		AdminURL: adminURL,
 	}
 	p.cluster.Nodes = append(p.cluster.Nodes, spec)
 	return errors.Join(
@@ -131,7 +139,7 @@ func (p *plan) addNode(regionName string, node Node) error {
 		p.claimOnHost(process, effective.HTTP.ListenAddress, effective.Admin.ListenAddress, effective.Network.ListenAddress),
 		p.claimOnHost(process, effective.Storage.FastDirectories...),
 		p.claimOnHost(process, effective.Storage.CapacityDirectories...),
-		validateURL("url", spec.URL), validateURL("admin_url", spec.AdminURL))
+		publicErr, adminErr)
 }
 
 func (p *plan) addController(regionIndex int, controller Controller) error {
@@ -164,7 +172,7 @@ func (p *plan) addController(regionIndex int, controller Controller) error {
 		p.claimEndpoint(process, spec.Endpoint),
 		p.claimOnHost(process, effective.Network.ListenAddress, effective.Controller.PeerListenAddress, effective.Controller.MetricsListenAddress),
 		p.claimOnHost(process, effective.Controller.DataDirectory),
-		validateURL("peer_url", spec.PeerURL))
+		httputil.ValidateEndpoint("peer_url", spec.PeerURL))
 }
 
 // addProcess layers the settings of a process and returns the configuration that it will load.
@@ -268,14 +276,6 @@ func chooseURL(explicitURL string, hasTLS bool, host string, port int) string {
 		scheme = "https://"
 	}
 	return cmp.Or(strings.TrimRight(strings.TrimSpace(explicitURL), "/"), scheme+joinAddress(host, port))
-}
-
-func validateURL(field, rawURL string) error {
-	parsed, err := url.Parse(rawURL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return fmt.Errorf("%s %q: expected http://HOST:PORT or https://HOST:PORT", field, rawURL)
-	}
-	return nil
 }
 
 func isIPAddress(text string) bool {

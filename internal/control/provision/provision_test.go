@@ -50,9 +50,9 @@ func TestExampleYieldsSelfContainedDirectories(t *testing.T) {
 	topology, err := parseTopology(t, "\uFEFF"+text)
 	testsupport.RequireSuccess(t, err)
 	outputDirectory := t.TempDir()
-	issued, err := CreateCluster(topology, outputDirectory, "")
-	if err != nil || len(issued) != 13 {
-		t.Fatalf("err=%v issued=%v", err, issued)
+	deployment, err := CreateCluster(topology, outputDirectory, "")
+	if err != nil || len(deployment.Processes) != 13 {
+		t.Fatalf("err=%v deployment=%v", err, deployment)
 	}
 	movedDirectory := filepath.Join(t.TempDir(), "moved")
 	testsupport.RequireSuccess(t, os.Rename(GetNodeDirectory(outputDirectory, "east-3.example.com"), movedDirectory))
@@ -62,7 +62,7 @@ func TestExampleYieldsSelfContainedDirectories(t *testing.T) {
 		t.Errorf("configuration=%+v", configuration)
 	}
 	index, _ := clusterMap.FindNode(configuration.Name)
-	if node := clusterMap.Nodes[index]; clusterMap.Width != 3 || node.Weight != 200 || node.Address != "east-3.example.com:7002" || node.URL != "http://east-3.example.com:7000" {
+	if node := clusterMap.Nodes[index]; clusterMap.Width != 3 || node.Weight != 200 || node.Address != "east-3.example.com:7002" || node.URL != "https://east-3.example.com:7000" {
 		t.Errorf("width=%d node=%+v", clusterMap.Width, node)
 	}
 	configuration, _ = loadProcess(t, GetControllerDirectory(outputDirectory, "west-0.example.com-controller"))
@@ -90,7 +90,7 @@ func TestInvalidTopologyNamesTheCauseAndWritesNothing(t *testing.T) {
 	testCases := []struct{ oldText, newText, expectedText string }{
 		{node, `{ host = "a", wieght = 2 }`, "wieght"},
 		{node, `{ host = "a", weight = 0 }`, "weight must be positive"},
-		{node, `{ host = "a", weight = "big" }`, "line 37"},
+		{node, `{ host = "a", weight = "big" }`, "line 40"},
 		{node, `{ name = "a" }`, "host must be"},
 		{node, `{ host = "a:7000" }`, "without a scheme or port"},
 		{node, `{ host = "a", name = "../a" }`, `name "../a"`},
@@ -102,9 +102,11 @@ func TestInvalidTopologyNamesTheCauseAndWritesNothing(t *testing.T) {
 		{node, `{ host = "west-0.example.com", name = "b", port = 8000 }`, `"/var/lib/coralreel/fast" on host west-0.example.com is already used`},
 		{node, `{ host = "a", machine = "west-0.example.com" }`, "2 machines"},
 		{node, `{ host = "a", settings = { stripe.width = 3 } }`, "whole cluster"},
-		{"stripe.width = 3", "", "stripe.width=9"},
-		{"stripe.width = 3", "heat.halflife = '1s'", "heat.halflife"},
-		{"stripe.width = 3", "name = 'a'", "name is generated"},
+		{node, `{ host = "a", admin_url = "http://a" }`, "plaintext = true"},
+		{node, `{ host = "a", url = "https://coralreel.internal" }`, "reserved"},
+		{"[settings]", "[settings]\nstripe.width = 9", "stripe.width=9"},
+		{"[settings]", "[settings]\nheat.halflife = '1s'", "heat.halflife"},
+		{"[settings]", "[settings]\nname = 'a'", "name is generated"},
 		{`name = "west"`, `name = "East"`, `region name "east" is already used`},
 		{`name = "west"`, "name = 'north'\n[[regions]]\nname = 'west'", "4 regions"},
 		{`controllers = [{ host = "west-0.example.com" }]`, "", "at least one controller"},
@@ -165,7 +167,7 @@ func TestAddNodesRegistersOnceAndIssuesTheNewMap(t *testing.T) {
 	admin := &unreliableAdminServer{}
 	server := httptest.NewServer(admin)
 	defer server.Close()
-	topology, err := parseTopology(t, ExampleTopology)
+	topology, err := parseTopology(t, "plaintext = true\n"+ExampleTopology)
 	testsupport.RequireSuccess(t, err)
 	for _, region := range topology.Regions {
 		for index := range region.Nodes {
@@ -173,12 +175,12 @@ func TestAddNodesRegistersOnceAndIssuesTheNewMap(t *testing.T) {
 		}
 	}
 	outputDirectory := t.TempDir()
-	issued, err := CreateCluster(topology, outputDirectory, "")
+	deployment, err := CreateCluster(topology, outputDirectory, "")
 	testsupport.RequireSuccess(t, err)
-	_, admin.clusterMap = loadProcess(t, issued[0].Directory)
+	_, admin.clusterMap = loadProcess(t, deployment.Processes[0].Directory)
 
 	topology.Regions[1].Nodes = append(topology.Regions[1].Nodes, Node{Process: Process{Host: "new.example.com"}, AdminURL: server.URL})
-	issued, err = AddNodes(t.Context(), topology, outputDirectory)
+	issued, err := AddNodes(t.Context(), topology, outputDirectory)
 	if err != nil || len(issued) != 1 || admin.changeCount != 1 {
 		t.Fatalf("err=%v issued=%v changeCount=%d", err, issued, admin.changeCount)
 	}

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -27,16 +29,23 @@ var errRetryable = errors.New("cluster unavailable")
 
 // registrar adds nodes to a running cluster through its admin API.
 type registrar struct {
+	client    *http.Client
 	token     string
 	nodes     []placement.NodeSpec
 	isApplied bool
 }
 
 // registerNodes returns a map that contains newNodes, asking each of contacts in turn.
-func registerNodes(ctx context.Context, token string, contacts, newNodes []placement.NodeSpec) (*clustermap.Map, error) {
+func registerNodes(ctx context.Context, authority *secrets.Authority, contacts, newNodes []placement.NodeSpec) (*clustermap.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
-	r := &registrar{token: token, nodes: newNodes}
+	roots, err := authority.LoadListenerRoots()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}}
+	defer transport.CloseIdleConnections()
+	r := &registrar{client: &http.Client{Transport: transport}, token: authority.GetAdminToken(), nodes: newNodes}
 	var lastFailure error
 	order := rand.Perm(len(contacts)) // leaves a dead region sooner than the order of the topology
 	for attempt := 0; ; attempt++ {
@@ -72,7 +81,7 @@ func (r *registrar) attemptRegistration(ctx context.Context, adminURL string) (*
 }
 
 func (r *registrar) fetchMap(ctx context.Context, adminURL string) (*clustermap.Map, error) {
-	encodedMap, err := httputil.Send(ctx, httputil.Request{Endpoint: adminURL, Path: "/v1/cluster/map?format=binary", Token: r.token, Timeout: mapRequestTimeout})
+	encodedMap, err := httputil.Send(ctx, httputil.Request{Client: r.client, Endpoint: adminURL, Path: "/v1/cluster/map?format=binary", Token: r.token, Timeout: mapRequestTimeout})
 	if err != nil {
 		return nil, markRetryable(err)
 	}
@@ -94,7 +103,7 @@ func (r *registrar) addMissingNodes(ctx context.Context, adminURL string, nodes 
 }
 
 func (r *registrar) postChange(ctx context.Context, adminURL string, change protocol.ChangeRequest) error {
-	request := httputil.Request{Method: http.MethodPost, Endpoint: adminURL, Path: "/v1/cluster/changes", Token: r.token, Timeout: changeRequestTimeout}
+	request := httputil.Request{Client: r.client, Method: http.MethodPost, Endpoint: adminURL, Path: "/v1/cluster/changes", Token: r.token, Timeout: changeRequestTimeout}
 	return markRetryable(httputil.SendJSON(ctx, request, change, nil))
 }
 

@@ -7,7 +7,7 @@
 //	    credentials/           see package secrets
 //	    bootstrap.map          a cluster map that contains the process
 //
-// Invariants: nothing that exists is overwritten, except credentials by RotateSecrets,
+// Invariants: nothing that exists is overwritten, except by RotateSecrets and EnableTLS,
 // and a directory appears only once it is complete.
 package provision
 
@@ -25,8 +25,10 @@ var ExampleTopology string
 
 // Topology describes every process of a cluster. docs/configuration.md gives the defaults.
 type Topology struct {
-	Settings map[string]any `toml:"settings"`
-	Regions  []Region       `toml:"regions"`
+	// IsPlaintext selects plain HTTP for the listeners whose settings name no certificate.
+	IsPlaintext bool           `toml:"plaintext"`
+	Settings    map[string]any `toml:"settings"`
+	Regions     []Region       `toml:"regions"`
 }
 
 // Region lists the processes of one region.

@@ -13,6 +13,7 @@ const (
 	EndpointVariable      = "CORALREEL_ENDPOINT"
 	AdminEndpointVariable = "CORALREEL_ADMIN_ENDPOINT"
 	TokenVariable         = "CORALREEL_TOKEN"
+	CAFileVariable        = "CORALREEL_CA_FILE"
 	DirectoryVariable     = "CORALREEL_DIR"
 )
 
@@ -117,7 +118,7 @@ func ParseEnvironment(environment []string) (Values, error) {
 func IsSettingVariable(entry string) bool {
 	name, _, _ := strings.Cut(entry, "=")
 	switch name = strings.ToUpper(name); name {
-	case EndpointVariable, AdminEndpointVariable, TokenVariable, DirectoryVariable:
+	case EndpointVariable, AdminEndpointVariable, TokenVariable, CAFileVariable, DirectoryVariable:
 		return false
 	default:
 		return strings.HasPrefix(name, variablePrefix)

@@ -19,7 +19,7 @@ import (
 	"time"
 )
 
-// ClusterServerName is a DNS name in every certificate, besides the process name.
+// ClusterServerName is a DNS name in every process certificate, besides the process name.
 const ClusterServerName = "coralreel.internal"
 
 const (
@@ -132,8 +132,11 @@ func (authority *Authority) writeCredentials(processName, directory string) erro
 	if err != nil {
 		return err
 	}
-	return writeFiles(directory,
-		append(authority.shared.encodeFiles(), file{keyFile, keyPEM}, file{certificateFile, certificatePEM})...)
+	files := append(authority.shared.encodeFiles(), file{keyFile, keyPEM}, file{certificateFile, certificatePEM})
+	if err := writeFiles(directory, files...); err != nil {
+		return err
+	}
+	return authority.renewListenerCertificate(directory)
 }
 
 func createCA() (certificatePEM, keyPEM []byte, err error) {

@@ -12,6 +12,8 @@
 //	upload.tokens  yes        yes          the same
 //	process.crt    no         yes          PEM certificate; its common name is the process name
 //	process.key    no         yes          PEM PKCS #8 key of that certificate
+//	listener.crt   no         at times     PEM certificate of a node's HTTP listeners
+//	listener.key   no         at times     PEM PKCS #8 key of that certificate
 //
 // Invariant: the cluster key never changes, because every video ID carries a MAC under it. No
 // function of this package replaces an existing cluster key.

@@ -41,7 +41,7 @@ func (l layout) getDataDirectories(p *process) []string {
 }
 
 func (m *manifest) buildTopology() provision.Topology {
-	topology := provision.Topology{Settings: m.Settings, Regions: make([]provision.Region, len(regionNames))}
+	topology := provision.Topology{IsPlaintext: true, Settings: m.Settings, Regions: make([]provision.Region, len(regionNames))}
 	for index, name := range regionNames {
 		region := &topology.Regions[index]
 		region.Name = name

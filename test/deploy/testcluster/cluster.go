@@ -32,8 +32,10 @@ const (
 type Options struct {
 	// Settings are TOML lines for the [settings] table.
 	Settings []string
-	// HasTLS serves the public and admin listeners under the cluster's PrivateCA.
+	// HasTLS keeps the default of init, TLS under the cluster's CA. Otherwise the topology says plaintext = true.
 	HasTLS bool
+	// SuppliesCertificate, with HasTLS, gives the public listeners a certificate of the PrivateCA.
+	SuppliesCertificate bool
 	// Host and BasePort fix the addresses. By default they are 127.0.0.1 and a free block.
 	Host     string
 	BasePort int
@@ -86,7 +88,7 @@ func New(t *testing.T, options Options) *Cluster {
 	buildExecutable(t)
 	options.Host = cmp.Or(options.Host, loopbackHost)
 	cluster := &Cluster{Directory: t.TempDir(), t: t, options: options, nextPort: reservePorts(t, options.Host, options.BasePort, portsPerBlock)}
-	cluster.PrivateCA = newPrivateCA(t, cluster.Directory)
+	cluster.PrivateCA = newPrivateCA(t, t.TempDir())
 	cluster.Client = cluster.NewClient()
 	for _, region := range getRegions() {
 		cluster.Controllers = append(cluster.Controllers, cluster.newProcess("controller", region+"-controller", region))
@@ -133,8 +135,11 @@ func (cluster *Cluster) GetProcesses() []*Process {
 // WriteTopology writes topology.toml. Its data directories are relative, so Directory can be moved.
 func (cluster *Cluster) WriteTopology() {
 	lines := append([]string{"[settings]", "stripe.width = 3"}, cluster.options.Settings...)
-	if cluster.options.HasTLS {
-		for _, key := range []string{"http.tls_certificate_file", "http.tls_key_file", "admin.tls_certificate_file", "admin.tls_key_file"} {
+	if !cluster.options.HasTLS {
+		lines = slices.Insert(lines, 0, "plaintext = true")
+	}
+	if cluster.options.SuppliesCertificate {
+		for _, key := range []string{"http.tls_certificate_file", "http.tls_key_file"} {
 			lines = append(lines, fmt.Sprintf("%s = %q", key, cluster.PrivateCA.ServerPath))
 		}
 	}
@@ -156,6 +161,11 @@ func (cluster *Cluster) GetToken(kind string) string {
 	return token
 }
 
+// GetCAPath returns the file with the certificates of the cluster's CA.
+func (cluster *Cluster) GetCAPath() string {
+	return filepath.Join(cluster.Directory, "deployment", "authority", "ca.crt")
+}
+
 // NewCommand returns a coralreel command in an operator's environment, which addresses this cluster.
 func (cluster *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	var endpoints []string
@@ -166,7 +176,8 @@ func (cluster *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	command.Dir = cluster.Directory
 	command.Env = []string{
 		"CORALREEL_ENDPOINT=" + strings.Join(endpoints, ","), "CORALREEL_TOKEN=" + cluster.GetToken("admin"),
-		"SSL_CERT_FILE=" + cluster.PrivateCA.CertificatePath,
+		"CORALREEL_CA_FILE=" + cluster.GetCAPath(),
+		"SSL_CERT_DIR=" + filepath.Dir(cluster.PrivateCA.CertificatePath), // The PrivateCA stands for a CA of the system.
 	}
 	return command
 }

@@ -2,12 +2,16 @@ package testcluster
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"os"
 	"slices"
 )
 
@@ -30,9 +34,19 @@ type Video struct {
 	Content []byte `json:"-"`
 }
 
-// NewClient returns a client that trusts the PrivateCA, and has its own connections.
+// NewClient returns a client that has its own connections. It trusts the PrivateCA, and the
+// cluster's CA as it is when a connection opens.
 func (cluster *Cluster) NewClient() *http.Client {
-	transport := &http.Transport{TLSClientConfig: cluster.PrivateCA.NewTLSConfig(), MaxIdleConnsPerHost: 16}
+	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
+		certificatesPEM, err := os.ReadFile(cluster.GetCAPath())
+		if err != nil {
+			return nil, err
+		}
+		dialer := tls.Dialer{Config: cluster.PrivateCA.NewTLSConfig()}
+		dialer.Config.RootCAs.AppendCertsFromPEM(certificatesPEM)
+		return dialer.DialContext(ctx, network, address)
+	}
+	transport := &http.Transport{DialTLSContext: dialTLS, MaxIdleConnsPerHost: 16}
 	cluster.t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport, Timeout: waitTimeout}
 }

@@ -14,6 +14,13 @@ type NewNode struct {
 	AdminURL        string `json:"admin_url"`
 }
 
+// NodeURLs are the URLs by which clients reach a node. In a request, an empty URL stays as it is.
+type NodeURLs struct {
+	Name     string `json:"name"`
+	URL      string `json:"url,omitempty"`
+	AdminURL string `json:"admin_url,omitempty"`
+}
+
 // ChangeRequest is an operator's change to the cluster map, and the body of POST /v1/cluster/changes.
 type ChangeRequest struct {
 	Add              []NewNode `json:"add,omitempty"`
@@ -22,6 +29,8 @@ type ChangeRequest struct {
 	RebuildRegion    string    `json:"rebuild_region,omitempty"`
 	Grow             bool      `json:"grow,omitempty"`
 	IsDemotionPaused *bool     `json:"is_demotion_paused,omitempty"`
+	// SetURLs cannot be combined with another change, of which a 0.1.0 controller would apply only the rest.
+	SetURLs []NodeURLs `json:"set_urls,omitempty"`
 
 	// Apply commits the plan. Without it the request only returns the plan.
 	Apply bool `json:"apply,omitempty"`
@@ -42,6 +51,8 @@ type ChangePlan struct {
 	// the share of the stored data that moves, if groups are equal in size.
 	MovedShare float64      `json:"moved_share"`
 	Nodes      []NodeChange `json:"nodes"`
+	// ChangedURLs are the new URLs of the nodes that SetURLs changes.
+	ChangedURLs []NodeURLs `json:"changed_urls,omitempty"`
 }
 
 // NodeChange is the effect of a plan on one node.

@@ -1,0 +1,82 @@
+//go:build external
+
+package deploy
+
+import (
+	"bytes"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// TestEnableTLSRunbook starts from a plain HTTP cluster whose topology, like one of release 0.1.0, has no plaintext key.
+func TestEnableTLSRunbook(t *testing.T) {
+	operator := &operator{t: t, Cluster: testcluster.Deploy(t, testcluster.Options{Settings: []string{`http.drain_period = "0s"`}})}
+	operator.videos = append(operator.videos, operator.Upload(testcluster.GenerateContent(3<<20)))
+	added := operator.appendNodes("east", 10)
+	topologyPath := filepath.Join(operator.Directory, "topology.toml")
+	topology, err := os.ReadFile(topologyPath)
+	testcluster.Require(t, err)
+	testcluster.Require(t, os.WriteFile(topologyPath, bytes.Replace(topology, []byte("plaintext = true"), nil, 1), 0o600))
+	operator.Run("cluster", "add", "topology.toml", "--yes")
+	operator.installNodes(added)
+	operator.expectDiscovery()
+
+	operator.Run("secrets", "enable-tls", "topology.toml")
+	for _, node := range operator.Nodes {
+		testcluster.WaitUntil(t, node.Name+" is safe to stop", func() error {
+			_, err := operator.TryRun("status", "--node", node.Name)
+			return err
+		})
+		operator.Stop(node)
+		node.URL, node.AdminURL = "https://"+node.Address, "https://"+node.AdminAddress
+		operator.Start(node)
+		operator.Run("cluster", "set-urls", "topology.toml", node.Name, "--yes")
+		operator.expectDiscovery()
+	}
+	if output := operator.Run("cluster", "set-urls", "topology.toml"); !strings.Contains(output, "Nothing to change") {
+		t.Errorf("output=%q", output)
+	}
+	operator.checkVideos()
+	checkCommandsOverTLS(t, operator.Cluster)
+	checkGoClientOverTLS(t, operator.Cluster, operator.videos[0])
+}
+
+// expectDiscovery waits until the first node reports the current URLs of every node.
+func (operator *operator) expectDiscovery() {
+	testcluster.WaitUntil(operator.t, "discovery has the current URLs", func() error {
+		response, err := operator.TrySend(testcluster.Request{
+			Method: http.MethodGet, URL: operator.Nodes[0].URL + "/v1/discovery", Token: operator.GetToken("admin"),
+		}, http.StatusOK)
+		for _, node := range operator.Nodes {
+			if expected := fmt.Sprintf(`"url":%q,"admin_url":%q`, node.URL, node.AdminURL); !strings.Contains(string(response.Content), expected) {
+				return fmt.Errorf("expected=%s actual=%s err=%v", expected, response.Content, err) //nolint:errorlint // It may be nil.
+			}
+		}
+		return nil
+	})
+}
+
+func checkGoClientOverTLS(t *testing.T, cluster *testcluster.Cluster, video testcluster.Video) {
+	certificatesPEM, err := os.ReadFile(cluster.GetCAPath())
+	testcluster.Require(t, err)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificatesPEM)
+	videos, err := client.New(client.Options{Endpoints: []string{cluster.Nodes[1].URL}, RootCAs: roots})
+	testcluster.Require(t, err)
+	defer videos.Close()
+	reader, err := videos.Open(t.Context(), video.ID)
+	testcluster.Require(t, err)
+	defer reader.Close()
+	if content, err := io.ReadAll(reader); err != nil || !bytes.Equal(content, video.Content) {
+		t.Errorf("sizeBytes=%d err=%v", len(content), err)
+	}
+}
