@@ -33,6 +33,7 @@ create_network() {
 
 print_topology() {
 	local names=('' east central west) host settings
+	echo "plaintext = true"
 	for region in 1 2 3; do
 		host=10.$region.0.1
 		settings="network.source_address='$host', network.listen_address='$host:7003', controller.peer_listen_address='$host:7004'"

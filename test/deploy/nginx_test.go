@@ -82,11 +82,12 @@ func TestNginxCachesVideosButNoErrors(t *testing.T) {
 	expectRead(uncached.ID, "0-", http.StatusPartialContent, "MISS")
 	expectRead(uncached.ID, "0-", http.StatusPartialContent, "HIT")
 
-	// A takedown reaches the cache only through a purge, which covers every URL of the video.
-	expectRead(cached.ID+"/manifest", "0-", http.StatusPartialContent, "MISS")
-	otherPaths := []string{cached.ID + "/manifest", cached.ID + "%2Fmanifest?a", cached.ID + ".mp4", cached.ID + ".Other"}
-	for _, path := range otherPaths {
-		expectRead(path, "0-", http.StatusPartialContent, "HIT")
+	// A takedown reaches the cache only through a purge, which covers every URL. checkRanges has cached the manifest.
+	for _, suffix := range []string{"/manifest", "%2Fmanifest?a"} {
+		expectRead(cached.ID+suffix, "3000000-", http.StatusOK, "HIT")
+	}
+	for _, extension := range []string{".mp4", ".Other"} {
+		expectRead(cached.ID+extension, "0-", http.StatusPartialContent, "HIT")
 	}
 	cluster.Run("delete", cached.ID)
 	expectRead(cached.ID, "3000000-", http.StatusPartialContent, "HIT")

@@ -1,0 +1,98 @@
+//go:build external
+
+package deploy
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// stubProgram stands for every program that the runbooks call to read or change something. It logs
+// its command line, and fails without output if that equals $FAILING_CALL. As ssh, it runs the remote
+// command on this machine, among the same stubs.
+const stubProgram = `#!/bin/sh
+call="${0##*/} $*"
+echo "$call" >>calls.log
+[ "$call" != "$FAILING_CALL" ] || exit 1
+case "$call" in
+ssh*) shift; exec sh -c "$*" ;;
+"gpg --symmetric"* | "tar -xz"* | cmp*) while read -r line; do :; done ;;
+"coralreel cluster show --json") echo '{"has_quorum": true, "controllers": [{"name": "a-controller"}]}' ;;
+journalctl*) echo 'reloaded certificates and tokens' ;;
+*) echo output ;;
+esac
+`
+
+// pollLimit ends a loop that polls a failing command, which is its correct reaction.
+const pollLimit = "sleep() { ((++sleep_count < 3)) || exit 1; }\n"
+
+func readCommandBlocks(t *testing.T, path, firstHeading, nextHeading string) (blocks []string) {
+	content, err := os.ReadFile(testcluster.GetSourcePath(path))
+	testcluster.Require(t, err)
+	_, text, _ := strings.Cut(string(content), firstHeading)
+	text, _, _ = strings.Cut(text, nextHeading)
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
+		blocks = append(blocks, match[1])
+	}
+	if len(blocks) == 0 {
+		t.Fatalf("path=%s has no commands below heading=%q", path, firstHeading)
+	}
+	return blocks
+}
+
+// createOperatorDirectory returns a directory with a deployment of the host "a", and the stubs in bin.
+func createOperatorDirectory(t *testing.T) string {
+	directory := t.TempDir()
+	for _, path := range []string{"bin", "recovered", "deployment/nodes/a", "deployment/controllers/a-controller"} {
+		testcluster.Require(t, os.MkdirAll(filepath.Join(directory, path), 0o700))
+	}
+	for _, name := range strings.Fields("coralreel ssh rsync systemctl journalctl dpkg gpg tar rm cp mkdir cat head cmp date sleep") {
+		testcluster.Require(t, os.WriteFile(filepath.Join(directory, "bin", name), []byte(stubProgram), 0o700))
+	}
+	return directory
+}
+
+func runCommandBlock(directory, script, failingCall string) (calls []string, output []byte, err error) {
+	logPath := filepath.Join(directory, "calls.log")
+	if err := os.WriteFile(logPath, nil, 0o600); err != nil {
+		return nil, nil, err
+	}
+	command := exec.Command("bash", "-c", pollLimit+script)
+	command.Dir = directory
+	command.Env = append(strings.Fields("HOST=a NEW_HOSTS=b OLD_HOSTS=c REGION=west ID=id PACKAGE=p.deb BACKUP=backup.gpg"),
+		"PATH="+filepath.Join(directory, "bin")+":"+os.Getenv("PATH"), "FAILING_CALL="+failingCall)
+	output, err = command.CombinedOutput()
+	log, _ := os.ReadFile(logPath) // It was written above.
+	return slices.Compact(slices.Sorted(strings.Lines(string(log)))), output, err
+}
+
+// TestRunbookFailsWheneverOneOfItsCommandsFails runs each block of the manual, once for each of its calls.
+func TestRunbookFailsWheneverOneOfItsCommandsFails(t *testing.T) {
+	directory, definitions := createOperatorDirectory(t), ""
+	for _, block := range slices.Concat(
+		readCommandBlocks(t, "docs/deployment.md", "## Create the cluster", "## TLS"),
+		readCommandBlocks(t, "docs/runbooks.md", "# Runbooks", "\x00")) {
+		calls, output, err := runCommandBlock(directory, definitions+block, "")
+		if err != nil {
+			t.Errorf("the block fails although its commands succeed: err=%v output=%q\n%s", err, output, block)
+		}
+		if len(calls) == 0 {
+			definitions += block
+		}
+		for _, call := range calls {
+			if _, _, err := runCommandBlock(directory, definitions+block, strings.TrimSuffix(call, "\n")); err == nil {
+				t.Errorf("the block succeeds although call=%q fails:\n%s", call, block)
+			}
+		}
+	}
+	if _, _, err := runCommandBlock(t.TempDir(), definitions+"for_each_host node true", ""); err == nil {
+		t.Error("for_each_host succeeds outside the operator's directory")
+	}
+}
