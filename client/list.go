@@ -12,9 +12,18 @@ import (
 // List iterates over all durable videos, fetching a page at a time. An error is
 // the last element. It needs the admin token.
 func (c *Client) List(ctx context.Context) iter.Seq2[Video, error] {
+	return c.listPages(ctx, videosPath)
+}
+
+// ListDeleted is List for the deleted videos. A node of release 0.1.0 gives ErrNotFound.
+func (c *Client) ListDeleted(ctx context.Context) iter.Seq2[Video, error] {
+	return c.listPages(ctx, "/v1/tombstones")
+}
+
+func (c *Client) listPages(ctx context.Context, path string) iter.Seq2[Video, error] {
 	return func(yield func(Video, error) bool) {
 		for cursor := ""; ; {
-			page, err := c.fetchPage(ctx, cursor)
+			page, err := c.fetchPage(ctx, path, cursor)
 			if err != nil {
 				yield(Video{}, fmt.Errorf("list videos: %w", err))
 				return
@@ -36,12 +45,12 @@ type listPage struct {
 	nextCursor string
 }
 
-func (c *Client) fetchPage(ctx context.Context, cursor string) (page listPage, err error) {
+func (c *Client) fetchPage(ctx context.Context, path, cursor string) (page listPage, err error) {
 	adminEndpoints, err := c.getAdminEndpoints(ctx)
 	if err != nil {
 		return listPage{}, err
 	}
-	listing := request{method: http.MethodGet, path: videosPath + "?cursor=" + url.QueryEscape(cursor), header: c.newAuthorizedHeader()}
+	listing := request{method: http.MethodGet, path: path + "?cursor=" + url.QueryEscape(cursor), header: c.newAuthorizedHeader()}
 	err = c.executeRequest(ctx, adminEndpoints, listing, func(a *attempt) (err error) {
 		if page, err = readPage(a); err == nil && cursor != "" && page.nextCursor == cursor {
 			return a.wrapError(errors.New("next_cursor equals the requested cursor"))

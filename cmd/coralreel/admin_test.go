@@ -75,7 +75,7 @@ func TestTierCommandsReportEachVideo(t *testing.T) {
 
 func TestExportCommand(t *testing.T) {
 	var ids []string
-	fixture := newAdminFixture(t, map[string]any{"/v1/videos": map[string]any{"ids": &ids}})
+	fixture := newAdminFixture(t, map[string]any{"/v1/videos": map[string]any{"ids": &ids}, "/v1/tombstones": map[string]any{}})
 	for index := range 10 {
 		ids = append(ids, fixture.AddVideo(fmt.Appendf(nil, "video %d", index), "video/mp4"))
 	}

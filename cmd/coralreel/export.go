@@ -18,9 +18,9 @@ type archiveFlags struct {
 	concurrency int
 }
 
-func addArchiveFlags(command *cobra.Command) *archiveFlags {
+func addArchiveFlags(command *cobra.Command, defaultConcurrency int) *archiveFlags {
 	flags := &archiveFlags{clientFlags: addReportFlags(command)}
-	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", defaultBatchConcurrency, "number of simultaneous transfers")
+	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", defaultConcurrency, "number of simultaneous transfers")
 	command.Args = cobra.ExactArgs(1)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if flags.concurrency < 1 {
@@ -35,17 +35,17 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export DIRECTORY",
 		Short: "Copy every video to a directory, for backup or for import",
-		Long: `Copy every video to DIRECTORY, as one verified file named after its ID. It needs
-the admin token.
+		Long: `Copy every video to DIRECTORY, as one verified file named after its ID, and record
+the ID of every deleted video. It needs the admin token.
 
 Run it again to resume or to update the export: it verifies the files that exist,
 downloads the missing and the damaged ones, and moves those of deleted videos to
-DIRECTORY/deleted, which import ignores. The export is complete only if the exit
+DIRECTORY/deleted, which may be emptied. The export is complete only if the exit
 code is 0. It does not hold the cluster key: back up the authority directory too.`,
 		Example: `  coralreel export /backup/library
   coralreel export /backup/library --concurrency 64 --json`,
 	}
-	flags := addArchiveFlags(command)
+	flags := addArchiveFlags(command, defaultBatchConcurrency)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.newClient(true)
 		if err != nil {
@@ -67,9 +67,12 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 		OnFailure: func(failure error) { fmt.Fprintln(progress.wrapOutput(command.ErrOrStderr()), "coralreel:", failure) },
 	})
 	progress.Close()
+	if summary.LacksTombstones {
+		fmt.Fprintln(command.ErrOrStderr(), "coralreel: warning: a node of release 0.1.0 cannot list the deleted videos, so the export may lack tombstones; run it again after the upgrade")
+	}
 	if err != nil && summary == (archive.Summary{}) {
 		return err
 	}
-	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary, fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s failed.",
-		formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted), formatInteger(summary.Failed))))
+	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary, fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s tombstones, %s failed.",
+		formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted), formatInteger(summary.Tombstones), formatInteger(summary.Failed))))
 }

@@ -9,21 +9,25 @@ import (
 	"github.com/coralreel/coralreel/internal/archive"
 )
 
+// defaultImportConcurrency covers the cross-region round trips of each video's upload and demotion.
+const defaultImportConcurrency = 64
+
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import DIRECTORY",
 		Short: "Store the videos of an export under their original IDs",
 		Long: `Store the videos of an export under their original IDs, each as durably as an
-upload. It needs the admin token.
+upload and then demoted, and delete those that were deleted before the export.
+It needs the admin token.
 
 The cluster must have the cluster key of the exported one ('coralreel init
---authority'), and at least as many placement groups, which a cluster of as many
-nodes has. Videos that it has already, or has deleted, are skipped without a
-transfer, so running the command again resumes it.`,
+--authority'), and the space; its size and stripe width may differ. Videos that
+it has already, or has deleted, are skipped without a transfer, so running the
+command again resumes it.`,
 		Example: `  coralreel import /backup/library
   coralreel import /backup/library --endpoint https://east-0.example.com:7000 --json`,
 	}
-	flags := addArchiveFlags(command)
+	flags := addArchiveFlags(command, defaultImportConcurrency)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, err := archive.ReadManifest(arguments[0])
 		if err != nil {

@@ -1,30 +1,29 @@
 // Package archive exports a library to a directory, and imports it again under the same IDs.
 //
-// Format version 1:
+// Format version 2:
 //
-//	DIRECTORY/manifest.json           {"format": "coralreel-export", "version": 1, "complete": true,
-//	                                   "videos": COUNT, "size_bytes": SUM}
-//	DIRECTORY/videos/GROUP/BUCKET/ID  the bytes of one video; GROUP has 10 digits and BUCKET 2
-//	DIRECTORY/deleted/ID              videos deleted since an earlier export; never imported
-//	DIRECTORY/incomplete/             downloads in progress
+//	DIRECTORY/manifest.json               {"format": "coralreel-export", "version": 2, "complete": true,
+//	                                       "videos": COUNT, "size_bytes": SUM, "tombstones": COUNT}
+//	DIRECTORY/videos/GROUP/BUCKET/ID      the bytes of one video; GROUP has 10 digits and BUCKET 2
+//	DIRECTORY/tombstones/GROUP/BUCKET/ID  an empty file for each deleted video; it overrides videos/
+//	DIRECTORY/deleted/ID                  the bytes of videos deleted since an earlier export; never imported
+//	DIRECTORY/incomplete/                 downloads in progress
+//
+// Version 1 has no tombstones/. The names in its deleted/ are the only deletions that it knows.
 //
 // An ID holds the size and the root digest of its video, so a file's name verifies its content.
 //
 // Invariants: a file gets its name only once it is verified and fsynced. The manifest is complete
-// only after an export has verified every listed video. No verified file is ever removed.
+// only after an export has verified every listed video. No verified video is ever removed.
 package archive
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -34,14 +33,16 @@ import (
 
 const (
 	formatName    = "coralreel-export"
-	formatVersion = 1
+	formatVersion = 2
 
 	manifestFileName        = "manifest.json"
 	videoDirectoryName      = "videos"
+	tombstoneDirectoryName  = "tombstones"
 	deletedDirectoryName    = "deleted"
 	incompleteDirectoryName = "incomplete"
 	// directoryMode is private, because a file's name is the credential for reading its video.
 	directoryMode = 0o700
+	fileMode      = 0o600
 )
 
 // Manifest describes an export. Its counts are zero unless it is complete.
@@ -51,6 +52,7 @@ type Manifest struct {
 	IsComplete bool   `json:"complete"`
 	Videos     int64  `json:"videos"`
 	SizeBytes  int64  `json:"size_bytes"`
+	Tombstones int64  `json:"tombstones"`
 }
 
 // ReadManifest reads the manifest of directory, and checks that this release knows its format.
@@ -65,8 +67,8 @@ func ReadManifest(directory string) (manifest Manifest, err error) {
 	if err != nil {
 		return Manifest{}, fmt.Errorf("directory %q is not an export: %w", directory, err)
 	}
-	if manifest.Version != formatVersion {
-		return Manifest{}, fmt.Errorf("export %q has version=%d, and this release reads version=%d", directory, manifest.Version, formatVersion)
+	if manifest.Version < 1 || manifest.Version > formatVersion {
+		return Manifest{}, fmt.Errorf("export %q has version=%d, and this release reads versions 1 to %d", directory, manifest.Version, formatVersion)
 	}
 	return manifest, nil
 }
@@ -75,7 +77,7 @@ func writeManifest(directory string, manifest Manifest) error {
 	manifest.Format, manifest.Version = formatName, formatVersion
 	data, err := json.MarshalIndent(manifest, "", "  ")
 	if err == nil {
-		err = renameio.WriteFile(filepath.Join(directory, manifestFileName), append(data, '\n'), 0o600, renameio.WithTempDir(directory))
+		err = renameio.WriteFile(filepath.Join(directory, manifestFileName), append(data, '\n'), fileMode, renameio.WithTempDir(directory))
 	}
 	if err != nil {
 		return fmt.Errorf("write the manifest of export %q: %w", directory, err)
@@ -84,54 +86,11 @@ func writeManifest(directory string, manifest Manifest) error {
 }
 
 func getVideoPath(directory string, id videoid.ID) string {
-	return filepath.Join(directory, videoDirectoryName, fmt.Sprintf("%010d", id.GetGroup()), fmt.Sprintf("%02d", id.GetBucket()), id.String())
+	return getTreePath(filepath.Join(directory, videoDirectoryName), id)
 }
 
-// listVideos yields the IDs of an export in byte order, reading one directory at a time. An error
-// is the last element.
-func listVideos(directory string) iter.Seq2[videoid.ID, error] {
-	return func(yield func(videoid.ID, error) bool) {
-		visitDirectory(directory, filepath.Join(directory, videoDirectoryName), yield)
-	}
-}
-
-func visitDirectory(directory, path string, yield func(videoid.ID, error) bool) bool {
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		yield(videoid.ID{}, err)
-		return false
-	}
-	var ids []videoid.ID
-	for _, entry := range entries {
-		entryPath := filepath.Join(path, entry.Name())
-		switch id, err := videoid.Parse(entry.Name()); {
-		case strings.HasPrefix(entry.Name(), "."): // File managers and copy tools add hidden files.
-		case entry.IsDir():
-			if !visitDirectory(directory, entryPath, yield) {
-				return false
-			}
-		case err != nil || entryPath != getVideoPath(directory, id):
-			yield(videoid.ID{}, fmt.Errorf("file %q in %q is not videos/GROUP/BUCKET/ID: move it away", abbreviateName(entry.Name()), path))
-			return false
-		default:
-			ids = append(ids, id)
-		}
-	}
-	slices.SortFunc(ids, videoid.Compare)
-	for _, id := range ids {
-		if !yield(id, nil) {
-			return false
-		}
-	}
-	return true
-}
-
-// abbreviateName keeps a whole ID out of an error message.
-func abbreviateName(name string) string {
-	if len(name) >= videoid.TextLength {
-		return name[:20] + "..."
-	}
-	return name
+func listVideos(directory string, order listOrder) iter.Seq2[videoid.ID, error] {
+	return listTree(filepath.Join(directory, videoDirectoryName), order)
 }
 
 // verifyFile checks a file against id. Other bytes give videoid.ErrDigestMismatch.

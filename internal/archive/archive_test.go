@@ -25,6 +25,9 @@ type mockCluster struct {
 	mutex    sync.Mutex
 	videos   map[videoid.ID][]byte
 	failures map[videoid.ID]error
+
+	listErr            error
+	lacksTombstoneList bool
 }
 
 func newMockCluster(videoCount int) (*mockCluster, []videoid.ID) {
@@ -43,11 +46,33 @@ func newMockCluster(videoCount int) (*mockCluster, []videoid.ID) {
 func (cluster *mockCluster) List(context.Context) iter.Seq2[client.Video, error] {
 	return func(yield func(client.Video, error) bool) {
 		for _, id := range slices.SortedFunc(maps.Keys(cluster.videos), videoid.Compare) {
-			if !yield(client.Video{ID: id.String()}, nil) {
+			if !yield(client.Video{ID: id.String()}, cluster.listErr) {
 				return
 			}
 		}
 	}
+}
+
+func (cluster *mockCluster) ListDeleted(context.Context) iter.Seq2[client.Video, error] {
+	return func(yield func(client.Video, error) bool) {
+		if cluster.lacksTombstoneList {
+			yield(client.Video{}, client.ErrNotFound)
+			return
+		}
+		for id, failure := range cluster.failures {
+			if errors.Is(failure, client.ErrDeleted) && !yield(client.Video{ID: id.String()}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (cluster *mockCluster) ImportTombstone(_ context.Context, id videoid.ID) error {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	delete(cluster.videos, id)
+	cluster.failures[id] = client.ErrDeleted
+	return nil
 }
 
 func (cluster *mockCluster) Download(_ context.Context, text string, destination io.Writer) (int64, error) {
@@ -150,7 +175,7 @@ func TestDamagedAndMissingFiles(t *testing.T) {
 	h.checkExport(source, Summary{Copied: 3, Present: 7}, "")
 	h.checkImport(destination, Summary{Copied: 3, Present: 7}, "")
 	h.writeFile(filepath.Join(h.directory, videoDirectoryName, ids[0].String()), source.videos[ids[0]])
-	h.checkImport(destination, Summary{Present: 10}, "is not videos/GROUP/BUCKET/ID")
+	h.checkImport(destination, Summary{}, "is not videos/GROUP/BUCKET/ID")
 }
 
 func TestOnlyTombstonesTakeVideosOutOfAnExport(t *testing.T) {
@@ -166,10 +191,10 @@ func TestOnlyTombstonesTakeVideosOutOfAnExport(t *testing.T) {
 		t.Error(err)
 	}
 	clear(source.failures)
-	h.checkExport(source, Summary{Present: 8}, "")
+	h.checkExport(source, Summary{Present: 8, Tombstones: 2}, "")
 	destination, _ := newMockCluster(0)
 	destination.failures[ids[1]] = client.ErrDeleted
-	h.checkImport(destination, Summary{Copied: 7, Deleted: 1}, "")
+	h.checkImport(destination, Summary{Copied: 7, Deleted: 1, Tombstones: 2}, "")
 }
 
 func TestRunStopsWhenEveryVideoWouldFail(t *testing.T) {
@@ -203,7 +228,7 @@ func TestUnsuitableDirectoriesAreRefused(t *testing.T) {
 	h.checkImport(cluster, Summary{}, "is not an export")
 	for manifest, expectedMessage := range map[string]string{
 		`{"name": "a web application"}`:                "is not an export",
-		`{"format": "coralreel-export", "version": 2}`: "version=2",
+		`{"format": "coralreel-export", "version": 3}`: "version=3",
 	} {
 		h.writeFile(filepath.Join(h.directory, manifestFileName), []byte(manifest))
 		h.checkExport(cluster, Summary{}, expectedMessage)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 	"sync"
 
@@ -37,6 +38,10 @@ type Summary struct {
 	// Deleted videos have a tombstone in the cluster, and are left out.
 	Deleted int64 `json:"deleted"`
 	Failed  int64 `json:"failed"`
+	// Tombstones counts the deletions that the destination has from the source after the run.
+	Tombstones int64 `json:"tombstones"`
+	// LacksTombstones means that the exported cluster, which ran release 0.1.0, could not list its deletions.
+	LacksTombstones bool `json:"lacks_tombstones,omitempty"`
 }
 
 // copyFunction brings one video to the destination. isNew is false if it was there already.
@@ -62,6 +67,20 @@ func newBatch(ctx context.Context, options Options) *batch {
 	created.ctx, created.cancel = context.WithCancelCause(ctx)
 	created.workers.SetLimit(options.Concurrency)
 	return created
+}
+
+// copyAll applies copyVideo to ids in parallel.
+func copyAll(ctx context.Context, options Options, ids iter.Seq2[videoid.ID, error], copyVideo copyFunction) (Summary, error) {
+	batch := newBatch(ctx, options)
+	for id, err := range ids {
+		if err == nil {
+			err = batch.startCopy(id, copyVideo)
+		}
+		if err != nil {
+			return batch.waitForSummary(err)
+		}
+	}
+	return batch.waitForSummary(nil)
 }
 
 // startCopy waits for a free worker. It returns an error once the batch has ended.

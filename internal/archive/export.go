@@ -22,6 +22,8 @@ import (
 type Source interface {
 	// List yields the videos in the byte order of their IDs.
 	List(ctx context.Context) iter.Seq2[client.Video, error]
+	// ListDeleted yields the deleted videos. A node of release 0.1.0 gives client.ErrNotFound.
+	ListDeleted(ctx context.Context) iter.Seq2[client.Video, error]
 	// Download writes only verified bytes.
 	Download(ctx context.Context, id string, destination io.Writer) (int64, error)
 	Stat(ctx context.Context, id string) (client.Video, error)
@@ -32,24 +34,33 @@ type exporter struct {
 	source Source
 }
 
-// Export brings options.Directory up to date with source: it downloads the missing and the damaged
-// videos, and moves the deleted ones to deleted/. Its memory does not grow with the library.
+// Export brings options.Directory up to date with source: it records the tombstones, downloads the missing
+// and the damaged videos, and moves the deleted ones to deleted/. Its memory does not grow with the library.
 func Export(ctx context.Context, source Source, options Options) (Summary, error) {
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer lock.Close()
-	if err := prepareDirectory(options.Directory); err != nil {
+	if err := prepareDirectory(ctx, options); err != nil {
 		return Summary{}, err
 	}
+	// Tombstones come first, so that even an interrupted export restores no video that was deleted before it.
+	summary, err := exportTombstones(ctx, options, parseIDs(source.ListDeleted(ctx)))
+	lacksTombstones := errors.Is(err, client.ErrNotFound)
+	if err != nil && !lacksTombstones {
+		return summary, err
+	}
 	exporter := exporter{batch: newBatch(ctx, options), source: source}
-	summary, err := exporter.waitForSummary(exporter.startCopies())
-	if err != nil {
+	if summary, err = exporter.waitForSummary(exporter.startCopies()); err != nil {
+		return summary, err
+	}
+	summary.LacksTombstones = lacksTombstones
+	if summary.Tombstones, err = countTombstones(options.Directory); err != nil {
 		return summary, err
 	}
 	return summary, writeManifest(options.Directory, Manifest{
-		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
+		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes, Tombstones: summary.Tombstones,
 	})
 }
 
@@ -68,17 +79,24 @@ func lockDirectory(directory string) (io.Closer, error) {
 	return handle, nil
 }
 
-// prepareDirectory marks an empty directory, or an earlier export, as an incomplete export.
-func prepareDirectory(directory string) error {
+// prepareDirectory marks an empty directory, or an earlier export, as an incomplete export of formatVersion.
+func prepareDirectory(ctx context.Context, options Options) error {
+	directory := options.Directory
+	var earlier Manifest
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		if name := entry.Name(); name != "lost+found" && name[0] != '.' {
-			if _, err := ReadManifest(directory); err != nil {
+			if earlier, err = ReadManifest(directory); err != nil {
 				return fmt.Errorf("an export needs an empty directory or an earlier export: %w", err)
 			}
+		}
+	}
+	if earlier.Version == 1 {
+		if _, err := exportTombstones(ctx, options, listTombstones(directory, earlier.Version)); err != nil {
+			return err
 		}
 	}
 	if err := writeManifest(directory, Manifest{}); err != nil {
@@ -87,7 +105,7 @@ func prepareDirectory(directory string) error {
 	if err := os.RemoveAll(filepath.Join(directory, incompleteDirectoryName)); err != nil {
 		return err
 	}
-	for _, name := range []string{videoDirectoryName, deletedDirectoryName, incompleteDirectoryName} {
+	for _, name := range []string{videoDirectoryName, tombstoneDirectoryName, deletedDirectoryName, incompleteDirectoryName} {
 		if err := os.MkdirAll(filepath.Join(directory, name), directoryMode); err != nil {
 			return err
 		}
@@ -98,7 +116,7 @@ func prepareDirectory(directory string) error {
 // startCopies merges the cluster's list with the directory's. The latter stays ahead of every
 // started download, so it yields only the files of earlier runs.
 func (exporter exporter) startCopies() error {
-	nextStored, stop := iter.Pull2(listVideos(exporter.Directory))
+	nextStored, stop := iter.Pull2(listVideos(exporter.Directory, orderAscending))
 	defer stop()
 	stored, storedErr, hasStored := nextStored()
 	// skipStored passes the files up to listed, or all of them if it is nil.
@@ -113,11 +131,7 @@ func (exporter exporter) startCopies() error {
 		return storedErr
 	}
 	var previous videoid.ID
-	for video, err := range exporter.source.List(exporter.ctx) {
-		if err != nil {
-			return err
-		}
-		id, err := videoid.Parse(video.ID)
+	for id, err := range parseIDs(exporter.source.List(exporter.ctx)) {
 		if err != nil {
 			return err
 		}
@@ -147,8 +161,11 @@ func (exporter exporter) checkUnlisted(ctx context.Context, id videoid.ID) (isNe
 	return exporter.exportVideo(ctx, id)
 }
 
-// moveToDeleted returns client.ErrDeleted once the video has no file under videos/.
+// moveToDeleted returns client.ErrDeleted once the video has a tombstone, and no file under videos/.
 func (exporter exporter) moveToDeleted(id videoid.ID) error {
+	if err := writeTombstone(exporter.Directory, id); err != nil {
+		return err
+	}
 	path := getVideoPath(exporter.Directory, id)
 	err := os.Rename(path, filepath.Join(exporter.Directory, deletedDirectoryName, id.String()))
 	if err == nil {
@@ -163,16 +180,14 @@ func (exporter exporter) moveToDeleted(id videoid.ID) error {
 func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
 	path := getVideoPath(exporter.Directory, id)
 	if verifyFile(path, id) == nil {
-		return false, nil
+		return false, removeTombstone(exporter.Directory, id)
 	}
 	if err := exporter.downloadFile(ctx, id, path); errors.Is(err, client.ErrDeleted) {
 		return false, exporter.moveToDeleted(id)
 	} else if err != nil {
 		return false, err
 	}
-	bucketDirectory := filepath.Dir(path)
-	groupDirectory := filepath.Dir(bucketDirectory)
-	return true, errors.Join(fsutil.SyncDirectory(bucketDirectory), fsutil.SyncDirectory(groupDirectory), fsutil.SyncDirectory(filepath.Dir(groupDirectory)))
+	return true, errors.Join(syncTreePath(path), removeTombstone(exporter.Directory, id))
 }
 
 func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path string) error {

@@ -15,40 +15,50 @@ import (
 type Destination interface {
 	// Import returns once content is durable under id. isNew is false if it was already.
 	Import(ctx context.Context, id videoid.ID, content io.ReaderAt) (isNew bool, err error)
+	// ImportTombstone returns once the deletion of id is durable.
+	ImportTombstone(ctx context.Context, id videoid.ID) error
 }
 
-// Import stores every video of options.Directory that destination lacks. It imports what an
-// incomplete export has, and then fails, so that nobody takes the result for the whole library.
+// Import deletes the videos that options.Directory has tombstones for, and then stores those of its videos
+// that destination lacks. It imports what an incomplete export has, and then fails, so that nobody takes the
+// result for the whole library.
+//
+// Both lists start with the highest placement group, so that a smaller cluster adds all that it lacks at once.
 func Import(ctx context.Context, destination Destination, options Options) (Summary, error) {
 	manifest, err := ReadManifest(options.Directory)
 	if err != nil {
 		return Summary{}, err
 	}
-	importVideo := func(ctx context.Context, id videoid.ID) (bool, error) {
+	deletions, err := copyTombstones(ctx, options, listTombstones(options.Directory, manifest.Version), func(ctx context.Context, id videoid.ID) error {
+		return markFatal(destination.ImportTombstone(ctx, id))
+	})
+	if err != nil {
+		return deletions, err
+	}
+	summary, err := copyAll(ctx, options, listVideos(options.Directory, orderDescending), func(ctx context.Context, id videoid.ID) (bool, error) {
 		return importFile(ctx, destination, id, getVideoPath(options.Directory, id))
-	}
-	batch := newBatch(ctx, options)
-	var listErr error
-	var fileCount int64
-	for id, err := range listVideos(options.Directory) {
-		if listErr = err; listErr == nil {
-			listErr = batch.startCopy(id, importVideo)
-		}
-		if listErr != nil {
-			break
-		}
-		fileCount++
-	}
-	switch summary, err := batch.waitForSummary(listErr); {
+	})
+	summary.Tombstones = deletions.Tombstones
+	switch fileCount := summary.Copied + summary.Present + summary.Deleted; {
 	case err != nil:
 		return summary, err
 	case !manifest.IsComplete:
 		return summary, fmt.Errorf("export %q did not finish, so it may lack videos; those that it has are imported", options.Directory)
 	case fileCount != manifest.Videos:
 		return summary, fmt.Errorf("export %q has %d videos, but its manifest says %d; those that it has are imported", options.Directory, fileCount, manifest.Videos)
+	case summary.Tombstones < manifest.Tombstones:
+		return summary, fmt.Errorf("export %q has %d tombstones, but its manifest says %d; those that it has are imported", options.Directory, summary.Tombstones, manifest.Tombstones)
 	default:
 		return summary, nil
 	}
+}
+
+// markFatal ends the run after a wrong token or cluster key.
+func markFatal(err error) error {
+	if errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrNotFound) {
+		return fatalError{err}
+	}
+	return err
 }
 
 func importFile(ctx context.Context, destination Destination, id videoid.ID, path string) (isNew bool, err error) {
@@ -61,11 +71,8 @@ func importFile(ctx context.Context, destination Destination, id videoid.ID, pat
 		return false, err
 	}
 	isNew, err = destination.Import(ctx, id, file)
-	switch {
-	case errors.Is(err, client.ErrUnauthorized), errors.Is(err, client.ErrNotFound): // A wrong token or cluster key.
-		return false, fatalError{err}
-	case err != nil && !errors.Is(err, client.ErrDeleted) && errors.Is(verifyFile(path, id), videoid.ErrDigestMismatch):
+	if err != nil && !errors.Is(err, client.ErrDeleted) && errors.Is(verifyFile(path, id), videoid.ErrDigestMismatch) {
 		return false, fmt.Errorf("file %q is damaged: %w", path, videoid.ErrDigestMismatch)
 	}
-	return isNew, err
+	return isNew, markFatal(err)
 }

@@ -210,7 +210,7 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	call := importCall(0)
 	checker.call("importVideo", http.StatusCreated, call)
 	checker.call("importVideo", http.StatusConflict, call)
-	checker.call("importVideo", http.StatusUnprocessableEntity, importCall(9999))
+	checker.call("importVideo", http.StatusUnprocessableEntity, importCall(1<<20))
 }
 
 // checkRecovery leaves the cluster without a quorum and without durability.

@@ -47,6 +47,8 @@ func NewHandler(options Options) http.Handler {
 		writeJSON(writer, GetDiscovery(options.Membership.GetMap()))
 	})
 	protected.HandleFunc("GET /v1/videos", server.serveList)
+	protected.HandleFunc("GET /v1/tombstones", server.serveTombstoneList)
+	protected.HandleFunc("PUT /v1/tombstones/{id}", server.serveTombstoneImport)
 	protected.HandleFunc("PUT /v1/videos/{id}", requireWholeBody(server.serveImport))
 	protected.HandleFunc("GET /v1/videos/{id}/placement", server.handleVideo(server.getPlacement))
 	protected.HandleFunc("GET /v1/videos/{id}/explanation", server.handleVideo(server.explainVideo))

@@ -37,6 +37,10 @@ func TestAdminAPI(t *testing.T) {
 	t.Run("errors", func(t *testing.T) { testErrors(t, cluster) })
 	t.Run("tiers", func(t *testing.T) { testTiers(t, cluster) })
 	t.Run("import", func(t *testing.T) { testImport(t, cluster) })
+	deleted, deletedContent := cluster.UploadVideo(t, 300)
+	if err := cluster.Client.Delete(t.Context(), deleted.String()); err != nil {
+		t.Fatal(err)
+	}
 	options := archive.Options{Directory: t.TempDir(), Concurrency: 4, OnProgress: func(int64) {}, OnFailure: func(err error) { t.Error(err) }}
 	exported, err := archive.Export(t.Context(), cluster.Client, options)
 	if err != nil {
@@ -49,11 +53,33 @@ func TestAdminAPI(t *testing.T) {
 		Executable: cluster.Options.Executable, AuthorityDirectory: provision.GetAuthorityDirectory(filepath.Join(cluster.Options.Directory, "deployment")),
 	})
 	importer := admin.NewImporter(listAdminURLs(successor), successor.Token)
-	for _, expected := range []archive.Summary{exported, {Present: exported.Copied, PresentBytes: exported.CopiedBytes}} {
+	for _, expected := range []archive.Summary{exported, {Present: exported.Copied, PresentBytes: exported.CopiedBytes, Tombstones: exported.Tombstones}} {
 		if summary, err := archive.Import(t.Context(), importer, options); err != nil || summary != expected {
 			t.Fatalf("import: summary=%+v expected=%+v err=%v", summary, expected, err)
 		}
 	}
+	checkProblem(t, successor, "PUT /v1/videos/"+deleted.String(), successor.Token, bytes.NewReader(deletedContent), http.StatusGone, "deleted")
+	// These IDs come from a larger cluster: the successor has 36 groups.
+	content := []byte("uploaded to a larger cluster")
+	liveID, deletedID := issueID(t, successor, 300, 0, content), issueID(t, successor, 200, 0, content)
+	if err := importer.ImportTombstone(t.Context(), deletedID); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := importer.Import(t.Context(), liveID, bytes.NewReader(content)); err != nil {
+		t.Fatal(err)
+	}
+	for id := range library {
+		if explanation, err := connectAdmin(t, successor).Explain(t.Context(), id); err != nil || explanation.Tier != status.TierCold {
+			t.Errorf("an imported video is not cold: explanation=%+v err=%v", explanation, err)
+		}
+	}
+	admintest.WaitUntil(t, func() error {
+		_, liveErr := successor.Client.Stat(t.Context(), liveID.String())
+		if _, err := successor.Client.Stat(t.Context(), deletedID.String()); liveErr != nil || !errors.Is(err, client.ErrDeleted) {
+			return fmt.Errorf("liveErr=%w deletedErr=%w", liveErr, err)
+		}
+		return nil
+	})
 	if err := successor.Wipe(t.Context(), "west", "east-1", "central-0"); err != nil {
 		t.Fatal(err)
 	}
@@ -147,7 +173,8 @@ func testErrors(t *testing.T, cluster *admintest.Cluster) {
 		{"GET " + formatPath(deleted) + "/explanation", "", 410, "deleted"},
 		{"POST " + formatPath(deleted) + "/demote", "", 410, "deleted"},
 		{"PUT " + formatPath(deleted), string(deletedContent), 410, "deleted"},
-		{"PUT " + formatPath(ungrouped), "x", 422, "group=1048576 groupCount=36"},
+		{"PUT " + formatPath(ungrouped), "x", 422, "minGroupCount=1048577"},
+		{"PUT /v1/tombstones/" + foreign.String(), "", 404, "same cluster key"},
 		{"GET " + formatPath(ungrouped) + "/placement", "", 503, "group=1048576"},
 		{"POST " + formatPath(ungrouped) + "/demote", "", 503, "group=1048576"},
 		{"POST /v1/promotions", fmt.Sprintf(`{"ids": [%q]}`, ungrouped), 400, "group=1048576"},

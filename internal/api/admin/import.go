@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -17,16 +18,43 @@ const bodyStallTimeout = 30 * time.Second
 
 var errIncompleteBody = errors.New("the body is incomplete")
 
-// ImportResponse is the body of a successful PUT /v1/videos/{id}.
+// ImportResponse is the body of a successful PUT /v1/videos/{id} or /v1/tombstones/{id}.
 type ImportResponse struct {
 	ID        string `json:"id"`
 	SizeBytes int64  `json:"size_bytes"`
 }
 
-func (server server) serveImport(writer http.ResponseWriter, request *http.Request) {
+// admitImportedID authenticates the ID in the path, and adds its placement group if the cluster lacks it.
+// It writes the response if it returns false.
+func (server server) admitImportedID(writer http.ResponseWriter, request *http.Request) (videoid.ID, bool) {
 	id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
 	if err != nil {
 		httputil.WriteProblem(writer, http.StatusNotFound, err.Error()+"; an import needs a cluster with the same cluster key, which 'coralreel init --authority' creates")
+	} else if err = server.Membership.EnsureGroup(request.Context(), id.GetGroup()); err != nil {
+		statusCode := http.StatusServiceUnavailable
+		if id.GetGroup() >= placement.MaxImportedGroupCount {
+			statusCode = http.StatusUnprocessableEntity
+		}
+		httputil.WriteProblem(writer, statusCode, err.Error())
+	}
+	return id, err == nil
+}
+
+func (server server) serveTombstoneImport(writer http.ResponseWriter, request *http.Request) {
+	id, isAdmitted := server.admitImportedID(writer, request)
+	if !isAdmitted {
+		return
+	}
+	if err := server.Node.Delete(request.Context(), id); err != nil {
+		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	writeJSON(writer, ImportResponse{ID: id.String(), SizeBytes: id.GetSizeBytes()})
+}
+
+func (server server) serveImport(writer http.ResponseWriter, request *http.Request) {
+	id, isAdmitted := server.admitImportedID(writer, request)
+	if !isAdmitted {
 		return
 	}
 	if request.ContentLength >= 0 && request.ContentLength != id.GetSizeBytes() {
@@ -42,8 +70,6 @@ func (server server) serveImport(writer http.ResponseWriter, request *http.Reque
 		httputil.WriteProblem(writer, http.StatusConflict, err.Error())
 	case errors.Is(err, videoid.ErrDeleted):
 		httputil.WriteProblem(writer, http.StatusGone, err.Error())
-	case errors.Is(err, upload.ErrUnknownGroup):
-		httputil.WriteProblem(writer, http.StatusUnprocessableEntity, err.Error()+"; add nodes with 'coralreel cluster add --grow' until the cluster is as large as the one that issued the ID")
 	default:
 		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 	}

@@ -39,17 +39,45 @@ func NewImporter(endpoints []string, token string) *Importer {
 
 // Import makes content durable under id. isNew is false if the cluster had the video already, and
 // then no bytes were sent. If every attempt fails, the error is client.ErrUnavailable.
+//
+// It demotes a new video before it returns. Otherwise a library would need six times its size, most of
+// it on the fast disks, until the policy caught up.
 func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.ReaderAt) (isNew bool, err error) {
+	err = importer.callWithFailover(ctx, func(node *Client) error { return node.putVideo(ctx, id, content) })
+	if statusError, isAnswered := errors.AsType[*client.StatusError](err); isAnswered && statusError.StatusCode == http.StatusConflict {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	// The video is durable whatever the outcome. If demotion is unsafe at present, the policy does it later.
+	_ = importer.callWithFailover(ctx, func(node *Client) error {
+		if err := node.Demote(ctx, id); !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		return nil
+	})
+	return true, nil
+}
+
+// ImportTombstone makes the deletion of id durable, whether or not the cluster has the video.
+func (importer *Importer) ImportTombstone(ctx context.Context, id videoid.ID) error {
+	return importer.callWithFailover(ctx, func(node *Client) error {
+		return node.callJSON(ctx, importTimeout, http.MethodPut, "/v1/tombstones/"+id.String(), nil, &ImportResponse{})
+	})
+}
+
+// callWithFailover repeats call on other nodes while it gets no answer or a 503.
+func (importer *Importer) callWithFailover(ctx context.Context, call func(*Client) error) (err error) {
 	for attempt := range maxImportAttempts {
 		if attempt > 0 && !wait.Sleep(ctx, importRetryDelay<<(attempt-1)) {
-			return false, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 		var node *Client
 		if node, err = importer.takeClient(ctx); err == nil {
-			err = node.putVideo(ctx, id, content)
+			err = call(node)
 		}
-		statusError, isAnswered := errors.AsType[*client.StatusError](err)
-		if err != nil && (!isAnswered || errors.Is(err, client.ErrUnavailable)) {
+		if _, isAnswered := errors.AsType[*client.StatusError](err); err != nil && (!isAnswered || errors.Is(err, client.ErrUnavailable)) {
 			continue
 		}
 		if node != nil {
@@ -58,12 +86,9 @@ func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.
 			default:
 			}
 		}
-		if isAnswered && statusError.StatusCode == http.StatusConflict {
-			return false, nil
-		}
-		return err == nil, err
+		return err
 	}
-	return false, fmt.Errorf("%w after %d attempts: %w", client.ErrUnavailable, maxImportAttempts, err)
+	return fmt.Errorf("%w after %d attempts: %w", client.ErrUnavailable, maxImportAttempts, err)
 }
 
 func (importer *Importer) takeClient(ctx context.Context) (*Client, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
 const (
@@ -89,6 +90,14 @@ func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, erro
 }
 
 func (server server) serveList(writer http.ResponseWriter, request *http.Request) {
+	server.servePage(writer, request, status.ListVideos)
+}
+
+func (server server) serveTombstoneList(writer http.ResponseWriter, request *http.Request) {
+	server.servePage(writer, request, status.ListTombstones)
+}
+
+func (server server) servePage(writer http.ResponseWriter, request *http.Request, list func(context.Context, peer.View, videoid.ID, int) (status.Page, error)) {
 	var after videoid.ID
 	if cursor := request.URL.Query().Get("cursor"); cursor != "" {
 		position, err := base64.RawURLEncoding.DecodeString(cursor)
@@ -106,7 +115,7 @@ func (server server) serveList(writer http.ResponseWriter, request *http.Request
 			return
 		}
 	}
-	page, err := status.ListVideos(request.Context(), server.Node.Network.GetView(), after, limit)
+	page, err := list(request.Context(), server.Node.Network.GetView(), after, limit)
 	if err != nil {
 		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 		return

@@ -27,6 +27,15 @@ type Page struct {
 // ListVideos returns up to limit videos that sort after the given position. It fails rather than
 // leave out an acknowledged video.
 func ListVideos(ctx context.Context, view peer.View, after videoid.ID, limit int) (Page, error) {
+	return listPage(ctx, view, after, limit, false)
+}
+
+// ListTombstones is ListVideos for the deleted videos.
+func ListTombstones(ctx context.Context, view peer.View, after videoid.ID, limit int) (Page, error) {
+	return listPage(ctx, view, after, limit, true)
+}
+
+func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, listsDeleted bool) (Page, error) {
 	var page Page
 	firstGroup := int(after.GetGroup())
 	endGroup := min(firstGroup+maxGroupsPerPage, len(view.Groups))
@@ -36,7 +45,7 @@ func ListVideos(ctx context.Context, view peer.View, after videoid.ID, limit int
 		var calls errgroup.Group
 		for offset := range groupPages {
 			calls.Go(func() (err error) {
-				groupPages[offset], err = listGroup(ctx, view, uint32(group+offset), after, limit-len(page.IDs))
+				groupPages[offset], err = listGroup(ctx, view, uint32(group+offset), after, limit-len(page.IDs), listsDeleted)
 				return err
 			})
 		}
@@ -58,9 +67,9 @@ func ListVideos(ctx context.Context, view peer.View, after videoid.ID, limit int
 	return page, nil
 }
 
-// listGroup merges the lists of the group's candidates. An acknowledged video has a replica or a
-// mark on at least one of them, if no more than a region plus two machines are missing.
-func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.ID, limit int) (page Page, err error) {
+// listGroup merges the lists of the group's candidates. An acknowledged video has a replica, a mark
+// or a tombstone on at least one of them, if no more than a region plus two machines are missing.
+func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.ID, limit int, listsDeleted bool) (page Page, err error) {
 	request := &wire.ListVideosRequest{Group: group, Limit: limit}
 	if after.GetGroup() == group {
 		request.After = after
@@ -85,7 +94,7 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 			group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
 	}
 	for id, hasTombstone := range isDeleted {
-		if !hasTombstone && (page.Next == nil || videoid.Compare(id, *page.Next) <= 0) {
+		if hasTombstone == listsDeleted && (page.Next == nil || videoid.Compare(id, *page.Next) <= 0) {
 			page.IDs = append(page.IDs, id)
 		}
 	}

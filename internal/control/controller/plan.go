@@ -17,7 +17,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest) (*clust
 	if err != nil {
 		return nil, protocol.ChangePlan{}, err
 	}
-	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow
+	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
 	switch {
 	case len(request.SetURLs) > 0 && hasOtherChanges:
@@ -25,7 +25,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest) (*clust
 	case len(request.SetURLs) > 0:
 		return planURLChange(current, request.SetURLs)
 	case !hasOtherChanges:
-		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, grow, set_urls or is_demotion_paused")
+		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, set_urls or is_demotion_paused")
 	}
 	next, plan := current, placement.Plan{}
 	if changesPlacement {
@@ -45,7 +45,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest) (*clust
 
 // convertChange normalizes the spaces and the letter case of the names in request.
 func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
-	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow}
+	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow, MinGroupCount: request.MinGroupCount}
 	nodeNames := listNodeNames(current)
 	for _, name := range request.Drain {
 		change.Drain = append(change.Drain, matchName(name, nodeNames))

@@ -207,10 +207,11 @@ func addGroups(m *clustermap.Map, uploadWeight uint32) {
 	missingCounts := computeGroupCounts(m)
 	hasGroups := make([]bool, len(missingCounts))
 	for _, group := range m.Groups {
-		missingCounts[group.Cell]--
+		if !isImported(group) {
+			missingCounts[group.Cell]--
+		}
 		hasGroups[group.Cell] = true
 	}
-	emptySlot := []clustermap.Slot{{Node: clustermap.NoNode, Previous: clustermap.NoNode}}
 	for cell, missingCount := range missingCounts {
 		requiredMachineCount := m.Width
 		if oldGroupCount > 0 && !hasGroups[cell] {
@@ -220,17 +221,25 @@ func addGroups(m *clustermap.Map, uploadWeight uint32) {
 			continue
 		}
 		for range missingCount {
-			m.Groups = append(m.Groups, clustermap.Group{
-				Cell: cell, UploadWeight: uploadWeight, Created: m.Epoch, Version: m.Epoch,
-				Slots: slices.Repeat(emptySlot, clustermap.RegionCount*m.Width),
-			})
+			appendGroup(m, cell, uploadWeight)
 		}
 	}
 	if len(m.Groups) > oldGroupCount {
 		for index := range oldGroupCount {
-			m.Groups[index].UploadWeight = baseUploadWeight
+			if !isImported(m.Groups[index]) {
+				m.Groups[index].UploadWeight = baseUploadWeight
+			}
 		}
 	}
+}
+
+// appendGroup appends a group without holders.
+func appendGroup(m *clustermap.Map, cell int, uploadWeight uint32) {
+	emptySlot := []clustermap.Slot{{Node: clustermap.NoNode, Previous: clustermap.NoNode}}
+	m.Groups = append(m.Groups, clustermap.Group{
+		Cell: cell, UploadWeight: uploadWeight, Created: m.Epoch, Version: m.Epoch,
+		Slots: slices.Repeat(emptySlot, clustermap.RegionCount*m.Width),
+	})
 }
 
 // computeGroupCounts returns the number of groups that each cell should have:

@@ -48,7 +48,7 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	if change.Grow || hasFullCell {
 		addGroups(next, growthUploadWeight)
 	}
-	return rebuiltRegion, nil
+	return rebuiltRegion, addImportedGroups(next, change.MinGroupCount)
 }
 
 func applyStates(current, next *clustermap.Map, change Change) error {

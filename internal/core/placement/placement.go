@@ -52,6 +52,8 @@ type Change struct {
 	RebuildRegion string
 	// Grow adds groups as the size warrants. An Add that meets a full cell implies it.
 	Grow bool
+	// MinGroupCount adds groups that take no uploads, for the imported IDs of a larger cluster.
+	MinGroupCount int
 }
 
 // Move is the reassignment of one slot.

@@ -70,7 +70,7 @@ func checkOutcome(t *testing.T, result *Result, expectedText string) {
 }
 
 func TestTransientWorkloadFailsOnAnyWindow(t *testing.T) {
-	for expectedText, milliseconds := range map[string][]time.Duration{
+	for expectedText, milliseconds := range map[string][]int{
 		"":                            {1, 49, 1},
 		"in region west from 20s on":  {1, 51, 90},
 		"in region west from 30s on":  {1, 90, 51},
@@ -78,7 +78,7 @@ func TestTransientWorkloadFailsOnAnyWindow(t *testing.T) {
 	} {
 		result := &Result{Workload: Workload{Pattern: PatternStep, Duration: 40 * time.Second}}
 		for index, latency := range milliseconds {
-			result.Series = append(result.Series, newSeries(KindHot, "west", index+1, latency*time.Millisecond, 100, 0))
+			result.Series = append(result.Series, newSeries(KindHot, "west", index+1, time.Duration(latency)*time.Millisecond, 100, 0))
 		}
 		checkOutcome(t, result, expectedText)
 	}

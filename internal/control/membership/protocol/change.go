@@ -28,6 +28,7 @@ type ChangeRequest struct {
 	Remove           []string  `json:"remove,omitempty"`
 	RebuildRegion    string    `json:"rebuild_region,omitempty"`
 	Grow             bool      `json:"grow,omitempty"`
+	MinGroupCount    int       `json:"min_group_count,omitempty"`
 	IsDemotionPaused *bool     `json:"is_demotion_paused,omitempty"`
 	// SetURLs cannot be combined with another change, of which a 0.1.0 controller would apply only the rest.
 	SetURLs []NodeURLs `json:"set_urls,omitempty"`

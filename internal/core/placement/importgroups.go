@@ -1,0 +1,50 @@
+package placement
+
+import (
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// MaxImportedGroupCount bounds Change.MinGroupCount. A cluster of 16,000 nodes has fewer groups.
+const MaxImportedGroupCount = 1 << 16
+
+// isImported reports whether a group exists only for the IDs of another cluster. It takes no uploads, and
+// does not count toward its cell's share of groups, so that an import changes neither where new videos go
+// nor how the cluster grows.
+func isImported(group clustermap.Group) bool { return group.UploadWeight == 0 }
+
+// addImportedGroups appends groups without holders until m has minGroupCount. The cells receive them in
+// proportion to their capacity, and interleaved, because the lower groups of a grown cluster are fuller.
+func addImportedGroups(m *clustermap.Map, minGroupCount int) error {
+	if minGroupCount < 0 || minGroupCount > MaxImportedGroupCount {
+		return fmt.Errorf("minGroupCount=%d is outside [0, %d]", minGroupCount, MaxImportedGroupCount)
+	}
+	if minGroupCount <= len(m.Groups) {
+		return nil
+	}
+	shares := computeGroupCounts(m)
+	addedCounts := map[int]int{} // Has a key for each cell that can take groups.
+	for _, group := range m.Groups {
+		addedCounts[group.Cell] = 0
+	}
+	for cell := range addedCounts {
+		if !hasActiveMachines(m, cell, m.Width) {
+			delete(addedCounts, cell)
+		}
+	}
+	for len(m.Groups) < minGroupCount {
+		best := -1
+		for cell, share := range shares {
+			if addedCount, isUsable := addedCounts[cell]; isUsable && (best < 0 || (addedCount+1)*shares[best] < (addedCounts[best]+1)*share) {
+				best = cell
+			}
+		}
+		if best < 0 {
+			return fmt.Errorf("no cell has width=%d active machines in every region to hold new groups", m.Width)
+		}
+		addedCounts[best]++
+		appendGroup(m, best, 0)
+	}
+	return nil
+}
