@@ -63,15 +63,22 @@ func NewHandler(options Options) http.Handler {
 	public := http.NewServeMux()
 	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	public.Handle("GET "+dashboard.Path, dashboard.NewHandler(func() string { return server.describeSelf().URL }))
+	public.HandleFunc("GET "+strings.TrimSuffix(dashboard.Path, "/"), redirectToDashboard)
 	api := server.requireToken(protected)
 	public.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/" && strings.Contains(request.Header.Get("Accept"), "text/html") {
-			http.Redirect(writer, request, dashboard.Path, http.StatusFound)
+			redirectToDashboard(writer, request)
 			return
 		}
 		api.ServeHTTP(writer, request)
 	})
 	return closeAmbiguousConnections(public)
+}
+
+// redirectToDashboard sends a relative Location, which keeps a proxy's path prefix. http.Redirect would make it absolute.
+func redirectToDashboard(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Location", "."+dashboard.Path)
+	writer.WriteHeader(http.StatusFound)
 }
 
 // refuseUnmatched answers a request that only the catch-all pattern of routes matches.

@@ -7,8 +7,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,9 +31,9 @@ func (b browser) requireSuccess(err error) {
 	}
 }
 
-func (b browser) signIn(url, token string) {
+func (b browser) signIn(pageURL, token string) {
 	b.Helper()
-	b.runActions(chromedp.Navigate(url))
+	b.runActions(chromedp.Navigate(pageURL))
 	b.typeText("#token", token+"\r")
 }
 
@@ -59,6 +63,7 @@ func (b browser) requireNoText(unexpectedTexts ...string) {
 
 // TestFaults shares one cluster. Each case starts on the overview of east-0, and leaves the cluster healthy.
 func TestFaults(t *testing.T) {
+	t.Parallel()
 	// The limits keep the free space of the test machine out of the verdict.
 	cluster := admintest.Start(t, devcluster.Options{Settings: []string{"storage.fast_limit_bytes=16MiB", "storage.capacity_limit_bytes=16MiB"}})
 	id, _ := cluster.UploadVideo(t, 2_000_000)
@@ -73,6 +78,7 @@ func TestFaults(t *testing.T) {
 		name string
 		run  func(b browser, cluster *admintest.Cluster, videoHash string)
 	}{
+		{"proxy", testProxyFails},
 		{"own node", testOwnNodeFails},
 		{"far link", testFarLinkIsCut},
 		{"region", testRegionIsCut},
@@ -90,6 +96,33 @@ func TestFaults(t *testing.T) {
 			return
 		}
 	}
+}
+
+// testProxyFails goes through HTTPS and a path prefix.
+func testProxyFails(b browser, cluster *admintest.Cluster, videoHash string) {
+	target, err := url.Parse(cluster.Nodes[0].AdminURL)
+	b.requireSuccess(err)
+	var failureStatusCode atomic.Int64
+	proxy := http.StripPrefix("/operations/videos", httputil.NewSingleHostReverseProxy(target))
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if statusCode := failureStatusCode.Load(); statusCode != 0 {
+			http.Error(writer, "<html>", int(statusCode))
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	b.Cleanup(server.Close)
+	b.signIn(server.URL+"/operations/videos/", "\u20ac")
+	b.waitForText("not an admin token")
+	b.typeText("#token", cluster.Token+"\r")
+	b.waitForBanner("Healthy")
+	b.runActions(chromedp.Navigate(server.URL + "/operations/videos/dashboard" + videoHash))
+	b.waitForText("9 of 9")
+	failureStatusCode.Store(http.StatusBadGateway)
+	b.waitForText("a proxy in front of it, answered with status 502")
+	b.requireNoText("9 of 9")
+	failureStatusCode.Store(http.StatusOK)
+	b.waitForText("is not a node's")
 }
 
 func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {

@@ -145,6 +145,12 @@ export interface Rates extends Counters {
   p99Seconds: number;
 }
 
+export interface HistoryEntry {
+  /** In milliseconds, by the node's clock. */
+  time: number;
+  total: Rates;
+}
+
 export interface Sample {
   total: Rates;
   regions: Map<string, Rates>;

@@ -10,7 +10,7 @@ const CHANGE_TIMEOUT_MILLISECONDS = 120_000;
 export class StatusError extends Error {
   /** @param {number} status @param {string} body */
   constructor(status, body) {
-    super(parseDetail(body) ?? `The node answered with status ${status}.`);
+    super(parseDetail(body) ?? `The node, or a proxy in front of it, answered with status ${status}.`);
     this.status = status;
   }
 }
@@ -35,7 +35,8 @@ export function setToken(token) {
 
 /** @param {string} method @param {string} path @param {number} timeoutMilliseconds @param {object} [body] */
 async function callAdmin(method, path, timeoutMilliseconds, body) {
-  const headers = new Headers({ Authorization: `Bearer ${getToken()}` });
+  if (/[^ -~]/.test(getToken())) throw new StatusError(401, ""); // fetch refuses it as a header.
+  const headers = { Authorization: `Bearer ${getToken()}` };
   const signal = AbortSignal.timeout(timeoutMilliseconds);
   let response;
   let text;
@@ -48,6 +49,9 @@ async function callAdmin(method, path, timeoutMilliseconds, body) {
     throw new Error(`The node at ${location.host} ${problem}.`, { cause });
   }
   if (!response.ok) throw new StatusError(response.status, text);
+  if (!response.headers.get("Content-Type")?.startsWith("application/json")) {
+    throw new Error(`The answer from ${location.host} is not a node's. A proxy may need a new sign-in.`);
+  }
   return JSON.parse(text);
 }
 

@@ -10,16 +10,17 @@ import { renderOverview } from "./overview.js";
 import { computeSample } from "./rates.js";
 import { showVideo } from "./video.js";
 
-/** @import { Rates, Sample, Status } from "../types.js" */
+/** @import { HistoryEntry, Sample, Status } from "../types.js" */
 
 const MAX_HISTORY_SAMPLES = 90;
+const VIDEO_HASH_PATTERN = /#\/videos\/(.+)$/;
 
 class Session {
   /** @type {Status | undefined} */
   #status;
   /** @type {Sample | undefined} */
   #sample;
-  /** @type {Rates[]} */
+  /** @type {HistoryEntry[]} */
   #history = [];
   #navigation = new AbortController();
   #isCurrent = false;
@@ -31,11 +32,13 @@ class Session {
     this.#publicURL = publicURL.replace(/\/+$/, "");
     addEventListener("hashchange", () => this.#navigate());
     addSubmitHandler("video-search", openSearchedVideo);
+    getElement("node-query").addEventListener("keydown", ({ key }) => key === "Enter" && revealNodeDetail());
     addSubmitHandler("upload", () => this.#uploadFile());
     getElement("sign-out").addEventListener("click", signOut);
-    getElement("node-measure").addEventListener("input", () => this.#renderNodes());
-    getElement("node-query").addEventListener("input", () => this.#renderNodes());
-    getElement("regions").addEventListener("pointerdown", (event) => this.#selectNode(event));
+    getElement("node-measure").addEventListener("input", () => this.#changeSelection());
+    getElement("node-query").addEventListener("input", () => this.#changeSelection());
+    getElement("regions").addEventListener("click", (event) => this.#selectNode(event));
+    restoreSelection();
     getElement("video-search").hidden = false;
     this.#navigate();
   }
@@ -57,7 +60,7 @@ class Session {
       this.#sample = undefined;
     } else if (previous && Date.parse(status.collected_at) > Date.parse(previous.collected_at)) {
       this.#sample = computeSample(previous, status);
-      this.#history = [...this.#history, this.#sample.total].slice(-MAX_HISTORY_SAMPLES);
+      this.#history = [...this.#history, { time: Date.parse(status.collected_at), total: this.#sample.total }].slice(-MAX_HISTORY_SAMPLES);
     }
     renderHealth(status, isCurrent);
     renderOverview(status, this.#sample?.total, this.#history, isCurrent);
@@ -75,13 +78,19 @@ class Session {
     if (!name) return;
     const query = getElement("node-query", HTMLInputElement);
     query.value = query.value === name ? "" : name;
+    this.#changeSelection();
+    if (query.value) revealNodeDetail();
+  }
+
+  #changeSelection() {
+    saveSelection();
     this.#renderNodes();
   }
 
   #navigate() {
     this.#navigation.abort();
     this.#navigation = new AbortController();
-    const id = /^#\/videos\/(.+)$/.exec(location.hash)?.[1];
+    const id = VIDEO_HASH_PATTERN.exec(location.hash)?.[1];
     if (id === undefined || !this.#status) return showPage("overview-page");
     showPage("video-page");
     const regionNames = this.#status.regions.map((region) => region.name);
@@ -113,6 +122,26 @@ class Session {
   }
 }
 
+function revealNodeDetail() {
+  getElement("node-detail").scrollIntoView({ block: "nearest" });
+}
+
+/** The selection is in the URL's query, so it survives a reload and a visit to a video, and can be shared. */
+function saveSelection() {
+  const url = new URL(location.href);
+  url.searchParams.set("node", getElement("node-query", HTMLInputElement).value);
+  url.searchParams.set("measure", getElement("node-measure", HTMLSelectElement).value);
+  history.replaceState(null, "", url);
+}
+
+function restoreSelection() {
+  const parameters = new URLSearchParams(location.search);
+  const measure = getElement("node-measure", HTMLSelectElement);
+  getElement("node-query", HTMLInputElement).value = parameters.get("node") ?? "";
+  measure.value = parameters.get("measure") ?? "";
+  measure.selectedIndex = Math.max(measure.selectedIndex, 0);
+}
+
 /** @param {string} id */
 function showPage(id) {
   for (const page of document.querySelectorAll("main")) page.hidden = page.id !== id;
@@ -128,7 +157,8 @@ function addSubmitHandler(id, handleSubmit) {
 
 function openSearchedVideo() {
   const query = getElement("video-query", HTMLInputElement);
-  const id = query.value.trim().split(/[?#]/)[0].split("/").findLast(Boolean);
+  const text = query.value.trim();
+  const id = VIDEO_HASH_PATTERN.exec(text)?.[1] ?? text.split(/[?#]/)[0].split("/").findLast(Boolean);
   if (id) location.hash = `#/videos/${id}`;
   query.value = "";
 }

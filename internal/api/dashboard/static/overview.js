@@ -1,15 +1,15 @@
 // The overview page, except for its health, regions and nodes.
 
-import { createElement, createFacts, createLink, createMeter, createSparkline, updateContent } from "./dom.js";
+import { createChart, createElement, createFacts, createLink, createMeter, updateContent } from "./dom.js";
 import { formatBytes, formatDuration, formatLabel, formatNumber, formatQuantity, formatUsage } from "./format.js";
 
-/** @import { Rates, Report, Status } from "../types.js" */
+/** @import { HistoryEntry, Rates, Report, Status } from "../types.js" */
 
 const MAX_HOTTEST_VIDEOS = 6;
 
 /**
  * @param {Status} status @param {Rates | undefined} rates
- * @param {Rates[]} history The cluster's rates, oldest first. @param {boolean} isCurrent
+ * @param {HistoryEntry[]} history Oldest first. @param {boolean} isCurrent
  */
 export function renderOverview(status, rates, history, isCurrent) {
   /** @param {keyof Rates} name */
@@ -24,24 +24,27 @@ export function renderOverview(status, rates, history, isCurrent) {
   renderHottest(status.totals.hottest_videos ?? []);
 }
 
-/** @param {Rates[]} history @param {(name: keyof Rates) => number} getRate @param {boolean} isPartial Sums are lower bounds. */
+/** @param {HistoryEntry[]} history @param {(name: keyof Rates) => number} getRate @param {boolean} isPartial Sums are lower bounds. */
 function renderTraffic(history, getRate, isPartial) {
-  /** @param {(value: number) => string} format @returns {(value: number) => string} */
-  const markLowerBound = (format) => (value) => (isPartial && !Number.isNaN(value) ? `≥ ${format(value)}` : format(value));
-  const [formatCount, formatSize] = [markLowerBound(formatNumber), markLowerBound(formatBytes)];
+  const latestTime = history.at(-1)?.time ?? 0;
+  /** @param {keyof Rates} name @param {(value: number) => string} format */
+  const formatRate = (name, format) => (isPartial && getRate(name) >= 0 && format !== formatDuration ? "≥ " : "") + format(getRate(name));
   /** @param {string} title @param {keyof Rates} name @param {(value: number) => string} format @param {string} unit @param {string} note */
   const createTile = (title, name, format, unit, note) =>
     createElement(
       "div",
       "card cold",
       createElement("h2", "muted", title),
-      createElement("div", "figure", format(getRate(name)), createElement("small", "", ` ${unit}`)),
+      createElement("div", "figure", formatRate(name, format), createElement("small", "", ` ${unit}`)),
       createElement("div", "muted", note),
-      createSparkline(history.map((rates) => rates[name])),
+      createChart(
+        history.map(({ time, total }) => ({ ageSeconds: (latestTime - time) / 1000, value: total[name] })),
+        (value) => format(value) + (unit === "/s" ? unit : ""),
+      ),
     );
   updateContent(
     "traffic",
-    createTile("Reads", "reads", formatCount, "/s", `${formatCount(getRate("failed_reads"))}/s failed`),
+    createTile("Reads", "reads", formatNumber, "/s", `${formatRate("failed_reads", formatNumber)}/s failed`),
     createTile(
       "Time to first chunk",
       "p99Seconds",
@@ -49,8 +52,8 @@ function renderTraffic(history, getRate, isPartial) {
       "p99",
       `${formatDuration(getRate("medianSeconds"))} median, hot and cold reads`,
     ),
-    createTile("Served", "served_bytes", formatSize, "/s", `${formatCount(getRate("uploads"))} uploads/s`),
-    createTile("Cross-region traffic", "cross_region_sent_bytes", formatSize, "/s", `${formatCount(getRate("rebuilds"))} rebuilds/s`),
+    createTile("Served", "served_bytes", formatBytes, "/s", `${formatRate("uploads", formatNumber)} uploads/s`),
+    createTile("Cross-region traffic", "cross_region_sent_bytes", formatBytes, "/s", `${formatRate("rebuilds", formatNumber)} rebuilds/s`),
   );
 }
 
