@@ -210,7 +210,7 @@ func (x *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
 		x.replicas[videoid.ID(key)] = binary.LittleEndian.Uint32(value)
 	case prefix == prefixSegment && len(key) == 4:
 		segment := &segmentState{}
-		_, err = binary.Decode(value, binary.LittleEndian, &segment.segmentUsage)
+		_, err = binary.Decode(slices.Concat(value, make([]byte, 8)), binary.LittleEndian, &segment.segmentUsage) // ErasedBytes may be absent.
 		x.segments[binary.BigEndian.Uint32(key)] = segment
 		x.liveBytes += segment.LiveBytes
 		x.allocatedBytes += segment.getAllocatedBytes()

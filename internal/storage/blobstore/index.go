@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -39,8 +40,8 @@ type index struct {
 	tailBytes                 int64
 
 	// Work for reclamation. It is not persisted: Open derives it again.
-	deadBlobs       []uint32
-	deadExtents     []location
+	deadBlobs       []deadRecord
+	unerasedSince   map[uint32]time.Time // per segment: when its first unerased record died; zero if it must not wait
 	garbageSegments map[uint32]struct{}
 }
 
@@ -71,7 +72,7 @@ func newIndex(database *database, residentLimit int) *index {
 	return &index{
 		database: database, version: 1, residentLimit: residentLimit,
 		groups: map[uint32]*groupState{}, segments: map[uint32]*segmentState{},
-		replicas: map[videoid.ID]uint32{}, garbageSegments: map[uint32]struct{}{},
+		replicas: map[videoid.ID]uint32{}, garbageSegments: map[uint32]struct{}{}, unerasedSince: map[uint32]time.Time{},
 	}
 }
 
@@ -213,7 +214,7 @@ func (x *index) getUsage() volumeUsage {
 	return volumeUsage{
 		summary: x.summary, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
 		liveBytes: x.liveBytes + x.summary.BlobBytes, allocatedBytes: x.allocatedBytes + x.summary.BlobBytes,
-		hasGarbage: len(x.garbageSegments) > 0,
+		hasGarbage: len(x.garbageSegments)+len(x.unerasedSince)+len(x.deadBlobs) > 0,
 	}
 }
 

@@ -5,10 +5,17 @@ import (
 	"time"
 )
 
-type segmentUsage struct{ SizeBytes, LiveBytes, HoleBytes int64 }
+type segmentUsage struct {
+	SizeBytes, LiveBytes, HoleBytes int64
+	// ErasedBytes is the part of SizeBytes-LiveBytes that holds no payload. It is absent from checkpoints of release 0.1.0.
+	ErasedBytes int64
+}
 
 func (usage segmentUsage) getAllocatedBytes() int64 { return usage.SizeBytes - usage.HoleBytes }
 func (usage segmentUsage) getGarbageBytes() int64   { return usage.getAllocatedBytes() - usage.LiveBytes }
+func (usage segmentUsage) getUnerasedBytes() int64 {
+	return usage.SizeBytes - usage.LiveBytes - usage.ErasedBytes
+}
 
 type segmentState struct {
 	segmentUsage
@@ -18,6 +25,9 @@ type segmentState struct {
 	// settledBytes is LiveBytes at settledAt, since when it has neither fallen by an eighth nor doubled.
 	settledBytes int64
 	settledAt    time.Time
+
+	deadRecords     []deadRecord // unerased, oldest first
+	deadRecordBytes int64
 }
 
 func (x *index) updateSegmentLocked(number uint32, update func(*segmentState)) {
@@ -41,6 +51,9 @@ func (x *index) updateSegment(number uint32, update func(*segmentState)) {
 	defer x.mutex.Unlock()
 	x.updateSegmentLocked(number, update)
 	x.garbageSegments[number] = struct{}{}
+	if x.segments[number].needsScan() {
+		x.unerasedSince[number] = time.Time{}
+	}
 }
 
 // getSegment reports false for a segment that was unlinked.
@@ -51,14 +64,6 @@ func (x *index) getSegment(number uint32) (segmentState, bool) {
 		return *segment, true
 	}
 	return segmentState{}, false
-}
-
-// takeDeadRecords empties the queues of blobs to unlink and of extents to punch.
-func (x *index) takeDeadRecords() (blobs []uint32, extents []location) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	blobs, extents, x.deadBlobs, x.deadExtents = x.deadBlobs, x.deadExtents, nil, nil
-	return blobs, extents
 }
 
 // selectSegments untracks the segments that not even an idle volume would compact, and returns those

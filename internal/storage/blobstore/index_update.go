@@ -6,9 +6,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-// minPunchBytes is the size from which a dead record is worth a hole of its own.
-const minPunchBytes = 64 << 10
-
 // applyOperations publishes fsynced records. The zero position is that of a drop that was not logged.
 func (x *index) applyOperations(operations []*operation) {
 	x.mutex.Lock()
@@ -32,17 +29,20 @@ func (x *index) advanceLogEnd(record *header, at position) {
 	if record.action == actionLink {
 		x.summary.LastFile = max(x.summary.LastFile, record.argument)
 	}
-	x.updateSegmentLocked(at.Segment, func(segment *segmentState) { segment.SizeBytes = max(segment.SizeBytes, end) })
-	if record.action == actionDrop {
-		x.garbageSegments[at.Segment] = struct{}{}
-	}
+	x.updateSegmentLocked(at.Segment, func(segment *segmentState) {
+		segment.SizeBytes = max(segment.SizeBytes, end)
+		if record.action == actionDrop {
+			segment.ErasedBytes += headerBytes
+			x.garbageSegments[at.Segment] = struct{}{}
+		}
+	})
 }
 
 func (x *index) replaceEntry(id *videoid.ID, old, updated locations) {
 	for _, record := range old {
 		if !slices.Contains(updated, record) {
 			x.accountRecord(record, -1)
-			x.queueGarbage(record, updated)
+			x.queueGarbage(id, record, updated)
 		}
 	}
 	for _, record := range updated {
@@ -116,15 +116,4 @@ func (x *index) accountRecord(record location, sign int64) {
 	x.summary.PayloadBytes[record.kind] += sign * int64(record.payloadBytes)
 	x.summary.BlobBytes += sign * record.getBlobBytes()
 	x.updateSegmentLocked(record.Segment, func(segment *segmentState) { segment.LiveBytes += sign * record.getSegmentBytes() })
-}
-
-func (x *index) queueGarbage(dead location, updated locations) {
-	x.garbageSegments[dead.Segment] = struct{}{}
-	if dead.getSegmentBytes() >= minPunchBytes {
-		x.deadExtents = append(x.deadExtents, dead)
-	}
-	// Compaction moves a link record and keeps its blob.
-	if replica, _ := updated.findRecord(KindReplica, 0); dead.blob != 0 && dead.blob != replica.blob {
-		x.deadBlobs = append(x.deadBlobs, dead.blob)
-	}
 }

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +18,8 @@ type Options struct {
 	CapacityLimitBytes int64
 	ClusterID          string
 	NodeName           string
+	// EraseWithin bounds the time for which the payload of a removed record stays on disk. Zero is the default.
+	EraseWithin time.Duration
 	// FileSystem is the operating system's if nil.
 	FileSystem vfs.FS
 	// OnLoss receives the keys of records found corrupt, or nil when a volume fails.

@@ -47,37 +47,21 @@ func (s *DiskStore) reclaimSpace(v *volume, isIdle bool) error {
 	if err := v.checkHealthy(); err != nil {
 		return err
 	}
-	if err := v.handleError(v.freeDeadRecords()); err != nil {
+	now := time.Now()
+	err := s.eraseDeadRecords(v, now.Add(-s.options.getErasureDelay()))
+	if !v.isHealthy() {
 		return err
 	}
-	now := time.Now()
 	selected := v.index.selectSegments(func(segment *segmentState) bool { return isIdle || v.space.shouldCompactWhenBusy(segment, now) })
 	selected = selected[:min(len(selected), maxRoundSegmentCount)]
 	for _, number := range selected {
 		v.log.sealSegment(number)
 	}
-	var err error
 	for _, number := range selected {
 		// On a full disk a later segment may be empty, and free the space that this one needs.
 		if compactErr := v.handleError(s.compactSegment(v, number)); compactErr != nil && err == nil {
 			err = fmt.Errorf("compact segment=%d: %w", number, compactErr)
 		}
-	}
-	return err
-}
-
-// freeDeadRecords unlinks dead blobs and punches holes for large dead records.
-func (v *volume) freeDeadRecords() (err error) {
-	blobs, extents := v.index.takeDeadRecords()
-	for _, blob := range blobs {
-		err = errors.Join(err, v.files.removeFile(fileName{number: blob, isBlob: true}))
-	}
-	extentsBySegment := map[uint32][]location{}
-	for _, dead := range extents {
-		extentsBySegment[dead.Segment] = append(extentsBySegment[dead.Segment], dead)
-	}
-	for number, extents := range extentsBySegment {
-		err = errors.Join(err, v.updateSegmentFile(number, func(file vfs.File) error { return v.punchRecords(file, number, extents) }))
 	}
 	return err
 }
@@ -94,22 +78,6 @@ func (v *volume) updateSegmentFile(number uint32, update func(vfs.File) error) e
 		return err
 	}
 	return errors.Join(update(file), file.Close())
-}
-
-// punchRecords keeps the headers, by which a scan skips the holes.
-func (v *volume) punchRecords(file vfs.File, number uint32, extents []location) error {
-	for _, dead := range extents {
-		start := (int64(dead.Offset) + headerBytes + pageBytes - 1) / pageBytes * pageBytes
-		end := (int64(dead.Offset) + dead.getSegmentBytes()) / pageBytes * pageBytes
-		if punchHole(file.Fd(), start, end-start) != nil {
-			break // Not every file system has holes. The bytes stay garbage, which compaction frees.
-		}
-	}
-	info, err := file.Stat()
-	if err == nil {
-		v.index.updateSegment(number, func(segment *segmentState) { segment.HoleBytes = getHoleBytes(info) })
-	}
-	return err
 }
 
 // compactSegment moves the live records of a sealed segment to the end of the log, writes a checkpoint,

@@ -152,6 +152,9 @@ type Store interface {
 	Drop(keys []Key) error
 	// GetEntry returns the entry of a video, with zero flags if it has no record.
 	GetEntry(id videoid.ID) (Entry, error)
+	// HasBytes reports whether any file holds payload bytes of a video, in a live record or an unerased
+	// dead one. It returns ErrUnavailable if it finds none but cannot rule them out. It ignores a Staged.
+	HasBytes(id videoid.ID) (bool, error)
 	// Prefetch makes the lookups of ids that follow it cheaper. It has no other effect.
 	Prefetch(ids []videoid.ID)
 	// ListEntries returns at most limit entries of a group with IDs above after, in byte order.

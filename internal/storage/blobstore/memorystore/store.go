@@ -283,6 +283,12 @@ func (s *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
 	return buildEntry(id, s.getRecords(id)), nil
 }
 
+// HasBytes implements blobstore.Store. A removed record leaves no bytes.
+func (s *Store) HasBytes(id videoid.ID) (bool, error) {
+	entry, err := s.GetEntry(id)
+	return entry.HasReplica || entry.Fragments != 0, err
+}
+
 // listMatches returns the sorted entries of the groups that satisfy isMatch.
 func (s *Store) listMatches(groups []uint32, isMatch func(*blobstore.Entry) bool) (entries []blobstore.Entry, err error) {
 	s.mutex.RLock()

@@ -1,0 +1,160 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// The payload of every dead record is erased in place, whatever the reason for its death. So a delete
+// need not find the copies that earlier releases, handoffs, replacements and compactions left behind.
+
+// maxErasureDelay gives compaction time to unlink a segment of small dead records before they are erased one by one.
+const maxErasureDelay = time.Minute
+
+// getErasureDelay leaves half of EraseWithin for the tombstone to arrive and for the erasure to run.
+func (options *Options) getErasureDelay() time.Duration {
+	if options.EraseWithin == 0 {
+		return maxErasureDelay
+	}
+	return min(options.EraseWithin/2, maxErasureDelay)
+}
+
+// byteRange is the interval [start, end) of a file.
+type byteRange struct{ start, end int64 }
+
+func getPayloadRange(at position, recordBytes int64) byteRange {
+	return byteRange{int64(at.Offset) + headerBytes, int64(at.Offset) + recordBytes}
+}
+
+// eraseDeadRecords unlinks dead blobs, and erases the segments that have had a dead payload since diedBefore.
+func (s *DiskStore) eraseDeadRecords(v *volume, diedBefore time.Time) (err error) {
+	blobs := v.index.listDeadBlobs()
+	for _, dead := range blobs {
+		err = errors.Join(err, v.files.removeFile(fileName{number: dead.blob, isBlob: true}))
+	}
+	if err == nil {
+		v.index.forgetDeadBlobs(len(blobs))
+	}
+	scanCount := 0
+	for _, number := range v.index.selectUnerasedSegments(diedBefore) {
+		segment, _ := v.index.getSegment(number)
+		if segment.needsScan() {
+			if scanCount++; scanCount > maxRoundSegmentCount || s.isClosed.Load() {
+				continue
+			}
+		}
+		if eraseErr := v.handleError(v.eraseSegment(number, &segment)); eraseErr != nil && err == nil {
+			err = fmt.Errorf("erase segment=%d: %w", number, eraseErr)
+		}
+	}
+	return v.handleError(err)
+}
+
+// eraseSegment durably erases the bytes that were dead in snapshot. It keeps the headers, by which a scan skips the holes.
+func (v *volume) eraseSegment(number uint32, snapshot *segmentState) error {
+	var ranges []byteRange
+	isComplete := true
+	if snapshot.needsScan() {
+		err := v.withReopenedFile(nil, fileName{number: number}, func(file *sharedFile) (err error) {
+			ranges, isComplete, err = v.findDeadRanges(file, number, snapshot.segmentUsage)
+			return err
+		})
+		if err != nil && !errors.Is(err, errFileDamaged) {
+			return err
+		}
+		if isComplete = isComplete && err == nil; !isComplete {
+			v.markSegmentDamaged(number) // Compaction finds the live records through the index, and unlinks the rest.
+		}
+	}
+	for _, dead := range snapshot.deadRecords {
+		ranges = append(ranges, getPayloadRange(dead.position, dead.getSegmentBytes()))
+	}
+	return v.updateSegmentFile(number, func(file vfs.File) error {
+		for _, dead := range ranges {
+			if err := zeroRange(file, dead); err != nil {
+				return err
+			}
+		}
+		info, err := file.Stat()
+		if err = errors.Join(err, file.SyncData()); err == nil && isComplete {
+			v.index.recordErasure(number, snapshot, getHoleBytes(info))
+		}
+		return err
+	})
+}
+
+// findDeadRanges returns the dead payloads of a segment, and the gaps without a valid header, such as a
+// torn tail. It leaves out the gaps, and reports false, if they may hold a live record with a corrupt header.
+func (v *volume) findDeadRanges(file *sharedFile, number uint32, usage segmentUsage) (ranges []byteRange, isComplete bool, err error) {
+	var gaps []byteRange
+	var end, liveBytes int64
+	err = newScanner(v.codec, file, position{Segment: number}).scanRecords(func(record *header, at position) error {
+		if int64(at.Offset) >= usage.SizeBytes {
+			return nil // The record may be written but not indexed yet.
+		}
+		if int64(at.Offset) > end {
+			gaps = append(gaps, byteRange{end, int64(at.Offset)})
+		}
+		end = min(int64(at.Offset)+record.getRecordBytes(), usage.SizeBytes)
+		entry, err := v.index.appendEntry(nil, &record.ID)
+		if slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
+			liveBytes += record.getRecordBytes()
+		} else if payload := getPayloadRange(at, end-int64(at.Offset)); payload.start < payload.end {
+			ranges = append(ranges, payload)
+		}
+		return err
+	})
+	if end < usage.SizeBytes {
+		gaps = append(gaps, byteRange{end, usage.SizeBytes})
+	}
+	if len(gaps) > 0 && liveBytes != usage.LiveBytes {
+		return ranges, false, err
+	}
+	return append(ranges, gaps...), true, err
+}
+
+// zeroRange punches a hole, which frees the whole blocks of dead and zeroes the partial ones.
+// On a file system without holes it overwrites dead, and compaction frees the space.
+func zeroRange(file vfs.File, dead byteRange) error {
+	if punchHole(file.Fd(), dead.start, dead.end-dead.start) == nil {
+		return nil
+	}
+	zeros := acquireBuffer(int(min(transferBytes, dead.end-dead.start)))
+	defer releaseBuffer(zeros)
+	clear(*zeros)
+	for offset := dead.start; offset < dead.end; offset += transferBytes {
+		if _, err := file.WriteAt((*zeros)[:min(transferBytes, dead.end-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasBytes implements Store.
+func (s *DiskStore) HasBytes(id videoid.ID) (bool, error) {
+	set, err := s.getVolumes()
+	if err != nil {
+		return false, err
+	}
+	for _, v := range set.volumes {
+		// The entry comes first, because a record moves from there to the dead records.
+		entry, entryErr := v.appendEntry(nil, &id)
+		if err = errors.Join(err, entryErr, v.checkHealthy()); !v.isHealthy() {
+			continue
+		}
+		hasDeadRecord, unscannedCount := v.index.findDeadRecord(id.GetHash())
+		if hasDeadRecord || entry.hasKind(KindReplica) || entry.hasKind(KindFragment) {
+			return true, nil
+		}
+		if unscannedCount > 0 {
+			err = errors.Join(err, fmt.Errorf("dead bytes await a scan: directory=%q segmentCount=%d: %w", v.path, unscannedCount, ErrUnavailable))
+		}
+	}
+	return false, err
+}
