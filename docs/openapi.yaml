@@ -229,6 +229,28 @@ paths:
         "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/videos/{id}/erasure:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    get:
+      operationId: getErasure
+      tags: [admin]
+      servers: *admin
+      summary: Show which nodes have bytes of a video on a disk, also after its deletion
+      responses:
+        "200":
+          description: The answers of all members
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [erased, nodes_with_bytes, unknown_nodes]
+                properties:
+                  erased: {type: boolean, description: Both lists are empty}
+                  nodes_with_bytes: {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
+                  unknown_nodes: {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+
   /v1/videos/{id}/demote:
     parameters: [{$ref: "#/components/parameters/ID"}]
     post:

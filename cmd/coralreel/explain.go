@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -20,7 +22,8 @@ func newExplainCommand() *cobra.Command {
 		Short: "Show where a video is stored, and why it is in its tier",
 		Long: `Show a video's tier, the nodes that hold its replicas and fragments, and each
 region's heat with the policy's decision. It needs the admin token, and does not
-count as a read.`,
+count as a read. For a deleted video, show the nodes that still have its bytes
+on a disk, and those that could not tell.`,
 		Example: `  coralreel explain "$ID"
   coralreel explain "$ID" --json | jq -r .tier`,
 		Args: cobra.ExactArgs(1),
@@ -36,12 +39,33 @@ count as a read.`,
 			return err
 		}
 		explanation, err := cluster.Explain(command.Context(), ids[0])
+		if errors.Is(err, client.ErrDeleted) {
+			deletion := deletionReport{IsDeleted: true}
+			if deletion.Erasure, err = cluster.GetErasure(command.Context(), ids[0]); err != nil {
+				return fmt.Errorf("video %s is deleted; check its erasure: %w", ids[0].GetLabel(), err)
+			}
+			return flags.printLine(command.OutOrStdout(), deletion, formatErasure(deletion.Erasure))
+		}
 		if err != nil {
 			return fmt.Errorf("explain video %s: %w", ids[0].GetLabel(), err)
 		}
 		return flags.printLine(command.OutOrStdout(), explanation, formatExplanation(ids[0], explanation))
 	}
 	return command
+}
+
+// deletionReport is the explanation of a deleted video.
+type deletionReport struct {
+	IsDeleted bool `json:"deleted"`
+	status.Erasure
+}
+
+func formatErasure(erasure status.Erasure) string {
+	if erasure.IsErased {
+		return "The video is deleted and erased: no node has its bytes on a disk."
+	}
+	return fmt.Sprintf("The video is deleted, but its erasure is not confirmed.\nNodes with bytes: %s\nNodes that did not answer or cannot tell: %s",
+		formatLocations(erasure.NodesWithBytes), formatLocations(erasure.UnknownNodes))
 }
 
 func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
@@ -60,11 +84,7 @@ func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
 	if explanation.IsDemotionPaused {
 		fmt.Fprintln(table, "Demotion\tpaused for the whole cluster")
 	}
-	var replicas []string
-	for _, replica := range explanation.Replicas {
-		replicas = append(replicas, replica.Node)
-	}
-	fmt.Fprintf(table, "Replicas\t%s\n", formatList(replicas))
+	fmt.Fprintf(table, "Replicas\t%s\n", formatLocations(explanation.Replicas))
 	printFragments(table, explanation)
 	printAbsentFragments(table, "unreachable", explanation.UnreachableFragments)
 	printAbsentFragments(table, "missing", explanation.MissingFragments)
@@ -111,6 +131,14 @@ func printAbsentFragments(table *tabwriter.Writer, label string, fragments []sta
 	if len(holders) > 0 {
 		fmt.Fprintf(table, "  %s\t%s\n", label, strings.Join(holders, " "))
 	}
+}
+
+func formatLocations(locations []status.Location) string {
+	var names []string
+	for _, location := range locations {
+		names = append(names, location.Node)
+	}
+	return formatList(names)
 }
 
 func formatList(names []string) string {

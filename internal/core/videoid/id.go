@@ -89,6 +89,9 @@ func (id ID) GetLabel() string { return base64.RawURLEncoding.EncodeToString(id[
 // GetGroup returns the placement group.
 func (id ID) GetGroup() uint32 { return binary.BigEndian.Uint32(id[groupOffset:]) }
 
+// GetKey returns the random key, which also names the upload that produced the ID.
+func (id ID) GetKey() [KeyBytes]byte { return [KeyBytes]byte(id[keyOffset:]) }
+
 // GetBucket returns the inventory bucket, in [0, BucketCount).
 func (id ID) GetBucket() int { return int(id[keyOffset]) / (256 / BucketCount) }
 

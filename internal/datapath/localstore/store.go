@@ -61,6 +61,7 @@ func Open(options Options) (*Store, error) {
 	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)
 	peer.Handle(options.Network, wire.PutMarks, local.handlePutMarks)
 	peer.Handle(options.Network, wire.PutTombstones, local.handlePutTombstones)
+	peer.Handle(options.Network, wire.FindBytes, local.handleFindBytes)
 	peer.Handle(options.Network, wire.Inspect, local.handleInspect)
 	peer.Handle(options.Network, wire.Summarize, local.handleSummarize)
 	peer.Handle(options.Network, wire.DigestBuckets, local.handleDigestBuckets)

@@ -54,6 +54,9 @@ func (local *Store) PutTombstones(ids []videoid.ID) []error {
 		if wasLive[index] && errs[index] == nil {
 			affectedIDs = append(affectedIDs, id)
 		}
+		if local.hasStagedChunks(id) {
+			local.CancelUpload(id.GetKey())
+		}
 	}
 	local.logDeletion("tombstone", affectedIDs)
 	local.OnDeletion(affectedIDs)

@@ -31,6 +31,7 @@ type Config struct {
 	Cache      Cache
 	Repair     Repair
 	Scrub      Scrub
+	Delete     Delete
 	Upload     Upload
 	Stripe     Stripe
 	Log        Log
@@ -89,6 +90,9 @@ type Repair struct {
 // Scrub configures the periodic verification of stored bytes.
 type Scrub struct{ Interval time.Duration }
 
+// Delete configures the erasure of deleted videos.
+type Delete struct{ EraseWithin time.Duration }
+
 // Upload configures the limits of an upload.
 type Upload struct{ MaxBytes int64 }
 
@@ -106,6 +110,7 @@ func Default() Config {
 		Cache:  Cache{MemoryBytes: 256 << 20},
 		Repair: Repair{Delay: 15 * time.Minute, BytesPerSecond: 64 << 20},
 		Scrub:  Scrub{Interval: 14 * 24 * time.Hour},
+		Delete: Delete{EraseWithin: 24 * time.Hour},
 		Upload: Upload{MaxBytes: 256 << 20},
 		Stripe: Stripe{Width: 9},
 		Log:    Log{Level: slog.LevelInfo},

@@ -43,6 +43,7 @@ func (c *Config) getFields() map[string]field {
 		"repair.delay":                      bindField(&c.Repair.Delay, newDurationParser(time.Millisecond)),
 		"repair.bytes_per_second":           bindField(&c.Repair.BytesPerSecond, newSizeParser(1, math.MaxInt64)),
 		"scrub.interval":                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
+		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		"upload.max_bytes":                  bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),
 		"stripe.width":                      bindField(&c.Stripe.Width, newIntegerParser(minStripeWidth, maxStripeWidth)),
 		"log.level":                         bindField(&c.Log.Level, parseLogLevel),

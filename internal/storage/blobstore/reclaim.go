@@ -73,6 +73,7 @@ func (v *volume) updateSegmentFile(number uint32, update func(vfs.File) error) e
 	}
 	file, err := v.openForUpdate(fileName{number: number}.String())
 	if errors.Is(err, fs.ErrNotExist) {
+		v.markSegmentDamaged(number)
 		return nil
 	} else if err != nil {
 		return err

@@ -36,6 +36,9 @@ const (
 	ProbeNodes    Method[NodeList, NodeList]                    = 43
 )
 
+// FindBytes answers StatusOK if a disk has bytes of the video, and StatusMissing if none can have any.
+const FindBytes Method[IDList, StatusList] = 30
+
 // The further methods of an upload.
 const (
 	AwaitWrite  Method[AwaitWriteRequest, WriteResponse] = 33
