@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -20,6 +21,7 @@ const (
 	indexDirectoryName = "index"
 	manifestPrefix     = "MANIFEST-"
 	ingestFileName     = "checkpoint.tmp"
+	indexProbeName     = "index-probe" + temporarySuffix
 	// blockCacheBytes holds the index blocks of 34 million entries, which leaves just under one disk
 	// read per lookup. It is shared by all volumes and allocated on demand.
 	blockCacheBytes        = 128 << 20
@@ -215,15 +217,17 @@ type setFunction func(key, value []byte)
 
 // ingestChanges applies the changes atomically and durably. Calls must not overlap each other or close.
 func (d *database) ingestChanges(writeChanges func(set setFunction)) error {
-	// Pebble cannot survive a full disk while it writes the MANIFEST.
-	if usage, err := d.directory.fileSystem.GetDiskUsage(d.directory.path); err == nil && usage.AvailBytes < minCheckpointFreeBytes {
-		return fmt.Errorf("availableBytes=%d: %w", usage.AvailBytes, ErrFull)
+	if err := d.checkSpace(); err != nil {
+		return err
 	}
 	if err := d.makeWritable(); err != nil {
 		return err
 	}
 	path := d.directory.getPath(ingestFileName)
 	err := d.writeTable(path, writeChanges)
+	if err == nil {
+		err = d.checkSpace()
+	}
 	if err == nil {
 		d.scheduler.isPaused.Store(false)
 		err = d.runUntilFatal(func() error { return d.pebble.Ingest(context.Background(), []string{path}) })
@@ -232,6 +236,14 @@ func (d *database) ingestChanges(writeChanges func(set setFunction)) error {
 		return errors.Join(markCorruption(err), d.directory.removeFile(ingestFileName))
 	}
 	return nil
+}
+
+// checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.
+func (d *database) checkSpace() error {
+	if usage, err := d.directory.fileSystem.GetDiskUsage(d.directory.path); err == nil && usage.AvailBytes < minCheckpointFreeBytes {
+		return fmt.Errorf("availableBytes=%d: %w", usage.AvailBytes, syscall.ENOSPC)
+	}
+	return d.directory.probeSpace(indexProbeName, minCheckpointFreeBytes)
 }
 
 func (d *database) writeTable(path string, writeChanges func(set setFunction)) error {

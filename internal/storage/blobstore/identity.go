@@ -46,7 +46,7 @@ type volumeSpec struct {
 func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 	fileSystem := options.FileSystem
 	if fileSystem == nil {
-		fileSystem = vfs.Default
+		fileSystem = hostFileSystem{vfs.Default}
 	}
 	var specs []volumeSpec
 	for index, path := range slices.Concat(options.FastDirectories, options.CapacityDirectories) {

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,6 +30,8 @@ type operation struct {
 type segmentLog struct {
 	volume      *volume
 	commitCount atomic.Uint64
+	// unsyncedSegment was truncated by undoWrite, and its fdatasync lacked space. It is 0 otherwise.
+	unsyncedSegment atomic.Uint32
 
 	mutex          sync.Mutex
 	leaderLeft     sync.Cond
@@ -124,6 +127,9 @@ func (l *segmentLog) commitBatch(batch []*operation) {
 
 // appendDurably writes and fsyncs the operations that start within the active segment.
 func (l *segmentLog) appendDurably(batch []*operation) (committedCount int, err error) {
+	if err := l.syncTruncation(); err != nil {
+		return 0, err
+	}
 	if err := l.prepareSegment(); err != nil {
 		return 0, err
 	}
@@ -142,7 +148,7 @@ func (l *segmentLog) appendDurably(batch []*operation) (committedCount int, err 
 	syncStart := time.Now()
 	// After a failed fsync the kernel may have dropped the dirty pages: no retry can be trusted.
 	if err := l.file.SyncData(); err != nil {
-		return 0, l.volume.markFailed(fmt.Errorf("fdatasync: path=%q: %w", l.path, err))
+		return 0, l.undoWrite(fmt.Errorf("fdatasync: path=%q: %w", l.path, err))
 	}
 	l.volume.metrics.syncSeconds.Observe(time.Since(syncStart).Seconds())
 	// Writes to an unlinked file succeed, but are not durable.
@@ -205,7 +211,8 @@ func (l *segmentLog) writeRecords(operations []*operation) (err error) {
 	return err
 }
 
-// undoWrite removes a partial write from a full disk. Left there, a refused drop would take effect
+// undoWrite removes a write for which the write or its fdatasync lacked space.
+// Left there, a refused drop would take effect
 // at the next replay, after a later Put had been acknowledged on the strength of the dropped record.
 func (l *segmentLog) undoWrite(writeErr error) error {
 	if !isOutOfSpace(writeErr) {
@@ -214,10 +221,28 @@ func (l *segmentLog) undoWrite(writeErr error) error {
 	info, err := l.file.Stat()
 	if err == nil && info.Size() > int64(l.end.Offset) {
 		l.paddedEnd.Store(0)
-		err = errors.Join(l.truncateToEnd(), l.file.SyncData())
+		l.unsyncedSegment.Store(l.end.Segment)
+		err = l.truncateToEnd()
 	}
 	if err != nil {
 		return l.volume.markFailed(errors.Join(writeErr, err))
 	}
-	return writeErr
+	return cmp.Or(l.syncTruncation(), writeErr)
+}
+
+// syncTruncation makes the last undoWrite durable. No commit proceeds before it has succeeded.
+func (l *segmentLog) syncTruncation() error {
+	number := l.unsyncedSegment.Load()
+	if number == 0 {
+		return nil
+	}
+	file, err := l.volume.openForUpdate(fileName{number: number}.String())
+	if err == nil {
+		err = errors.Join(file.SyncData(), file.Close())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // Compaction may have unlinked the segment.
+		return err
+	}
+	l.unsyncedSegment.Store(0)
+	return nil
 }

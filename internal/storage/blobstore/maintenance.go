@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -94,7 +95,7 @@ func (v *volume) scheduleMaintenance() {
 	switch usage := v.index.getUsage(); {
 	case usage.isTailLong(1):
 		v.maintenance.requestRun(0)
-	case usage.hasGarbage:
+	case usage.hasGarbage || !v.space.ballast.hasSize(v.getBallastBytes(usage.allocatedBytes)):
 		v.maintenance.requestRun(reclaimDelay)
 	case v.log.paddedEnd.Load() != 0:
 		v.maintenance.requestRun(idleDelay)
@@ -117,7 +118,7 @@ func (s *DiskStore) runMaintenance(v *volume) {
 	if timer.tailStartedAt.IsZero() {
 		timer.tailStartedAt = now
 	}
-	isShortOfSpace := v.measureFreeSpace().payloadBytes < getReserveBytes(v.space.limitBytes)
+	isShortOfSpace := s.volumes.Load().measureFreeSpace(v).unreservedBytes < getReserveBytes(v.space.limitBytes)
 	isIdle, tailDelay := now.Sub(timer.lastActivityAt) >= idleDelay, time.Duration(timer.tailDelay.Load())
 	if !isIdle && !isShortOfSpace {
 		tailDelay *= busyTailFactor
@@ -126,6 +127,10 @@ func (s *DiskStore) runMaintenance(v *volume) {
 		v.log.runExclusively(v.log.removePadding)
 	}
 	err := s.reclaimSpace(v, isShortOfSpace || isIdle)
+	if err == nil { // Otherwise compaction may need the ballast's space.
+		err = v.restoreBallast()
+	}
+	err = errors.Join(err, s.returnOverflow(v))
 	if isIdle {
 		timer.lastCommitCount = s.volumes.Load().countCommits() // Compaction's own commits do not end idleness.
 	}

@@ -121,7 +121,7 @@ func (m *mutation) commitQueues() (records []*queuedRecord, err error) {
 		for index, queued := range queue {
 			operations[index] = &queued.operation
 		}
-		m.volumes[slot].log.commitOperations(operations)
+		m.volumes[slot].commitWithBallast(operations)
 		m.volumes[slot].scheduleMaintenance()
 		if err == nil {
 			err = queue[len(queue)-1].err // A failure extends to the end of its batch.

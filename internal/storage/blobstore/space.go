@@ -3,6 +3,7 @@ package blobstore
 import (
 	"math"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,10 @@ const (
 	minSegmentBytes = 64 << 10
 	maxSegmentBytes = 256 << 20
 	maxReserveBytes = 1 << 30
+	// reservedInodeCount is left for segments, STATE and the files of a checkpoint.
+	reservedInodeCount = 32
+	// replicaBytesPerFragmentByte is the least ratio over all stripe widths: six replicas against a stripe of 3.0.
+	replicaBytesPerFragmentByte = 2
 	// unlimitedBytes stands for a file system that does not report its size.
 	unlimitedBytes = math.MaxInt64 >> 16
 	// A file system with ampleBytes available is not measured again for ampleDuration. If another
@@ -20,13 +25,27 @@ const (
 	ampleDuration = time.Second
 )
 
-// spaceBudget divides a volume into space for payloads and a reserve. Marks and tombstones may use
-// half of the reserve; the rest is for drops, checkpoints and the compaction of one segment.
+// hostFileSystem is the operating system's, except that it has no bytes available once it is short of inodes.
+type hostFileSystem struct{ vfs.FS }
+
+// GetDiskUsage implements vfs.FS.
+func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	var status syscall.Statfs_t
+	err := syscall.Statfs(path, &status)
+	if status.Files > 0 && status.Ffree < reservedInodeCount { // Files is 0 if inodes are unlimited.
+		status.Bavail = 0
+	}
+	unitBytes := uint64(status.Frsize)
+	return vfs.DiskUsage{TotalBytes: status.Blocks * unitBytes, AvailBytes: status.Bavail * unitBytes, UsedBytes: (status.Blocks - status.Bfree) * unitBytes}, err
+}
+
+// spaceBudget is the space accounting of one volume.
 type spaceBudget struct {
 	device       vfs.DeviceID // of the file system
 	limitBytes   int64
 	pendingBytes atomic.Int64              // admitted writes and staged replicas that the index does not count yet
 	ampleUsage   atomic.Pointer[diskUsage] // the last measurement, if it had ampleBytes available
+	ballast      ballast
 }
 
 type diskUsage struct {
@@ -43,8 +62,26 @@ func (budget *spaceBudget) getSegmentBytes() int64 {
 	return min(max(getReserveBytes(budget.limitBytes)/4, minSegmentBytes), maxSegmentBytes)
 }
 
-// freeSpace is the unused bytes of a volume, before pending writes.
-type freeSpace struct{ payloadBytes, metadataBytes int64 }
+// freeSpace is what a volume can accept before pending writes. A negative value is a deficit.
+// Commit markers, tombstones, drops, compaction and checkpoints are not limited: the reserve is for them.
+type freeSpace struct {
+	unreservedBytes int64
+	replicaBytes    int64 // unreservedBytes less the space that demotion needs
+	fragmentBytes   int64 // unreservedBytes plus the part of the reserve that demotion may use
+}
+
+// divideSpace applies to a limit or to a file system, in which the demotion of the node's replicas would
+// write demotionBytes of fragments. Fragments may use half of the reserve, because the replicas of
+// release 0.1.0 or other files may have taken their space, and only a demotion frees a replica.
+func divideSpace(totalBytes, availableBytes, demotionBytes int64) freeSpace {
+	reserveBytes := getReserveBytes(totalBytes)
+	unreservedBytes := availableBytes - reserveBytes
+	return freeSpace{unreservedBytes, unreservedBytes - demotionBytes, unreservedBytes + min(demotionBytes, reserveBytes/2)}
+}
+
+func (free freeSpace) intersect(other freeSpace) freeSpace {
+	return freeSpace{min(free.unreservedBytes, other.unreservedBytes), min(free.replicaBytes, other.replicaBytes), min(free.fragmentBytes, other.fragmentBytes)}
+}
 
 // measureDisk ignores errors: a write reports them, and MemFS has no size.
 func (v *volume) measureDisk() (totalBytes, availableBytes int64) {
@@ -73,15 +110,49 @@ func (v *volume) initializeSpace() {
 	}
 }
 
-// measureFreeSpace applies both the configured limit and the free space of the file system, which
-// other programs and volumes may share.
-func (v *volume) measureFreeSpace() freeSpace {
-	totalBytes, diskBytes := v.measureDisk()
-	limitBytes := v.space.limitBytes - v.index.getUsage().allocatedBytes
-	diskReserveBytes, limitReserveBytes := getReserveBytes(totalBytes), getReserveBytes(v.space.limitBytes)
-	return freeSpace{
-		payloadBytes:  min(diskBytes-diskReserveBytes, limitBytes-limitReserveBytes),
-		metadataBytes: min(diskBytes-diskReserveBytes/2, limitBytes-limitReserveBytes/2),
+// estimateDemotionBytes returns the fragment bytes that the selected volumes would receive if every
+// replica in the cluster were demoted. The node's own replicas stand for its share of those.
+func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64 {
+	var replicaBytes, capacityCount, selectedCount int64
+	for _, v := range set.volumes {
+		if !v.isHealthy() {
+			continue
+		}
+		replicaBytes += v.index.getUsage().PayloadBytes[KindReplica]
+		if v.Class == classCapacity {
+			capacityCount++
+			if isSelected(v) {
+				selectedCount++
+			}
+		}
+	}
+	return replicaBytes / replicaBytesPerFragmentByte / max(1, capacityCount) * selectedCount
+}
+
+// measureFileSystem returns the free space of the file system of v, which other programs and volumes may share.
+func (set *volumeSet) measureFileSystem(v *volume) freeSpace {
+	totalBytes, availableBytes := v.measureDisk()
+	if v.space.ballast.isReleased.Load() { // statfs does not know every quota.
+		availableBytes = 0
+	}
+	return divideSpace(totalBytes, availableBytes, set.estimateDemotionBytes(func(other *volume) bool { return other.space.device == v.space.device }))
+}
+
+// measureFreeSpace applies both the limit of v and the free space of its file system.
+func (set *volumeSet) measureFreeSpace(v *volume) freeSpace {
+	demotionBytes := set.estimateDemotionBytes(func(other *volume) bool { return other == v })
+	return divideSpace(v.space.limitBytes, v.space.limitBytes-v.index.getUsage().allocatedBytes, demotionBytes).intersect(set.measureFileSystem(v))
+}
+
+// getFreeBytes returns the bytes up to which records of a kind are admitted.
+func (free freeSpace) getFreeBytes(kind Kind) int64 {
+	switch kind {
+	case KindReplica:
+		return free.replicaBytes
+	case KindFragment:
+		return free.fragmentBytes
+	default:
+		return unlimitedBytes
 	}
 }
 

@@ -95,10 +95,8 @@ func TestLimitOverflowsThenRefuses(t *testing.T) {
 		options.FastLimitBytes, options.CapacityLimitBytes = limitBytes, limitBytes
 	})
 	records := h.fillStore(blobstore.KindReplica)
-	for _, class := range []blobstore.ClassUsage{h.GetUsage().Fast, h.GetUsage().Capacity} {
-		if class.AllocatedBytes < limitBytes*9/10 || class.AllocatedBytes > limitBytes || class.LimitBytes != limitBytes {
-			t.Fatalf("usage=%+v limitBytes=%d", class, limitBytes)
-		}
+	if usage := h.GetUsage(); usage.Fast.AllocatedBytes < limitBytes*9/10 || usage.Fast.AllocatedBytes > limitBytes || usage.Capacity.AllocatedBytes < limitBytes/4 {
+		t.Fatalf("usage=%+v limitBytes=%d", usage, limitBytes)
 	}
 	_, err := h.StageReplica()
 	storetest.ExpectError(t, err, blobstore.ErrFull)

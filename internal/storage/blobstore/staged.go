@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,6 +29,7 @@ type stagedReplica struct {
 
 // blobWriter is an unpublished blob file. Its bytes count as pending on the volume.
 type blobWriter struct {
+	store        *DiskStore
 	volume       *volume
 	name         fileName
 	file         vfs.File
@@ -57,19 +59,23 @@ func (s *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blobWrit
 			break
 		}
 		err = ErrFull
-		if freeBytes := v.measureFreeSpace().payloadBytes - v.space.pendingBytes.Load(); v != excluded && freeBytes > chosenFreeBytes {
+		if freeBytes := set.measureFreeSpace(v).replicaBytes - v.space.pendingBytes.Load(); v != excluded && freeBytes > chosenFreeBytes {
 			chosen, chosenFreeBytes = v, freeBytes
 		}
 	}
 	if chosen == nil {
 		return nil, err
 	}
-	name := fileName{number: chosen.index.allocateFile(), isBlob: true}
-	file, err := chosen.createFile(name.String())
+	return s.createBlobOn(chosen)
+}
+
+func (s *DiskStore) createBlobOn(v *volume) (*blobWriter, error) {
+	name := fileName{number: v.index.allocateFile(), isBlob: true}
+	file, err := v.createFile(name.String())
 	if err != nil {
-		return nil, chosen.handleError(err)
+		return nil, v.handleError(err)
 	}
-	return &blobWriter{volume: chosen, name: name, file: file, seed: chosen.codec.computeBlobSeed(name.number)}, nil
+	return &blobWriter{store: s, volume: v, name: name, file: file, seed: v.codec.computeBlobSeed(name.number)}, nil
 }
 
 func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
@@ -77,7 +83,7 @@ func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
 	if err := v.checkHealthy(); err != nil {
 		return err
 	}
-	if !v.space.admitBytes(storedBytes, v.measureFreeSpace().payloadBytes) {
+	if !v.space.admitBytes(storedBytes, b.store.volumes.Load().measureFreeSpace(v).replicaBytes) {
 		return fmt.Errorf("directory=%q: %w", v.path, ErrFull)
 	}
 	b.pendingBytes += storedBytes
@@ -91,6 +97,26 @@ func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
 		offset += int64(len(piece))
 	}
 	return nil
+}
+
+// publish fsyncs the blob, and makes it the replica of id unless checkEntry, which runs under the video's lock, fails.
+func (b *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry func(*mutation) error) error {
+	v := b.volume
+	if err := errors.Join(b.file.SyncData(), v.syncEntries()); err != nil {
+		return v.handleError(err)
+	}
+	if err := v.checkExists(b.name.String()); err != nil {
+		return v.handleOpenError(err)
+	}
+	return b.store.mutateVideos([]videoid.ID{id}, func(m *mutation) error {
+		if err := cmp.Or(checkEntry(m), v.checkHealthy()); err != nil {
+			return err
+		}
+		link := location{kind: KindReplica, payloadBytes: uint32(payloadBytes), blob: b.name.number}
+		queued := m.queueRecord(m.videos[0], slices.Index(m.volumes, v), link.getHeader(id), nil)
+		m.commitAndSupersede()
+		return queued.err
+	})
 }
 
 func (b *blobWriter) close(shouldRemove bool) {
@@ -184,7 +210,12 @@ func (r *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 	}
 	err := r.finishBlob(id, trailer)
 	if err == nil {
-		err = r.linkBlob(id, id.GetSizeBytes()+int64(len(trailer)))
+		err = r.blob.publish(id, id.GetSizeBytes()+int64(len(trailer)), func(m *mutation) error {
+			if m.videos[0].findKind(KindTombstone) >= 0 {
+				return ErrDeleted
+			}
+			return nil
+		})
 	}
 	r.blob.close(err != nil)
 	r.blob = nil
@@ -205,32 +236,7 @@ func (r *stagedReplica) finishBlob(id videoid.ID, trailer []byte) error {
 	if lastOffset+int64(len(r.partialBlock)) != id.GetSizeBytes() {
 		return fmt.Errorf("%w: a write was repeated with another length", ErrInvalid)
 	}
-	if err := r.writeWithOverflow(append(r.partialBlock, trailer...), lastOffset); err != nil {
-		return err
-	}
-	v := r.blob.volume
-	if err := errors.Join(r.blob.file.SyncData(), v.syncEntries()); err != nil {
-		return v.handleError(err)
-	}
-	if err := v.checkExists(r.blob.name.String()); err != nil {
-		return v.handleOpenError(err)
-	}
-	return nil
-}
-
-func (r *stagedReplica) linkBlob(id videoid.ID, payloadBytes int64) error {
-	return r.store.mutateVideos([]videoid.ID{id}, func(m *mutation) error {
-		if m.videos[0].findKind(KindTombstone) >= 0 {
-			return ErrDeleted
-		}
-		if err := r.blob.volume.checkHealthy(); err != nil {
-			return err
-		}
-		link := location{kind: KindReplica, payloadBytes: uint32(payloadBytes), blob: r.blob.name.number}
-		queued := m.queueRecord(m.videos[0], slices.Index(m.volumes, r.blob.volume), link.getHeader(id), nil)
-		m.commitAndSupersede()
-		return queued.err
-	})
+	return r.writeWithOverflow(append(r.partialBlock, trailer...), lastOffset)
 }
 
 // Abort implements Staged.

@@ -5,7 +5,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // GetUsage implements Store. Failed volumes contribute no bytes, and AllocatedBytes excludes the index.
 func (s *DiskStore) GetUsage() (usage Usage) {
 	set := s.volumes.Load()
-	usage.Fast, usage.Capacity = measureClass(set.volumes[:set.fastCount]), measureClass(set.volumes[set.fastCount:])
+	usage.Fast, usage.Capacity = set.measureClass(set.volumes[:set.fastCount]), set.measureClass(set.volumes[set.fastCount:])
 	for _, v := range set.listHealthy() {
 		own := v.index.getUsage()
 		usage.ReplicaCount += own.RecordCounts[KindReplica]
@@ -18,7 +18,7 @@ func (s *DiskStore) GetUsage() (usage Usage) {
 }
 
 // measureClass counts the size and the free space of a file system once, however many volumes share it.
-func measureClass(volumes []*volume) (class ClassUsage) {
+func (set *volumeSet) measureClass(volumes []*volume) (class ClassUsage) {
 	countedByDevice := map[vfs.DeviceID]ClassUsage{}
 	for _, v := range volumes {
 		class.VolumeCount++
@@ -30,11 +30,11 @@ func measureClass(volumes []*volume) (class ClassUsage) {
 		class.LiveBytes += own.liveBytes
 		class.AllocatedBytes += own.allocatedBytes + pendingBytes
 
-		totalBytes, diskBytes := v.measureDisk()
+		totalBytes, _ := v.measureDisk()
+		volumeBytes, diskBytes := v.getAvailableBytes(set.measureFreeSpace(v)), v.getAvailableBytes(set.measureFileSystem(v))
 		counted := countedByDevice[v.space.device]
 		counted.LimitBytes = min(counted.LimitBytes+v.space.limitBytes, totalBytes)
-		counted.AvailableBytes += max(0, v.measureFreeSpace().payloadBytes-pendingBytes)
-		counted.AvailableBytes = min(counted.AvailableBytes, max(0, diskBytes-getReserveBytes(totalBytes)))
+		counted.AvailableBytes = min(counted.AvailableBytes+max(0, volumeBytes-pendingBytes), diskBytes)
 		countedByDevice[v.space.device] = counted
 	}
 	for _, counted := range countedByDevice {
@@ -42,4 +42,12 @@ func measureClass(volumes []*volume) (class ClassUsage) {
 		class.AvailableBytes += counted.AvailableBytes
 	}
 	return class
+}
+
+// getAvailableBytes returns the space for the payloads of the volume's own class.
+func (v *volume) getAvailableBytes(free freeSpace) int64 {
+	if v.Class == classFast {
+		return max(0, free.replicaBytes)
+	}
+	return max(0, free.unreservedBytes)
 }

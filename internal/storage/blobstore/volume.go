@@ -66,6 +66,7 @@ func (v *volume) handleError(err error) error {
 	case err == nil, errors.Is(err, ErrUnavailable), errors.Is(err, ErrFull), errors.Is(err, ErrCorrupt):
 		return err
 	case isOutOfSpace(err):
+		v.releaseBallast()
 		return fmt.Errorf("directory=%q: %w: %w", v.path, ErrFull, err)
 	case isOutOfResources(err):
 		return fmt.Errorf("directory=%q: %w: %w", v.path, ErrUnavailable, err)

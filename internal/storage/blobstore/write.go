@@ -126,7 +126,8 @@ func (b *putBatch) planRecord(video *videoState, record *Record, recordIndex int
 func (b *putBatch) isStored(video *videoState, slot int, record *Record) bool {
 	v := b.volumes[slot]
 	stored, isFound := video.entries[slot].findRecord(record.Kind, record.Fragment)
-	if !isFound || stored.profile != record.Profile || int(stored.payloadBytes) != len(record.Payload) ||
+	// A refused drop of the stored record may take effect after a crash until its removal from the log is durable.
+	if !isFound || v.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile || int(stored.payloadBytes) != len(record.Payload) ||
 		v.verifyRecord(b.files, &video.id, stored) != nil {
 		return false
 	}
@@ -157,18 +158,17 @@ func (b *putBatch) admitRecord(record *header, requiredSlot int) (slot int, err 
 			err = ErrFull
 		}
 	}
+	if record.Kind == KindFragment && errors.Is(err, ErrFull) {
+		b.requestOverflowReturn()
+	}
 	return -1, err
 }
 
 func (b *putBatch) getFreeBytes(slot int, kind Kind) int64 {
 	if b.freeSpaces[slot] == nil {
-		b.freeSpaces[slot] = new(b.volumes[slot].measureFreeSpace())
+		b.freeSpaces[slot] = new(b.measureFreeSpace(b.volumes[slot]))
 	}
-	free := b.freeSpaces[slot]
-	if kind == KindMark || kind == KindTombstone {
-		return free.metadataBytes
-	}
-	return free.payloadBytes
+	return b.freeSpaces[slot].getFreeBytes(kind)
 }
 
 // Drop implements Store.

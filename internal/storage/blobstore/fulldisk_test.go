@@ -1,0 +1,130 @@
+package blobstore_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+func withLimits(fastBytes, capacityBytes int64) func(*blobstore.Options) {
+	return func(options *blobstore.Options) {
+		options.FastLimitBytes, options.CapacityLimitBytes = fastBytes, capacityBytes
+	}
+}
+
+// waitForPut repeats a Put until the store's own maintenance has made space for it.
+func (h *harness) waitForPut(t *testing.T, record blobstore.Record) {
+	t.Helper()
+	testsupport.WaitUntil(t, time.Minute, "the record is accepted", func() bool { return h.Put([]blobstore.Record{record})[0] == nil })
+}
+
+func TestOverflowLeavesSpaceForDemotion(t *testing.T) {
+	h := newMemoryHarness(t, withLimits(1<<20, 4<<20))
+	replicas := h.fillStore(blobstore.KindReplica)
+	storetest.PutRecords(t, h, storetest.NewRecords(0, len(replicas), blobstore.KindFragment, len(replicas[0].Payload)/2)...)
+	if usage := h.GetUsage().Capacity; usage.AllocatedBytes > usage.LimitBytes {
+		t.Errorf("usage=%+v exceeds the limit", usage)
+	}
+}
+
+func TestSharedFileSystemLeavesSpaceForDemotion(t *testing.T) {
+	const totalBytes, reserveBytes, recordBytes = 16 << 20, 1 << 20, 100_000
+	h := newMemoryHarness(t)
+	storetest.PutRecords(t, h, storetest.NewRecords(0, 10, blobstore.KindReplica, recordBytes)...)
+	h.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: reserveBytes + 5*recordBytes})
+	storetest.ExpectError(t, h.Put(storetest.NewRecords(10, 1, blobstore.KindReplica, recordBytes))[0], blobstore.ErrFull)
+	storetest.PutRecords(t, h, storetest.NewRecords(0, 10, blobstore.KindFragment, recordBytes/2)...)
+}
+
+// TestOverflowReturnsToFastVolume starts with a capacity volume that replicas have filled, as in release 0.1.0.
+func TestOverflowReturnsToFastVolume(t *testing.T) {
+	t.Parallel()
+	h := newMemoryHarness(t, withLimits(1, 0))
+	replicas := append(storetest.NewRecords(0, 10, blobstore.KindReplica, 70_000), storetest.NewLargeReplica(10, 300_000))
+	storetest.PutRecords(t, h, replicas[:10]...)
+	h.expectSuccess(storetest.StageRecord(h, replicas[10]))
+	h.restartWith(func() { withLimits(1, 1<<20)(&h.options) })
+	storetest.PutRecords(t, h, storetest.NewRecord(0, blobstore.KindFragment, 5000)) // It fits into the reserve.
+	fragment := storetest.NewRecord(1, blobstore.KindFragment, 300_000)
+	storetest.ExpectError(t, h.Put([]blobstore.Record{fragment})[0], blobstore.ErrFull)
+
+	h.restartWith(func() { withLimits(4<<20, 1<<20)(&h.options) })
+	h.waitForPut(t, fragment)
+	h.crashAndRestart()
+	storetest.ExpectRecords(t, h, replicas...)
+	if usage := h.GetUsage(); usage.ReplicaCount != int64(len(replicas)) {
+		t.Errorf("usage=%+v expectedReplicaCount=%d", usage, len(replicas))
+	}
+}
+
+func TestDeleteNeedsNoFreeSpaceWithinLimitOrReserve(t *testing.T) {
+	h, records := newMemoryHarness(t), storetest.NewRecords(0, 30, blobstore.KindFragment, 5000)
+	storetest.PutRecords(t, h, records...)
+	h.restartWith(func() { withLimits(1, 1)(&h.options) })
+	h.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 20})
+	storetest.PutRecords(t, h, storetest.NewRecord(0, blobstore.KindMark, 0), storetest.NewRecord(1, blobstore.KindTombstone, 0))
+}
+
+// TestExceededQuota refuses every allocation, unseen by statfs, until the ballast is unlinked.
+func TestExceededQuota(t *testing.T) {
+	t.Parallel()
+	var isExceeded, isBallastFreed atomic.Bool
+	h := newMemoryHarness(t, func(options *blobstore.Options) { options.FastDirectories = nil }, withInjector(func(op errorfs.Op) error {
+		switch {
+		case !isExceeded.Load():
+		case op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, "/BALLAST"):
+			isBallastFreed.Store(true)
+		case op.Kind == errorfs.OpCreate && !(isBallastFreed.Load() && strings.HasSuffix(op.Path, ".segment")):
+			return syscall.EDQUOT
+		}
+		return nil
+	}))
+	records := storetest.NewRecords(0, 4, blobstore.KindFragment, 5000)
+	storetest.PutRecords(t, h, records[:3]...)
+	testsupport.WaitUntil(t, time.Minute, "the ballast exists", func() bool { return len(h.listFiles("/data/capacity", "BALLAST")) == 1 })
+	h.restartWith(func() { isExceeded.Store(true) })
+
+	storetest.PutRecords(t, h, storetest.NewRecord(0, blobstore.KindTombstone, 0), storetest.NewRecord(1, blobstore.KindMark, 0))
+	h.expectSuccess(h.Drop(storetest.ListKeys(records[2:3])))
+	storetest.ExpectRecords(t, h, records[1])
+	storetest.ExpectError(t, h.Put(records[3:])[0], blobstore.ErrFull)
+	if usage := h.GetUsage().Capacity; usage.AvailableBytes != 0 || usage.FailedVolumeCount != 0 {
+		t.Errorf("usage=%+v, expected a full volume that has not failed", usage)
+	}
+	isExceeded.Store(false)
+	h.waitForPut(t, records[3])
+}
+
+func TestSyncWithoutSpaceFailsNoVolume(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	h := newDiskHarness(t, withInjector(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileSyncData {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	records := storetest.NewRecords(0, 4, blobstore.KindFragment, 5000)
+	storetest.PutRecords(t, h, records[:2]...)
+	isFull.Store(true)
+	storetest.ExpectError(t, errors.Join(h.Put(records[2:])...), blobstore.ErrFull)
+	storetest.ExpectError(t, h.Drop(storetest.ListKeys(records[:1])), blobstore.ErrFull)
+	storetest.ExpectError(t, h.Put(records[:1])[0], blobstore.ErrFull) // A refused record could still return in a crash.
+	storetest.ExpectRecords(t, h, records[:2]...)
+
+	isFull.Store(false)
+	h.waitForPut(t, records[2])
+	h.restartWith(h.removeIndexes)
+	storetest.ExpectRecords(t, h, records[:3]...)
+	h.expectMissing(records[3])
+}
