@@ -113,10 +113,10 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
 	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
-		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.DropRebuilt,
+		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.DropRebuilt, Failures: node.failures,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator})
+	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator, Failures: node.failures})
 	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
 		Network: network, Local: node.Local, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
@@ -214,4 +214,8 @@ func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.
 }
 
 // Delete returns once the video's tombstone is durable.
-func (node *Node) Delete(ctx context.Context, id videoid.ID) error { return node.feed.Delete(ctx, id) }
+func (node *Node) Delete(ctx context.Context, id videoid.ID) error {
+	err := node.feed.Delete(ctx, id)
+	node.failures.RecordFailure(failurelog.Delete, err)
+	return err
+}

@@ -25,14 +25,15 @@ const (
 )
 
 // ErrNotDurable reports a delete that too few holders stored. It may still take effect.
-var ErrNotDurable = errors.New("too few holders are reachable to make the deletion durable; it may still take effect")
+var ErrNotDurable = errors.New("too few holders stored the deletion to make it durable, and it may still take effect")
 
 // Delete returns once the video's tombstone is durable.
 func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
 	defer cancel()
+	var failures peer.Failures
 	for range maxAttemptCount {
-		if feed.storeTombstone(ctx, id) {
+		if feed.storeTombstone(ctx, id, &failures) {
 			feed.Publish([]videoid.ID{id})
 			return nil
 		}
@@ -40,7 +41,11 @@ func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 			break
 		}
 	}
-	return ErrNotDurable
+	view := feed.Network.GetView()
+	if view.HasGroup(id.GetGroup()) {
+		failures.AddUnresponsive(view, id.GetGroup(), view.GetCandidateSlots())
+	}
+	return failures.WrapError(view.Map, ErrNotDurable)
 }
 
 // Abort deletes a video whose upload was refused, without waiting. Its ID was never revealed.
@@ -52,11 +57,11 @@ func (feed *Feed) Abort(id videoid.ID) {
 }
 
 // storeTombstone writes to every candidate, and reports whether the acknowledgements are durable.
-func (feed *Feed) storeTombstone(ctx context.Context, id videoid.ID) bool {
+func (feed *Feed) storeTombstone(ctx context.Context, id videoid.ID, failures *peer.Failures) bool {
 	view := feed.Network.GetView()
 	var stored clustermap.SlotSet
 	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: deleteTimeout}) {
-		if status == wire.StatusOK {
+		if failures.SetStatus(view.GetNode(id.GetGroup(), target.Slot), status); status == wire.StatusOK {
 			stored = stored.With(target.Slot)
 		}
 		if view.AreReplicasDurable(id.GetGroup(), stored) {

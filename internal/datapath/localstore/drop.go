@@ -1,7 +1,7 @@
 package localstore
 
 import (
-	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,11 +16,7 @@ import (
 // clock. A coordinator or a handoff that was paused for longer deletes nothing.
 const leaseDuration = 10 * time.Second
 
-var (
-	errLeaseExpired     = errors.New("the evidence for the deletion is too old")
-	errNotCommitted     = errors.New("the video has no committed mark")
-	errStripeNotDurable = errors.New("the stripe is not durable")
-)
+var errLeaseExpired = fmt.Errorf("the acknowledgements are older than leaseDuration=%v: %w", leaseDuration, wire.ErrLeaseExpired)
 
 // leaseTable holds the issue times of unexpired leases.
 type leaseTable struct {
@@ -91,11 +87,11 @@ func (local *Store) checkRelease(view peer.View, evidence wire.Evidence, epoch c
 	case !entry.HasReplica:
 		return wire.ErrMissing
 	case !entry.IsCommitted:
-		return errNotCommitted
+		return wire.ErrNotCommitted
 	case !view.IsUnchangedSince(group, epoch):
 		return wire.ErrStale
 	case !view.IsStripeDurable(group, evidence.Slots&view.GetAllSlots()):
-		return errStripeNotDurable
+		return fmt.Errorf("verifiedCount=%d: %w", evidence.Slots.Count(), wire.ErrStripeNotDurable)
 	}
 	return nil
 }
@@ -124,7 +120,7 @@ func (local *Store) dropRecords(reason string, keys []blobstore.Key, ids []video
 	if len(keys) == 0 {
 		return nil
 	}
-	err := local.Blobs.Drop(keys)
+	err := translateError(local.Blobs.Drop(keys))
 	for _, key := range keys {
 		if key.Kind != blobstore.KindFragment {
 			local.replicas.refreshVideo(key.ID)

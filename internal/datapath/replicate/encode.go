@@ -42,7 +42,11 @@ func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Orig
 			tasks, taskIndexes = append(tasks, EncodeTask{ID: id, Slots: slots}), append(taskIndexes, index)
 		}
 	}
-	for position, encoding := range replicator.EncodeFragments(ctx, view, tasks) {
+	// The other regions are assumed to store all their fragments. The coordinator counts what they did store.
+	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
+		return view.IsStripeDurable(tasks[index].ID.GetGroup(), acknowledged|view.GetAllSlots()&^view.GetRegionSlots(view.Region))
+	}
+	for position, encoding := range replicator.encodeFragments(ctx, view, tasks, isSufficient) {
 		encodings[taskIndexes[position]] = encoding
 	}
 	return &wire.EncodeResponse{Encodings: encodings}, nil
@@ -50,6 +54,13 @@ func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Orig
 
 // EncodeFragments computes the tasks' fragments from verified bytes, and stores them on their slots' holders.
 func (replicator *Replicator) EncodeFragments(ctx context.Context, view peer.View, tasks []EncodeTask) []wire.Encoding {
+	return replicator.encodeFragments(ctx, view, tasks, nil)
+}
+
+// encodeFragments is EncodeFragments with peer.Batch.IsSufficient.
+func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.View, tasks []EncodeTask,
+	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool,
+) []wire.Encoding {
 	ids, encodings := make([]videoid.ID, len(tasks)), make([]wire.Encoding, len(tasks))
 	var sizeBytes int64
 	for index, task := range tasks {
@@ -79,7 +90,7 @@ func (replicator *Replicator) EncodeFragments(ctx context.Context, view peer.Vie
 	}
 	_ = fetches.Wait() // Each outcome is in encodings.
 
-	stored := replicator.PutFragments(ctx, view, ids,
+	batch := replicator.newFragmentBatch(ids,
 		func(index int) clustermap.SlotSet {
 			if stripes[index] == nil {
 				return 0
@@ -89,9 +100,17 @@ func (replicator *Replicator) EncodeFragments(ctx context.Context, view peer.Vie
 		func(target peer.Target) ([]byte, uint32) {
 			return stripes[target.Index].Fragments[target.Slot], stripes[target.Index].Checksums[target.Slot]
 		})
+	batch.IsSufficient = isSufficient
+	for target, status := range batch.Scatter(ctx, view, GetBulkOptions()) {
+		if encoding := &encodings[target.Index]; status == wire.StatusOK {
+			encoding.Stored = encoding.Stored.With(target.Slot)
+		} else {
+			encoding.Failures = append(encoding.Failures, wire.NodeStatus{Node: view.GetNode(ids[target.Index].GetGroup(), target.Slot), Status: status})
+		}
+	}
 	for index, stripe := range stripes {
 		if stripe != nil {
-			encodings[index].Stored, encodings[index].Fingerprint = stored[index], stripe.GetFingerprint()
+			encodings[index].Fingerprint = stripe.GetFingerprint()
 		}
 	}
 	return encodings
@@ -126,7 +145,13 @@ func (replicator *Replicator) encodeVideo(ctx context.Context, task EncodeTask) 
 func (replicator *Replicator) PutFragments(ctx context.Context, view peer.View, ids []videoid.ID,
 	getSlots func(index int) clustermap.SlotSet, getPayload func(peer.Target) (payload []byte, checksum uint32),
 ) []clustermap.SlotSet {
-	batch := peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status]{
+	return peer.CollectAcknowledgements(replicator.newFragmentBatch(ids, getSlots, getPayload).Scatter(ctx, view, GetBulkOptions()), len(ids))
+}
+
+func (replicator *Replicator) newFragmentBatch(ids []videoid.ID,
+	getSlots func(index int) clustermap.SlotSet, getPayload func(peer.Target) (payload []byte, checksum uint32),
+) peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status] {
+	return peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status]{
 		Method: wire.PutFragments, IDs: ids, GetSlots: getSlots, GetResults: peer.GetStatuses,
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.PutFragmentsRequest {
 			request := &wire.PutFragmentsRequest{Profile: uint32(replicator.Codec.GetProfile()), Fragments: make([]wire.Fragment, len(targets))}
@@ -137,5 +162,4 @@ func (replicator *Replicator) PutFragments(ctx context.Context, view peer.View, 
 			return request
 		},
 	}
-	return peer.CollectAcknowledgements(batch.Scatter(ctx, view, GetBulkOptions()), len(ids))
 }

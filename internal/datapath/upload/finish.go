@@ -13,7 +13,7 @@ import (
 
 // blockedTimeout is how long an upload waits for enough holders to become usable. It outlasts a
 // reconnection, and with the 3 s after which a silent peer is down it keeps a refusal within 5 s.
-const blockedTimeout = 1500 * time.Millisecond
+const blockedTimeout = time.Second
 
 // completion is the last phase of an upload: it collects fsynced replicas until they are durable.
 type completion struct {
@@ -59,8 +59,10 @@ func awaitDurability(ctx context.Context, network *peer.Network, finalStep *step
 			return ctx.Err()
 		case now := <-poll.C:
 			completion.followMap(network.GetView())
-			completion.startReplacements(ctx, now)
-			if !completion.progress.isBlocked(now) {
+			view := completion.step.view
+			responsive := view.GetResponsiveSlots(finalStep.group, view.GetCandidateSlots())
+			completion.startReplacements(ctx, responsive, now)
+			if !completion.progress.isBlocked(responsive, now) {
 				unblockedAt = now
 			}
 			if completion.progress.isExhausted() || now.Sub(unblockedAt) >= blockedTimeout {
@@ -89,13 +91,13 @@ func (completion *completion) followMap(view peer.View) {
 }
 
 // startReplacements sends a whole video again. A streamed one is fetched from a node that has stored it.
-func (completion *completion) startReplacements(ctx context.Context, now time.Time) {
+func (completion *completion) startReplacements(ctx context.Context, responsive clustermap.SlotSet, now time.Time) {
 	step, progress := completion.step, completion.progress
 	isWhole := step.request.Step == wire.WriteStepWhole
 	if !isWhole && len(completion.sources) == 0 && progress.pending != 0 {
 		return
 	}
-	slots := progress.chooseReplacements(step.view.GetResponsiveSlots(step.group, step.view.GetCandidateSlots()), now)
+	slots := progress.chooseReplacements(responsive, now)
 	progress.recordAttempts(slots)
 	for slot := range slots.All() {
 		if isWhole {

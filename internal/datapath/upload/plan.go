@@ -102,9 +102,10 @@ func (progress *replicaProgress) isExhausted() bool {
 	return !progress.isDurable(progress.stored | progress.pending | progress.getIdleSlots(maxAttemptCount))
 }
 
-// isBlocked reports whether the pending slots that do not lag are too few to make the video durable.
-func (progress *replicaProgress) isBlocked(now time.Time) bool {
-	return !progress.isDurable(progress.stored | progress.pending&^progress.getLaggingSlots(now))
+// isBlocked reports whether the slots that are worth waiting for are too few to make the video durable.
+// An original target is worth it until it lags or its call fails, and a replacement while it is responsive.
+func (progress *replicaProgress) isBlocked(responsive clustermap.SlotSet, now time.Time) bool {
+	return !progress.isDurable(progress.stored | progress.original&^progress.getLaggingSlots(now) | progress.pending&^progress.original&responsive)
 }
 
 // chooseReplacements returns the further slots to write, if the pending ones that are responsive and do

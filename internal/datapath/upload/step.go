@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,14 +52,15 @@ type route struct {
 func planRoutes(clusterMap *clustermap.Map, ownRegion int, targets, responsive clustermap.SlotSet, chunkIndex int) (routes []route) {
 	for region := range clustermap.RegionCount {
 		regional := targets & clusterMap.GetRegionSlots(region)
-		if forwarders := slices.Collect((regional & responsive).All()); region != ownRegion && len(forwarders) > 0 {
-			forwarder := forwarders[chunkIndex%len(forwarders)]
-			routes = append(routes, route{slot: forwarder, forwarded: regional.Without(forwarder)})
+		if region == ownRegion || regional == 0 {
+			for slot := range regional.All() {
+				routes = append(routes, route{slot: slot})
+			}
 			continue
 		}
-		for slot := range regional.All() {
-			routes = append(routes, route{slot: slot})
-		}
+		forwarders := slices.Collect(cmp.Or(regional&responsive, regional).All())
+		forwarder := forwarders[chunkIndex%len(forwarders)]
+		routes = append(routes, route{slot: forwarder, forwarded: regional.Without(forwarder)})
 	}
 	return routes
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -25,50 +26,11 @@ type Batch[Request, Response any, Result wire.Result[Result]] struct {
 	BuildRequest func(node clustermap.NodeIndex, ids []videoid.ID, targets []Target) *Request
 	// GetResults returns the elements of a response, one per target.
 	GetResults func(node clustermap.NodeIndex, response *Response) []Result
-}
-
-// Scatter runs the batch, and yields one result per target. A failed call yields its GetCallStatus.
-func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
-	targetsByNode := map[clustermap.NodeIndex][]Target{}
-	for index, id := range batch.IDs {
-		if !view.HasGroup(id.GetGroup()) {
-			continue
-		}
-		for slot := range batch.GetSlots(index).All() {
-			node := view.GetNode(id.GetGroup(), slot)
-			targetsByNode[node] = append(targetsByNode[node], Target{Index: index, Slot: slot})
-		}
-	}
-	requests := make(map[clustermap.NodeIndex]*Request, len(targetsByNode))
-	for node, targets := range targetsByNode {
-		ids := make([]videoid.ID, len(targets))
-		for position, target := range targets {
-			ids[position] = batch.IDs[target.Index]
-		}
-		requests[node] = batch.BuildRequest(node, ids, targets)
-	}
-	return func(yield func(Target, Result) bool) {
-		for reply := range Broadcast(ctx, view, batch.Method, requests, options) {
-			var results []Result
-			status := wire.StatusFailed // for a response that is too short
-			if reply.Err == nil {
-				results = batch.GetResults(reply.Node, reply.Response)
-			} else {
-				status = GetCallStatus(reply.Err)
-			}
-			for position, target := range targetsByNode[reply.Node] {
-				var result Result
-				if position < len(results) {
-					result = results[position]
-				} else {
-					result = result.WithStatus(status)
-				}
-				if !yield(target, result) {
-					return
-				}
-			}
-		}
-	}
+	// IsSufficient, if set, reports whether IDs[index] can proceed with the slots that have answered
+	// StatusOK, and without the pending ones.
+	IsSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool
+	// ExtraGracePeriod lengthens the wait for the pending nodes after IsSufficient.
+	ExtraGracePeriod time.Duration
 }
 
 // BuildIDList is the BuildRequest of a method that takes only IDs.

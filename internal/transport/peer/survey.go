@@ -18,14 +18,22 @@ type Census struct {
 	Fragments      clustermap.SlotSet // Slots that hold their own fragment.
 	StrayFragments clustermap.SlotSet // Slots whose holders still have the fragment of another slot.
 	IsDeleted      bool
+	Failures       Failures // The holders that gave no usable answer.
 }
 
 // Survey asks the holders of the selected slots what they have on disk, and returns one Census per video.
 func Survey(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet,
 	verifyFragments bool, options Options,
 ) []Census {
+	return SurveyUntilSufficient(ctx, view, ids, getSlots, nil, verifyFragments, options)
+}
+
+// SurveyUntilSufficient is Survey with Batch.IsSufficient.
+func SurveyUntilSufficient(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet,
+	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool, verifyFragments bool, options Options,
+) []Census {
 	batch := Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding]{
-		Method: wire.Inspect, IDs: ids, GetSlots: getSlots,
+		Method: wire.Inspect, IDs: ids, GetSlots: getSlots, IsSufficient: isSufficient,
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.InspectRequest {
 			return &wire.InspectRequest{IDs: ids, VerifyFragments: verifyFragments}
 		},
@@ -36,6 +44,7 @@ func Survey(ctx context.Context, view View, ids []videoid.ID, getSlots func(inde
 		census := &censuses[target.Index]
 		census.IsDeleted = census.IsDeleted || holding.Status == wire.StatusDeleted
 		if holding.Status != wire.StatusOK {
+			census.Failures.SetStatus(view.GetNode(ids[target.Index].GetGroup(), target.Slot), holding.Status)
 			continue
 		}
 		census.Answered = census.Answered.With(target.Slot)

@@ -208,7 +208,8 @@ type InspectResponse struct{ Holdings []Holding }
 type Encoding struct {
 	Status      Status
 	Stored      clustermap.SlotSet
-	Fingerprint uint64 // Covers all fragments of the stripe.
+	Fingerprint uint64       // Covers all fragments of the stripe.
+	Failures    []NodeStatus // The holders that did not store their fragments.
 }
 
 // EncodeResponse answers an Encode request.

@@ -870,13 +870,20 @@ func (z *EncodeResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Encoding) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Encoding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Stored))
 	o = msgp.AppendUint64(o, z.Fingerprint)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Failures)))
+	for za0001 := range z.Failures {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt32(o, int32(z.Failures[za0001].Node))
+		o = msgp.AppendUint8(o, uint8(z.Failures[za0001].Status))
+	}
 	return
 }
 
@@ -921,6 +928,65 @@ func (z *Encoding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failures")
+			return
+		}
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Failures) >= int(zb0004) {
+			z.Failures = (z.Failures)[:zb0004]
+		} else {
+			z.Failures = make([]NodeStatus, zb0004)
+		}
+		for za0001 := range z.Failures {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failures", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				{
+					var zb0006 int32
+					zb0006, bts, err = msgp.ReadInt32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Failures", za0001, "Node")
+						return
+					}
+					z.Failures[za0001].Node = clustermap.NodeIndex(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				{
+					var zb0007 uint8
+					zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Failures", za0001, "Status")
+						return
+					}
+					z.Failures[za0001].Status = Status(zb0007)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -934,8 +1000,8 @@ func (z *Encoding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Encoding) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *Encoding) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Failures) * (13 + msgp.Int32Size + msgp.Uint8Size))
 	return
 }
 

@@ -26,8 +26,8 @@ func listGuards() []guard {
 			"TestGatewayWithOldMapGetsNoAcknowledgement",
 		},
 		{
-			"a commit needs a durable stripe", "internal/datapath/tiering/demotion/demote.go",
-			"!view.IsStripeDurable(video.id.GetGroup(), merged[index].Stored)", "index < 0",
+			"a commit needs a durable stripe", "internal/datapath/tiering/demotion/encode.go",
+			"coordinator.failVideo(video, view.GetAllSlots(), wire.ErrStripeNotDurable)", "_, _ = video, view",
 			"TestIncompleteStripeIsNotCommitted",
 		},
 		{

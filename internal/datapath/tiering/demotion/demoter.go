@@ -17,6 +17,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -31,6 +32,7 @@ type Options struct {
 	Pacer   *admission.Pacer
 	// DropRebuilt forgets a video's rebuilt chunks, so that its next read is cold.
 	DropRebuilt func(videoid.ID)
+	Failures    *failurelog.Log
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 }

@@ -5,16 +5,22 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
 	maxForcedAttempts = 3
-	maxQueuedForced   = 16 * replicate.MaxBatchCount
+	// stalledDuration is the lag from which a holder counts as absent, like one that is down: a video is
+	// cold without it, and it releases its own replica once it recovers.
+	stalledDuration = 2 * peer.LagTimeout
+	maxQueuedForced = 16 * replicate.MaxBatchCount
 	// A further batch starts beside a running one only for this many videos or bytes. Until then they
 	// wait for it to end, because a batch costs the same messages and fsyncs however few videos it has.
 	minConcurrentBatchCount = replicate.MaxBatchCount / 2
@@ -130,29 +136,59 @@ func (demoter *Demoter) demoteForced(ids []videoid.ID) []error {
 		videos[index] = &demotion{id: id}
 	}
 	for attemptCount, remaining := 0, videos; len(remaining) > 0; attemptCount++ {
-		view := demoter.Network.GetView()
-		censuses := peer.Survey(demoter.ctx, view, listIDs(remaining), peer.SelectEach(view.GetCandidateSlots()), false, replicate.GetBulkOptions())
-		var retried []*demotion
-		for index, video := range remaining {
-			switch census := censuses[index]; {
-			case census.IsDeleted:
-				video.err = videoid.ErrDeleted
-			case attemptCount > 0 && census.Marks != 0 && census.Replicas == 0:
-				video.err = nil
-			case attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil:
-				video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrReplicasRemain))
-			default:
-				*video = demotion{id: video.id, isCommitted: census.Marks != 0}
-				retried = append(retried, video)
-			}
-		}
-		if remaining = retried; len(remaining) > 0 {
+		if remaining = demoter.selectRetries(remaining, attemptCount); len(remaining) > 0 {
 			demoter.demoteBatch(demoter.ctx, remaining, true)
 		}
 	}
 	errs := make([]error, len(videos))
 	for index, video := range videos {
+		demoter.recordFailure(video)
 		errs[index] = video.err
 	}
 	return errs
+}
+
+// selectRetries returns the videos that need another attempt, and leaves the result in the others.
+func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (retried []*demotion) {
+	view := demoter.Network.GetView()
+	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
+		return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
+	}
+	censuses := peer.SurveyUntilSufficient(demoter.ctx, view, listIDs(videos), peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
+	var retryDelay time.Duration
+	for index, video := range videos {
+		census, isLastAttempt := censuses[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
+		// The survey skips a lagging candidate, which may have a replica and is usually only busy.
+		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, video.id.GetGroup(), census)
+		if isCandidateBusy {
+			retryDelay = time.Duration(attemptCount) * peer.LagTimeout
+		}
+		if isLastAttempt {
+			census.Replicas &^= video.stalled
+		}
+		switch {
+		case census.IsDeleted:
+			video.err = videoid.ErrDeleted
+		case attemptCount > 0 && census.Marks != 0 && census.Replicas == 0 && !isCandidateBusy:
+			video.err = nil
+		case isLastAttempt:
+			video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrReplicasRemain))
+		default:
+			*video = demotion{id: video.id, isCommitted: census.Marks != 0}
+			retried = append(retried, video)
+		}
+	}
+	wait.Sleep(demoter.ctx, retryDelay)
+	return retried
+}
+
+// hasBusyCandidate reports whether census lacks a candidate that has lagged for less than stalledDuration.
+func hasBusyCandidate(view peer.View, group uint32, census peer.Census) bool {
+	for node, status := range census.Failures {
+		slot, _ := view.FindSlot(group, node)
+		if status == wire.StatusStalled && view.GetSlotsLaggingFor(group, clustermap.SlotSet(0).With(slot), stalledDuration) == 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -103,11 +103,11 @@ func (scheduler *scheduler) selectOwnTurns(due []dueReplica, now time.Time) (ids
 	return ids
 }
 
-// listDueReplicas also updates the gauge of the queue.
+// listDueReplicas also updates the gauge of the queue, and records one failure if a due demotion cannot start.
 func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
 	due := make([]dueReplica, 0, len(scheduler.startAt))
 	view := scheduler.Network.GetView()
-	dueCount := 0
+	dueCount, blocked := 0, &demotion{}
 	for _, group := range scheduler.Local.ListReplicaGroups() {
 		isActingPrimary := view.IsActingPrimary(group)
 		canStart := !view.IsDemotionPaused && canHoldStripe(view, group)
@@ -118,6 +118,9 @@ func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
 				return
 			}
 			dueCount++
+			if !canStart && !view.IsDemotionPaused && blocked.err == nil {
+				blocked = &demotion{id: replica.ID, err: describeUnreachableHolders(view, group)}
+			}
 			if canStart && replica.IsCommitted {
 				// With nothing to encode, a second region that starts too wastes little.
 				due = append(due, dueReplica{replica.ID, turn / clustermap.RegionCount})
@@ -126,6 +129,7 @@ func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
 			}
 		})
 	}
+	scheduler.recordFailure(blocked)
 	scheduler.dueCount.Set(float64(dueCount))
 	return due
 }
@@ -166,6 +170,9 @@ func (scheduler *scheduler) demoteAll(ids []videoid.ID) {
 				}
 			}
 			scheduler.demoteBatch(scheduler.ctx, videos, false)
+			for _, video := range videos {
+				scheduler.recordFailure(video)
+			}
 			return nil
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
@@ -30,6 +31,7 @@ type Options struct {
 	Local      *localstore.Store
 	Heat       *heattracker.Tracker
 	Replicator *replicate.Replicator
+	Failures   *failurelog.Log
 }
 
 // Promoter promotes the videos that the policy or an operator selects.
@@ -108,7 +110,15 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 		return
 	}
 	request := wire.RestoreRequest{IDs: []videoid.ID{id}, Source: clustermap.NoNode, IsPromotion: true}
-	peer.CollectAcknowledgements(peer.RestoreReplicas(promoter.ctx, view, view.GetActingPrimaries(id.GetGroup(), view.Region), request, replicate.GetBulkOptions()), 1)
+	var failures peer.Failures
+	for target, status := range peer.RestoreReplicas(promoter.ctx, view, view.GetActingPrimaries(id.GetGroup(), view.Region), request, replicate.GetBulkOptions()) {
+		if status != wire.StatusDeleted {
+			failures.SetStatus(view.GetNode(id.GetGroup(), target.Slot), status)
+		}
+	}
+	if len(failures) > 0 {
+		promoter.Failures.RecordFailure(failurelog.Promotion, failures.WrapError(view.Map, fmt.Errorf("promote video=%s", id.GetLabel())))
+	}
 }
 
 // Pin promotes videos in the given regions ahead of demand, and keeps their replicas for duration.
@@ -149,5 +159,8 @@ func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, req
 		}
 	}
 	errs := promoter.Replicator.RestoreReplicas(ctx, &wire.RestoreRequest{IDs: request.IDs, Source: clustermap.NoNode, IsPromotion: true})
+	for _, err := range errs {
+		promoter.Failures.RecordFailure(failurelog.Promotion, err)
+	}
 	return promoter.Local.Acknowledge(request.IDs, errs, origin.Epoch), nil
 }

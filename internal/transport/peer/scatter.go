@@ -1,0 +1,153 @@
+package peer
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// scatter is one run of a Batch.
+type scatter[Request, Response any, Result wire.Result[Result]] struct {
+	Batch[Request, Response, Result]
+	view View
+	// targetsByNode holds the nodes whose results have not been yielded.
+	targetsByNode         map[clustermap.NodeIndex][]Target
+	skippedTargets        []Target
+	acknowledged, pending []clustermap.SlotSet // by video
+}
+
+// Scatter runs the batch, and yields one result per target. A failed call yields its GetCallStatus.
+//
+// With IsSufficient it does not wait for the slowest node. Once every video can proceed, the other
+// nodes get as long again as the batch has taken, and at least LagTimeout. They then yield
+// wire.StatusStalled, and later batches skip them until those calls end.
+func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
+	run := &scatter[Request, Response, Result]{
+		Batch: batch, view: view, targetsByNode: map[clustermap.NodeIndex][]Target{},
+		acknowledged: make([]clustermap.SlotSet, len(batch.IDs)), pending: make([]clustermap.SlotSet, len(batch.IDs)),
+	}
+	for index, id := range batch.IDs {
+		if view.HasGroup(id.GetGroup()) {
+			run.addVideo(index, id.GetGroup())
+		}
+	}
+	return func(yield func(Target, Result) bool) {
+		if batch.IsSufficient != nil {
+			// Relative progress replaces the failure detector, whose silence a busy node reaches too.
+			options.WaitsUntilDown = true
+			run.yieldUntilSufficient(Broadcast(ctx, view, batch.Method, run.buildRequests(), options), yield)
+			return
+		}
+		for reply := range Broadcast(ctx, view, batch.Method, run.buildRequests(), options) {
+			if !run.yieldReply(reply, yield) {
+				return
+			}
+		}
+	}
+}
+
+func (run *scatter[Request, Response, Result]) addVideo(index int, group uint32) {
+	slots := run.GetSlots(index)
+	if run.IsSufficient != nil {
+		if lagging := run.view.GetLaggingSlots(group, slots); lagging != 0 && run.IsSufficient(index, slots&^lagging, lagging) {
+			slots &^= lagging
+			for slot := range lagging.All() {
+				run.skippedTargets = append(run.skippedTargets, Target{Index: index, Slot: slot})
+			}
+		}
+	}
+	run.pending[index] = slots
+	for slot := range slots.All() {
+		node := run.view.GetNode(group, slot)
+		run.targetsByNode[node] = append(run.targetsByNode[node], Target{Index: index, Slot: slot})
+	}
+}
+
+func (run *scatter[Request, Response, Result]) buildRequests() map[clustermap.NodeIndex]*Request {
+	requests := make(map[clustermap.NodeIndex]*Request, len(run.targetsByNode))
+	for node, targets := range run.targetsByNode {
+		ids := make([]videoid.ID, len(targets))
+		for position, target := range targets {
+			ids[position] = run.IDs[target.Index]
+		}
+		requests[node] = run.BuildRequest(node, ids, targets)
+	}
+	return requests
+}
+
+func (run *scatter[Request, Response, Result]) yieldUntilSufficient(calls iter.Seq[Reply[Response]], yield func(Target, Result) bool) {
+	startedAt, replies := time.Now(), make(chan Reply[Response], len(run.targetsByNode))
+	go func() {
+		for reply := range calls {
+			replies <- reply
+		}
+	}()
+	var graceEnded <-chan time.Time
+	// Sufficiency only grows, so the videos below sufficientCount need no second check.
+	for sufficientCount := 0; len(run.targetsByNode) > 0; {
+		for sufficientCount < len(run.IDs) && run.canProceed(sufficientCount) {
+			sufficientCount++
+		}
+		if graceEnded == nil && sufficientCount == len(run.IDs) {
+			graceEnded = time.After(max(LagTimeout, time.Since(startedAt)) + run.ExtraGracePeriod)
+		}
+		select {
+		case reply := <-replies:
+			if !run.yieldReply(reply, yield) {
+				return
+			}
+		case <-graceEnded:
+			run.skipPendingNodes(replies)
+		}
+	}
+	run.yieldResults(run.skippedTargets, nil, wire.StatusStalled, yield)
+}
+
+func (run *scatter[Request, Response, Result]) canProceed(index int) bool {
+	return run.pending[index] == 0 || run.IsSufficient(index, run.acknowledged[index], run.pending[index])
+}
+
+// skipPendingNodes counts the pending nodes as lagging until their replies arrive.
+func (run *scatter[Request, Response, Result]) skipPendingNodes(replies <-chan Reply[Response]) {
+	view, nodeCount := run.view, len(run.targetsByNode)
+	for node, targets := range run.targetsByNode {
+		view.BeginLag(node)
+		run.skippedTargets = append(run.skippedTargets, targets...)
+	}
+	clear(run.targetsByNode)
+	go func() {
+		for range nodeCount {
+			view.EndLag((<-replies).Node)
+		}
+	}()
+}
+
+func (run *scatter[Request, Response, Result]) yieldReply(reply Reply[Response], yield func(Target, Result) bool) bool {
+	targets := run.targetsByNode[reply.Node]
+	delete(run.targetsByNode, reply.Node)
+	if reply.Err != nil {
+		return run.yieldResults(targets, nil, GetCallStatus(reply.Err), yield)
+	}
+	return run.yieldResults(targets, run.GetResults(reply.Node, reply.Response), wire.StatusFailed, yield)
+}
+
+// yieldResults yields absentStatus for the targets beyond the end of results.
+func (run *scatter[Request, Response, Result]) yieldResults(targets []Target, results []Result, absentStatus wire.Status, yield func(Target, Result) bool) bool {
+	for position, target := range targets {
+		var result Result
+		if result = result.WithStatus(absentStatus); position < len(results) {
+			result = results[position]
+		}
+		if run.pending[target.Index] = run.pending[target.Index].Without(target.Slot); result.GetStatus() == wire.StatusOK {
+			run.acknowledged[target.Index] = run.acknowledged[target.Index].With(target.Slot)
+		}
+		if !yield(target, result) {
+			return false
+		}
+	}
+	return true
+}
