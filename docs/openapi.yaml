@@ -42,10 +42,10 @@ paths:
       tags: [admin]
       servers: &admin [{url: "http://127.0.0.1:7001", description: Admin listener}]
       summary: List all durable videos
-      parameters:
+      parameters: &pageParameters
         - {name: cursor, in: query, description: The next_cursor of the previous page, allowEmptyValue: true, schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-      responses:
+      responses: &pageResponses
         "200":
           description: One page
           content:
@@ -127,7 +127,30 @@ paths:
         "409": {description: The cluster has the video already, content: *problem}
         "410": {$ref: "#/components/responses/Deleted"}
         "415": {description: The body is a multipart form or is encoded, content: *problem}
-        "422": {description: The cluster lacks the video's placement group, content: *problem}
+        "422": {description: The placement group is beyond the first 65536, content: *problem}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/tombstones:
+    get:
+      operationId: listTombstones
+      tags: [admin]
+      servers: *admin
+      summary: List all deleted videos
+      parameters: *pageParameters
+      responses: *pageResponses
+
+  /v1/tombstones/{id}:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    put:
+      operationId: importTombstone
+      tags: [admin]
+      servers: *admin
+      summary: Delete a video that a cluster with the same cluster key issued
+      responses:
+        "200": {description: The deletion is durable, content: {application/json: {schema: {$ref: "#/components/schemas/StoredVideo"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {description: The placement group is beyond the first 65536, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/videos/{id}/manifest:
@@ -370,6 +393,7 @@ paths:
                 remove: *names
                 rebuild_region: {type: string}
                 grow: {type: boolean}
+                min_group_count: {type: integer, minimum: 0, maximum: 65536, description: "Adds groups that take no uploads, as an import does"}
                 is_demotion_paused: {type: boolean}
                 apply: &apply {type: boolean, description: "Without it, the request only returns the plan"}
                 epoch: &expectedEpoch {type: integer, format: int64, description: The epoch that the map must have}

@@ -211,6 +211,8 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	checker.call("importVideo", http.StatusCreated, call)
 	checker.call("importVideo", http.StatusConflict, call)
 	checker.call("importVideo", http.StatusUnprocessableEntity, importCall(1<<20))
+	checker.call("importTombstone", http.StatusOK, apiCall{id: call.id})
+	checker.call("listTombstones", http.StatusOK, apiCall{})
 }
 
 // checkRecovery leaves the cluster without a quorum and without durability.
