@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,9 @@ func newDevCommand() *cobra.Command {
 		flags.newActionCommand("restart TARGET...", "Restart processes or regions; wiped ones start as replacements", "west", hasTargets, (*devcluster.Cluster).Restart),
 		flags.newActionCommand("cut REGION [REGION]", "Silently stop the traffic of one region's links, or of one link", "east west", cobra.RangeArgs(1, 2), (*devcluster.Cluster).Cut),
 		flags.newActionCommand("heal [REGION [REGION]]", "Restore all links, one region's links, or one link", "east", cobra.MaximumNArgs(2), (*devcluster.Cluster).Heal),
+		newDevDiskCommand(flags),
 		newDevAddCommand(flags),
+		flags.newActionCommand("remove NODE...", "Drain and remove nodes, and leave their processes running", "east-0", hasTargets, (*devcluster.Cluster).Remove),
 		newDevNetworkCommand())
 	command.Long = command.Short + `.
 
@@ -83,6 +86,29 @@ func newDevAddCommand(flags *devFlags) *cobra.Command {
 			return cluster.Add(ctx, arguments[0], count)
 		})
 	command.Flags().IntVar(&count, "count", 1, "number of nodes")
+	return command
+}
+
+func newDevDiskCommand(flags *devFlags) *cobra.Command {
+	var fault devcluster.DiskFault
+	command := flags.newActionCommand("disk FAULT TARGET...", "Fill, damage, slow or stall the disks of nodes or regions", "full east-0 west", cobra.MinimumNArgs(2),
+		func(cluster *devcluster.Cluster, ctx context.Context, arguments ...string) error {
+			fault.Name = arguments[0]
+			return cluster.SetDiskFault(ctx, fault, arguments[1:]...)
+		})
+	command.Long = command.Short + `.
+
+A FAULT replaces the disk's previous one, and outlasts restarts:
+  full          all free space is taken away, and a write that extends a file returns ENOSPC
+  bad-sectors   reads of 16 random sectors of the present files return EIO
+  write-errors  every write returns EIO
+  sync-errors   every fsync returns EIO
+  dead          every operation returns EIO
+  slow          every read, write and fsync takes --delay longer
+  stalled       every read, write and fsync blocks
+  healthy       ends the fault; a volume that has failed returns when its node restarts`
+	command.Flags().StringVar(&fault.Class, "class", "", "only the `DISK` fast or capacity (default both)")
+	command.Flags().DurationVar(&fault.Delay, "delay", 100*time.Millisecond, "added to each operation of a slow disk")
 	return command
 }
 

@@ -148,7 +148,9 @@ func readLocalTarget(directory string) (target, error) {
 	}
 	var nodes []targetNode
 	for _, node := range state.Nodes {
-		nodes = append(nodes, targetNode{Name: node.Name, Region: node.Region, URL: node.URL, AdminURL: node.AdminURL})
+		if !node.IsRemoved {
+			nodes = append(nodes, targetNode{Name: node.Name, Region: node.Region, URL: node.URL, AdminURL: node.AdminURL})
+		}
 	}
 	return target{Token: state.Token, Directory: directory}.withNodes(nodes), nil
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -46,6 +47,7 @@ type process struct {
 	configuration config.Config
 	logger        *slog.Logger
 	heap          *heap
+	fileSystem    vfs.FS
 	metrics       *prometheus.Registry
 	credentials   *secrets.Credentials
 	signer        *videoid.Signer
@@ -75,6 +77,9 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		return fmt.Errorf("credentials_directory=%q was issued to %q, not to name=%q", configuration.CredentialsDirectory, name, configuration.Name)
 	}
 	process.signer = videoid.NewSigner(process.credentials.GetClusterKey())
+	if process.fileSystem, err = process.openFileSystem(); err != nil {
+		return err
+	}
 	store, err := process.openStore(options)
 	if err != nil {
 		return err
@@ -94,7 +99,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}
 	if process.agent, err = membership.Open(membership.Options{
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, StateDirectories: mapDirectories,
-		Logger: process.logger, Registerer: process.metrics,
+		FileSystem: process.fileSystem, Logger: process.logger, Registerer: process.metrics,
 	}); err != nil {
 		return err
 	}

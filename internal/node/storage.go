@@ -22,7 +22,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
-		EraseWithin: configuration.Delete.EraseWithin,
+		EraseWithin: configuration.Delete.EraseWithin, FileSystem: process.fileSystem,
 		OnLoss: func(keys []blobstore.Key) {
 			if dataPath := process.dataPath.Load(); dataPath != nil {
 				dataPath.HandleLoss(keys)

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -40,6 +41,7 @@ type Options struct {
 	// StateDirectories each receive a copy of the map; the newest valid copy is used at startup.
 	// A missing directory is created if its parent exists.
 	StateDirectories []string
+	FileSystem       vfs.FS                // holds StateDirectories; nil: the operating system's
 	Logger           *slog.Logger          // nil discards
 	Registerer       prometheus.Registerer // may be nil
 }
@@ -66,6 +68,7 @@ func Open(options Options) (*Agent, error) {
 	store, err := mapstore.Open(mapstore.Options{
 		BootstrapMapPath: options.BootstrapMapPath,
 		Directories:      options.StateDirectories,
+		FileSystem:       options.FileSystem,
 		CheckMap:         agent.checkMap,
 		Logger:           agent.logger,
 	})

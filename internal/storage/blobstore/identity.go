@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -46,7 +44,7 @@ type volumeSpec struct {
 func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 	fileSystem := options.FileSystem
 	if fileSystem == nil {
-		fileSystem = hostFileSystem{vfs.Default}
+		fileSystem = NewHostFileSystem()
 	}
 	var specs []volumeSpec
 	for index, path := range slices.Concat(options.FastDirectories, options.CapacityDirectories) {

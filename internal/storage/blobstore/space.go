@@ -28,6 +28,9 @@ const (
 // hostFileSystem is the operating system's, except that it has no bytes available once it is short of inodes.
 type hostFileSystem struct{ vfs.FS }
 
+// NewHostFileSystem returns the default of Options.FileSystem.
+func NewHostFileSystem() vfs.FS { return hostFileSystem{vfs.Default} }
+
 // GetDiskUsage implements vfs.FS.
 func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	var status syscall.Statfs_t

@@ -156,11 +156,12 @@ func (f *file) Write(data []byte) (int, error) {
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
-	if dead := f.fileSystem.deadDirectory; dead != "" && strings.HasPrefix(f.path, dead+"/") ||
-		slices.ContainsFunc(f.badSectors, func(start int64) bool { return start < offset+int64(len(buffer)) && offset < start+SectorBytes }) {
+	byteCount, err := f.File.ReadAt(buffer, offset)
+	isDead := f.fileSystem.deadDirectory != "" && strings.HasPrefix(f.path, f.fileSystem.deadDirectory+"/")
+	hasBadSector := slices.ContainsFunc(f.badSectors, func(start int64) bool { return start < offset+int64(byteCount) && offset < start+SectorBytes })
+	if byteCount > 0 && (isDead || hasBadSector) {
 		return 0, syscall.EIO
 	}
-	byteCount, err := f.File.ReadAt(buffer, offset)
 	if offset < int64(len(f.cachedBytes)) {
 		copy(buffer, f.cachedBytes[offset:])
 	}

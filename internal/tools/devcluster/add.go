@@ -56,6 +56,7 @@ func (c *Cluster) provisionNodes(ctx context.Context, region, count int) error {
 	if err := checkPortRange(firstPort, m.getNextPort()); err != nil {
 		return err
 	}
+	m.Processes = selectMembers(m.Processes)
 	_, err = provision.AddNodes(ctx, m.buildTopology(), c.layout.getDeploymentDirectory())
 	return err
 }

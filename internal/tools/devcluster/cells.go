@@ -10,7 +10,7 @@ import (
 // startCells starts the nodes one cell at a time, and does not wait for the last one to serve.
 // Hundreds of processes per core that all connect at once would starve each other into timeouts.
 func (c *Cluster) startCells(ctx context.Context, m *manifest) error {
-	cells, err := c.groupByCell(selectKind(m.Processes, kindNode))
+	cells, err := c.groupByCell(selectKind(selectMembers(m.Processes), kindNode))
 	if err != nil {
 		return err
 	}

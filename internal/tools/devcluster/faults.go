@@ -32,6 +32,9 @@ func (c *Cluster) Wipe(ctx context.Context, targets ...string) error {
 		if err := c.killProcesses(ctx, processes); err != nil {
 			return err
 		}
+		if err := c.clearDiskFaults(processes); err != nil {
+			return err
+		}
 		return forEachProcess(ctx, processes, maxConcurrentRequests, func(_ context.Context, p *process) error {
 			p.FormatFlag = replaceFlag
 			for _, directory := range c.layout.getDataDirectories(p) {

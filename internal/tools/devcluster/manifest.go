@@ -1,7 +1,8 @@
 // Package devcluster runs a three-region cluster on one machine and injects faults into it.
 //
 // It provisions the cluster like `coralreel init`, and runs the production node
-// and controller commands; the only addition is a network simulator process.
+// and controller commands; the only additions are a network simulator process and
+// the injection of disk faults (package diskfault).
 // No daemon supervises them. Everything is in the cluster's directory:
 //
 //	cluster.json   description for other programs (State)
@@ -9,7 +10,7 @@
 //	deployment/    output of package provision
 //	data/NAME/     fast and capacity directories, or a controller's data directory
 //	logs/NAME.log  stdout and stderr
-//	run/           PID files, locks and the input of the simulator (netsim.Config)
+//	run/           PID files, locks, disk faults and the input of the simulator (netsim.Config)
 //
 // Invariants: files change and processes start or stop only under run/cluster.lock,
 // and no command waits for a node or controller to serve while it holds that lock.
@@ -63,6 +64,7 @@ type process struct {
 	// FormatFlag permits the process to format its empty directories. It is set only
 	// by creation and by Wipe, and is cleared once the directories have content.
 	FormatFlag string `json:"format_flag,omitempty"`
+	IsRemoved  bool   `json:"removed,omitempty"` // see Cluster.Remove
 }
 
 // newManifest numbers the nodes first, so that the first node has the base port.
@@ -113,7 +115,7 @@ func (m *manifest) resolveTargets(targets []string) ([]*process, error) {
 	isSelected := map[*process]bool{}
 	for _, target := range targets {
 		name := normalizeName(target)
-		matches := selectProcesses(candidates, func(p *process) bool { return p.Name == name || regionNames[p.Region] == name })
+		matches := selectProcesses(candidates, func(p *process) bool { return p.Name == name || regionNames[p.Region] == name && !p.IsRemoved })
 		if len(matches) == 0 {
 			return nil, fmt.Errorf("unknown target %q: expected a region (%s) or a process name from %s, such as east-0 or east-controller-0",
 				target, strings.Join(regionNames[:], ", "), stateFileName)

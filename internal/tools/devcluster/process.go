@@ -66,6 +66,13 @@ func (c *Cluster) startProcess(m *manifest, p *process) error {
 	if os.Getenv("GODEBUG") == "" {
 		command.Env = append(command.Env, "GODEBUG=gcshrinkstackoff=1")
 	}
+	if p.Kind == kindNode {
+		variable, err := c.createDiskFaultFile(p)
+		if err != nil {
+			return err
+		}
+		command.Env = append(command.Env, variable)
+	}
 	start := func() error { return startDetached(command, c.layout.getPIDPath(p), c.layout.getLogPath(p)) }
 	if p.Kind == kindSimulator {
 		return start()

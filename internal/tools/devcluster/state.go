@@ -37,6 +37,7 @@ type NodeState struct {
 	CapacityDirectory string `json:"capacity_directory"`
 	ConfigFile        string `json:"config_file"`
 	LogFile           string `json:"log_file"`
+	IsRemoved         bool   `json:"removed,omitempty"`
 }
 
 // ControllerState describes one controller of a local cluster.
@@ -76,7 +77,7 @@ func (c *Cluster) buildState(m *manifest) (State, error) {
 			state.Nodes = append(state.Nodes, NodeState{
 				Name: p.Name, Region: regionNames[p.Region], URL: p.getURL(), AdminURL: p.getAdminURL(), PID: pid,
 				FastDirectory: directories[0], CapacityDirectory: directories[1],
-				ConfigFile: c.layout.getConfigPath(p), LogFile: c.layout.getLogPath(p),
+				ConfigFile: c.layout.getConfigPath(p), LogFile: c.layout.getLogPath(p), IsRemoved: p.IsRemoved,
 			})
 		case p.Kind == kindController:
 			state.Controllers = append(state.Controllers, ControllerState{

@@ -46,7 +46,7 @@ type Options struct {
 }
 
 // Up creates or reopens the cluster in options.Directory, starts or resumes
-// every process, heals every cut, and returns once uploads succeed in every
+// every process, ends every cut and disk fault, and returns once uploads succeed in every
 // region. If the cluster does not become ready, Up stops it and keeps its logs.
 func Up(ctx context.Context, options Options) (*Cluster, error) {
 	settings, err := parseSettings(options.Settings)
@@ -186,7 +186,10 @@ func (c *Cluster) applySettings(ctx context.Context, m *manifest, settings confi
 func (c *Cluster) startAll(ctx context.Context) error {
 	var processes []*process
 	err := c.updateManifest(ctx, func(m *manifest) error {
-		m.Cuts, processes = netsim.Cuts{}, m.Processes
+		m.Cuts, processes = netsim.Cuts{}, selectMembers(m.Processes)
+		if err := c.clearDiskFaults(processes); err != nil {
+			return err
+		}
 		if _, err := c.signalProcesses(processes, syscall.SIGCONT); err != nil {
 			return err
 		}

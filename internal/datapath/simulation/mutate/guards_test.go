@@ -3,7 +3,7 @@ package main
 import "testing"
 
 func TestEveryGuardMatchesTheSource(t *testing.T) {
-	for _, guard := range listGuards() {
+	for _, guard := range append(listGuards(), listStoreGuards()...) {
 		if _, err := removeGuard("../../../..", guard); err != nil {
 			t.Errorf("guard=%q: %v", guard.description, err)
 		}

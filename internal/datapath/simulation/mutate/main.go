@@ -1,5 +1,5 @@
-// Command mutate removes each safety guard of the data path in turn, and shows that the simulation
-// fails without it. It uses `go test -overlay`, so the source tree is never changed.
+// Command mutate removes each safety guard of the data path and the store in turn, and shows that a
+// test fails without it. It uses `go test -overlay`, so the source tree is never changed.
 //
 //	go run ./internal/datapath/simulation/mutate [-seeds N] [-only TEXT]
 //
@@ -42,7 +42,7 @@ func main() {
 
 // evaluateGuards evaluates the guards whose description contains filter in parallel, and prints the table.
 func evaluateGuards(ctx context.Context, filter string, seedCount int) error {
-	guards := slices.DeleteFunc(listGuards(), func(guard guard) bool { return !strings.Contains(guard.description, filter) })
+	guards := slices.DeleteFunc(append(listGuards(), listStoreGuards()...), func(guard guard) bool { return !strings.Contains(guard.description, filter) })
 	rows, errs := make([]string, len(guards)), make([]error, len(guards))
 	var workers errgroup.Group
 	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerMutant))
@@ -70,13 +70,17 @@ func evaluateGuard(ctx context.Context, guard guard, seedCount int) (row string,
 	if err != nil {
 		return "", err
 	}
-	violations := findViolations(ctx, executable, "-test.run", "^"+guard.test+"$")
+	pattern := regexp.MustCompile(`VIOLATION at \S+ (.*)`)
+	if guard.isInStore() {
+		pattern = regexp.MustCompile(`_test\.go:\d+: (.{1,100})`)
+	}
+	violations := findViolations(ctx, executable, pattern, "-test.run", "^"+guard.test+"$")
 	if len(violations) == 0 {
 		return "", fmt.Errorf("test=%s reports no violation without the guard", guard.test)
 	}
 	seedResult := "not run"
-	if seedCount > 0 {
-		seedResult = fmt.Sprintf("%d of %d", len(findViolations(ctx, executable, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seedCount))), seedCount)
+	if seedCount > 0 && !guard.isInStore() {
+		seedResult = fmt.Sprintf("%d of %d", len(findViolations(ctx, executable, pattern, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seedCount))), seedCount)
 	}
 	return fmt.Sprintf("| %s | `%s` | %s | %s |\n", guard.description, guard.test, violations[0], seedResult), nil
 }
@@ -93,7 +97,7 @@ func removeGuard(moduleDirectory string, guard guard) (string, error) {
 	return strings.Replace(string(source), guard.original, guard.replacement, 1), nil
 }
 
-// buildMutant compiles the simulation without the guard, and returns the path of the executable.
+// buildMutant compiles the guard's test package without the guard, and returns the path of the executable.
 func buildMutant(ctx context.Context, guard guard, directory string) (string, error) {
 	mutatedSource, err := removeGuard(".", guard)
 	if err != nil {
@@ -104,16 +108,20 @@ func buildMutant(ctx context.Context, guard guard, directory string) (string, er
 	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(mutatedSource), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return "", err
 	}
-	if output, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, simulationPackage).CombinedOutput(); err != nil {
+	testPackage := simulationPackage
+	if guard.isInStore() {
+		testPackage = "./" + storeDirectory
+	}
+	if output, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, testPackage).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("compile the mutant: %w\n%s", err, output)
 	}
 	return executable, nil
 }
 
 // findViolations runs tests, and returns the violations that they report. A panic or a timeout is none.
-func findViolations(ctx context.Context, executable string, arguments ...string) (violations []string) {
+func findViolations(ctx context.Context, executable string, pattern *regexp.Regexp, arguments ...string) (violations []string) {
 	output, _ := exec.CommandContext(ctx, executable, append(arguments, "-test.timeout", "30m")...).CombinedOutput() // A mutant is expected to fail.
-	for _, match := range regexp.MustCompile(`VIOLATION at \S+ (.*)`).FindAllSubmatch(output, -1) {
+	for _, match := range pattern.FindAllSubmatch(output, -1) {
 		violations = append(violations, string(match[1]))
 	}
 	return violations

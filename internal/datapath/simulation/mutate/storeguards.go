@@ -1,0 +1,48 @@
+package main
+
+import "strings"
+
+// storeDirectory holds the disk store. The simulation does not run it, so its own tests check its guards.
+const storeDirectory = "internal/storage/blobstore/"
+
+func (guard guard) isInStore() bool { return strings.HasPrefix(guard.path, storeDirectory) }
+
+func listStoreGuards() []guard {
+	return []guard{
+		{
+			"the store keeps a duplicate only after verifying it", storeDirectory + "reconcile.go",
+			"stored.location); err == nil {", "stored.location); err == nil || errors.Is(err, ErrCorrupt) {",
+			"TestReconciliationKeepsIntactCopy",
+		},
+		{
+			"the store drops no duplicate that it could not read", storeDirectory + "reconcile.go",
+			"} else if !errors.Is(err, ErrCorrupt) {", "} else if false {",
+			"TestReconciliationDropsNothingThatItCannotVerify",
+		},
+		{
+			"the store drops no duplicate in favor of a volume that has failed", storeDirectory + "reconcile.go",
+			"m.countHealthy() != healthyCount", "false",
+			"TestReconciliationKeepsCopiesOfDiskThatDies",
+		},
+		{
+			"the store drops an unreadable record only on a working disk", storeDirectory + "badsector.go",
+			"_, err = file.ReadAt(make([]byte, 1), 0)", "",
+			"TestDiskThatDiesDuringReplayLosesNothing",
+		},
+		{
+			"the store replays a link over another replica only after verifying its blob", storeDirectory + "recovery.go",
+			"|| !hasOlder ||", "|| hasOlder || !hasOlder ||",
+			"TestReplayKeepsReplicaThatUnreadableBlobWouldReplace",
+		},
+		{
+			"the store replays the disk, not the page cache", storeDirectory + "pagecache.go",
+			"evictPages(file), file.Close()", "file.Close()",
+			"TestRestartCountsOnlyDurableRecords",
+		},
+		{
+			"the store unlinks a segment only on a durable checkpoint", storeDirectory + "database.go",
+			"strings.HasPrefix(name, manifestPrefix)", "strings.HasPrefix(name, \"none\")",
+			"TestRestartCountsOnlyDurableRecords",
+		},
+	}
+}

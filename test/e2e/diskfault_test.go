@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestDiskErrors(t *testing.T) {
+	c := startCluster(t, 3, 3, "cache.memory_bytes=0", "scrub.interval=2s")
+	videos := append(c.uploadMixed(), c.uploadVideos(2, 5<<20)...)
+	c.waitForLayout(videos, "hot", [3]int{2, 2, 2})
+	waitForCount := func(c cluster, metric string, isExpected func(float64) bool) {
+		c.waitUntil(func() error {
+			count := c.sumMetric(metric, "east")
+			return checkCondition(isExpected(count), "metric=%s count=%v", metric, count)
+		})
+	}
+	c.runStep("bad sectors cost only their records", func(c cluster) {
+		c.runDev("disk", "bad-sectors", "east")
+		waitForCount(c, "coralreel_storage_corrupt_records_total", func(count float64) bool { return count > 0 })
+		c.verifyVideos(videos, "east")
+		c.waitForLayout(videos, "hot", [3]int{2, 2, 2})
+		c.expect(c.sumMetric("coralreel_storage_failed_volumes") == 0, "a bad sector failed a volume")
+	})
+	c.runStep("a dead disk fails its volume, and returns without duplicates", func(c cluster) {
+		c.runDev("disk", "dead", "east", "--class", "fast")
+		waitForCount(c, "coralreel_storage_failed_volumes", func(count float64) bool { return count == 3 })
+		c.waitForLayout(videos, "hot", [3]int{2, 2, 2})
+		// Each replica now has two copies, and the one that a read finds first may be unreadable.
+		c.runDev("kill", "east")
+		c.runDev("disk", "bad-sectors", "east", "--class", "fast")
+		c.runDev("restart", "east")
+		c.waitForLayout(videos, "hot", [3]int{2, 2, 2})
+		c.verifyAfterRestart(videos, "east")
+		c.expect(c.sumMetric("coralreel_storage_failed_volumes") == 0, "a volume has not returned")
+		lostCount := c.sumMetric("coralreel_storage_corrupt_records_total", "east")
+		c.expect(lostCount == 0, "lostCount=%v: the restart kept unreadable copies", lostCount)
+	})
+	c.runStep("an unknown fault is refused", func(c cluster) {
+		_, err := c.tryCommand("dev", "disk", "broken", "east-0")
+		c.expect(err != nil && strings.Contains(err.Error(), "bad-sectors"), "err=%v, expected the list of faults", err)
+	})
+}
