@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // maxBadSectorCount is the number of unreadable positions above which a disk counts as dead.
@@ -14,6 +16,41 @@ const maxBadSectorCount = 1024
 // errBadSector reports a range that a working disk cannot read. It is an errFileDamaged, so the record
 // counts as corrupt, and compaction of its segment finds the other records in that sector.
 var errBadSector = fmt.Errorf("bad sector: %w", errFileDamaged)
+
+// checkedFile is a segment, a blob or a table of the index. It returns errBadSector in place of an EIO
+// whose cause is a range that a working disk cannot read.
+type checkedFile struct {
+	vfs.File
+	path       string
+	badSectors *badSectorTracker
+}
+
+// ReadAt implements vfs.File.
+func (file *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if readFromPageCache(file.Fd(), buffer, offset) {
+		return len(buffer), nil
+	}
+	byteCount, err := file.File.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) {
+		return file.badSectors.retryRead(file.File, file.path, buffer, offset)
+	}
+	return byteCount, err
+}
+
+// WriteAt implements vfs.File. The kernel reads a page before it overwrites a part of it.
+func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
+	byteCount, err := file.File.WriteAt(data, offset)
+	if errors.Is(err, syscall.EIO) {
+		if _, readErr := file.ReadAt(make([]byte, len(data)), offset); errors.Is(readErr, errBadSector) {
+			return byteCount, readErr
+		}
+	}
+	return byteCount, err
+}
+
+func (v *volume) wrapFile(file vfs.File, name fileName) *checkedFile {
+	return &checkedFile{file, v.getPath(name.String()), v.badSectors}
+}
 
 // badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
 type badSectorTracker struct {

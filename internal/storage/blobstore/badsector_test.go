@@ -95,6 +95,27 @@ func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
 	}
 }
 
+// TestBadSectorInDeadRecordCostsNothing covers the updates in place: the erasure of a payload, and the voiding of a header.
+func TestBadSectorInDeadRecordCostsNothing(t *testing.T) {
+	for _, deadBytes := range []int{diskmodel.SectorBytes, 100_000} { // Only the large one is erased at once.
+		disk := diskmodel.New()
+		h := newModelHarness(t, disk)
+		dead, kept := storetest.NewRecord(1, blobstore.KindFragment, deadBytes), storetest.NewRecord(2, blobstore.KindFragment, 2<<20)
+		storetest.PutRecords(t, h, dead, kept)
+		h.restartWith(func() {}) // The drop goes to another segment.
+		disk.AddBadSector(h.LocateRecord(dead.Key))
+		h.expectSuccess(errors.Join(h.Drop([]blobstore.Key{dead.Key}), h.ReclaimSpace()))
+		h.expectFailedVolumeCount(0)
+		image := disk.CloneAfterPowerLoss() // It has no bad sector.
+		h.restartWith(func() {
+			h.options.FileSystem = image
+			h.removeIndexes()
+		})
+		storetest.ExpectRecords(t, h, kept)
+		h.expectMissing(dead)
+	}
+}
+
 func TestRepeatedPutReplacesUnreadableCopy(t *testing.T) {
 	disk, record := diskmodel.New(), storetest.NewRecord(1, blobstore.KindFragment, 20_000)
 	h := newModelHarness(t, disk)

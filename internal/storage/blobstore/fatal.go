@@ -23,7 +23,7 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 }
 
 // indexFileSystem routes a failed directory fsync to Fatalf. Pebble would panic, possibly on one of
-// its own goroutines. It also gives tables the reads of readOnlyFile.
+// its own goroutines. It also gives tables the reads of checkedFile.
 type indexFileSystem struct {
 	vfs.FS
 	logger     pebbleLogger
@@ -41,7 +41,7 @@ func (f indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	return &readOnlyFile{file, name, f.badSectors}, nil
+	return &checkedFile{file, name, f.badSectors}, nil
 }
 
 // OpenDir implements vfs.FS.

@@ -1,10 +1,8 @@
 package blobstore
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,27 +20,8 @@ type fileCache struct {
 	evictionCount uint64
 }
 
-// readOnlyFile is a segment, a blob or a table of the index.
-type readOnlyFile struct {
-	vfs.File
-	path       string
-	badSectors *badSectorTracker
-}
-
-// ReadAt returns errBadSector for a range that a working disk cannot read.
-func (file *readOnlyFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if readFromPageCache(file.Fd(), buffer, offset) {
-		return len(buffer), nil
-	}
-	byteCount, err := file.File.ReadAt(buffer, offset)
-	if errors.Is(err, syscall.EIO) {
-		return file.badSectors.retryRead(file.File, file.path, buffer, offset)
-	}
-	return byteCount, err
-}
-
 type sharedFile struct {
-	readOnlyFile
+	checkedFile
 	referenceCount atomic.Int32
 }
 
@@ -89,7 +68,7 @@ func (c *fileCache) openFile(name fileName) (*sharedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{readOnlyFile: readOnlyFile{opened, path, c.badSectors}}
+	file := &sharedFile{checkedFile: checkedFile{opened, path, c.badSectors}}
 	file.referenceCount.Store(1)
 	return file, nil
 }

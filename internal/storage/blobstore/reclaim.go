@@ -78,7 +78,11 @@ func (v *volume) updateSegmentFile(number uint32, update func(vfs.File) error) e
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(update(file), file.Close())
+	if err = update(v.wrapFile(file, fileName{number: number})); errors.Is(err, errBadSector) {
+		v.markSegmentDamaged(number) // Its compaction makes the update unnecessary.
+		err = nil
+	}
+	return errors.Join(err, file.Close())
 }
 
 // compactSegment moves the live records of a sealed segment to the end of the log, writes a checkpoint,
@@ -115,6 +119,9 @@ func (s *DiskStore) compactSegment(v *volume, number uint32) error {
 func (v *volume) voidRecords(file vfs.File, positions []position) error {
 	for _, at := range positions {
 		record, err := v.codec.readHeader(file, at)
+		if errors.Is(err, errBadSector) { // The header may become readable again, so it must go with its segment.
+			v.markSegmentDamaged(at.Segment)
+		}
 		if errors.Is(err, ErrCorrupt) {
 			continue
 		} else if err != nil {

@@ -75,7 +75,7 @@ func (s *DiskStore) createBlobOn(v *volume) (*blobWriter, error) {
 	if err != nil {
 		return nil, v.handleError(err)
 	}
-	return &blobWriter{store: s, volume: v, name: name, file: file, seed: v.codec.computeBlobSeed(name.number)}, nil
+	return &blobWriter{store: s, volume: v, name: name, file: v.wrapFile(file, name), seed: v.codec.computeBlobSeed(name.number)}, nil
 }
 
 func (b *blobWriter) writeBlocks(data []byte, offset int64) error {

@@ -3,7 +3,7 @@
 //   - A power loss keeps only what was fsynced. A process crash keeps the page cache.
 //   - A failed fsync marks its pages clean. Reads return them until they are evicted, later fsyncs
 //     succeed, and the disk keeps its old bytes, or zeros beyond the old size.
-//   - A read that overlaps a bad sector returns EIO.
+//   - A read that overlaps a bad sector returns EIO, and so does a write that starts or ends inside one.
 package diskmodel
 
 import (
@@ -171,6 +171,10 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
+	isInside := func(position, start int64) bool { return start < position && position < start+SectorBytes }
+	if slices.ContainsFunc(f.badSectors, func(start int64) bool { return isInside(offset, start) || isInside(offset+int64(len(data)), start) }) {
+		return 0, syscall.EIO
+	}
 	oldBytes := make([]byte, len(data))
 	if _, err := f.File.ReadAt(oldBytes, offset); err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
