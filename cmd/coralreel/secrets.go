@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -66,17 +68,19 @@ func runRotationStep(command *cobra.Command, step rotationStep, flags secretsFla
 	if err != nil {
 		return err
 	}
-	output := command.OutOrStdout()
+	instructions := fmt.Sprintf("Back up %s. Copy each directory above to its machine, and send the process SIGHUP.\n%s",
+		provision.GetAuthorityDirectory(flags.outputDirectory), step.nextAction)
+	return flags.printWritten(command.OutOrStdout(), issued, instructions)
+}
+
+// printWritten lists the directories that a command has written, and then what the operator does next.
+func (flags secretsFlags) printWritten(output io.Writer, issued []provision.IssuedProcess, instructions string) error {
 	if flags.isJSON {
 		return json.NewEncoder(output).Encode(map[string]any{"processes": issued})
 	}
 	for _, process := range issued {
 		fmt.Fprintln(output, process.Directory)
 	}
-	fmt.Fprintf(output, "\nBack up %s. Copy each directory above to its machine, and send the process SIGHUP.\n",
-		provision.GetAuthorityDirectory(flags.outputDirectory))
-	if step.nextAction != "" {
-		fmt.Fprintln(output, step.nextAction)
-	}
-	return nil
+	_, err := fmt.Fprintf(output, "\n%s\n", strings.TrimSpace(instructions))
+	return err
 }

@@ -1,9 +1,6 @@
 package main
 
 import (
-	"encoding/json"
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/control/provision"
@@ -25,16 +22,8 @@ that has another certificate keeps it. Repeat the command after changing a URL's
 			if err != nil {
 				return err
 			}
-			output := command.OutOrStdout()
-			if flags.isJSON {
-				return json.NewEncoder(output).Encode(map[string]any{"processes": issued})
-			}
-			for _, process := range issued {
-				fmt.Fprintln(output, process.Directory)
-			}
-			fmt.Fprintf(output, "\nOne node at a time: copy its directory to its machine, restart it, and run\n"+
-				"  coralreel cluster set-urls %s NODE --yes\n", quoteShellWord(arguments[0]))
-			return nil
+			return flags.printWritten(command.OutOrStdout(), issued, "One node at a time: copy its directory to its machine, restart it, and run\n"+
+				"  coralreel cluster set-urls "+quoteShellWord(arguments[0])+" NODE --yes")
 		},
 	}
 }

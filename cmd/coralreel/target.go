@@ -71,8 +71,12 @@ func resolveDirectory(flagValue string) string {
 // resolve selects the cluster without network traffic. Flags take precedence
 // over the environment, and among either, endpoints over a directory.
 func (flags *targetFlags) resolve() (target, error) {
-	if err := trustCAFile(cmp.Or(flags.caPath, os.Getenv(config.CAFileVariable))); err != nil {
-		return target{}, err
+	defaultScheme := "http://"
+	if caPath := cmp.Or(flags.caPath, os.Getenv(config.CAFileVariable)); caPath != "" {
+		if err := trustCAFile(caPath); err != nil {
+			return target{}, err
+		}
+		defaultScheme = "https://" // A plain request would expose the token before the node refuses it.
 	}
 	endpoints, adminEndpoints := flags.endpoints, flags.adminEndpoints
 	if flags.directory == "" && len(endpoints)+len(adminEndpoints) == 0 {
@@ -81,10 +85,10 @@ func (flags *targetFlags) resolve() (target, error) {
 	}
 	var resolved target
 	var err error
-	if resolved.Endpoints, err = parseEndpoints(endpoints); err != nil {
+	if resolved.Endpoints, err = parseEndpoints(endpoints, defaultScheme); err != nil {
 		return target{}, err
 	}
-	if resolved.AdminEndpoints, err = parseEndpoints(adminEndpoints); err != nil {
+	if resolved.AdminEndpoints, err = parseEndpoints(adminEndpoints, defaultScheme); err != nil {
 		return target{}, err
 	}
 	isRemote := len(resolved.Endpoints)+len(resolved.AdminEndpoints) > 0
@@ -116,7 +120,7 @@ func (flags *targetFlags) resolveAdmin() (target, error) {
 	return resolved.discoverNodes(flags.command.Root().Context())
 }
 
-func parseEndpoints(arguments []string) ([]string, error) {
+func parseEndpoints(arguments []string, defaultScheme string) ([]string, error) {
 	var endpoints []string
 	for _, argument := range arguments {
 		endpoint := strings.TrimSpace(argument)
@@ -124,7 +128,7 @@ func parseEndpoints(arguments []string) ([]string, error) {
 			continue
 		}
 		if !strings.Contains(endpoint, "://") {
-			endpoint = "http://" + endpoint
+			endpoint = defaultScheme + endpoint
 		}
 		parsed, err := url.Parse(endpoint)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {

@@ -12,9 +12,6 @@ import (
 // system's certificate directories. crypto/x509 reads SSL_CERT_FILE at the first handshake, and would
 // silently ignore a missing or malformed file.
 func trustCAFile(path string) error {
-	if path == "" {
-		return nil
-	}
 	certificatesPEM, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read --ca-file or $%s: %w", config.CAFileVariable, err)

@@ -46,6 +46,7 @@ func TestEnableTLSRunbook(t *testing.T) {
 		t.Errorf("output=%q", output)
 	}
 	operator.checkVideos()
+	operator.Run("status", "--endpoint", operator.Nodes[0].Address) // With a CA file, a missing scheme means https.
 	checkCommandsOverTLS(t, operator.Cluster)
 	checkGoClientOverTLS(t, operator.Cluster, operator.videos[0])
 }
