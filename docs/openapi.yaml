@@ -395,6 +395,9 @@ paths:
                 grow: {type: boolean}
                 min_group_count: {type: integer, minimum: 0, maximum: 65536, description: "Adds groups that take no uploads, as an import does"}
                 is_demotion_paused: {type: boolean}
+                set_urls: &nodeURLs
+                  type: array
+                  items: {type: object, required: [name], properties: {name: {type: string}, url: {type: string}, admin_url: {type: string}}}
                 apply: &apply {type: boolean, description: "Without it, the request only returns the plan"}
                 epoch: &expectedEpoch {type: integer, format: int64, description: The epoch that the map must have}
       responses:
@@ -663,6 +666,7 @@ components:
         deferred_move_count: *count
         added_group_count: *count
         moved_share: {type: number}
+        changed_urls: *nodeURLs
         nodes:
           type: array
           nullable: true
