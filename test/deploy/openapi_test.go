@@ -187,7 +187,7 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	checker.call("promoteVideos", http.StatusOK, apiCall{body: fmt.Sprintf(`{"ids":[%q],"regions":["east"],"duration":"1h"}`, id)})
 	checker.call("promoteVideos", http.StatusBadRequest, apiCall{body: `{"ids":[]}`})
 	for _, operationID := range []string{
-		"listVideos", "getPlacement", "explainVideo", "describeNode", "getStatus", "getClusterMetrics", "getNodeMetrics", "getMap", "getControllers",
+		"listVideos", "getPlacement", "explainVideo", "getErasure", "describeNode", "getStatus", "getClusterMetrics", "getNodeMetrics", "getMap", "getControllers",
 	} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}
@@ -198,6 +198,7 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	checker.call("changeCluster", http.StatusOK, apiCall{
 		body: `{"add":[{"name":"east-9","region":"east","address":"east-9.invalid:1","url":"http://east-9.invalid","admin_url":"http://east-9.invalid"}]}`,
 	})
+	checker.call("changeCluster", http.StatusOK, apiCall{body: `{"set_urls":[{"name":"east-0","url":"https://east-0.invalid"}]}`})
 	checker.call("changeCluster", http.StatusBadRequest, apiCall{body: `{"drain":["unknown"]}`})
 	checker.call("changeCluster", http.StatusConflict, apiCall{body: `{"is_demotion_paused":true,"apply":true,"epoch":999}`})
 
