@@ -23,9 +23,6 @@ const (
 	maxFlagBatch = 4096
 )
 
-// errEnoughFound stops a comparison that has found as much work as one round takes.
-var errEnoughFound = errors.New("enough missing records were found")
-
 // comparison finds the videos of a peer's inventory that this node lacks.
 type comparison struct {
 	group     uint32
@@ -35,32 +32,65 @@ type comparison struct {
 	isMissing func(entry blobstore.Entry) bool
 }
 
+// newRecordComparison returns the comparison, without its node, for the replicas or the fragments of
+// ownSlot. A video needs fragments if a peer has its commit marker.
+func newRecordComparison(group uint32, kind blobstore.Kind, ownSlot int) comparison {
+	isMissing := func(entry blobstore.Entry) bool { return isRecordMissing(entry, kind, ownSlot) }
+	if kind == blobstore.KindReplica {
+		return comparison{group: group, inventory: wire.InventoryHot, own: wire.InventoryHot, isMissing: isMissing}
+	}
+	return comparison{group: group, inventory: wire.InventoryMarks, own: wire.InventoryFragments, isMissing: isMissing}
+}
+
+func isRecordMissing(entry blobstore.Entry, kind blobstore.Kind, ownSlot int) bool {
+	if kind == blobstore.KindReplica {
+		return !entry.HasReplica && !entry.IsCommitted
+	}
+	return !clustermap.SlotSet(entry.Fragments).Has(ownSlot)
+}
+
 // compareInventories lists only the buckets whose digests differ, and passes the missing videos to found.
 // It returns the digest of the peer's inventory as compared, which may differ from an earlier summary.
 func (repairer *Repairer) compareInventories(ctx context.Context, view peer.View, comparison comparison, found func(ids []videoid.ID) error) (compared wire.Digest, err error) {
-	options := peer.Options{Class: rpc.ClassBulk, Timeout: listTimeout}
-	response, err := peer.Call(ctx, view, comparison.node, wire.DigestBuckets, &wire.DigestBucketsRequest{Group: comparison.group, Inventory: comparison.inventory}, options)
+	digests, err := fetchBucketDigests(ctx, view, comparison)
 	if err != nil {
 		return wire.Digest{}, err
 	}
-	if len(response.Digests) != videoid.BucketCount {
-		return wire.Digest{}, fmt.Errorf("compare inventories: bucketCount=%d expectedBucketCount=%d", len(response.Digests), videoid.BucketCount)
-	}
 	var buckets uint64
-	for bucket, ownDigest := range repairer.Local.DigestBuckets(comparison.group, comparison.own) {
-		if digest := response.Digests[bucket]; needsComparison(ownDigest, digest) {
-			buckets |= 1 << bucket
+	for index, ownDigest := range repairer.Local.DigestBuckets(comparison.group, comparison.own) {
+		if digest := digests[index]; needsComparison(ownDigest, digest) {
+			buckets |= 1 << index
 		} else {
 			compared.Count, compared.Sum = compared.Count+digest.Count, compared.Sum+digest.Sum
 		}
 	}
+	listed, err := repairer.listMissing(ctx, view, comparison, buckets, found)
+	return wire.Digest{Count: compared.Count + listed.Count, Sum: compared.Sum + listed.Sum}, err
+}
+
+func fetchBucketDigests(ctx context.Context, view peer.View, comparison comparison) ([]wire.Digest, error) {
+	request := &wire.DigestBucketsRequest{Group: comparison.group, Inventory: comparison.inventory}
+	response, err := peer.Call(ctx, view, comparison.node, wire.DigestBuckets, request, peer.Options{Class: rpc.ClassBulk, Timeout: listTimeout})
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Digests) != videoid.BucketCount {
+		return nil, fmt.Errorf("compare inventories: bucketCount=%d expectedBucketCount=%d", len(response.Digests), videoid.BucketCount)
+	}
+	return response.Digests, nil
+}
+
+// listMissing lists the peer's buckets whose bits are set, and passes the missing videos to found. It
+// returns the digest of all listed videos.
+func (repairer *Repairer) listMissing(ctx context.Context, view peer.View, comparison comparison, buckets uint64, found func(ids []videoid.ID) error) (listed wire.Digest, err error) {
 	for buckets != 0 {
-		list, err := peer.Call(ctx, view, comparison.node, wire.ListRecords, &wire.ListRecordsRequest{Group: comparison.group, Inventory: comparison.inventory, Buckets: buckets}, options)
+		request := &wire.ListRecordsRequest{Group: comparison.group, Inventory: comparison.inventory, Buckets: buckets}
+		list, err := peer.Call(ctx, view, comparison.node, wire.ListRecords, request, peer.Options{Class: rpc.ClassBulk, Timeout: listTimeout})
 		if err != nil {
 			return wire.Digest{}, err
 		}
 		for _, id := range list.IDs {
-			compared.Count, compared.Sum = compared.Count+1, compared.Sum+id.GetHash()
+			listed.Count, listed.Sum = listed.Count+1, listed.Sum+id.GetHash()
 		}
 		missingIDs := slices.DeleteFunc(list.IDs, func(id videoid.ID) bool {
 			entry, lookupErr := repairer.Local.Blobs.GetEntry(id)
@@ -77,7 +107,7 @@ func (repairer *Repairer) compareInventories(ctx context.Context, view peer.View
 		}
 		buckets &= list.RemainingBuckets
 	}
-	return compared, nil
+	return listed, nil
 }
 
 func needsComparison(own, other wire.Digest) bool { return other.Count > 0 && other != own }

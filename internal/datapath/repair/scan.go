@@ -1,176 +1,191 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"math/rand/v2"
 	"slices"
-	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxRoundTasks bounds a round to seconds, so that newer and worse damage is not queued behind it.
-const maxRoundTasks = 16384
-
-// taskSet collects the tasks of one round.
-type taskSet struct {
-	mutex sync.Mutex
-	tasks map[videoid.ID]task
-}
-
-func (set *taskSet) add(found task) error {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if _, isKnown := set.tasks[found.id]; !isKnown {
-		set.tasks[found.id] = found
-	}
-	if len(set.tasks) >= maxRoundTasks {
-		return errEnoughFound
-	}
-	return nil
-}
-
-func (set *taskSet) isFull() bool {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	return len(set.tasks) >= maxRoundTasks
-}
-
-// findTasks compares the groups, those with the fewest responsive holders first.
-func (repairer *Repairer) findTasks(ctx context.Context, current *summaryRound) []task {
-	view, set := current.view, &taskSet{tasks: map[videoid.ID]task{}}
-	groups := slices.DeleteFunc(slices.Clone(current.groups), func(group uint32) bool {
-		return !view.HoldsSlotIn(group, view.GetAllSlots()) || !repairer.Local.Groups.IsReady(group)
-	})
-	holderCounts := map[uint32]int{}
-	for _, group := range groups {
-		holderCounts[group] = view.GetResponsiveSlots(group, view.GetAllSlots()).Count()
-	}
-	slices.SortStableFunc(groups, func(left, right uint32) int { return cmp.Compare(holderCounts[left], holderCounts[right]) })
-	isFilled := make([]bool, len(groups))
-	forEach(ctx, groups, maxConcurrentGroups, func(index int, group uint32) {
-		if set.isFull() {
-			return
-		}
-		foundCount, err := repairer.findGroupTasks(ctx, current, group, set)
-		isFilled[index] = err == nil && foundCount == 0
-	})
-	var ends []placement.MoveEnd
-	for index, group := range groups {
-		if slot, _ := view.FindSlot(group, view.Self); isFilled[index] && view.Groups[group].Slots[slot].Previous != clustermap.NoNode {
-			ends = append(ends, placement.MoveEnd{Group: group, Slot: slot, Version: view.Groups[group].Version})
+// runScan replaces the backlog after each summary round. It runs beside the backfill, so that a new
+// loss is ranked and counted while an earlier one is being repaired.
+func (repairer *Repairer) runScan(ctx context.Context) {
+	for repairer.scanTrigger.Wait(ctx, time.Hour) {
+		if round := repairer.latestRound.Load(); round != nil {
+			repairer.scanGroups(ctx, round)
+			repairer.backfillTrigger.Fire()
 		}
 	}
-	repairer.reportEnds(&repairer.filledEnds, ends)
-	return slices.Collect(maps.Values(set.tasks))
 }
 
-// groupScan finds the tasks of one group. A failed comparison does not stop the others.
-type groupScan struct {
-	repairer *Repairer
-	survey   *summaryRound
-	group    uint32
-	tasks    *taskSet
-
-	foundCount int
-	err        error // Joins the errors of all comparisons.
-}
-
-// findGroupTasks pulls a group's committed marks, which decide whether a video needs replicas or
-// fragments, and then looks for those.
-func (repairer *Repairer) findGroupTasks(ctx context.Context, current *summaryRound, group uint32, set *taskSet) (foundCount int, err error) {
-	view, scan := current.view, &groupScan{repairer: repairer, survey: current, group: group, tasks: set}
-	slot, _ := view.FindSlot(group, view.Self)
-	if view.GetCandidateSlots().Has(slot) {
-		scan.pullMarks(ctx)
-	}
-	if view.GetPrimarySlots().Has(slot) {
-		scan.findMissingReplicas(ctx)
-	}
-	if current.isHandoffExpected(group, slot) {
-		return scan.foundCount, errors.Join(scan.err, wire.ErrNotReady)
-	}
-	if len(current.answers[group]) == 0 {
-		return 0, wire.ErrFailed
-	}
-	scan.findMissingFragments(ctx, slot)
-	return scan.foundCount, scan.err
-}
-
-func (scan *groupScan) pullMarks(ctx context.Context) {
-	isMissing := func(entry blobstore.Entry) bool { return !entry.IsCommitted }
-	template := comparison{inventory: wire.InventoryMarks, own: wire.InventoryMarks, isMissing: isMissing}
-	scan.compareWithPeers(ctx, template, scan.repairer.Local.GetDigest(scan.group, blobstore.KindMark), func(_ clustermap.NodeIndex, ids []videoid.ID) error {
-		return errors.Join(scan.repairer.Local.PutMarks(ids)...)
-	})
-}
-
-func (scan *groupScan) findMissingReplicas(ctx context.Context) {
-	isMissing := func(entry blobstore.Entry) bool { return !entry.HasReplica && !entry.IsCommitted }
-	template := comparison{inventory: wire.InventoryHot, own: wire.InventoryHot, isMissing: isMissing}
-	scan.compareWithPeers(ctx, template, scan.repairer.Local.Summarize(scan.group, scan.survey.takenAt).Hot, func(source clustermap.NodeIndex, ids []videoid.ID) error {
-		ids = slices.DeleteFunc(ids, func(id videoid.ID) bool { return localstore.IsInFlight(id, scan.survey.takenAt) })
-		return scan.addTasks(task{isReplica: true, source: source}, ids)
-	})
-}
-
-// findMissingFragments looks for the videos that a peer has a mark of, and slot has no fragment of.
-func (scan *groupScan) findMissingFragments(ctx context.Context, slot int) {
-	isMissing := func(entry blobstore.Entry) bool { return !clustermap.SlotSet(entry.Fragments).Has(slot) }
-	template := comparison{inventory: wire.InventoryMarks, own: wire.InventoryFragments, isMissing: isMissing}
-	scan.compareWithPeers(ctx, template, scan.repairer.Local.GetDigest(scan.group, blobstore.KindFragment), func(source clustermap.NodeIndex, ids []videoid.ID) error {
-		return scan.addTasks(task{source: source}, ids)
-	})
-}
-
-// compareWithPeers runs template, of marks or of hot replicas, once for each distinct inventory in
-// the survey that is neither empty nor equal to ownDigest.
-func (scan *groupScan) compareWithPeers(ctx context.Context, template comparison, ownDigest wire.Digest, onMissing func(source clustermap.NodeIndex, ids []videoid.ID) error) {
-	seenDigests := []wire.Digest{ownDigest, {}}
-	for _, answer := range scan.survey.answers[scan.group] {
-		digest := answer.summary.Marks
-		if template.inventory == wire.InventoryHot {
-			digest = answer.summary.Hot
+func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound) {
+	view := round.view
+	var scans []*groupScan
+	var workers errgroup.Group
+	workers.SetLimit(maxConcurrentGroups)
+	for _, group := range round.groups {
+		if slot, isHolder := view.FindSlot(group, view.Self); isHolder && repairer.Local.Groups.IsReady(group) {
+			scan := &groupScan{repairer: repairer, round: round, group: group, slot: slot}
+			scans = append(scans, scan)
+			workers.Go(func() error { scan.err = scan.run(ctx); return nil })
 		}
-		if slices.Contains(seenDigests, digest) || errors.Is(scan.err, errEnoughFound) {
+	}
+	_ = workers.Wait() // Each outcome is in its scan.
+	var buckets []*bucket
+	var moveEnds []placement.MoveEnd
+	for _, scan := range scans {
+		buckets = append(buckets, scan.buckets...)
+		if group := view.Groups[scan.group]; scan.err == nil && group.Slots[scan.slot].Previous != clustermap.NoNode {
+			moveEnds = append(moveEnds, placement.MoveEnd{Group: scan.group, Slot: scan.slot, Version: group.Version})
+		}
+	}
+	assessBuckets(ctx, view, buckets)
+	repairer.backlog.replace(buckets, moveEnds, time.Now())
+}
+
+// assessBuckets sets each bucket's redundancy. A round asks few of a group's holders, so the groups
+// that are known to lack records need the summaries of all.
+func assessBuckets(ctx context.Context, view peer.View, buckets []*bucket) {
+	summariesByGroup, groupsByNode := map[uint32]map[int]wire.Summary{}, map[clustermap.NodeIndex][]uint32{}
+	for _, found := range buckets {
+		if found.missingCount > 0 && summariesByGroup[found.group] == nil {
+			summariesByGroup[found.group] = map[int]wire.Summary{}
+			for slot := range view.GetResponsiveSlots(found.group, view.GetAllSlots()).All() {
+				node := view.GetNode(found.group, slot)
+				groupsByNode[node] = append(groupsByNode[node], found.group)
+			}
+		}
+	}
+	for node, summaries := range peer.Summarize(ctx, view, groupsByNode, time.Now(), peer.Options{Timeout: callTimeout}) {
+		for index, group := range groupsByNode[node] {
+			slot, _ := view.FindSlot(group, node)
+			summariesByGroup[group][slot] = summaries[index]
+		}
+	}
+	for index, found := range buckets {
+		if index > 0 && found.group == buckets[index-1].group && found.kind == buckets[index-1].kind {
+			found.redundancy = buckets[index-1].redundancy
 			continue
 		}
-		seenDigests = append(seenDigests, digest)
-		template.group, template.node = scan.group, answer.node
-		_, err := scan.repairer.compareInventories(ctx, scan.survey.view, template, func(ids []videoid.ID) error { return onMissing(answer.node, ids) })
-		scan.err = errors.Join(scan.err, err)
+		ownSlot, _ := view.FindSlot(found.group, view.Self)
+		found.redundancy = assessRedundancy(view.Map, found.kind, ownSlot, summariesByGroup[found.group])
 	}
 }
 
-// addTasks adds a copy of template for each of ids, until the round is full.
-func (scan *groupScan) addTasks(template task, ids []videoid.ID) error {
-	for _, id := range ids {
-		template.id = id
-		scan.foundCount++
-		if err := scan.tasks.add(template); err != nil {
+// groupScan finds the buckets of one group in which the holder of slot may lack records.
+type groupScan struct {
+	repairer *Repairer
+	round    *summaryRound
+	group    uint32
+	slot     int
+
+	buckets []*bucket
+	err     error // Unless it is nil, buckets may be incomplete.
+}
+
+// run first pulls the commit markers, which decide whether a video needs replicas or fragments. A
+// failed comparison does not stop the others.
+func (scan *groupScan) run(ctx context.Context) (err error) {
+	view, local := scan.round.view, scan.repairer.Local
+	if view.GetCandidateSlots().Has(scan.slot) {
+		err = scan.pullCommitMarkers(ctx)
+	}
+	if view.GetPrimarySlots().Has(scan.slot) {
+		err = errors.Join(err, scan.findBuckets(ctx, blobstore.KindReplica, local.Summarize(scan.group, scan.round.takenAt).Hot))
+	}
+	switch answers := scan.round.answers[scan.group]; {
+	case len(answers) == 0:
+		return wire.ErrFailed
+	case isHandoffExpected(view, view.Groups[scan.group].Slots[scan.slot].Previous, answers):
+		return wire.ErrNotReady
+	}
+	return errors.Join(err, scan.findBuckets(ctx, blobstore.KindFragment, local.GetDigest(scan.group, blobstore.KindFragment)))
+}
+
+func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {
+	repairer := scan.repairer
+	markers := comparison{
+		group: scan.group, inventory: wire.InventoryMarks, own: wire.InventoryMarks,
+		isMissing: func(entry blobstore.Entry) bool { return !entry.IsCommitted },
+	}
+	for _, nodes := range groupByDigest(scan.round.answers[scan.group], wire.InventoryMarks, repairer.Local.GetDigest(scan.group, blobstore.KindMark)) {
+		err = errors.Join(err, repairer.breakers.callAny(nodes, func(node clustermap.NodeIndex) error {
+			markers.node = node
+			_, err := repairer.compareInventories(ctx, scan.round.view, markers, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutMarks(ids)...) })
 			return err
+		}))
+	}
+	return err
+}
+
+// findBuckets compares bucket digests with each version of the peers' inventory, and lists no IDs.
+func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, ownDigest wire.Digest) (err error) {
+	repairer, order := scan.repairer, rand.Uint64()
+	records := newRecordComparison(scan.group, kind, scan.slot)
+	nodeLists := groupByDigest(scan.round.answers[scan.group], records.inventory, ownDigest)
+	if len(nodeLists) == 0 {
+		return nil
+	}
+	ownDigests := repairer.Local.DigestBuckets(scan.group, records.own)
+	var buckets [videoid.BucketCount]*bucket
+	for _, nodes := range nodeLists {
+		var digests []wire.Digest
+		err = errors.Join(err, repairer.breakers.callAny(nodes, func(node clustermap.NodeIndex) (err error) {
+			records.node = node
+			digests, err = fetchBucketDigests(ctx, scan.round.view, records)
+			return err
+		}))
+		version := &source{group: scan.group, kind: kind, nodes: nodes}
+		for index, digest := range digests {
+			if !needsComparison(ownDigests[index], digest) {
+				continue
+			}
+			if buckets[index] == nil {
+				buckets[index] = &bucket{bucketKey: bucketKey{group: scan.group, kind: kind, index: index}, order: order, ownCount: int(ownDigests[index].Count)}
+				scan.buckets = append(scan.buckets, buckets[index])
+			}
+			found := buckets[index]
+			found.sources, found.listedCount = append(found.sources, version), found.listedCount+int(digest.Count)
+			found.missingCount = max(found.missingCount, int(digest.Count)-found.ownCount)
 		}
 	}
-	return nil
+	return err
+}
+
+// groupByDigest returns the nodes of each distinct digest of an inventory, of commit markers or of hot
+// replicas, that is neither empty nor equal to ownDigest. It keeps the order of answers.
+func groupByDigest(answers []answer, inventory wire.Inventory, ownDigest wire.Digest) (nodeLists [][]clustermap.NodeIndex) {
+	var digests []wire.Digest
+	for _, answer := range answers {
+		digest := answer.summary.Marks
+		if inventory == wire.InventoryHot {
+			digest = answer.summary.Hot
+		}
+		if index := slices.Index(digests, digest); index >= 0 {
+			nodeLists[index] = append(nodeLists[index], answer.node)
+		} else if needsComparison(ownDigest, digest) {
+			digests, nodeLists = append(digests, digest), append(nodeLists, []clustermap.NodeIndex{answer.node})
+		}
+	}
+	return nodeLists
 }
 
 // isHandoffExpected reports whether a live previous holder of the slot has fragments to hand over,
 // which is far cheaper than rebuilding them. Waiting for the end of the move instead could deadlock:
 // that holder keeps its replicas, and so the move open, until the stripe is durable.
-func (current *summaryRound) isHandoffExpected(group uint32, slot int) bool {
-	view := current.view
-	previous := view.Groups[group].Slots[slot].Previous
+func isHandoffExpected(view peer.View, previous clustermap.NodeIndex, answers []answer) bool {
 	if previous == clustermap.NoNode || !view.IsResponsive(previous) || view.Nodes[previous].State == clustermap.StateDown {
 		return false
 	}
-	return !slices.ContainsFunc(current.answers[group], func(answer answer) bool {
-		return answer.node == previous && answer.summary.Fragments.Count == 0
-	})
+	return !slices.ContainsFunc(answers, func(answer answer) bool { return answer.node == previous && answer.summary.Fragments.Count == 0 })
 }

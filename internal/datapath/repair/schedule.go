@@ -30,7 +30,7 @@ func (repairer *Repairer) runSync(ctx context.Context) {
 	backoff, isRequested := minRoundGap, true
 	for ctx.Err() == nil {
 		unreadyCount := repairer.syncTombstones(ctx)
-		repairer.backfillTrigger.Fire()
+		repairer.scanTrigger.Fire()
 		repairer.handoffTrigger.Fire()
 		if unreadyCount > 0 {
 			wait.Sleep(ctx, backoff)

@@ -33,7 +33,7 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 	credit, tickedAt, savedAt := 0.0, time.Now(), time.Now()
 	wait.RunPeriodically(ctx, min(max(repairer.ScrubInterval/32, 10*time.Millisecond), 10*time.Second), func() {
 		usage := store.GetUsage()
-		// At least the number of videos here. A mark without a fragment awaits repair, and is rare.
+		// At least the number of videos here. A commit marker without a fragment awaits repair, and is rare.
 		recordCount := float64(usage.ReplicaCount + usage.FragmentCount + usage.TombstoneCount)
 		credit = min(credit+recordCount*float64(time.Since(tickedAt))/(scrubCycleShare*float64(repairer.ScrubInterval)), recordCount)
 		tickedAt = time.Now()

@@ -77,7 +77,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	for index, task := range tasks {
 		encode := func() error {
 			var err error
-			stripes[index], err = replicator.encodeVideo(ctx, task)
+			stripes[index], err = replicator.EncodeVideo(ctx, task)
 			encodings[index].Status = wire.GetStatus(err)
 			return nil
 		}
@@ -116,7 +116,8 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	return encodings
 }
 
-func (replicator *Replicator) encodeVideo(ctx context.Context, task EncodeTask) (*erasure.Stripe, error) {
+// EncodeVideo computes the fragments of a task from verified bytes of any source.
+func (replicator *Replicator) EncodeVideo(ctx context.Context, task EncodeTask) (*erasure.Stripe, error) {
 	var stripe *erasure.Stripe
 	for chunkRange := range wire.SplitVideo(task.ID) {
 		span, err := replicator.Reader.FetchInBackground(ctx, chunkRange, clustermap.NoNode)

@@ -61,13 +61,13 @@ func listGuards() []guard {
 			"TestReleaseWithOldEvidenceDropsNothing",
 		},
 		{
-			"a handoff drops a fragment only after its acknowledgement", "internal/datapath/repair/handoff.go",
-			"stored[index]|censuses[index].Fragments != 0", "index < len(stored)",
+			"a handoff drops a fragment only after its acknowledgement", "internal/datapath/repair/handoff_rules.go",
+			"isAcknowledged || target.Fragments != 0", "true",
 			"TestFragmentStaysUntilNewHolderAcknowledges",
 		},
 		{
-			"a handoff waits while the new holder has another slot's fragment", "internal/datapath/repair/handoff.go",
-			"censuses[index].StrayFragments != 0", "false",
+			"a handoff waits while the new holder has another slot's fragment", "internal/datapath/repair/handoff_rules.go",
+			"target.StrayFragments == 0", "true",
 			"TestHandoffWaitsWhileNewHolderHasAnotherFragment",
 		},
 		{
@@ -86,8 +86,8 @@ func listGuards() []guard {
 			"TestHandoffWithOldAcknowledgementDropsNothing",
 		},
 		{
-			"a handoff drops a replica only when the primaries are durable", "internal/datapath/repair/handoff.go",
-			"view.AreReplicasDurable(group, stored[index]) && ", "",
+			"a handoff drops a replica only when the primaries are durable", "internal/datapath/repair/handoff_rules.go",
+			"clusterMap.AreReplicasDurable(group, stored) && ", "",
 			"TestThirdReplicasStayUntilPrimariesAreDurable",
 		},
 		{

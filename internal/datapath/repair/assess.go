@@ -1,0 +1,148 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// redundancy describes a group's replicas or fragments by the counts in its holders' summaries.
+type redundancy struct {
+	// minMargin is the margin of a video that every incomplete holder lacks.
+	minMargin    int
+	videoCount   int
+	missingCount int // Over all slots that should hold the videos.
+	answered     clustermap.SlotSet
+}
+
+// assessRedundancy evaluates the summaries of one group's holders, by slot. The holder of ownSlot
+// counts as incomplete, because only the videos that it lacks are of interest.
+func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot int, summaries map[int]wire.Summary) (result redundancy) {
+	recordCounts := map[int]int{}
+	for slot, summary := range summaries {
+		recordCount, videoCount := summary.Fragments.Count, summary.Marks.Count
+		if kind == blobstore.KindReplica {
+			recordCount, videoCount = summary.Hot.Count, summary.Hot.Count
+		}
+		recordCounts[slot] = int(recordCount)
+		result.videoCount, result.answered = max(result.videoCount, int(videoCount)), result.answered.With(slot)
+	}
+	result.minMargin = -clusterMap.GetDataFragmentCount()
+	if kind == blobstore.KindReplica {
+		result.minMargin = -1
+	}
+	for slot := range getTargetSlots(clusterMap, kind).All() {
+		if recordCounts[slot] < result.videoCount {
+			result.missingCount += result.videoCount - recordCounts[slot]
+		} else if slot != ownSlot {
+			result.minMargin++
+		}
+	}
+	return result
+}
+
+// getTargetSlots returns the slots that should hold a hot video's replicas, or a committed video's fragments.
+func getTargetSlots(clusterMap *clustermap.Map, kind blobstore.Kind) clustermap.SlotSet {
+	if kind == blobstore.KindReplica {
+		return clusterMap.GetPrimarySlots()
+	}
+	return clusterMap.GetAllSlots()
+}
+
+// supersedes reports whether what was found out under previous is outdated: a holder has returned, so
+// failed repairs may succeed, or records have been lost, so margins are lower. A loss of less than one
+// bucket's records may be only writes in flight, and the node that lost them repairs them soon.
+func (current redundancy) supersedes(previous redundancy) bool {
+	return current.answered&^previous.answered != 0 || current.missingCount > previous.missingCount+current.videoCount/videoid.BucketCount
+}
+
+// task is a record that this node lacks.
+type task struct {
+	id     videoid.ID
+	kind   blobstore.Kind
+	source clustermap.NodeIndex // The node that listed the video.
+
+	// The fields below are set by assessTask.
+
+	// slots are those to write: this node's, and for a fragment every other one of the region that
+	// lacks its own, because one rebuild yields them all.
+	slots  clustermap.SlotSet
+	margin int
+	// rank is this node's position among the holders of slots, in an order that the ID rotates. Each
+	// holder starts with its lowest ranks, so they share the rebuilds, and none waits for another.
+	rank  int
+	state taskState
+}
+
+type taskState int
+
+const (
+	taskPending    taskState = iota
+	taskDone                 // This node has the record, or no longer needs it.
+	taskFailed               // The record cannot be repaired at present.
+	taskSuperseded           // A peer has a tombstone or a commit marker that this node has yet to pull.
+)
+
+// assessTask completes a task of the holder of ownSlot from an inspection of the video's holders.
+// responsive are the slots whose holders could serve a rebuild, whether or not they were inspected.
+func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsive clustermap.SlotSet, census peer.Census) task {
+	assessed.slots = clustermap.SlotSet(0).With(ownSlot)
+	if census.IsDeleted || assessed.kind == blobstore.KindReplica && census.Marks != 0 {
+		assessed.state = taskSuperseded
+		return assessed
+	}
+	if assessed.kind == blobstore.KindReplica {
+		assessed.margin = census.Replicas.Count() - 1
+		return assessed
+	}
+	assessed.margin = census.Fragments.Count() - clusterMap.GetDataFragmentCount()
+	// An inspection leaves out the previous holders of moving slots, which may have records too.
+	var moving clustermap.SlotSet
+	for slot, holders := range clusterMap.Groups[assessed.id.GetGroup()].Slots {
+		if holders.Previous != clustermap.NoNode {
+			moving = moving.With(slot)
+		}
+	}
+	if uninspected := responsive &^ census.Answered; census.Replicas == 0 && moving == 0 && assessed.margin+uninspected.Count() < 0 {
+		assessed.state = taskFailed
+		return assessed
+	}
+	// The holder of a moving slot decides for itself between the handoff and a rebuild.
+	assessed.slots |= census.Answered & clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) &^ census.Fragments &^ moving
+	lacking := slices.Collect(assessed.slots.All())
+	assessed.rank = (slices.Index(lacking, ownSlot) + int(assessed.id.GetHash()%uint64(len(lacking)))) % len(lacking)
+	return assessed
+}
+
+// compareTasks orders the least redundant videos first, and of equal margins the replicas.
+func compareTasks(left, right task) int {
+	return cmp.Or(cmp.Compare(left.margin, right.margin), cmp.Compare(left.kind, right.kind), cmp.Compare(left.rank, right.rank))
+}
+
+// addOutcomes adds the tasks that are not done to the outcomes of their buckets.
+func addOutcomes(outcomes map[bucketKey]outcome, tasks []task) {
+	for _, item := range tasks {
+		key := getBucketKey(item.id, item.kind)
+		result := outcomes[key]
+		switch item.state {
+		case taskDone:
+			continue
+		case taskSuperseded:
+			result.hasFailed = true
+		case taskFailed:
+			result.hasFailed = true
+			result.missingCount++
+		case taskPending:
+			if !result.hasDeferred || item.margin < result.deferredMargin {
+				result.hasDeferred, result.deferredMargin = true, item.margin
+			}
+			result.missingCount++
+		}
+		outcomes[key] = result
+	}
+}

@@ -1,0 +1,157 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const maxConcurrentInspections = 4
+
+// runBackfill repairs the backlog one page at a time. Only that page's IDs are in memory.
+func (repairer *Repairer) runBackfill(ctx context.Context) {
+	for repairer.backfillTrigger.Wait(ctx, time.Hour) {
+		hasRepaired := false
+		for ctx.Err() == nil {
+			repairer.reportEnds(&repairer.filledEnds, repairer.backlog.listFilledEnds())
+			current := repairer.backlog.takePage(time.Now())
+			if len(current.buckets) == 0 {
+				break
+			}
+			hasRepaired = repairer.repairPage(ctx, current) || hasRepaired
+		}
+		if hasRepaired {
+			repairer.RequestSync() // For the writes that this node has missed meanwhile.
+		}
+	}
+}
+
+// repairPage reports whether it completed any task.
+func (repairer *Repairer) repairPage(ctx context.Context, current page) (hasRepaired bool) {
+	view := repairer.Network.GetView()
+	tasks, outcomes := repairer.listTasks(ctx, view, current)
+	repairer.inspectTasks(ctx, view, tasks)
+	// Nodes that lack the same videos take them in different orders, and skip what the others have written.
+	rand.Shuffle(len(tasks), func(left, right int) { tasks[left], tasks[right] = tasks[right], tasks[left] })
+	slices.SortStableFunc(tasks, compareTasks)
+	repairer.executeTasks(ctx, view, current, tasks)
+	addOutcomes(outcomes, tasks)
+	getOwnCount := repairer.newOwnCounter()
+	for key, result := range outcomes {
+		result.ownCount = getOwnCount(key)
+		outcomes[key] = result
+	}
+	repairer.backlog.finishPage(current, outcomes, time.Now())
+	return slices.ContainsFunc(tasks, func(item task) bool { return item.state == taskDone })
+}
+
+// newOwnCounter returns a function that counts this node's records in a bucket, and reads the digests
+// of each group once.
+func (repairer *Repairer) newOwnCounter() func(bucketKey) int {
+	digests := map[bucketKey][]wire.Digest{}
+	return func(key bucketKey) int {
+		groupKey := bucketKey{group: key.group, kind: key.kind}
+		if digests[groupKey] == nil {
+			digests[groupKey] = repairer.Local.DigestBuckets(key.group, newRecordComparison(key.group, key.kind, noSlot).own)
+		}
+		return int(digests[groupKey][key.index].Count)
+	}
+}
+
+// listTasks returns the records that this node lacks in a page, and an outcome for each bucket that
+// could not be listed completely.
+func (repairer *Repairer) listTasks(ctx context.Context, view peer.View, current page) (tasks []task, outcomes map[bucketKey]outcome) {
+	bucketsBySource := map[*source]uint64{}
+	for _, listed := range current.buckets {
+		for _, version := range listed.sources {
+			bucketsBySource[version] |= 1 << listed.index
+		}
+	}
+	var mutex sync.Mutex // Guards the results, and isListed.
+	outcomes, isListed := map[bucketKey]outcome{}, map[blobstore.Key]bool{}
+	addTasks := func(template task, ids []videoid.ID) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, template.id = range ids {
+			isInFlight := template.kind == blobstore.KindReplica && localstore.IsInFlight(template.id, time.Now())
+			if key := (blobstore.Key{ID: template.id, Kind: template.kind}); !isListed[key] && !isInFlight {
+				tasks, isListed[key] = append(tasks, template), true
+			}
+		}
+	}
+	var listings errgroup.Group
+	listings.SetLimit(maxConcurrentGroups)
+	for version, buckets := range bucketsBySource {
+		// The slot may have moved since the scan.
+		if !view.HoldsSlotIn(version.group, getTargetSlots(view.Map, version.kind)) {
+			continue
+		}
+		ownSlot, _ := view.FindSlot(version.group, view.Self)
+		records := newRecordComparison(version.group, version.kind, ownSlot)
+		listings.Go(func() error {
+			err := repairer.breakers.callAny(version.nodes, func(node clustermap.NodeIndex) error {
+				records.node = node
+				_, err := repairer.listMissing(ctx, view, records, buckets, func(ids []videoid.ID) error {
+					addTasks(task{kind: version.kind, source: node}, ids)
+					return nil
+				})
+				return err
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index := range videoid.BucketCount {
+				if err != nil && buckets&(1<<index) != 0 {
+					outcomes[bucketKey{group: version.group, kind: version.kind, index: index}] = outcome{hasFailed: true, isUnlisted: true}
+				}
+			}
+			return nil
+		})
+	}
+	_ = listings.Wait() // Each failure is in outcomes.
+	return tasks, outcomes
+}
+
+// inspectTasks asks the videos' holders what they have, and assesses each task.
+func (repairer *Repairer) inspectTasks(ctx context.Context, view peer.View, tasks []task) {
+	options := replicate.GetBulkOptions()
+	options.Timeout = callTimeout
+	var inspections errgroup.Group
+	inspections.SetLimit(maxConcurrentInspections)
+	for batch := range slices.Chunk(tasks, replicate.MaxBatchCount) {
+		inspections.Go(func() error {
+			ids, asked := make([]videoid.ID, len(batch)), make([]clustermap.SlotSet, len(batch))
+			for index, item := range batch {
+				slots := view.GetAllSlots()
+				if item.kind == blobstore.KindReplica {
+					slots = view.GetCandidateSlots()
+				}
+				ids[index], asked[index] = item.id, repairer.breakers.selectSlots(view, item.id.GetGroup(), slots)
+			}
+			startedAt := time.Now()
+			censuses := peer.Survey(ctx, view, ids, func(index int) clustermap.SlotSet { return asked[index] }, false, options)
+			duration := time.Since(startedAt)
+			for index, census := range censuses {
+				group := ids[index].GetGroup()
+				if !census.IsDeleted && repairer.Local.CheckVersion(ids[index], view.Epoch) == nil {
+					repairer.breakers.recordFailures(view, group, asked[index]&^census.Answered, duration)
+				}
+				ownSlot, _ := view.FindSlot(group, view.Self)
+				batch[index] = assessTask(view.Map, batch[index], ownSlot, view.GetResponsiveSlots(group, view.GetAllSlots()), census)
+			}
+			return nil
+		})
+	}
+	_ = inspections.Wait() // Each outcome is in tasks.
+}

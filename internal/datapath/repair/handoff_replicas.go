@@ -1,0 +1,73 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// moveReplicas drops this node's replicas of over-replicated hot videos. Only a node that is not an
+// acting primary drops, and only the primaries' acknowledgements count, so no replica that justifies a
+// drop is itself dropped by this rule. Demotion releases the replicas of committed videos instead.
+func (handoff *handoff) moveReplicas(ctx context.Context) {
+	view, group := handoff.view, handoff.group
+	primaries := handoff.breakers.selectSlots(view, group, view.GetPrimarySlots())
+	localPrimaries := view.GetResponsiveSlots(group, view.GetPrimarySlots()&view.GetRegionSlots(view.Region))
+	if view.IsActingPrimary(group) || !canDropReplica(view.Map, group, primaries, localPrimaries) {
+		return
+	}
+	var ids []videoid.ID
+	handoff.Local.VisitReplicas(group, func(replica localstore.Replica) {
+		if !replica.IsCommitted && !localstore.IsInFlight(replica.ID, time.Now()) {
+			ids = append(ids, replica.ID)
+		}
+	})
+	for len(ids) > 0 && ctx.Err() == nil {
+		var batch []videoid.ID
+		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
+		lease := handoff.Local.IssueLease()
+		var keys []blobstore.Key
+		var movedBytes int64
+		for index, stored := range handoff.restoreOnPrimaries(ctx, primaries, batch) {
+			if canDropReplica(view.Map, group, stored, localPrimaries) {
+				keys, movedBytes = append(keys, localstore.GetReplicaKey(batch[index])), movedBytes+batch[index].GetSizeBytes()
+			}
+		}
+		handoff.dropRecords(lease, keys)
+		handoff.waitForRateLimit(ctx, movedBytes)
+		if !canDropReplica(view.Map, group, primaries&^handoff.failedSlots, localPrimaries) {
+			return
+		}
+	}
+}
+
+// restoreOnPrimaries returns the primaries that acknowledged a replica of each video. It stores the
+// commit markers and tombstones that they report instead.
+func (handoff *handoff) restoreOnPrimaries(ctx context.Context, primaries clustermap.SlotSet, ids []videoid.ID) []clustermap.SlotSet {
+	stored, failed, startedAt := make([]clustermap.SlotSet, len(ids)), primaries&^handoff.failedSlots, time.Now()
+	var committedIDs, deletedIDs []videoid.ID
+	for target, status := range peer.RestoreReplicas(ctx, handoff.view, failed, wire.RestoreRequest{IDs: ids, Source: handoff.view.Self}, replicate.GetBulkOptions()) {
+		switch status {
+		case wire.StatusOK:
+			stored[target.Index] = stored[target.Index].With(target.Slot)
+		case wire.StatusCommitted:
+			committedIDs = append(committedIDs, ids[target.Index])
+		case wire.StatusDeleted:
+			deletedIDs = append(deletedIDs, ids[target.Index])
+		default:
+			continue
+		}
+		failed = failed.Without(target.Slot)
+	}
+	handoff.recordFailures(failed, startedAt)
+	handoff.Local.PutMarks(committedIDs)
+	handoff.Local.PutTombstones(deletedIDs)
+	return stored
+}

@@ -1,0 +1,61 @@
+package repair
+
+import (
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+)
+
+// noSlot is the slot of a node that has none in a group.
+const noSlot = -1
+
+// misplacedRecords are the records that do not belong in a node's slot.
+type misplacedRecords struct {
+	fragments               []blobstore.Key
+	markerIDs, tombstoneIDs []videoid.ID
+	hasReplica              bool
+}
+
+// findMisplacedRecords sorts out the entries of the holder of ownSlot, which may be noSlot.
+func findMisplacedRecords(clusterMap *clustermap.Map, ownSlot int, entries []blobstore.Entry) (misplaced misplacedRecords) {
+	isCandidate := ownSlot != noSlot && clusterMap.GetCandidateSlots().Has(ownSlot)
+	for _, entry := range entries {
+		for fragment := range clustermap.SlotSet(entry.Fragments).All() {
+			if fragment != ownSlot {
+				misplaced.fragments = append(misplaced.fragments, localstore.GetFragmentKey(entry.ID, fragment))
+			}
+		}
+		switch {
+		case entry.IsDeleted && ownSlot == noSlot:
+			misplaced.tombstoneIDs = append(misplaced.tombstoneIDs, entry.ID)
+		case entry.HasReplica && !isCandidate:
+			// The commit marker stays with the replica, because localstore.Release requires it.
+			misplaced.hasReplica = true
+		case entry.IsCommitted && !isCandidate:
+			misplaced.markerIDs = append(misplaced.markerIDs, entry.ID)
+		}
+	}
+	return misplaced
+}
+
+// canDropReplica reports whether a node that is not a primary may drop its replica of a hot video.
+// stored are the primaries that have acknowledged theirs. They must be durable without this replica,
+// and include localPrimaries, the responsive ones of this region, so that its reads stay local.
+func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, localPrimaries clustermap.SlotSet) bool {
+	return clusterMap.AreReplicasDurable(group, stored) && localPrimaries&^stored == 0
+}
+
+// canDropFragment reports whether a node may drop a misplaced fragment. target is what the holder of
+// the fragment's slot reported before the transfer, and isAcknowledged whether it then stored it.
+//
+// The target must have the fragment. If it also has a misplaced fragment of the same video, that may
+// be the only copy, and this drop would leave two fragments on the target's machine alone. So the drop
+// waits for the target's own handoff, unless hasOwnFragment: then this node's machine has two fragments
+// too, and the drop only moves that risk. The exception also ends a cycle of nodes that each have the
+// next one's fragment, because each receives its own fragment before any of them drops.
+func canDropFragment(target peer.Census, isAcknowledged, hasOwnFragment bool) bool {
+	isOnTarget := isAcknowledged || target.Fragments != 0
+	return isOnTarget && (target.StrayFragments == 0 || hasOwnFragment)
+}
