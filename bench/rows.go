@@ -52,7 +52,7 @@ func listRows(coldVideoCount int) []row {
 	allSystems := []string{systemCoralreel, systemSendfile, systemNginx, systemSeaweedFS, systemMinIO}
 	hotShape := loadgen.LibraryShape{HotCount: 3000}
 	// The cache holds the hot set but little of the cold library, and hours of tiering take seconds.
-	tieringSettings := []string{"cache.memory_bytes=32MiB", "heat.half_life=5s"}
+	tieringSettings := []string{"cache.memory_bytes=32MiB", "heat.half_life=2s"}
 	getReadCost := func(_ string, summary loadgen.Summary) float64 { return summary.MicrosecondsPerRead }
 	return []row{
 		{

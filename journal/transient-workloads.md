@@ -30,3 +30,5 @@ these a check of the tool and not a comparison: in the failed window the generat
 
 A viral step without warm-up counted 3 rebuilds. A mix at 6,000 reads/s sent probes for 0.94% of its requests.
 With `heat.half_life=5s` and 40 s of warm-up, that mix had 85 demotions for 867 uploads, and failed as not steady.
+I guessed that 60 s of warm-up would do: at 4,000 reads/s it gave 301 for 577. After 3 minutes it gave 552 for about 540, and passed.
+With `heat.half_life=2s` and 60 s of warm-up it gave 578 for about 576, so the manual and the peer comparison use that.
