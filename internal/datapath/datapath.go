@@ -30,6 +30,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -46,6 +47,7 @@ type Options struct {
 	Caller         rpc.Caller
 	Signer         *videoid.Signer
 	ReportMoveEnds func(ends []placement.MoveEnd)
+	Clock          clock.Clock
 
 	HalfLife             time.Duration
 	CacheBytes           int64
@@ -84,13 +86,13 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	network, codec := peer.NewNetwork(ctx, self, options.Maps, options.Caller), erasure.NewCodec(clusterMap.Width)
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
-		Network: network, Store: node.storeAnnouncedTombstones, Values: options.Store,
+		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
 		Purge:    func(id videoid.ID) { node.Purge(id) },
 		PurgeAll: func() { node.PurgeAll(); node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
-		Blobs: options.Store, Network: network, Codec: codec, Logger: options.Logger,
+		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion: func(ids []videoid.ID) { node.feed.Publish(ids) },
 		OnRelease:  node.dropRebuilt,
 	}); err != nil {
@@ -124,6 +126,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	peer.Handle(network, wire.Ping, node.handlePing)
+	node.closeCacheIfRemoved()
 	return node, nil
 }
 
@@ -146,6 +149,8 @@ func (node *Node) Run() {
 func (node *Node) HandleMapChange(previous *clustermap.Map) {
 	view := node.Network.GetView()
 	node.Local.Groups.FollowMap(view)
+	node.closeCacheIfRemoved()
+	node.feed.HandleMapChange()
 	// Most changes to a large cluster concern other cells.
 	if slices.ContainsFunc(view.GetNodeGroups(view.Self), func(group uint32) bool {
 		return int(group) >= len(previous.Groups) || view.Groups[group].Version != previous.Groups[group].Version ||

@@ -38,7 +38,12 @@ type backend struct {
 	isDraining atomic.Bool
 }
 
-func (backend *backend) IsServing() bool { return !backend.isDraining.Load() }
+func (backend *backend) CheckHealth() error {
+	if backend.isDraining.Load() {
+		return errors.New("the node is draining")
+	}
+	return backend.CheckMembership()
+}
 
 // bindListeners binds every address, so that a busy one fails the start before anything is served.
 func (process *process) bindListeners() (bound listeners, err error) {

@@ -1,14 +1,21 @@
 package node
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
+
+// birthTimesName is the value that has the birth time of each volume, as ascending big-endian 64-bit
+// integers. Another format needs another name.
+const birthTimesName = "birth-times-1"
 
 // openStore formats what options allow, and opens the store. An empty directory is never formatted
 // unasked: it may be an unmounted disk, and a node must not vote with records that it has lost.
@@ -39,12 +46,49 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err != nil {
 		return nil, err
 	}
-	if options.Initialize {
-		if err := localstore.Enroll(store); err != nil {
-			return nil, errors.Join(err, store.Close())
-		}
+	if err := process.recordOrigin(store, options); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+// recordOrigin records what this machine knows about lost writes: the operator's flag, and whether
+// the volumes are copies. What it cannot know, its peers detect (localstore.SequenceTable).
+func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions) error {
+	birthTimes := encodeBirthTimes(store.ListHealthyDirectories())
+	recordedBirthTimes, err := store.GetValue(birthTimesName)
+	if err != nil {
+		return err
+	}
+	isRecorded := bytes.Equal(birthTimes, recordedBirthTimes)
+	switch {
+	case options.Initialize:
+		err = localstore.Enroll(store)
+	case options.Replace:
+		err = localstore.MarkUnsynced(store)
+	case recordedBirthTimes != nil && !isRecorded:
+		process.logger.Warn("the storage directories are copies, so this node catches up before it counts")
+		err = localstore.MarkUnsynced(store)
+	}
+	if err == nil && !isRecorded {
+		// A node with full disks must start. The next start tries again.
+		if err := store.SetValue(birthTimesName, birthTimes); err != nil {
+			process.logger.Warn("cannot record the birth times of the volumes", "error", err)
+		}
+	}
+	return err
+}
+
+func encodeBirthTimes(directories []string) (encoded []byte) {
+	birthTimes := make([]int64, len(directories))
+	for index, directory := range directories {
+		birthTimes[index] = blobstore.GetBirthTime(directory)
+	}
+	slices.Sort(birthTimes)
+	for _, birthTime := range birthTimes {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(birthTime))
+	}
+	return encoded
 }
 
 func formatStore(storeOptions blobstore.Options, options RunOptions) error {

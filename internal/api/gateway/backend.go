@@ -30,6 +30,6 @@ type Backend interface {
 	Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error)
 	// Delete returns once the tombstone is durable.
 	Delete(ctx context.Context, id videoid.ID) error
-	// IsServing is false while the node drains.
-	IsServing() bool
+	// CheckHealth returns why a load balancer must not send requests to this node, or nil.
+	CheckHealth() error
 }

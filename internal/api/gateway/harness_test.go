@@ -122,7 +122,12 @@ func (backend *memoryBackend) Delete(_ context.Context, id videoid.ID) error {
 	return nil
 }
 
-func (backend *memoryBackend) IsServing() bool { return !backend.isDraining.Load() }
+func (backend *memoryBackend) CheckHealth() error {
+	if backend.isDraining.Load() {
+		return errors.New("the node is draining")
+	}
+	return nil
+}
 
 type memoryStream struct {
 	backend              *memoryBackend

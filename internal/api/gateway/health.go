@@ -11,10 +11,10 @@ import (
 const healthyBody = `{"status":"serving"}` + "\n"
 
 func (server *Server) serveHealth(request *httpserver.ReadRequest, writer *httpserver.ResponseWriter) {
-	if !server.options.Backend.IsServing() {
+	if err := server.options.Backend.CheckHealth(); err != nil {
 		server.metrics.countRequest(kindOther, http.StatusServiceUnavailable)
 		writer.WriteStatus(http.StatusServiceUnavailable)
-		finishResponse(request, writer, httputil.EncodeProblem(http.StatusServiceUnavailable, "the node is draining", writer.WriteField))
+		finishResponse(request, writer, httputil.EncodeProblem(http.StatusServiceUnavailable, err.Error(), writer.WriteField))
 		return
 	}
 	server.metrics.countRequest(kindOther, http.StatusOK)

@@ -2,8 +2,8 @@
 //
 // A delete is acknowledged once its tombstone satisfies the durability rule on the group's replica
 // candidates. The Feed then carries it to all nodes within seconds. Its log is kept in memory only:
-// a node that restarts has an empty cache, and pulls its groups' tombstones before it serves. The
-// neighbors that were lagging when it stopped are instructed to empty their caches.
+// a node that restarts has an empty cache, and pulls its groups' tombstones before it serves. A
+// node that may have missed deletions with such a log empties its cache (senders.go).
 package deletion
 
 import (

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -17,7 +18,8 @@ const (
 	// logCapacity is ten minutes of deletions at 100 a second. A neighbor that is unreachable for
 	// longer is notified of the gap, and empties its cache.
 	logCapacity = 65536
-	// replayCount is how many earlier deletions a new neighbor gets, to cover the change of neighbors.
+	// replayCount is how many earlier deletions a new or restarted neighbor gets. They cover the change
+	// of neighbors, and keep it from caching a video whose holder has yet to learn of its deletion.
 	replayCount     = 1024
 	maxBatchSize    = 8192
 	batchDelay      = 20 * time.Millisecond
@@ -33,17 +35,15 @@ type Options struct {
 	PurgeAll func()
 	// Store persists the tombstones of those videos that this node is a holder of.
 	Store func(ids []videoid.ID)
-	// Values keeps the set of lagging neighbors across restarts.
-	Values ValueStore
+	Clock clock.Clock
 }
 
 // Feed floods deletions over an overlay of bounded degree. Each neighbor has a cursor into this
 // node's log, so one that was cut off gets what it missed as soon as it answers again.
 type Feed struct {
 	Options
-	trigger wait.Trigger
-	// savedLagging is the encoded set of lagging neighbors in Values. Only Run uses it.
-	savedLagging []byte
+	startedAt             time.Time
+	trigger, checkTrigger wait.Trigger
 
 	mutex     sync.RWMutex
 	log       []videoid.ID
@@ -54,20 +54,21 @@ type Feed struct {
 }
 
 type neighbor struct {
-	cursor       uint64 // The sequence number of the first deletion that it has not acknowledged.
-	isSending    bool
-	isFormer     bool      // It is forgotten once it has caught up.
-	hasGap       bool      // It lacks deletions that an earlier process of this node had logged.
-	pendingSince time.Time // Of the first announcement that it has not acknowledged, or zero.
+	cursor      uint64 // The sequence number of the first deletion that it has not acknowledged.
+	isSending   bool
+	isFormer    bool // It is forgotten once it has caught up.
+	hasAnswered bool // It has acknowledged an announcement of this process.
+	needsReplay bool // It has restarted, so cursor moves back before the next announcement.
 }
 
 // NewFeed returns a Feed, and registers its handlers.
 func NewFeed(options Options) *Feed {
 	feed := &Feed{
-		Options: options, trigger: wait.NewTrigger(),
+		Options: options, startedAt: time.Now(), trigger: wait.NewTrigger(), checkTrigger: wait.NewTrigger(),
 		logged: map[videoid.ID]struct{}{}, neighbors: map[clustermap.NodeIndex]*neighbor{},
 	}
 	peer.Handle(options.Network, wire.Announce, feed.handleAnnounce)
+	peer.Handle(options.Network, wire.PullDeletions, feed.handlePullDeletions)
 	return feed
 }
 
@@ -104,24 +105,47 @@ func (feed *Feed) Publish(ids []videoid.ID) (newIDs []videoid.ID) {
 	return newIDs
 }
 
-func (feed *Feed) handleAnnounce(_ context.Context, _ peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
+func (feed *Feed) handleAnnounce(_ context.Context, origin peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
+	if announcement.IsFirst {
+		feed.checkTrigger.Fire()
+		feed.requestReplay(origin.Name)
+	}
+	feed.applyAnnouncement(announcement)
+	return &wire.Empty{}, nil
+}
+
+func (feed *Feed) applyAnnouncement(announcement *wire.Announcement) {
 	newIDs := feed.Publish(announcement.IDs)
 	if announcement.HasGap {
 		feed.PurgeAll()
 	}
 	feed.Store(newIDs)
-	return &wire.Empty{}, nil
 }
 
-// Run sends announcements until ctx ends.
+func (feed *Feed) requestReplay(name string) {
+	node, isNode := feed.Network.GetView().FindNode(name)
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if target := feed.neighbors[node]; isNode && target != nil {
+		target.needsReplay = true
+		feed.trigger.Fire()
+	}
+}
+
+// HandleMapChange must be called after each new map is installed.
+func (feed *Feed) HandleMapChange() { feed.trigger.Fire() }
+
+// Run sends announcements, and detects missed ones, until ctx ends.
 func (feed *Feed) Run(ctx context.Context) {
-	feed.loadLaggingNeighbors()
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { feed.runSenderChecks(ctx) })
+	loops.Go(func() { feed.runProbes(ctx) })
 	for timeout := time.Duration(0); feed.trigger.Wait(ctx, timeout) && wait.Sleep(ctx, batchDelay); {
 		timeout = time.Hour
 		if feed.announceDeletions(feed.Network.GetView()) {
 			timeout = resendInterval
 		}
-		feed.saveLaggingNeighbors()
 	}
 }
 
@@ -132,7 +156,10 @@ func (feed *Feed) announceDeletions(view peer.View) (isPending bool) {
 	feed.followMap(view)
 	logEnd := feed.logStart + uint64(len(feed.log))
 	for node, target := range feed.neighbors {
-		if target.cursor == logEnd && !target.hasGap {
+		if target.needsReplay && !target.isSending {
+			target.cursor, target.needsReplay = min(target.cursor, feed.getReplayStart()), false
+		}
+		if target.cursor == logEnd && target.hasAnswered {
 			if target.isFormer {
 				delete(feed.neighbors, node)
 			}
@@ -142,14 +169,9 @@ func (feed *Feed) announceDeletions(view peer.View) (isPending bool) {
 		if target.isSending {
 			continue
 		}
-		first := max(target.cursor, feed.logStart)
-		end := min(logEnd, first+maxBatchSize)
-		announcement := &wire.Announcement{IDs: feed.log[first-feed.logStart : end-feed.logStart], HasGap: target.cursor < first || target.hasGap}
-		target.isSending = true
-		if target.pendingSince.IsZero() {
-			target.pendingSince = time.Now()
-		}
-		sends = append(sends, func() { feed.sendAnnouncement(view, node, target, announcement, end) })
+		announcement, end := feed.readLog(target.cursor, maxBatchSize)
+		announcement.IsFirst, target.isSending = !target.hasAnswered, true
+		sends = append(sends, func() { feed.sendAnnouncement(view, node, target, &announcement, end) })
 	}
 	feed.mutex.Unlock()
 	for _, send := range sends {
@@ -158,25 +180,36 @@ func (feed *Feed) announceDeletions(view peer.View) (isPending bool) {
 	return isPending
 }
 
+// readLog returns at most limit deletions from cursor on, and the cursor that follows them.
+func (feed *Feed) readLog(cursor, limit uint64) (announcement wire.Announcement, end uint64) {
+	first := max(cursor, feed.logStart)
+	end = min(feed.logStart+uint64(len(feed.log)), first+limit)
+	return wire.Announcement{IDs: feed.log[first-feed.logStart : end-feed.logStart], HasGap: cursor < first}, end
+}
+
+func (feed *Feed) getReplayStart() uint64 {
+	return feed.logStart + uint64(max(0, len(feed.log)-replayCount))
+}
+
 func (feed *Feed) sendAnnouncement(view peer.View, node clustermap.NodeIndex, target *neighbor, announcement *wire.Announcement, end uint64) {
 	peer.Start(view, node, wire.Announce, announcement, peer.Options{Timeout: announceTimeout}, func(_ *wire.Empty, err error) {
 		feed.mutex.Lock()
 		defer feed.mutex.Unlock()
 		target.isSending = false
 		if err == nil {
-			target.cursor, target.hasGap, target.pendingSince = end, false, time.Time{}
+			target.cursor, target.hasAnswered = end, true
 			feed.trigger.Fire()
 		}
 	})
 }
 
 func (feed *Feed) followMap(view peer.View) {
-	if feed.epoch == view.Epoch {
+	if view.Epoch <= feed.epoch {
 		return
 	}
 	cursor := feed.logStart
 	if feed.epoch != 0 {
-		cursor += uint64(max(0, len(feed.log)-replayCount))
+		cursor = feed.getReplayStart()
 	}
 	feed.epoch = view.Epoch
 	current := listNeighbors(view.Map, view.Self)

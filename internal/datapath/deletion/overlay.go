@@ -13,15 +13,38 @@ import (
 // so a region of 800 is crossed in about 14 hops, and three nodes in each of the other regions, so
 // that every node receives announcements from both directly, with any two machines down.
 func listNeighbors(clusterMap *clustermap.Map, self clustermap.NodeIndex) []clustermap.NodeIndex {
-	var rings [clustermap.RegionCount][]clustermap.NodeIndex
+	rings, region := buildRings(clusterMap, self), clusterMap.Nodes[self].Region
+	return rings.listNeighbors(region, slices.Index(rings[region], self))
+}
+
+// listSenders returns the nodes that have self as a neighbor.
+func listSenders(clusterMap *clustermap.Map, self clustermap.NodeIndex) (senders []clustermap.NodeIndex) {
+	rings := buildRings(clusterMap, self)
+	for region, ring := range rings {
+		for position, node := range ring {
+			if slices.Contains(rings.listNeighbors(region, position), self) {
+				senders = append(senders, node)
+			}
+		}
+	}
+	return senders
+}
+
+// regionRings holds the nodes of each region in map order.
+type regionRings [clustermap.RegionCount][]clustermap.NodeIndex
+
+// buildRings leaves out the removed nodes, except for self.
+func buildRings(clusterMap *clustermap.Map, self clustermap.NodeIndex) (rings regionRings) {
 	for index, node := range clusterMap.Nodes {
 		if node.State != clustermap.StateRemoved || clustermap.NodeIndex(index) == self {
 			rings[node.Region] = append(rings[node.Region], clustermap.NodeIndex(index))
 		}
 	}
-	ownRegion := clusterMap.Nodes[self].Region
-	position := slices.Index(rings[ownRegion], self)
-	var neighbors []clustermap.NodeIndex
+	return rings
+}
+
+func (rings regionRings) listNeighbors(ownRegion, position int) (neighbors []clustermap.NodeIndex) {
+	self := rings[ownRegion][position]
 	for region, ring := range rings {
 		size := len(ring)
 		offsets := []int{0, size / 3, 2 * size / 3}

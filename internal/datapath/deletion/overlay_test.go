@@ -2,9 +2,11 @@ package deletion
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/durability"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 )
 
@@ -44,6 +46,27 @@ func TestOverlayReachesEveryLiveNodeWithBoundedDegree(t *testing.T) {
 			}
 			if len(unreached) > 0 {
 				t.Fatalf("nodesPerRegion=%d lostRegion=%d lostNodes=%d,%d unreachedCount=%d", nodesPerRegion, lostRegion, firstLost, secondLost, len(unreached))
+			}
+		}
+	}
+}
+
+// If all senders of a node were within the fault budget, it would not notice the loss of all their logs.
+func TestSendersExceedTheFaultBudget(t *testing.T) {
+	for _, nodesPerRegion := range []int{3, 4, 10, 100} {
+		clusterMap := placementtest.CreateMap(t, 3, nodesPerRegion)
+		for index, receiver := range clusterMap.Nodes {
+			var remoteSenders []durability.Holder
+			for _, sender := range listSenders(clusterMap, clustermap.NodeIndex(index)) {
+				if !slices.Contains(listNeighbors(clusterMap, sender), clustermap.NodeIndex(index)) {
+					t.Fatalf("nodesPerRegion=%d: sender=%d does not have node=%d as a neighbor", nodesPerRegion, sender, index)
+				}
+				if member := clusterMap.Nodes[sender]; member.Region != receiver.Region {
+					remoteSenders = append(remoteSenders, durability.Holder{Region: member.Region, Machine: member.Machine})
+				}
+			}
+			if durability.IsWithinFaultBudget(remoteSenders) {
+				t.Fatalf("nodesPerRegion=%d node=%d remoteSenders=%v", nodesPerRegion, index, remoteSenders)
 			}
 		}
 	}

@@ -2,8 +2,6 @@ package localstore
 
 import (
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -12,43 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// leaseDuration bounds the age of the evidence for a release or a handoff, on the dropping node's own
-// clock. A coordinator or a handoff that was paused for longer deletes nothing.
-const leaseDuration = 10 * time.Second
-
 var errLeaseExpired = fmt.Errorf("the acknowledgements are older than leaseDuration=%v: %w", leaseDuration, wire.ErrLeaseExpired)
-
-// leaseTable holds the issue times of unexpired leases.
-type leaseTable struct {
-	mutex     sync.Mutex
-	lastLease uint64
-	issuedAt  map[uint64]time.Time
-}
-
-func newLeaseTable() *leaseTable {
-	// Starting from the clock keeps the leases of an earlier process from matching.
-	return &leaseTable{lastLease: uint64(time.Now().UnixNano()), issuedAt: map[uint64]time.Time{}}
-}
-
-// IssueLease returns a lease for one Release or DropHandedOff, whose evidence must be gathered afterwards.
-func (local *Store) IssueLease() uint64 {
-	table := local.leases
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for lease := table.lastLease - uint64(len(table.issuedAt)) + 1; len(table.issuedAt) > 0 && time.Since(table.issuedAt[lease]) > leaseDuration; lease++ {
-		delete(table.issuedAt, lease)
-	}
-	table.lastLease++
-	table.issuedAt[table.lastLease] = time.Now()
-	return table.lastLease
-}
-
-func (table *leaseTable) isValid(lease uint64) bool {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	issuedAt, isKnown := table.issuedAt[lease]
-	return isKnown && time.Since(issuedAt) <= leaseDuration
-}
 
 // Release drops the replicas whose evidence, gathered under the map of epoch, proves a durable
 // stripe. Any failed check keeps the replica. wire.ErrMissing means that there was none to drop.

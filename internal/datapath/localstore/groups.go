@@ -48,14 +48,27 @@ type GroupTable struct {
 
 	mutex      sync.Mutex
 	stored     storedGroups
+	isRemoved  bool   // The node is no longer told of deletions, so no group is ready again.
 	generation uint64 // Counts resets, to reject conclusions drawn before one.
 	strayCount uint64 // Counts calls of markUnclean, to reject scans that started before one.
 }
 
-// Enroll records that store belongs to a node that has never held a record. It is called once,
-// after the first format, and never for a replacement.
+// Enroll records that store belongs to a node that has never held a record, so that a new cluster
+// starts without waiting for all of its nodes. The SequenceTable of any peer can refute the claim.
 func Enroll(store blobstore.Store) error {
 	return saveGroups(store, storedGroups{Version: groupStateVersion, IsOriginal: true})
+}
+
+// MarkUnsynced records that store may have lost writes, so that its node catches up before it counts.
+func MarkUnsynced(store blobstore.Store) error {
+	value, err := store.GetValue(groupStateName)
+	if err == nil && value != nil {
+		err = store.SetValue(groupStateName, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("clear group state: %w", err)
+	}
+	return nil
 }
 
 func saveGroups(store blobstore.Store, stored storedGroups) error {
@@ -116,6 +129,9 @@ func (table *GroupTable) FollowMap(view peer.View) {
 		}
 		slots[group] = state
 	}
+	if table.isRemoved = view.Nodes[view.Self].State == clustermap.StateRemoved; table.isRemoved {
+		clear(ready)
+	}
 	table.ready.Store(&ready)
 	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) {
 		table.stored.Slots, table.stored.SyncedFormerGroups = slots, syncedFormerGroups
@@ -145,7 +161,8 @@ func (table *GroupTable) replaceSlots(slots map[uint32]SlotState) {
 	}
 }
 
-func (table *GroupTable) reset() {
+// reset makes every group unsynced. After an error, only this process knows of it.
+func (table *GroupTable) reset() error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.generation++
@@ -155,7 +172,8 @@ func (table *GroupTable) reset() {
 		slots[group] = SlotState{Slot: state.Slot}
 	}
 	table.ready.Store(&map[uint32]struct{}{})
-	table.replaceSlots(slots)
+	table.stored.Slots = slots
+	return saveGroups(table.store, table.stored)
 }
 
 // markUnclean makes the handoff scan a group again.
@@ -215,7 +233,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	table := observation.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if len(groups) == 0 || table.generation != observation.generation {
+	if len(groups) == 0 || table.isRemoved || table.generation != observation.generation {
 		return
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())

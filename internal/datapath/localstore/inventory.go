@@ -22,10 +22,12 @@ const (
 // Summarize describes this node's inventories of a group, without I/O.
 func (local *Store) Summarize(group uint32, now time.Time) wire.Summary {
 	summary := wire.Summary{
-		IsSynced:   local.Groups.IsSynced(group),
-		Tombstones: local.GetDigest(group, blobstore.KindTombstone),
-		Marks:      local.GetDigest(group, blobstore.KindMark),
-		Fragments:  local.GetDigest(group, blobstore.KindFragment),
+		// A reset clears IsSynced before it raises DiskSequence, so they are read in the other order.
+		DiskSequence: local.Sequences.GetOwn(),
+		IsSynced:     local.Groups.IsSynced(group),
+		Tombstones:   local.GetDigest(group, blobstore.KindTombstone),
+		Marks:        local.GetDigest(group, blobstore.KindMark),
+		Fragments:    local.GetDigest(group, blobstore.KindFragment),
 	}
 	local.VisitReplicas(group, func(replica Replica) {
 		if replica.IsCommitted {
@@ -143,7 +145,7 @@ func (local *Store) handleListRecords(_ context.Context, origin peer.Origin, req
 }
 
 func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, request *wire.ListVideosRequest) (*wire.ListVideosResponse, error) {
-	state := local.Groups.GetState(request.Group)
+	state, isReady := local.Groups.GetState(request.Group), local.Groups.IsReady(request.Group)
 	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
 	if err != nil {
 		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
@@ -153,7 +155,8 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, wire.ErrStale
 	}
 	// Until a move ends, some of the slot's videos may be on its previous holder only.
-	response := &wire.ListVideosResponse{IsSynced: state.IsSynced && state.MoveVersion == 0, Videos: make([]wire.ListedVideo, len(entries))}
+	// Until the group is ready, state may come from an old copy of the disks.
+	response := &wire.ListVideosResponse{IsSynced: isReady && state.IsSynced && state.MoveVersion == 0, Videos: make([]wire.ListedVideo, len(entries))}
 	for index, entry := range entries {
 		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -27,6 +28,7 @@ type Options struct {
 	Blobs   blobstore.Store
 	Network *peer.Network
 	Codec   *erasure.Codec
+	Clock   clock.Clock
 	Logger  *slog.Logger
 	// OnDeletion runs for videos whose tombstones this node has just learned of.
 	OnDeletion func(ids []videoid.ID)
@@ -38,7 +40,8 @@ type Options struct {
 type Store struct {
 	Options
 	// Groups tracks which groups this node may serve and vote for.
-	Groups *GroupTable
+	Groups    *GroupTable
+	Sequences *SequenceTable
 
 	replicas *replicaTable
 	uploads  *uploadTable
@@ -47,9 +50,12 @@ type Store struct {
 
 // Open loads the holder's state from the store, and registers its handlers.
 func Open(options Options) (*Store, error) {
-	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable()}
+	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable(options.Clock)}
 	var err error
 	if local.Groups, err = openGroupTable(options.Blobs, options.Network.GetView()); err != nil {
+		return nil, err
+	}
+	if local.Sequences, err = openSequenceTable(options.Blobs); err != nil {
 		return nil, err
 	}
 	local.replicas = &replicaTable{store: options.Blobs}
@@ -67,6 +73,7 @@ func Open(options Options) (*Store, error) {
 	peer.Handle(options.Network, wire.DigestBuckets, local.handleDigestBuckets)
 	peer.Handle(options.Network, wire.ListRecords, local.handleListRecords)
 	peer.Handle(options.Network, wire.ListVideos, local.handleListVideos)
+	peer.Handle(options.Network, wire.CrossCheck, local.handleCrossCheck)
 	return local, nil
 }
 
@@ -79,7 +86,7 @@ func (local *Store) HandleLoss(keys []blobstore.Key) {
 		requiresFullSync = requiresFullSync || key.Kind == blobstore.KindTombstone
 	}
 	if requiresFullSync {
-		local.Groups.reset()
+		_ = local.Groups.reset() // The store has already dropped the persisted state.
 		if err := local.replicas.reload(); err != nil {
 			local.Logger.Error("reload the replica table", "error", err)
 		}

@@ -53,6 +53,7 @@ type Repairer struct {
 	Options
 	limiter     *rate.Limiter
 	latestRound atomic.Pointer[summaryRound]
+	hasCaughtUp bool // This process has had every group ready. Only runSync uses it.
 	backlog     backlog
 	breakers    breakers
 

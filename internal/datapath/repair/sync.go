@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -16,12 +17,20 @@ import (
 )
 
 func (repairer *Repairer) countUnreadyGroups() int {
-	return len(slices.DeleteFunc(repairer.listGroups(repairer.Network.GetView()), repairer.Local.Groups.IsReady))
+	view := repairer.Network.GetView()
+	if view.Nodes[view.Self].State == clustermap.StateRemoved {
+		return 0 // A removed node serves no group, and waits for none.
+	}
+	return len(slices.DeleteFunc(repairer.listGroups(view), repairer.Local.Groups.IsReady))
 }
 
 // syncTombstones runs one round, and returns the number of groups that this node may still not serve.
 func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	view := repairer.Network.GetView()
+	var evidence crossCheck
+	if !repairer.hasCaughtUp {
+		evidence = repairer.crossCheckCell(ctx, view)
+	}
 	observation := repairer.Local.Groups.Observe(view)
 	current := repairer.collectSummaries(ctx, view)
 	hasQuorum := make([]bool, len(current.groups))
@@ -29,7 +38,9 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	pulls.SetLimit(maxConcurrentGroups)
 	for index, group := range current.groups {
 		pulls.Go(func() error {
-			hasQuorum[index] = hasTombstoneQuorum(view.Map, group, repairer.pullTombstones(ctx, view, group, current.answers[group]))
+			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
+			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ bool) bool { return evidence.isSilent[node] })
+			hasQuorum[index] = hasTombstoneQuorum(view.Map, group, pulled)
 			return nil
 		})
 	}
@@ -37,13 +48,21 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	var readyGroups []uint32
 	for index, group := range current.groups {
 		// A quorum of an outdated slot list need not meet the one that acknowledged a tombstone.
-		if hasQuorum[index] && !current.isStale[group] && !repairer.Local.Groups.IsReady(group) {
+		if hasQuorum[index] && !current.isStale[group] && !evidence.isStale[group] && !repairer.Local.Groups.IsReady(group) {
 			readyGroups = append(readyGroups, group)
 		}
 	}
 	observation.MarkReady(readyGroups)
 	repairer.latestRound.Store(current)
-	return repairer.countUnreadyGroups()
+	unreadyCount := repairer.countUnreadyGroups()
+	if unreadyCount == 0 {
+		repairer.Local.AdvanceSequence()
+		if !repairer.hasCaughtUp {
+			repairer.hasCaughtUp = true
+			repairer.publishSequence(view)
+		}
+	}
+	return unreadyCount
 }
 
 // pullTombstones returns the nodes whose tombstones this node now has, and whether each was synced.
@@ -65,7 +84,8 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 			}
 			pulledDigests = append(pulledDigests, compared)
 		}
-		pulled[answer.node] = answer.summary.IsSynced
+		hasOldDisk := repairer.Local.Sequences.Observe(answer.node, answer.summary.DiskSequence)
+		pulled[answer.node] = answer.summary.IsSynced && !hasOldDisk
 	}
 	return pulled
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -82,15 +84,16 @@ type node struct {
 // process is one run of a node.
 type process struct {
 	*node
-	cluster   *cluster
-	ctx       context.Context
-	cancel    context.CancelFunc
-	maps      *mapSource
-	dataPath  *datapath.Node // Nil until the process has opened its store.
-	startedAt time.Time
-	isPaused  bool
-	peers     map[*node]*peerState
-	moveEnds  []placement.MoveEnd
+	cluster       *cluster
+	ctx           context.Context
+	cancel        context.CancelFunc
+	maps          *mapSource
+	dataPath      *datapath.Node // Nil until the process has opened its store.
+	startedAt     time.Time
+	isPaused      bool
+	suspendedTime atomic.Int64 // By which the wall clock is ahead of the monotonic clock.
+	peers         map[*node]*peerState
+	moveEnds      []placement.MoveEnd
 }
 
 // simulate runs scenario on a started cluster, in its own bubble.
@@ -239,6 +242,7 @@ func (process *process) open(disk *memorystore.Store) {
 		Name: process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
+		Clock:  clock.Clock{GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) }},
 		Logger: slog.New(slog.DiscardHandler), Registerer: metrics,
 	})
 	cluster.mutex.Lock()

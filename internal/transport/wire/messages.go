@@ -22,6 +22,7 @@ import (
 //msgp:vartuple Evidence ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
 //msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
+//msgp:vartuple PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
 
 // Empty is a message with no content.
 type Empty struct{ Reserved uint8 }
@@ -293,7 +294,8 @@ type Summary struct {
 	Tombstones, Marks, Fragments Digest
 	Hot                          Digest // Leaves out uploads that may be in flight at the request's time.
 	HotCount                     uint32
-	IsStale                      bool // The group's slot list changed after the caller's map epoch.
+	IsStale                      bool   // The group's slot list changed after the caller's map epoch.
+	DiskSequence                 uint64 // The node's own. IsSynced is void if any node has seen a higher one.
 }
 
 // SummarizeRequest asks for summaries.
@@ -345,6 +347,31 @@ type ListVideosResponse struct {
 
 // Announcement spreads deletions to every cache.
 type Announcement struct {
-	IDs    []videoid.ID
-	HasGap bool // Earlier deletions were discarded before the receiver got them.
+	IDs     []videoid.ID
+	HasGap  bool // Earlier deletions were discarded before the receiver got them.
+	IsFirst bool // No earlier announcement of the sender's process has been acknowledged.
+}
+
+// PulledDeletions answers PullDeletions.
+type PulledDeletions struct {
+	Pending      Announcement // What the caller has not acknowledged.
+	UptimeMillis int64        // The age of the responder's log.
+}
+
+// CrossCheckRequest asks for evidence that the caller's map, or any node's disk, is outdated.
+type CrossCheckRequest struct {
+	Groups       []uint32
+	DiskSequence uint64 // The caller's own, for the receiver to persist.
+}
+
+// DiskSequence is the highest sequence number that one node's disks are known to have reached.
+type DiskSequence struct {
+	Node     clustermap.NodeIndex
+	Sequence uint64
+}
+
+// CrossCheckResponse answers a CrossCheckRequest.
+type CrossCheckResponse struct {
+	StaleGroups   []uint32 // The requested groups whose slot list changed after the caller's map epoch.
+	DiskSequences []DiskSequence
 }

@@ -33,6 +33,8 @@ const (
 	ListVideos    Method[ListVideosRequest, ListVideosResponse] = 21
 	Announce      Method[Announcement, Empty]                   = 22
 	DescribeNode  Method[Empty, Document]                       = 23
+	PullDeletions Method[Empty, PulledDeletions]                = 24
+	CrossCheck    Method[CrossCheckRequest, CrossCheckResponse] = 25
 	ProbeNodes    Method[NodeList, NodeList]                    = 43
 )
 

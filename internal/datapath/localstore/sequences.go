@@ -1,0 +1,150 @@
+package localstore
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	sequenceStateName    = "sequences"
+	sequenceStateVersion = 1
+)
+
+// storedSequences is the JSON value that the store keeps under sequenceStateName.
+type storedSequences struct {
+	Version int                             `json:"version"`
+	Own     uint64                          `json:"own"`
+	Highest map[clustermap.NodeIndex]uint64 `json:"highest"`
+}
+
+// SequenceTable detects disks that were restored from an old copy, or wiped and initialized again.
+// Their content is consistent, so the evidence must come from other nodes: each node keeps raising a
+// sequence number on its disks, and its peers persist the highest value that they have seen.
+//
+// Invariants:
+//   - own is fsynced before a peer sees it, so a node whose own is below any peer's value has lost writes.
+//   - own rises only while the GroupTable claims no tombstone that the disks may have lost.
+type SequenceTable struct {
+	store blobstore.Store
+	own   atomic.Uint64
+
+	mutex   sync.Mutex
+	highest map[clustermap.NodeIndex]uint64
+	isDirty bool // highest has changed since the last save began.
+
+	saveMutex sync.Mutex // Orders the saves, and is taken before mutex.
+}
+
+func openSequenceTable(store blobstore.Store) (*SequenceTable, error) {
+	stored := storedSequences{Version: sequenceStateVersion, Highest: map[clustermap.NodeIndex]uint64{}}
+	value, err := store.GetValue(sequenceStateName)
+	if err == nil && value != nil {
+		err = json.Unmarshal(value, &stored)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load disk sequences: %w", err)
+	}
+	if stored.Version != sequenceStateVersion {
+		return nil, fmt.Errorf("load disk sequences: formatVersion=%d expectedFormatVersion=%d", stored.Version, sequenceStateVersion)
+	}
+	table := &SequenceTable{store: store, highest: stored.Highest}
+	table.own.Store(stored.Own)
+	return table, nil
+}
+
+// GetOwn returns the sequence number of this node's disks.
+func (table *SequenceTable) GetOwn() uint64 { return table.own.Load() }
+
+// Observe records that the disks of node have reached sequence, and reports whether that is below
+// an earlier observation.
+func (table *SequenceTable) Observe(node clustermap.NodeIndex, sequence uint64) (isOutdated bool) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if sequence > table.highest[node] {
+		table.highest[node], table.isDirty = sequence, true
+	}
+	return sequence < table.highest[node]
+}
+
+// save persists the table. If minOwn is above zero, it also raises own to at least minOwn.
+// A failed save leaves own unchanged, and the next one repeats it.
+func (table *SequenceTable) save(minOwn uint64) error {
+	table.saveMutex.Lock()
+	defer table.saveMutex.Unlock()
+	table.mutex.Lock()
+	stored := storedSequences{Version: sequenceStateVersion, Own: max(table.GetOwn(), minOwn), Highest: maps.Clone(table.highest)}
+	hasChanged := table.isDirty || stored.Own != table.GetOwn()
+	table.isDirty = false
+	table.mutex.Unlock()
+	if !hasChanged {
+		return nil
+	}
+	value, err := json.Marshal(stored)
+	if err == nil {
+		err = table.store.SetValue(sequenceStateName, value)
+	}
+	if err != nil {
+		return fmt.Errorf("save disk sequences: %w", err)
+	}
+	table.own.Store(stored.Own)
+	return nil
+}
+
+// AdvanceSequence raises this node's sequence number, and persists its observations of the others.
+// The caller must have synchronized the tombstones of every group. After a failure the number is
+// unchanged, which only delays the detection of an old disk.
+func (local *Store) AdvanceSequence() {
+	table, self := local.Sequences, local.Network.GetView().Self
+	table.mutex.Lock()
+	highest := max(table.highest[self], table.GetOwn())
+	table.mutex.Unlock()
+	// The wall clock also exceeds the values that only unreachable peers have seen of earlier disks.
+	if err := table.save(max(highest+1, uint64(time.Now().UnixMilli()))); err != nil {
+		local.Logger.Debug("the disk sequence did not advance", "error", err)
+	}
+}
+
+// MergeSequences adds a peer's observations. If they prove that this node's disks have lost writes,
+// the node counts as a replacement in every group.
+func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
+	table, self := local.Sequences, local.Network.GetView().Self
+	for _, observed := range sequences {
+		table.Observe(observed.Node, observed.Sequence)
+		if own := table.GetOwn(); observed.Node == self && observed.Sequence > own {
+			local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
+			if local.Groups.reset() == nil {
+				local.AdvanceSequence()
+			}
+		}
+	}
+}
+
+func (local *Store) handleCrossCheck(_ context.Context, origin peer.Origin, request *wire.CrossCheckRequest) (*wire.CrossCheckResponse, error) {
+	view, table, response := local.Network.GetView(), local.Sequences, &wire.CrossCheckResponse{}
+	if caller, isNode := view.FindNode(origin.Name); isNode {
+		table.Observe(caller, request.DiskSequence)
+		// The caller needs the answer, not the save, which AdvanceSequence repeats.
+		go func() { _ = table.save(0) }()
+	}
+	for _, group := range request.Groups {
+		if !view.IsUnchangedSince(group, origin.Epoch) {
+			response.StaleGroups = append(response.StaleGroups, group)
+		}
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for node, sequence := range table.highest {
+		response.DiskSequences = append(response.DiskSequences, wire.DiskSequence{Node: node, Sequence: sequence})
+	}
+	return response, nil
+}

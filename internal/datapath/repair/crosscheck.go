@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// crossCheck is what the whole cell has told a starting node. Its groups' candidates alone may all
+// have an outdated map, or may not know that one of them has an old disk.
+type crossCheck struct {
+	isSilent map[clustermap.NodeIndex]bool // The nodes whose evidence is missing.
+	isStale  map[uint32]bool               // The groups whose slot list has changed since the view.
+}
+
+// crossCheckCell collects the cell's evidence, and merges its disk sequences into the local table.
+func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) crossCheck {
+	result := crossCheck{isSilent: map[clustermap.NodeIndex]bool{}, isStale: map[uint32]bool{}}
+	request := &wire.CrossCheckRequest{Groups: repairer.listGroups(view), DiskSequence: repairer.Local.Sequences.GetOwn()}
+	for reply := range peer.Broadcast(ctx, view, wire.CrossCheck, peer.Address(listCellMembers(view), request), peer.Options{Timeout: callTimeout}) {
+		if reply.Err != nil {
+			// Release 0.1.0 has no evidence to give, and answers with an error.
+			_, hasAnswered := errors.AsType[*rpc.RemoteError](reply.Err)
+			result.isSilent[reply.Node] = !hasAnswered
+			continue
+		}
+		repairer.Local.MergeSequences(reply.Response.DiskSequences)
+		for _, group := range reply.Response.StaleGroups {
+			result.isStale[group] = true
+		}
+	}
+	return result
+}
+
+// publishSequence has the cell persist this node's disk sequence now, instead of in its next rounds.
+func (repairer *Repairer) publishSequence(view peer.View) {
+	request := &wire.CrossCheckRequest{DiskSequence: repairer.Local.Sequences.GetOwn()}
+	for _, node := range listCellMembers(view) {
+		peer.Notify(view, node, wire.CrossCheck, request, peer.Options{Timeout: callTimeout})
+	}
+}
+
+// listCellMembers returns the other nodes of the cell. Unlike View.GetCellPeers it includes those
+// that are marked down, which a newer map may have marked up.
+func listCellMembers(view peer.View) (members []clustermap.NodeIndex) {
+	for index, node := range view.Nodes {
+		if node.Cell == view.Nodes[view.Self].Cell && node.State != clustermap.StateRemoved && clustermap.NodeIndex(index) != view.Self {
+			members = append(members, clustermap.NodeIndex(index))
+		}
+	}
+	return members
+}
