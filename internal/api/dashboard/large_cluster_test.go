@@ -55,7 +55,7 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 	if seconds > 10 {
 		slices.Reverse(current.Totals.HottestVideos)
 	}
-	current.ControlPlane = membership.ControllerStatus{Controllers: make([]membership.ControllerReport, 3), ReachableCount: 3, HasQuorum: true}
+	current.ControlPlane = membership.ControllerStatus{Controllers: slices.Repeat([]membership.ControllerReport{{IsReachable: true}}, 3), ReachableCount: 3, HasQuorum: true}
 	current.Health = status.Diagnose(&current.Cluster)
 	return current
 }
