@@ -526,6 +526,7 @@ components:
         capacity_limit_bytes: *count
         fast_available_bytes: &available {type: integer, format: int64, description: What the tier can still accept. Absent if unknown}
         capacity_available_bytes: *available
+        max_replica_bytes: {type: integer, format: int64, description: The largest replica that a node admits. Absent in a sum or if unknown}
         failed_volumes: *count
         replicas: *count
         replica_bytes: *count

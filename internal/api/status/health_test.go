@@ -99,6 +99,10 @@ func TestDiagnose(t *testing.T) {
 			}
 			cluster.UnwritableGroups = 36
 		}, VerdictUnavailable, "uploads_refused full_nodes", "Uploads fail: no free space on 6 nodes.", "Remove other programs' files"},
+		{"the free space is kept for demotion", func(cluster *Cluster) {
+			cluster.Nodes[0].Report = buildReport(0, 3e9)
+			cluster.Nodes[0].MaxReplicaBytes = new(int64(4096))
+		}, VerdictDegraded, "full_nodes", "east-0", "resume demotion"},
 		{"some groups unwritable", func(cluster *Cluster) {
 			cluster.disconnectNode(4)
 			cluster.UnwritableGroups = 2

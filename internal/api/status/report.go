@@ -28,6 +28,8 @@ type Report struct {
 	// of release 0.1.0, and in a sum that includes such a node or no node.
 	FastAvailableBytes     *int64 `json:"fast_available_bytes,omitempty"`
 	CapacityAvailableBytes *int64 `json:"capacity_available_bytes,omitempty"`
+	// MaxReplicaBytes is the largest replica that the node admits. It is nil in a sum, and on a node of release 0.1.0.
+	MaxReplicaBytes *int64 `json:"max_replica_bytes,omitempty"`
 
 	FailedVolumes   int64 `json:"failed_volumes"`
 	Replicas        int64 `json:"replicas"`
@@ -164,7 +166,8 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 	report := nodeReport{CanProbe: true, PromotedCounts: map[uint32]int{}}
 	report.Report = Report{
 		FastAvailableBytes: &usage.Fast.AvailableBytes, CapacityAvailableBytes: &usage.Capacity.AvailableBytes,
-		FastBytes: usage.Fast.AllocatedBytes, FastLimitBytes: usage.Fast.LimitBytes,
+		MaxReplicaBytes: new(max(usage.Fast.MaxReplicaBytes, usage.Capacity.MaxReplicaBytes)),
+		FastBytes:       usage.Fast.AllocatedBytes, FastLimitBytes: usage.Fast.LimitBytes,
 		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
 		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),
 		Replicas:      usage.ReplicaCount, ReplicaBytes: usage.ReplicaBytes, Fragments: usage.FragmentCount, FragmentBytes: usage.FragmentBytes,

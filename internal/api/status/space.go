@@ -32,15 +32,14 @@ func (space tierSpace) isNearlyFull() bool {
 	return float64(space.limitBytes-space.getMaxAvailableBytes()) > nearlyFullFraction*float64(space.limitBytes)
 }
 
-// isFull is also true of a tier without a working volume, whose limit is zero.
-func (space tierSpace) isFull() bool {
-	return space.limitBytes == 0 || space.isNearlyFull() && space.getMaxAvailableBytes() < typicalVideoBytes
-}
-
-// isFull reports whether neither tier has space for a replica.
+// isFull reports whether the node refuses the replica of a typical video, or a smaller one if its disks are tiny.
 func (report *Report) isFull() bool {
 	fast, capacity := report.getTiers()
-	return fast.isFull() && capacity.isFull()
+	maxReplicaBytes := max(fast.getMaxAvailableBytes(), capacity.getMaxAvailableBytes())
+	if report.MaxReplicaBytes != nil {
+		maxReplicaBytes = *report.MaxReplicaBytes
+	}
+	return float64(maxReplicaBytes) <= min(typicalVideoBytes, (1-nearlyFullFraction)*float64(max(fast.limitBytes, capacity.limitBytes)))
 }
 
 // countUploadGroups returns the number of groups that take uploads, and of those in which the reachable

@@ -115,7 +115,9 @@ type ClassUsage struct {
 	LimitBytes     int64
 	// AvailableBytes is what the class can still accept: the remainder of its limit or the free space of
 	// its file systems, whichever is less, without the reserves. Classes on one file system share it.
-	AvailableBytes    int64
+	AvailableBytes int64
+	// MaxReplicaBytes is the largest replica that one of the volumes admits. It leaves the space that demotion needs.
+	MaxReplicaBytes   int64
 	VolumeCount       int // configured volumes, failed ones included
 	FailedVolumeCount int
 }

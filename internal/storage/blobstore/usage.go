@@ -31,7 +31,9 @@ func (set *volumeSet) measureClass(volumes []*volume) (class ClassUsage) {
 		class.AllocatedBytes += own.allocatedBytes + pendingBytes
 
 		totalBytes, _ := v.measureDisk()
-		volumeBytes, diskBytes := v.getAvailableBytes(set.measureFreeSpace(v)), v.getAvailableBytes(set.measureFileSystem(v))
+		free := set.measureFreeSpace(v)
+		class.MaxReplicaBytes = max(class.MaxReplicaBytes, free.replicaBytes-pendingBytes)
+		volumeBytes, diskBytes := v.getAvailableBytes(free), v.getAvailableBytes(set.measureFileSystem(v))
 		counted := countedByDevice[v.space.device]
 		counted.LimitBytes = min(counted.LimitBytes+v.space.limitBytes, totalBytes)
 		counted.AvailableBytes = min(counted.AvailableBytes+max(0, volumeBytes-pendingBytes), diskBytes)

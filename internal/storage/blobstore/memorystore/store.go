@@ -258,7 +258,10 @@ func (s *Store) GetUsage() blobstore.Usage {
 }
 
 func buildClassUsage(usedBytes int64) blobstore.ClassUsage {
-	return blobstore.ClassUsage{LiveBytes: usedBytes, AllocatedBytes: usedBytes, LimitBytes: limitBytes, AvailableBytes: limitBytes - usedBytes, VolumeCount: 1}
+	return blobstore.ClassUsage{
+		LiveBytes: usedBytes, AllocatedBytes: usedBytes, LimitBytes: limitBytes,
+		AvailableBytes: limitBytes - usedBytes, MaxReplicaBytes: limitBytes - usedBytes, VolumeCount: 1,
+	}
 }
 
 func buildEntry(id videoid.ID, records []record) blobstore.Entry {
