@@ -23,9 +23,7 @@ import (
 )
 
 const (
-	waitTimeout = 90 * time.Second
-	// stagingTimeout exceeds the 2 to 3 minutes for which a target that dropped out of an upload keeps its chunks.
-	stagingTimeout  = 2*time.Minute + waitTimeout
+	waitTimeout     = 90 * time.Second
 	pollInterval    = 200 * time.Millisecond
 	portsPerCluster = 150
 )
@@ -157,16 +155,6 @@ func (c cluster) getNode(name string) devcluster.NodeState {
 func (c cluster) waitUntil(check func() error) {
 	c.Helper()
 	c.waitWithTimeout(waitTimeout, check)
-}
-
-// waitForReclamation is waitUntil for a check of allocated bytes. Its timeout starts once no upload is staged.
-func (c cluster) waitForReclamation(check func() error) {
-	c.Helper()
-	c.waitWithTimeout(stagingTimeout, func() error {
-		stagedCount := c.sumMetric("coralreel_staged_uploads")
-		return checkCondition(stagedCount == 0, "stagedCount=%v, expected 0", stagedCount)
-	})
-	c.waitUntil(check)
 }
 
 func (c cluster) waitWithTimeout(timeout time.Duration, check func() error) {

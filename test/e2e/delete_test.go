@@ -60,7 +60,7 @@ func TestDelete(t *testing.T) {
 		videos := slices.Concat(c.uploadVideos(2, 4<<20), c.demoteVideos(c.uploadVideos(2, 4<<20)), c.uploadVideos(64, 60_000))
 		storedBytes := c.getAllocatedBytes() - before
 		c.deleteVideos(videos, "central")
-		c.waitForReclamation(func() error {
+		c.waitUntil(func() error {
 			remainingBytes := c.getAllocatedBytes() - before
 			return checkCondition(remainingBytes < storedBytes/20, "remainingBytes=%d of storedBytes=%d", remainingBytes, storedBytes)
 		})

@@ -29,7 +29,7 @@ func checkColdStorageRatio(c cluster) {
 	c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
 	var ratio float64
-	c.waitForReclamation(func() error {
+	c.waitUntil(func() error {
 		ratio = float64(c.getAllocatedBytes()) / (videoCount * sizeBytes)
 		return checkCondition(ratio <= 1.83, "allocated bytes per uploaded byte: %.4f, expected at most 1.83", ratio)
 	})

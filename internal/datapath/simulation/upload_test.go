@@ -87,12 +87,12 @@ func (cluster *cluster) requireUploadWithin(maxDuration time.Duration, sizeBytes
 func TestUploadDoesNotWaitForStalledDisk(t *testing.T) {
 	// Slot 0 is in the gateway's region, slot 3 forwards the first chunk, and slot 4 receives it.
 	for _, slot := range []int{0, 3, 4} {
-		for sizeBytes, roundTripCount := range map[int]time.Duration{smallVideoBytes: 1, streamedVideoBytes: 2} {
+		for sizeBytes, networkTime := range map[int]time.Duration{smallVideoBytes: crossRegionRoundTrip, streamedVideoBytes: 2 * crossRegionRoundTrip} {
 			t.Run(fmt.Sprintf("slot=%d/sizeBytes=%d", slot, sizeBytes), func(t *testing.T) {
 				simulateScenario(t, func(cluster *cluster) {
 					resume := cluster.stallDisks(cluster.getHolder(slot))
 					for range 3 {
-						cluster.requireUploadWithin(roundTripCount*crossRegionRoundTrip+crossRegionRoundTrip*3/4, sizeBytes)
+						cluster.requireUploadWithin(networkTime+crossRegionRoundTrip*3/4, sizeBytes)
 						time.Sleep(peer.LagTimeout)
 					}
 					resume()

@@ -93,15 +93,23 @@ func (step *step) sendThroughForwarder(planned route) {
 	})
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	for {
+	// A full link silences a forwarder briefly, and a second copy of each chunk would add to it.
+	var minSilence time.Duration
+	if request.Step == wire.WriteStepAppend {
+		minSilence = peer.LagTimeout
+	}
+	for responsiveAt := time.Now(); ; {
 		select {
 		case reply := <-replies:
 			for slot := range planned.forwarded.With(planned.slot).All() {
 				step.handleForwarderReply(planned.slot, slot, reply.Response, reply.Err)
 			}
 			return
-		case <-poll.C:
+		case now := <-poll.C:
 			if view.IsResponsive(forwarder) {
+				responsiveAt = now
+			}
+			if now.Sub(responsiveAt) <= minSilence {
 				continue
 			}
 			for slot := range view.SelectSlots(step.group, planned.forwarded, rpc.HealthResponsive, clustermap.CandidateCount).All() {

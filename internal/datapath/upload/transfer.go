@@ -115,12 +115,13 @@ func (transfer *transfer) startChunk(ctx context.Context, window *errgroup.Group
 	}
 	appendStep := transfer.newStep(wire.WriteReplicaRequest{Step: wire.WriteStepAppend, ChunkIndex: index, Data: chunk})
 	window.Go(func() error {
+		startedAt := time.Now()
 		appendStep.sendToRegions(targets)
 		pending := transfer.awaitQuorum(appendStep, targets)
 		budget.inFlight.Release(1)
 		go func() {
 			defer budget.retained.Release(1)
-			transfer.awaitRemainingTargets(appendStep, pending)
+			transfer.awaitRemainingTargets(appendStep, pending, peer.GetGracePeriod(startedAt))
 		}()
 		return nil
 	})
@@ -140,9 +141,9 @@ func (transfer *transfer) awaitQuorum(appendStep *step, pending clustermap.SlotS
 	return pending
 }
 
-// awaitRemainingTargets drops the targets that lack the chunk peer.LagTimeout after its quorum.
-func (transfer *transfer) awaitRemainingTargets(appendStep *step, pending clustermap.SlotSet) {
-	for lagged := time.After(peer.LagTimeout); pending != 0; {
+// awaitRemainingTargets drops the targets that lack the chunk gracePeriod after its quorum.
+func (transfer *transfer) awaitRemainingTargets(appendStep *step, pending clustermap.SlotSet, gracePeriod time.Duration) {
+	for lagged := time.After(gracePeriod); pending != 0; {
 		select {
 		case received := <-appendStep.outcomes:
 			transfer.recordAppend(received)

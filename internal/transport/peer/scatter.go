@@ -23,8 +23,8 @@ type scatter[Request, Response any, Result wire.Result[Result]] struct {
 // Scatter runs the batch, and yields one result per target. A failed call yields its GetCallStatus.
 //
 // With IsSufficient it does not wait for the slowest node. Once every video can proceed, the other
-// nodes get as long again as the batch has taken, and at least LagTimeout. They then yield
-// wire.StatusStalled, and later batches skip them until those calls end.
+// nodes get GetGracePeriod. They then yield wire.StatusStalled, and later batches skip them until
+// those calls end.
 func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
 	run := &scatter[Request, Response, Result]{
 		Batch: batch, view: view, targetsByNode: map[clustermap.NodeIndex][]Target{},
@@ -93,7 +93,7 @@ func (run *scatter[Request, Response, Result]) yieldUntilSufficient(calls iter.S
 			sufficientCount++
 		}
 		if graceEnded == nil && sufficientCount == len(run.IDs) {
-			graceEnded = time.After(max(LagTimeout, time.Since(startedAt)) + run.ExtraGracePeriod)
+			graceEnded = time.After(GetGracePeriod(startedAt) + run.ExtraGracePeriod)
 		}
 		select {
 		case reply := <-replies:
