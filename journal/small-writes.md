@@ -62,3 +62,21 @@ one batch per region needs, presumably from uploads that reach their collector l
   collector has learned of the silent peer, so the gateway's next round waits for it again.
 - Two of about 50 runs failed 72% and 89% of their uploads, both while the machine's load average was above 800. Neither could be
   reproduced. After stopping the network for 3 s, or all nodes for 8 s, the old and the new code recovered alike.
+
+## The batches were removed
+
+The collector served only videos of less than 256 KiB, from 16 uploads a second per gateway. The standard mix has 1,400 uploads
+per 600,000 reads, so a gateway reaches that rate at 6,900 reads a second. The collector cost two steps on the wire, a second entry into the
+gateway's code, and groups drawn from the wall clock. Its last commit is `28bda27`.
+
+That commit against the next, which also [acknowledges at the quorum](upload-quorum.md): 30 nodes on 4 cores, small videos on tmpfs,
+three alternating runs. The machine was shared, at load averages of 55 to 97, so the latencies say nothing and the mix missed its limits on both sides.
+
+| CPU µs | With the collector | Without |
+| --- | --- | --- |
+| Per read of the mix, 12,000 reads/s for 15 s | 251, 230, 267 | 245, 240, 239 |
+| Per upload, 1,000 uploads/s for 6 s | 2,335, 1,978, 2,166 | 2,905, 3,033, 3,001 |
+
+The mix does not suffer, because at that rate it never batched. A load of only kilobyte uploads costs 39% more, and would cost more
+still on disks, where the batches shared fsyncs. By extrapolation, a mix fast enough to batch pays 835 µs for one request in 430, or 2 µs per read.
+A gateway of release 0.1.0 that sends a batch gets an error, and repeats each video by itself: 3,000 uploads through a half-upgraded cluster all succeeded.
