@@ -30,6 +30,7 @@ type DiskStore struct {
 	volumes atomic.Pointer[volumeSet]
 	locks   *videoLocks
 	state   nodeState
+	reserve reserveArbiter
 
 	// mutationGate is shared by mutations, and exclusive while the set of volumes changes.
 	mutationGate sync.RWMutex

@@ -84,7 +84,7 @@ func TestExceededQuota(t *testing.T) {
 		case !isExceeded.Load():
 		case op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, "/BALLAST"):
 			isBallastFreed.Store(true)
-		case op.Kind == errorfs.OpCreate && !(isBallastFreed.Load() && strings.HasSuffix(op.Path, ".segment")):
+		case op.Kind == errorfs.OpCreate && (!isBallastFreed.Load() || !strings.HasSuffix(op.Path, ".segment")):
 			return syscall.EDQUOT
 		}
 		return nil

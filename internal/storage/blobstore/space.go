@@ -70,20 +70,29 @@ func (budget *spaceBudget) getSegmentBytes() int64 {
 type freeSpace struct {
 	unreservedBytes int64
 	replicaBytes    int64 // unreservedBytes less the space that demotion needs
-	fragmentBytes   int64 // unreservedBytes plus the part of the reserve that demotion may use
+	fragmentBytes   int64 // unreservedBytes plus a quarter of the reserve
+	grantedBytes    int64 // unreservedBytes plus three quarters, for a fragment that reserveArbiter has selected
 }
 
 // divideSpace applies to a limit or to a file system, in which the demotion of the node's replicas would
-// write demotionBytes of fragments. Fragments may use half of the reserve, because the replicas of
-// release 0.1.0 or other files may have taken their space, and only a demotion frees a replica.
+// write demotionBytes of fragments. That many may come from the reserve, because only a demotion frees a
+// replica, and other files, other nodes or the replicas of release 0.1.0 may have taken their space.
 func divideSpace(totalBytes, availableBytes, demotionBytes int64) freeSpace {
 	reserveBytes := getReserveBytes(totalBytes)
 	unreservedBytes := availableBytes - reserveBytes
-	return freeSpace{unreservedBytes, unreservedBytes - demotionBytes, unreservedBytes + min(demotionBytes, reserveBytes/2)}
+	return freeSpace{
+		unreservedBytes: unreservedBytes,
+		replicaBytes:    unreservedBytes - demotionBytes,
+		fragmentBytes:   unreservedBytes + min(demotionBytes, reserveBytes/4),
+		grantedBytes:    unreservedBytes + min(demotionBytes, reserveBytes*3/4),
+	}
 }
 
 func (free freeSpace) intersect(other freeSpace) freeSpace {
-	return freeSpace{min(free.unreservedBytes, other.unreservedBytes), min(free.replicaBytes, other.replicaBytes), min(free.fragmentBytes, other.fragmentBytes)}
+	return freeSpace{
+		min(free.unreservedBytes, other.unreservedBytes), min(free.replicaBytes, other.replicaBytes),
+		min(free.fragmentBytes, other.fragmentBytes), min(free.grantedBytes, other.grantedBytes),
+	}
 }
 
 // measureDisk ignores errors: a write reports them, and MemFS has no size.
@@ -148,11 +157,13 @@ func (set *volumeSet) measureFreeSpace(v *volume) freeSpace {
 }
 
 // getFreeBytes returns the bytes up to which records of a kind are admitted.
-func (free freeSpace) getFreeBytes(kind Kind) int64 {
-	switch kind {
-	case KindReplica:
+func (free freeSpace) getFreeBytes(kind Kind, hasGrant bool) int64 {
+	switch {
+	case kind == KindReplica:
 		return free.replicaBytes
-	case KindFragment:
+	case kind == KindFragment && hasGrant:
+		return free.grantedBytes
+	case kind == KindFragment:
 		return free.fragmentBytes
 	default:
 		return unlimitedBytes

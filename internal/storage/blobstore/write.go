@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -113,7 +114,13 @@ func (b *putBatch) planRecord(video *videoState, record *Record, recordIndex int
 		requiredSlot = -1 // The old replica is dropped from wherever it is.
 	}
 	newHeader := newPutHeader(record)
-	slot, err := b.admitRecord(&newHeader, requiredSlot)
+	slot, err := b.admitRecord(&newHeader, requiredSlot, false)
+	if record.Kind == KindFragment && errors.Is(err, ErrFull) {
+		b.requestOverflowReturn()
+		if b.store.reserve.requestGrant(record.ID, time.Now()) {
+			slot, err = b.admitRecord(&newHeader, requiredSlot, true)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), len(record.Payload), err)
 	}
@@ -141,7 +148,7 @@ func (b *putBatch) isStored(video *videoState, slot int, record *Record) bool {
 }
 
 // admitRecord chooses a volume and adds the record to its pending bytes. requiredSlot may be -1.
-func (b *putBatch) admitRecord(record *header, requiredSlot int) (slot int, err error) {
+func (b *putBatch) admitRecord(record *header, requiredSlot int, hasGrant bool) (slot int, err error) {
 	err = errNoVolume
 	for rank := range b.volumes {
 		slot = b.getSlot(&record.ID, record.Kind, rank)
@@ -152,23 +159,20 @@ func (b *putBatch) admitRecord(record *header, requiredSlot int) (slot int, err 
 				err = b.refusals[slot]
 			}
 		case !v.isHealthy():
-		case v.space.admitBytes(record.getRecordBytes(), b.getFreeBytes(slot, record.Kind)):
+		case v.space.admitBytes(record.getRecordBytes(), b.getFreeSpace(slot).getFreeBytes(record.Kind, hasGrant)):
 			return slot, nil
 		default:
 			err = ErrFull
 		}
 	}
-	if record.Kind == KindFragment && errors.Is(err, ErrFull) {
-		b.requestOverflowReturn()
-	}
 	return -1, err
 }
 
-func (b *putBatch) getFreeBytes(slot int, kind Kind) int64 {
+func (b *putBatch) getFreeSpace(slot int) *freeSpace {
 	if b.freeSpaces[slot] == nil {
 		b.freeSpaces[slot] = new(b.measureFreeSpace(b.volumes[slot]))
 	}
-	return b.freeSpaces[slot].getFreeBytes(kind)
+	return b.freeSpaces[slot]
 }
 
 // Drop implements Store.
