@@ -120,3 +120,14 @@ func TestErasureSurvivesCrashAndIsNotRepeated(t *testing.T) {
 	}
 	storetest.ExpectRecords(t, h, records[1:]...)
 }
+
+func TestTornTailIsErased(t *testing.T) {
+	t.Parallel()
+	h, torn := newDiskHarness(t), storetest.NewRecord(0, blobstore.KindFragment, 5000)
+	neighbors := storetest.NewRecords(1, 2, blobstore.KindFragment, 400_000)
+	storetest.PutRecords(t, h, neighbors...)
+	path, _ := h.LocateRecord(neighbors[0].Key)
+	h.restartWith(func() { h.overwriteBytes(path, int64(len(h.readFile(path))), torn.Payload) })
+	h.expectErasure(t, torn)
+	storetest.ExpectRecords(t, h, neighbors...)
+}

@@ -2,6 +2,7 @@ package blobstore_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -54,7 +55,7 @@ func TestOverflowReturnsToFastVolume(t *testing.T) {
 	storetest.PutRecords(t, h, replicas[:10]...)
 	h.expectSuccess(storetest.StageRecord(h, replicas[10]))
 	h.restartWith(func() { withLimits(1, 1<<20)(&h.options) })
-	storetest.PutRecords(t, h, storetest.NewRecord(0, blobstore.KindFragment, 5000)) // It fits into the reserve.
+	h.waitForPut(t, storetest.NewRecord(0, blobstore.KindFragment, 5000)) // It fits into the reserve.
 	fragment := storetest.NewRecord(1, blobstore.KindFragment, 300_000)
 	storetest.ExpectError(t, h.Put([]blobstore.Record{fragment})[0], blobstore.ErrFull)
 
@@ -64,6 +65,56 @@ func TestOverflowReturnsToFastVolume(t *testing.T) {
 	storetest.ExpectRecords(t, h, replicas...)
 	if usage := h.GetUsage(); usage.ReplicaCount != int64(len(replicas)) {
 		t.Errorf("usage=%+v expectedReplicaCount=%d", usage, len(replicas))
+	}
+}
+
+func TestReplicaDeletedDuringItsReturnStaysDeleted(t *testing.T) {
+	t.Parallel()
+	isCopied, isDeleted := make(chan struct{}), make(chan struct{})
+	h := newMemoryHarness(t, withLimits(1, 0), withInjector(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".blob") {
+			close(isCopied)
+			<-isDeleted
+		}
+		return nil
+	}))
+	replica := storetest.NewRecord(0, blobstore.KindReplica, 70_000)
+	storetest.PutRecords(t, h, replica)
+	h.restartWith(func() { withLimits(0, 1)(&h.options) })
+	<-isCopied
+	errs := h.Put(storetest.NewRecords(0, 1, blobstore.KindTombstone, 0))
+	close(isDeleted)
+	h.expectSuccess(errors.Join(errs[0], h.ReclaimSpace()))
+	storetest.ExpectError(t, h.Verify(replica.Key), blobstore.ErrDeleted)
+	if blobs := h.listFiles("/data/fast", ".blob"); len(blobs) > 0 {
+		t.Errorf("blobs=%v, expected none", blobs)
+	}
+}
+
+// TestHoldersGrantReserveToSameVideo offers two full holders the same fragments in opposite orders.
+func TestHoldersGrantReserveToSameVideo(t *testing.T) {
+	t.Parallel()
+	const totalBytes, reserveBytes = 16 << 20, 1 << 20
+	fragments := storetest.NewRecords(10, 5, blobstore.KindFragment, reserveBytes/2)
+	var granted [][]blobstore.Key
+	for range 2 {
+		h := newMemoryHarness(t)
+		storetest.PutRecords(t, h, storetest.NewRecord(0, blobstore.KindReplica, 2*reserveBytes))
+		h.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: reserveBytes})
+		var stored []blobstore.Key
+		testsupport.WaitUntil(t, time.Minute, "a fragment is accepted", func() bool {
+			for index, err := range h.Put(fragments) {
+				if err == nil {
+					stored = append(stored, fragments[index].Key)
+				}
+			}
+			return len(stored) > 0
+		})
+		granted = append(granted, stored)
+		slices.Reverse(fragments)
+	}
+	if len(granted[0]) != 1 || !slices.Equal(granted[0], granted[1]) {
+		t.Errorf("granted=%v, expected the same single fragment", granted)
 	}
 }
 

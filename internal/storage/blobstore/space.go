@@ -125,12 +125,13 @@ func (v *volume) initializeSpace() {
 // estimateDemotionBytes returns the fragment bytes that the selected volumes would receive if every
 // replica in the cluster were demoted. The node's own replicas stand for its share of those.
 func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64 {
-	var replicaBytes, capacityCount, selectedCount int64
+	var fragmentBytes, capacityCount, selectedCount int64
 	for _, v := range set.volumes {
 		if !v.isHealthy() {
 			continue
 		}
-		replicaBytes += v.index.getUsage().PayloadBytes[KindReplica]
+		usage := v.index.getUsage()
+		fragmentBytes += getStoredBytes(usage.PayloadBytes[KindReplica]/replicaBytesPerFragmentByte) + usage.RecordCounts[KindReplica]*headerBytes
 		if v.Class == classCapacity {
 			capacityCount++
 			if isSelected(v) {
@@ -138,7 +139,7 @@ func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64
 			}
 		}
 	}
-	return replicaBytes / replicaBytesPerFragmentByte / max(1, capacityCount) * selectedCount
+	return fragmentBytes / max(1, capacityCount) * selectedCount
 }
 
 // measureFileSystem returns the free space of the file system of v, which other programs and volumes may share.
