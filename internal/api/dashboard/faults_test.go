@@ -151,7 +151,7 @@ func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {
 
 func testFarLinkIsCut(b browser, cluster *admintest.Cluster, _ string) {
 	b.requireSuccess(cluster.Cut(b.Context(), "central", "west"))
-	b.waitForBanner("Degraded", "between central and west", "Restart no node")
+	b.waitForBanner("Degraded", "between central and west", "Repair the network")
 	b.saveScreenshot("link")
 	b.requireSuccess(cluster.Heal(b.Context()))
 }

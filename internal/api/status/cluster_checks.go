@@ -137,7 +137,7 @@ func detectCutLinks(cluster *Cluster) Finding {
 	return Finding{
 		Verdict:   VerdictDegraded,
 		Summary:   "No traffic passes " + strings.Join(links, ", or ") + ", although both regions are running.",
-		FirstStep: "Restart no node. Repair the network " + strings.Join(links, ", and ") + ".",
+		FirstStep: "Repair the network " + strings.Join(links, ", and ") + ". Restarting nodes does not help.",
 	}
 }
 

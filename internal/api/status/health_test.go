@@ -75,7 +75,7 @@ func TestDiagnose(t *testing.T) {
 			"controller down", func(cluster *Cluster) { cluster.ControlPlane.Controllers[2].IsReachable = false },
 			VerdictDegraded, "unreachable_controllers", "west-controller", "Start or replace",
 		},
-		{"far link cut", func(cluster *Cluster) { cluster.Links[2].State = LinkCut }, VerdictDegraded, "cut_links", "between central and west", "Restart no node"},
+		{"far link cut", func(cluster *Cluster) { cluster.Links[2].State = LinkCut }, VerdictDegraded, "cut_links", "between central and west", "Repair the network"},
 		{"near link cut", func(cluster *Cluster) {
 			cluster.disconnectRegion(2)
 			cluster.Links[1].State, cluster.Links[2].State = LinkCut, LinkConnected
