@@ -35,9 +35,10 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Check a local cluster's promises under load and random faults",
-		Long: `Upload, read, delete, list and demote videos while a seeded schedule kills, pauses, wipes and cuts
-off up to a region plus two machines at a time. Then read every video back, save the record of all
-requests, and check it against each promise. The exit code is 1 if any was violated.
+		Long: `Upload, read, delete, list and demote videos while a seeded schedule impairs up to a region plus
+two machines at a time: it kills, pauses, wipes and cuts them off, fills their disks and injects I/O
+errors. It also replaces nodes, and leaves the removed ones running. Then read every video back, save
+the record of all requests, and check it against each promise. The exit code is 1 if any was violated.
 
 Start the cluster with a heat.half_life of a few seconds, so that videos change tiers during the run.`,
 		Example: "  coralreel dev up --detach --set heat.half_life=3s\n  coralreel check --seed 7 --duration 5m\n  coralreel check --record .coralreel/history-7.jsonl",

@@ -10,7 +10,7 @@ import (
 
 func TestHistoryUnderRandomFaults(t *testing.T) {
 	c := startCluster(t, 5, 4, "heat.half_life=1s", "repair.delay=3s", "scrub.interval=30s")
-	t.Log(c.runCommand("check", "--seed", "3", "--duration", "30s", "--rate", "100"))
+	t.Log(c.runCommand("check", "--seed", "3", "--duration", "45s", "--rate", "100"))
 	c.expect(c.sumMetric("coralreel_demotions_total") > 0 && c.sumMetric("coralreel_promotions_total") > 0, "the run did not move videos both ways")
 
 	// The same record with one wrong byte in one response must fail.

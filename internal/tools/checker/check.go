@@ -26,6 +26,7 @@ const (
 	RuleUnlisted       Rule = "unlisted"        // A complete listing lacks an acknowledged video.
 	RuleIsolatedWrite  Rule = "isolated_write"  // An isolated region acknowledged an upload or a delete.
 	RuleNotRepaired    Rule = "not_repaired"    // degraded_videos did not return to 0.
+	RuleRemovedHealthy Rule = "removed_healthy" // A removed node passed its health check.
 	RuleInvalidFailure Rule = "invalid_failure" // A failure other than 503 with Retry-After.
 )
 
@@ -123,13 +124,17 @@ func (c *checker) checkEvent(event Event) {
 		if c.LongestRepair = max(c.LongestRepair, event.End-event.Start); event.Error != "" {
 			c.addViolation(RuleNotRepaired, event, "the cluster did not reach its target layout")
 		}
+	case OperationHealth:
+		if event.Status == http.StatusOK {
+			c.addViolation(RuleRemovedHealthy, event, "the node was removed over %v before", deleteTimeout)
+		}
 	case OperationList:
 		c.checkList(event)
 	case OperationUpload, OperationDelete:
 		// A repeated delete may be answered from the tombstone of the first.
 		video := c.videos[event.Video]
 		isFirstWrite := video != nil && (event.ID != "" || event.Status == http.StatusNoContent && video.deleteStartedAt == event.Start)
-		if region := c.record.Regions[event.Node]; isFirstWrite && c.timeline.isIsolatedThroughout(region, event) {
+		if region := c.timeline.regions[event.Node]; isFirstWrite && c.timeline.isIsolatedThroughout(region, event) {
 			c.addViolation(RuleIsolatedWrite, event, "region=%s could reach no second region", region)
 		}
 	}
@@ -189,7 +194,7 @@ func (c *checker) checkVideo(video *videoHistory) {
 		case isServed && video.deleteStartedAt < event.End: // A delete may abort a read.
 		case hasFailed && event.IsAudit:
 			c.addViolation(RuleLost, event, "acknowledged at %v", video.upload.End)
-		case hasFailed && !c.timeline.isImpairedDuring(event):
+		case hasFailed && !c.timeline.isImpairedDuring(event) && !c.timeline.isAtRemovedNode(event):
 			c.addViolation(RuleUnreadable, event, "no fault was active")
 		}
 	}

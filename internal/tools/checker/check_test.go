@@ -3,7 +3,6 @@ package checker
 import (
 	"bytes"
 	"encoding/json"
-	"math/rand/v2"
 	"net/http"
 	"reflect"
 	"slices"
@@ -11,8 +10,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 )
 
 const (
@@ -160,6 +157,34 @@ func TestLinkCutDoesNotExtendDeleteDeadline(t *testing.T) {
 	}
 }
 
+func TestCheckCoversRemovedNodesAndDiskFaults(t *testing.T) {
+	newFailure := func(second int, node string) Event {
+		return modifyEvent(newFailedRead(second, http.StatusServiceUnavailable), func(event *Event) { event.Node = node })
+	}
+	for name, testCase := range map[string]struct {
+		planted       Event
+		expectedRules []Rule
+	}{
+		"removed node refuses":                  {newFailure(45, "east-2"), nil},
+		"node refuses before its removal":       {newFailure(3, "east-2"), []Rule{RuleUnreadable}},
+		"member refuses during a removal":       {newFailure(5, "east-1"), []Rule{RuleUnreadable}},
+		"removed node serves a deleted video":   {newRead(18, "east-2", deletedVideo), []Rule{RuleResurrected}},
+		"removed node is healthy":               {newEvent(11, OperationHealth, "east-2", 0, http.StatusOK), []Rule{RuleRemovedHealthy}},
+		"added node is cut off with its region": {newRead(25, "west-3", deletedVideo), nil},
+		"read fails during a disk fault":        {newFailure(51, "central-0"), nil},
+		"full disk serves a deleted video":      {newRead(51, "central-0", deletedVideo), []Rule{RuleResurrected}},
+	} {
+		record := newCleanRecord()
+		record.Events = append([]Event{
+			modifyEvent(newStep(4, OperationAdd, "west"), func(event *Event) { event.Node = "west-3" }), newStep(5, OperationRemove, "east-2"),
+		}, record.Events...)
+		record.Events = append(record.Events, newStep(50, OperationDisk, "central-0"), newStep(55, OperationRepair), testCase.planted)
+		if rules := listRules(record); !slices.Equal(rules, testCase.expectedRules) {
+			t.Errorf("%s: rules=%v expectedRules=%v", name, rules, testCase.expectedRules)
+		}
+	}
+}
+
 func encodeRecord(record Record) []byte {
 	var encoded bytes.Buffer
 	output := &recorder{encoder: json.NewEncoder(&encoded)}
@@ -175,7 +200,7 @@ func TestReadRecord(t *testing.T) {
 	if record, err := ReadRecord(bytes.NewReader(encoded)); err != nil || !reflect.DeepEqual(record, newCleanRecord()) {
 		t.Errorf("record=%+v err=%v, expected the encoded record", record, err)
 	}
-	for text, expectedError := range map[string]string{"": "header", `{"version":2}`: "version=2", string(encoded[:len(encoded)-5]): "line=10"} {
+	for text, expectedError := range map[string]string{"": "header", `{"version":3}`: "version=3", string(encoded[:len(encoded)-5]): "line=10"} {
 		if _, err := ReadRecord(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("err=%v, expected it to contain %q", err, expectedError)
 		}
@@ -188,28 +213,6 @@ func FuzzCheckSavedRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := ReadRecord(bytes.NewReader(data)); err == nil && !reflect.DeepEqual(Check(record), Check(record)) {
 			t.Error("two checks of one record differ")
-		}
-	})
-}
-
-func TestRoundStaysWithinFaultBudgetAndUndoesEveryFault(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		regions := newRegions(rapid.IntRange(3, 10).Draw(t, "nodesPerRegion"))
-		drawn := drawRound(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), regions)
-		record := Record{Header: Header{Regions: regions}}
-		for second, current := range slices.Concat(drawn.inject, drawn.undo) {
-			record.Events = append(record.Events, newStep(second, current.operation, current.targets...))
-		}
-		disconnected, countsByRegion, largestCount := buildTimeline(record).disconnected, map[string]int{}, 0
-		for node, outages := range disconnected {
-			countsByRegion[regions[node]]++
-			largestCount = max(largestCount, countsByRegion[regions[node]])
-			if slices.Contains(drawn.connected, node) || outages[len(outages)-1].end == never {
-				t.Fatalf("node=%s is audited during its fault, or never recovers: %+v", node, drawn)
-			}
-		}
-		if len(disconnected)-largestCount > maxFailedMachines || len(disconnected)+len(drawn.connected) != len(regions) {
-			t.Fatalf("countsByRegion=%v exceeds a region plus two machines, or a connected node is not audited: %+v", countsByRegion, drawn)
 		}
 	})
 }

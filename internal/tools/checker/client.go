@@ -19,7 +19,7 @@ const requestTimeout = 30 * time.Second
 type client struct {
 	httpClient *http.Client
 	token      string
-	nodes      map[string]devcluster.NodeState
+	nodes      *nodeTable
 	startedAt  time.Time
 }
 
@@ -27,10 +27,12 @@ func newClient(state devcluster.State) *client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 32, DisableCompression: true}
 	result := &client{
 		httpClient: &http.Client{Transport: transport, Timeout: requestTimeout},
-		token:      state.Token, nodes: map[string]devcluster.NodeState{}, startedAt: time.Now(),
+		token:      state.Token, nodes: &nodeTable{}, startedAt: time.Now(),
 	}
 	for _, node := range state.Nodes {
-		result.nodes[node.Name] = node
+		if !node.IsRemoved {
+			result.nodes.addNode(node)
+		}
 	}
 	return result
 }
@@ -92,7 +94,7 @@ func (c *client) upload(ctx context.Context, node string, index int, content []b
 		body = io.MultiReader(body)
 	}
 	var result struct{ ID string }
-	if c.sendForJSON(ctx, &event, http.MethodPost, c.nodes[node].URL+"/v1/videos", body, &result) {
+	if c.sendForJSON(ctx, &event, http.MethodPost, c.nodes.getNode(node).URL+"/v1/videos", body, &result) {
 		event.ID = result.ID
 	}
 	return event
@@ -100,16 +102,22 @@ func (c *client) upload(ctx context.Context, node string, index int, content []b
 
 // requestVideo completes event, which is a read, a delete or a demotion of the video with the given id.
 func (c *client) requestVideo(ctx context.Context, event Event, id string) Event {
-	method, url := http.MethodGet, c.nodes[event.Node].URL+"/v1/videos/"+id
+	method, url := http.MethodGet, c.nodes.getNode(event.Node).URL+"/v1/videos/"+id
 	switch event.Operation {
 	case OperationHead:
 		method = http.MethodHead
 	case OperationDelete:
 		method = http.MethodDelete
 	case OperationDemote:
-		method, url = http.MethodPost, c.nodes[event.Node].AdminURL+"/v1/videos/"+id+"/demote"
+		method, url = http.MethodPost, c.nodes.getNode(event.Node).AdminURL+"/v1/videos/"+id+"/demote"
 	}
 	c.sendRequest(ctx, &event, method, url, nil)
+	return event
+}
+
+func (c *client) getHealth(ctx context.Context, node string) Event {
+	event := Event{Operation: OperationHealth, Node: node}
+	c.sendRequest(ctx, &event, http.MethodGet, c.nodes.getNode(node).URL+"/healthz", nil)
 	return event
 }
 
@@ -122,7 +130,7 @@ func (c *client) list(ctx context.Context, node string) (event Event, ids []stri
 			IDs        []string `json:"ids"`
 			NextCursor string   `json:"next_cursor"`
 		}
-		if !c.sendForJSON(ctx, &event, http.MethodGet, c.nodes[node].AdminURL+"/v1/videos?cursor="+cursor, nil, &page) {
+		if !c.sendForJSON(ctx, &event, http.MethodGet, c.nodes.getNode(node).AdminURL+"/v1/videos?cursor="+cursor, nil, &page) {
 			break
 		}
 		cursor, ids = page.NextCursor, append(ids, page.IDs...)
@@ -139,20 +147,21 @@ func (c *client) checkRepaired(ctx context.Context, node string) error {
 			UnreadyGroups int `json:"unready_groups"`
 		}
 		Nodes []struct {
-			Name      string
-			Reachable bool
+			Name          string
+			Reachable     bool
+			FailedVolumes int `json:"failed_volumes"`
 		}
 		ControlPlane struct {
 			Controllers []struct{ Name, Problem string }
 		} `json:"control_plane"`
 	}
 	var event Event
-	if !c.sendForJSON(ctx, &event, http.MethodGet, c.nodes[node].AdminURL+"/v1/status", nil, &status) {
+	if !c.sendForJSON(ctx, &event, http.MethodGet, c.nodes.getNode(node).AdminURL+"/v1/status", nil, &status) {
 		return fmt.Errorf("get status: node=%s: %s", node, event.Error)
 	}
 	for _, member := range status.Nodes {
-		if !member.Reachable {
-			return fmt.Errorf("node=%s is unreachable", member.Name)
+		if !member.Reachable || member.FailedVolumes > 0 {
+			return fmt.Errorf("node=%s reachable=%t failed_volumes=%d", member.Name, member.Reachable, member.FailedVolumes)
 		}
 	}
 	for _, controller := range status.ControlPlane.Controllers {

@@ -20,13 +20,14 @@ import (
 )
 
 // formatVersion identifies the record format: one line of JSON for the Header, and one per Event.
-const formatVersion = 1
+// Version 2 added operations, so a record of version 1 is also valid in it.
+const formatVersion = 2
 
 // Header describes a run.
 type Header struct {
 	Version int               `json:"version"`
 	Seed    uint64            `json:"seed"`
-	Regions map[string]string `json:"regions"` // By node name.
+	Regions map[string]string `json:"regions"` // By node name. OperationAdd names further nodes.
 }
 
 // Operation is what a client or the schedule did.
@@ -40,6 +41,8 @@ const (
 	OperationDelete Operation = "delete"
 	OperationDemote Operation = "demote"
 	OperationList   Operation = "list" // All pages.
+	// OperationHealth asks for /healthz of a node that was removed at least deleteTimeout before.
+	OperationHealth Operation = "health"
 )
 
 // The operations of the schedule. Their targets are those of `coralreel dev`.
@@ -51,6 +54,9 @@ const (
 	OperationResume  Operation = "resume"
 	OperationCut     Operation = "cut"
 	OperationHeal    Operation = "heal"
+	OperationDisk    Operation = "disk" // Sets Event.DiskFault.
+	OperationAdd     Operation = "add"  // Adds Event.Node to a region.
+	OperationRemove  Operation = "remove"
 	// OperationRepair is the wait for degraded_videos to reach 0. It has an Error if that timed out.
 	OperationRepair Operation = "repair"
 )
@@ -61,6 +67,8 @@ type Event struct {
 	Start     time.Duration `json:"start_ns"`
 	End       time.Duration `json:"end_ns"`
 	Targets   []string      `json:"targets,omitempty"`
+	DiskFault string        `json:"disk_fault,omitempty"`
+	DiskClass string        `json:"disk_class,omitempty"` // Empty: both disks.
 
 	Node  string `json:"node,omitempty"`
 	Video int    `json:"video,omitempty"` // From 1. With the seed, it determines the content.
@@ -97,8 +105,8 @@ func ReadRecord(reader io.Reader) (Record, error) {
 	if err := decoder.Decode(&record.Header); err != nil {
 		return Record{}, fmt.Errorf("decode the record's header: %w", err)
 	}
-	if record.Version != formatVersion {
-		return Record{}, fmt.Errorf("decode the record's header: version=%d, expected %d", record.Version, formatVersion)
+	if record.Version < 1 || record.Version > formatVersion {
+		return Record{}, fmt.Errorf("decode the record's header: version=%d, expected 1 to %d", record.Version, formatVersion)
 	}
 	for decoder.More() {
 		var event Event

@@ -57,12 +57,15 @@ func (r *recorder) add(line any) {
 
 type runner struct {
 	Options
-	client    *client
-	recorder  *recorder
-	library   *library
-	regions   map[string]string
-	nodeNames []string
+	client   *client
+	recorder *recorder
+	library  *library
+	regions  map[string]string // Of the members, by node name. Only the schedule uses it.
+	// healthChecks ask the removed nodes for /healthz.
+	healthChecks sync.WaitGroup
 }
+
+func (r *runner) listMembers() []string { return slices.Sorted(maps.Keys(r.regions)) }
 
 // Run loads a healthy cluster, injects faults, reads every video back and writes the record.
 // An error means that the run could not be completed; violations are for Check to find.
@@ -78,25 +81,28 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer r.client.httpClient.CloseIdleConnections()
 	for _, node := range state.Nodes {
+		if node.IsRemoved {
+			continue
+		}
 		if node.PID == 0 {
 			return fmt.Errorf("node=%s is not running: start the cluster with 'coralreel dev up'", node.Name)
 		}
 		r.regions[node.Name] = node.Region
 	}
-	r.nodeNames = slices.Sorted(maps.Keys(r.regions))
 	r.recorder.add(Header{Version: formatVersion, Seed: options.Seed, Regions: r.regions})
 
 	stop := make(chan struct{})
 	var load sync.WaitGroup
 	load.Go(func() { (&workload{runner: r, random: rand.New(rand.NewPCG(options.Seed, 1))}).run(ctx, stop) })
 	err = r.runSchedule(ctx)
+	r.healthChecks.Wait()
 	close(stop)
 	load.Wait()
 	if err == nil {
 		wait.Sleep(ctx, deleteTimeout)
 		videos, _ := r.library.getVideos()
 		fmt.Fprintf(r.Progress, "%8v read back %d videos\n", r.client.getTime().Round(time.Second), len(videos))
-		r.auditVideos(ctx, videos, r.nodeNames)
+		r.auditVideos(ctx, videos, r.listMembers())
 	}
 	return errors.Join(cmp.Or(ctx.Err(), err), r.recorder.err, output.Flush())
 }
@@ -104,7 +110,12 @@ func Run(ctx context.Context, options Options) error {
 // runSchedule stops early if repair does not finish, because further faults would exceed the promise.
 func (r *runner) runSchedule(ctx context.Context) error {
 	random := rand.New(rand.NewPCG(r.Seed, 0))
-	for r.waitForRepair(ctx) && r.client.getTime() < r.Duration && wait.Sleep(ctx, faultFreePeriod) {
+	for roundIndex := 0; r.waitForRepair(ctx) && r.client.getTime() < r.Duration && wait.Sleep(ctx, faultFreePeriod); roundIndex++ {
+		if roundIndex%replacementInterval == 0 {
+			if err := r.runSteps(ctx, drawReplacement(random, r.regions)); err != nil || !r.waitForRepair(ctx) {
+				return err
+			}
+		}
 		current := drawRound(random, r.regions)
 		err := r.runSteps(ctx, current.inject)
 		if err == nil && wait.Sleep(ctx, current.holdTime) {
@@ -119,31 +130,12 @@ func (r *runner) runSchedule(ctx context.Context) error {
 	return nil
 }
 
-func (r *runner) runSteps(ctx context.Context, steps []step) error {
-	commands := map[Operation]func(context.Context, ...string) error{
-		OperationKill: r.Cluster.Kill, OperationWipe: r.Cluster.Wipe, OperationRestart: r.Cluster.Restart,
-		OperationPause: r.Cluster.Pause, OperationResume: r.Cluster.Resume, OperationCut: r.Cluster.Cut, OperationHeal: r.Cluster.Heal,
-	}
-	for _, current := range steps {
-		if !wait.Sleep(ctx, current.delay) {
-			return ctx.Err()
-		}
-		event := Event{Operation: current.operation, Targets: current.targets, Start: r.client.getTime()}
-		fmt.Fprintf(r.Progress, "%8v %s %v\n", event.Start.Round(time.Second), event.Operation, event.Targets)
-		if err := commands[current.operation](ctx, current.targets...); err != nil {
-			return fmt.Errorf("%s: targets=%v: %w", current.operation, current.targets, err)
-		}
-		event.End = r.client.getTime()
-		r.recorder.add(event)
-	}
-	return nil
-}
-
 func (r *runner) waitForRepair(ctx context.Context) bool {
 	event := Event{Operation: OperationRepair, Start: r.client.getTime()}
-	err := r.client.checkRepaired(ctx, r.nodeNames[0])
+	members := r.listMembers()
+	err := r.client.checkRepaired(ctx, members[0])
 	for attempt := 1; err != nil && r.client.getTime() < event.Start+repairTimeout && wait.Sleep(ctx, 2*retryInterval); attempt++ {
-		err = r.client.checkRepaired(ctx, r.nodeNames[attempt%len(r.nodeNames)])
+		err = r.client.checkRepaired(ctx, members[attempt%len(members)])
 	}
 	if event.End = r.client.getTime(); err != nil {
 		event.Error = err.Error()

@@ -14,13 +14,33 @@ const (
 	minHoldTime  = 3 * time.Second
 	maxHoldTime  = 12 * time.Second
 	maxFlapCount = 6
+	// The first round, and every replacementInterval-th after it, begins with the replacement of a node.
+	replacementInterval = 8
+)
+
+// Faults of `coralreel dev disk`.
+const (
+	diskHealthy    = "healthy"
+	diskFull       = "full"
+	diskBadSectors = "bad-sectors"
 )
 
 // step is one `coralreel dev` command, which runs delay after the previous one.
 type step struct {
-	delay     time.Duration
-	operation Operation
-	targets   []string
+	delay                time.Duration
+	operation            Operation
+	targets              []string
+	diskFault, diskClass string
+}
+
+func (s step) buildEvent() Event {
+	return Event{Operation: s.operation, Targets: s.targets, DiskFault: s.diskFault, DiskClass: s.diskClass}
+}
+
+// drawReplacement adds a node to a region, and then drains and removes an older one there. It uses no fault budget.
+func drawReplacement(random *rand.Rand, regionsByNode map[string]string) []step {
+	node := drawElement(random, slices.Sorted(maps.Keys(regionsByNode)))
+	return []step{{operation: OperationAdd, targets: []string{regionsByNode[node]}}, drawStep(random, OperationRemove, node)}
 }
 
 // round uses the fault budget once: it injects faults, holds them, and undoes them.
@@ -28,6 +48,8 @@ type round struct {
 	inject, undo []step
 	holdTime     time.Duration
 	connected    []string // The nodes that must serve every video while the faults are held.
+	// failedDiskTargets restart after their disks work again, because a volume stays failed until then.
+	failedDiskTargets []string
 }
 
 // drawRound impairs at most one region, or one link, plus maxFailedMachines nodes outside that region.
@@ -41,7 +63,7 @@ func drawRound(random *rand.Rand, regionsByNode map[string]string) round {
 	isRegionImpaired := true
 	switch choice := random.IntN(10); {
 	case choice < 5:
-		result.addProcessFault(random, regions[0])
+		result.addMachineFault(random, regions[0])
 	case choice < 7:
 		result.addCut(random, regions[:1])
 	case choice < 9:
@@ -55,11 +77,38 @@ func drawRound(random *rand.Rand, regionsByNode map[string]string) round {
 	}
 	failedCount := min(1+random.IntN(3), maxFailedMachines)
 	for _, node := range nodes[:failedCount] {
-		result.addProcessFault(random, node)
+		result.addMachineFault(random, node)
 	}
 	result.connected = nodes[failedCount:]
 	random.Shuffle(len(result.undo), func(left, right int) { result.undo[left], result.undo[right] = result.undo[right], result.undo[left] })
+	for _, target := range result.failedDiskTargets {
+		result.undo = append(result.undo, drawStep(random, OperationRestart, target))
+	}
 	return result
+}
+
+func (r *round) addMachineFault(random *rand.Rand, target string) {
+	if random.IntN(2) == 0 {
+		r.addProcessFault(random, target)
+	} else {
+		r.addDiskFault(random, target)
+	}
+}
+
+// addDiskFault impairs one disk of target or both. A node must outlast a full disk and bad sectors
+// without help, and in one of three rounds it must also start with them.
+func (r *round) addDiskFault(random *rand.Rand, target string) {
+	inject := drawStep(random, OperationDisk, target)
+	inject.diskFault = drawElement(random, []string{diskFull, diskFull, diskBadSectors, diskBadSectors, "write-errors", "sync-errors", "dead"})
+	inject.diskClass = drawElement(random, []string{"", "", "fast", "capacity"})
+	undo := drawStep(random, OperationDisk, target)
+	undo.diskFault = diskHealthy
+	r.inject, r.undo = append(r.inject, inject), append(r.undo, undo)
+	if inject.diskFault != diskFull && inject.diskFault != diskBadSectors {
+		r.failedDiskTargets = append(r.failedDiskTargets, target)
+	} else if random.IntN(3) == 0 {
+		r.inject = append(r.inject, drawStep(random, OperationRestart, target))
+	}
 }
 
 func (r *round) addProcessFault(random *rand.Rand, target string) {

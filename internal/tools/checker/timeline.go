@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -19,11 +20,19 @@ type timeline struct {
 	isolated map[string][]interval
 	// impaired holds the intervals from each fault to the end of the next repair.
 	impaired []interval
+	// regions holds the region of every node, added ones included.
+	regions map[string]string
+	// removedAt holds, by node, the start of its removal. It stays connected, so its deletes keep their deadline.
+	removedAt map[string]time.Duration
 }
 
 // buildTimeline expects the schedule's events in the order in which they happened.
 func buildTimeline(record Record) timeline {
-	result := timeline{disconnected: map[string][]interval{}, isolated: map[string][]interval{}}
+	result := timeline{
+		disconnected: map[string][]interval{}, isolated: map[string][]interval{},
+		regions: map[string]string{}, removedAt: map[string]time.Duration{},
+	}
+	maps.Copy(result.regions, record.Regions)
 	for _, event := range record.Events {
 		isWholeRegion := len(event.Targets) == 1
 		switch event.Operation {
@@ -32,8 +41,18 @@ func buildTimeline(record Record) timeline {
 			if event.Operation == OperationCut && !isWholeRegion {
 				continue // Both ends still reach each other through the third region.
 			}
-			for _, node := range expandTargets(record.Regions, event.Targets) {
+			for _, node := range expandTargets(result.regions, event.Targets) {
 				result.disconnected[node] = openInterval(result.disconnected[node], event.Start)
+			}
+		case OperationDisk: // The node stays connected.
+			result.impaired = openInterval(result.impaired, event.Start)
+		case OperationAdd:
+			for _, region := range event.Targets {
+				result.regions[event.Node] = region
+			}
+		case OperationRemove:
+			for _, node := range event.Targets {
+				result.removedAt[node] = event.Start
 			}
 		case OperationRepair:
 			closeInterval(result.impaired, event.End)
@@ -45,7 +64,7 @@ func buildTimeline(record Record) timeline {
 			closeInterval(result.isolated[event.Targets[0]], event.Start)
 			fallthrough
 		case event.Operation == OperationRestart || event.Operation == OperationResume:
-			for _, node := range expandTargets(record.Regions, event.Targets) {
+			for _, node := range expandTargets(result.regions, event.Targets) {
 				closeInterval(result.disconnected[node], event.End)
 			}
 		}
@@ -95,4 +114,10 @@ func (t timeline) isIsolatedThroughout(region string, event Event) bool {
 
 func (t timeline) isImpairedDuring(event Event) bool {
 	return slices.ContainsFunc(t.impaired, func(fault interval) bool { return fault.start <= event.End && event.Start <= fault.end })
+}
+
+// isAtRemovedNode reports whether the removal of the event's node began before the event ended.
+func (t timeline) isAtRemovedNode(event Event) bool {
+	removedAt, isRemoved := t.removedAt[event.Node]
+	return isRemoved && removedAt <= event.End
 }

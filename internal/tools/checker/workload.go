@@ -15,9 +15,13 @@ const (
 	recentCount   = 50
 	listInterval  = 7 * time.Second
 
-	maxSmallVideoBytes = 60_000
-	chunkBytes         = 256 << 10
-	maxVideoBytes      = 5 * chunkBytes
+	maxSmallVideoBytes  = 60_000
+	chunkBytes          = 256 << 10
+	maxMediumVideoBytes = 5 * chunkBytes
+	// One upload in largeVideoInterval has two or three of the ranges in which nodes transfer a video.
+	largeVideoInterval = 64
+	rangeBytes         = 4 << 20
+	maxVideoBytes      = 2*rangeBytes + chunkBytes
 )
 
 // video is an acknowledged upload.
@@ -63,7 +67,7 @@ func (l *library) findIndexes(ids []string) (indexes []int) {
 	return indexes
 }
 
-// workload draws the clients' operations. They enter at any node, failed ones included.
+// workload draws the clients' operations. They enter at any node, failed and removed ones included.
 type workload struct {
 	*runner
 	random              *rand.Rand
@@ -96,7 +100,7 @@ func (w *workload) run(ctx context.Context, stop <-chan struct{}) {
 
 // drawOperation returns 6% uploads, 1% deletes, 1% demotions, 7% HEADs, 20% range reads and 65% whole reads.
 func (w *workload) drawOperation() func(context.Context) Event {
-	node, percentile := drawElement(w.random, w.nodeNames), w.random.IntN(100)
+	node, percentile := drawElement(w.random, w.client.nodes.listNames()), w.random.IntN(100)
 	videos, deleted := w.library.getVideos()
 	if time.Since(w.listedAt) > listInterval {
 		w.listedAt = time.Now()
@@ -128,11 +132,13 @@ func (w *workload) drawOperation() func(context.Context) Event {
 func (w *workload) drawUpload(node string) func(context.Context) Event {
 	w.uploadCount++
 	added := video{index: w.uploadCount, sizeBytes: 1 + w.random.IntN(maxSmallVideoBytes)}
-	switch w.random.IntN(40) {
-	case 0:
+	switch choice := w.random.IntN(40); {
+	case added.index%largeVideoInterval == 0:
+		added.sizeBytes = drawElement(w.random, []int{rangeBytes + 1, 2 * rangeBytes, maxVideoBytes, rangeBytes + 1 + w.random.IntN(rangeBytes)})
+	case choice == 0:
 		added.sizeBytes = chunkBytes*(1+w.random.IntN(2)) + w.random.IntN(3) - 1
-	case 1, 2:
-		added.sizeBytes = chunkBytes + w.random.IntN(maxVideoBytes-chunkBytes)
+	case choice <= 2:
+		added.sizeBytes = chunkBytes + w.random.IntN(maxMediumVideoBytes-chunkBytes)
 	}
 	return func(ctx context.Context) Event {
 		event := w.client.upload(ctx, node, added.index, GenerateContent(w.Seed, added.index, added.sizeBytes))
