@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 const drainTimeout = 5 * time.Minute
@@ -21,7 +22,10 @@ func (c *Cluster) Remove(ctx context.Context, names ...string) error {
 	}
 	var endpoints []string
 	for _, node := range state.Nodes {
-		if !node.IsRemoved && !slices.Contains(names, node.Name) {
+		switch isNamed := slices.Contains(names, node.Name); {
+		case isNamed && node.PID == 0:
+			return fmt.Errorf("%s is stopped, and cannot be drained: restart it first", node.Name)
+		case !isNamed && !node.IsRemoved:
 			endpoints = append(endpoints, node.AdminURL)
 		}
 	}
@@ -29,11 +33,17 @@ func (c *Cluster) Remove(ctx context.Context, names ...string) error {
 	if err != nil {
 		return err
 	}
+	// A node that has just restarted is still marked down, and cannot be drained yet.
+	isActive := func(node membership.NodeOverview) bool { return node.State != clustermap.StateDown.String() }
+	if err := waitForNodes(ctx, client, 0, names, isActive); err != nil {
+		return err
+	}
 	plan, err := client.SubmitChange(ctx, protocol.ChangeRequest{Drain: names, Apply: true})
 	if err != nil {
 		return fmt.Errorf("drain nodes=%q: %w", names, err)
 	}
-	if err := retryUntilSuccess(ctx, drainTimeout, func(ctx context.Context) error { return checkDrained(ctx, client, plan, names) }); err != nil {
+	isDrained := func(node membership.NodeOverview) bool { return node.SlotCount+node.OutgoingMoveCount == 0 }
+	if err := waitForNodes(ctx, client, plan.NextEpoch, names, isDrained); err != nil {
 		return err
 	}
 	if _, err := client.SubmitChange(ctx, protocol.ChangeRequest{Remove: names, Apply: true}); err != nil {
@@ -47,20 +57,23 @@ func (c *Cluster) Remove(ctx context.Context, names ...string) error {
 	})
 }
 
-func checkDrained(ctx context.Context, client *membership.Client, drain protocol.ChangePlan, names []string) error {
-	current, err := client.FetchMap(ctx)
-	if err != nil {
-		return err
-	}
-	if current.Epoch < drain.NextEpoch {
-		return fmt.Errorf("the map has epoch=%d, and the drain starts at epoch=%d", current.Epoch, drain.NextEpoch)
-	}
-	for _, node := range membership.DescribeMap(current).Nodes {
-		if slices.Contains(names, node.Name) && node.SlotCount+node.OutgoingMoveCount > 0 {
-			return fmt.Errorf("%s is not drained: slotCount=%d outgoingMoveCount=%d", node.Name, node.SlotCount, node.OutgoingMoveCount)
+// waitForNodes waits for a map of at least minEpoch in which isReady accepts each of the named nodes.
+func waitForNodes(ctx context.Context, client *membership.Client, minEpoch clustermap.Epoch, names []string, isReady func(membership.NodeOverview) bool) error {
+	return retryUntilSuccess(ctx, drainTimeout, func(ctx context.Context) error {
+		current, err := client.FetchMap(ctx)
+		if err != nil {
+			return err
 		}
-	}
-	return nil
+		if current.Epoch < minEpoch {
+			return fmt.Errorf("the map has epoch=%d, expected at least %d", current.Epoch, minEpoch)
+		}
+		for _, node := range membership.DescribeMap(current).Nodes {
+			if slices.Contains(names, node.Name) && !isReady(node) {
+				return fmt.Errorf("%s has state=%s slotCount=%d outgoingMoveCount=%d", node.Name, node.State, node.SlotCount, node.OutgoingMoveCount)
+			}
+		}
+		return nil
+	})
 }
 
 // selectMembers leaves out the removed nodes.
