@@ -3,9 +3,12 @@ package blobstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // pageEvicter is a file without a descriptor that has a page cache of its own, as in a disk model.
@@ -35,4 +38,17 @@ func (d directory) syncAndEvictFile(name string) error {
 		return fmt.Errorf("sync and evict: path=%q: %w", d.getPath(name), err)
 	}
 	return nil
+}
+
+// verifyOnDisk is verifyRecord past the page cache, which may outlive the sectors that it was read from.
+func (v *volume) verifyOnDisk(id *videoid.ID, record location) error {
+	files := reopenedFiles{}
+	defer files.releaseAll()
+	payloadName, _ := v.locatePayload(id, record)
+	for _, name := range slices.Compact([]fileName{{number: record.Segment}, payloadName}) {
+		if err := v.withReopenedFile(files, name, func(file *sharedFile) error { return evictPages(file.File) }); err != nil {
+			return err
+		}
+	}
+	return v.verifyRecord(files, id, record)
 }

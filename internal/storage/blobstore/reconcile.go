@@ -121,7 +121,7 @@ func (m *mutation) listCopies(video *videoState, kind Kind) (copies []recordCopy
 func (m *mutation) mergeCopies(video *videoState, copies []recordCopy) (err error) {
 	var intact []recordCopy
 	for _, stored := range copies {
-		if err := m.volumes[stored.slot].verifyRecord(nil, &video.id, stored.location); err == nil {
+		if err := m.volumes[stored.slot].verifyOnDisk(&video.id, stored.location); err == nil {
 			intact = append(intact, stored)
 		} else if !errors.Is(err, ErrCorrupt) {
 			return err

@@ -55,7 +55,7 @@ func TestReconciliationKeepsIntactCopy(t *testing.T) {
 				h, positions := storeOnBothVolumes(t, disk, records)
 				for index, record := range records {
 					if at := positions[damagedVolumes>>index&1][index]; isBadSector && len(record.Payload) > 0 {
-						disk.AddBadSector(at.path, at.offset+payloadBytes/2)
+						disk.AddCachedBadSector(at.path, at.offset+payloadBytes/2)
 					} else {
 						h.overwriteBytes(at.path, at.offset+int64(len(record.Payload)/2), []byte("damage"))
 					}

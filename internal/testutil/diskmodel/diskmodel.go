@@ -33,9 +33,10 @@ type FileSystem struct {
 
 // inode is the state of a file that MemFS lacks.
 type inode struct {
-	dirtyWrites []overwrite // since the last fsync
-	cachedBytes []byte      // the content that reads return after a failed fsync; nil if it equals that in MemFS
-	badSectors  []int64
+	dirtyWrites      []overwrite // since the last fsync
+	cachedBytes      []byte      // the content that reads return after a failed fsync; nil if it equals that in MemFS
+	badSectors       []int64
+	cachedBadSectors []int64 // join badSectors at the next eviction
 }
 
 type overwrite struct {
@@ -61,6 +62,14 @@ func (f *FileSystem) AddBadSector(path string, offset int64) {
 	defer f.mutex.Unlock()
 	node := f.getInode(path)
 	node.badSectors = append(node.badSectors, offset/SectorBytes*SectorBytes)
+}
+
+// AddCachedBadSector is AddBadSector for a sector that the page cache serves until it is evicted.
+func (f *FileSystem) AddCachedBadSector(path string, offset int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	node := f.getInode(path)
+	node.cachedBadSectors = append(node.cachedBadSectors, offset/SectorBytes*SectorBytes)
 }
 
 // SetDeadDirectory makes every read under directory return EIO. The empty string selects none.
@@ -225,5 +234,5 @@ func (f *file) revertDirtyWrites() error {
 func (f *file) EvictPages() {
 	f.fileSystem.mutex.Lock()
 	defer f.fileSystem.mutex.Unlock()
-	f.cachedBytes = nil
+	f.cachedBytes, f.badSectors, f.cachedBadSectors = nil, append(f.badSectors, f.cachedBadSectors...), nil
 }

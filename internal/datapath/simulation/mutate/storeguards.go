@@ -15,6 +15,11 @@ func listStoreGuards() []guard {
 			"TestReconciliationKeepsIntactCopy",
 		},
 		{
+			"the store verifies a duplicate on the disk, not in the page cache", storeDirectory + "pagecache.go",
+			"return evictPages(file.File)", "return nil",
+			"TestReconciliationKeepsIntactCopy",
+		},
+		{
 			"the store drops no duplicate that it could not read", storeDirectory + "reconcile.go",
 			"} else if !errors.Is(err, ErrCorrupt) {", "} else if false {",
 			"TestReconciliationDropsNothingThatItCannotVerify",
