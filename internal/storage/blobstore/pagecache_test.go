@@ -95,6 +95,25 @@ func TestRestartCountsOnlyDurableRecords(t *testing.T) {
 	})
 }
 
+// TestSegmentIsUnlinkedOnlyOnDurableCheckpoint compacts the segment with a drop. The drop then exists only in the checkpoint.
+func TestSegmentIsUnlinkedOnlyOnDurableCheckpoint(t *testing.T) {
+	marks := storetest.NewRecords(0, 2, blobstore.KindMark, 0)
+	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
+		disk := diskmodel.New()
+		h := newModelHarness(t, disk)
+		storetest.PutRecords(t, h, marks...)
+		crash.syncCount.Store(math.MinInt64)
+		h.restartWith(func() { h.options.FileSystem = crash.wrapFileSystem(disk) })
+		h.expectSuccess(h.Drop([]blobstore.Key{marks[0].Key}))
+		crash.syncCount.Store(0)
+		_ = h.Close() // The crash fails its checkpoint.
+		h = newModelHarness(t, disk)
+		h.expectSuccess(h.ReclaimSpace())
+		expectSameContent(t, newModelHarness(t, disk.CloneAfterPowerLoss()), h)
+		return crash.hasCrashed()
+	})
+}
+
 func TestInterruptedFormatBecomesDurable(t *testing.T) {
 	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
 		disk := diskmodel.New()

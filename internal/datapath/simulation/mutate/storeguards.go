@@ -47,7 +47,7 @@ func listStoreGuards() []guard {
 		{
 			"the store unlinks a segment only on a durable checkpoint", storeDirectory + "database.go",
 			"strings.HasPrefix(name, manifestPrefix)", "strings.HasPrefix(name, \"none\")",
-			"TestRestartCountsOnlyDurableRecords",
+			"TestSegmentIsUnlinkedOnlyOnDurableCheckpoint",
 		},
 	}
 }
