@@ -76,5 +76,6 @@ it waits out the grace periods before it knows the node.
 
 ## Limits
 
-- A forwarder that answers pings but runs no handler at all holds its region's other target back until the call's timeout of 20 s.
+- A forwarder that answers pings but runs no handler at all costs each gateway's first uploads through it about 2 s: after 1 s the
+  gateway probes both targets of the region, and sends directly if only the other one answers within another second. This is tested in the simulation only.
 - With the processors saturated, targets still lag or go down for real: 70 of 384 in one run on 4 cores. Repair restores the sixth replica.

@@ -119,6 +119,20 @@ func TestUploadReplacesTwoStalledDisks(t *testing.T) {
 	}
 }
 
+func TestUploadBypassesForwarderThatRunsNoHandler(t *testing.T) {
+	for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
+		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				forwarder := cluster.getHolder(3)
+				cluster.delaySteps(time.Minute, func(current step) bool { return current.process.node == forwarder })
+				cluster.requireUploadWithin(3*peer.LagTimeout, sizeBytes)
+				time.Sleep(3 * peer.LagTimeout)
+				cluster.requireUploadWithin(3*crossRegionRoundTrip, sizeBytes)
+			})
+		})
+	}
+}
+
 func TestTargetThatLagsInAppendsIsDroppedAndFreed(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		lagging := cluster.getHolder(0)

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -40,31 +39,6 @@ func newStep(view peer.View, group uint32, request wire.WriteReplicaRequest) *st
 	return &step{view: view, group: group, request: request, outcomes: make(chan outcome, view.GetCandidateSlots().Count())}
 }
 
-// route is one call of a step: to slot, which passes it on to forwarded.
-type route struct {
-	slot      int
-	forwarded clustermap.SlotSet
-}
-
-// planRoutes addresses each target of ownRegion directly, and each other region through one forwarder.
-// The responsive targets rotate as forwarders by chunkIndex, because one connection carries only one
-// congestion window per round trip.
-func planRoutes(clusterMap *clustermap.Map, ownRegion int, targets, responsive clustermap.SlotSet, chunkIndex int) (routes []route) {
-	for region := range clustermap.RegionCount {
-		regional := targets & clusterMap.GetRegionSlots(region)
-		if region == ownRegion || regional == 0 {
-			for slot := range regional.All() {
-				routes = append(routes, route{slot: slot})
-			}
-			continue
-		}
-		forwarders := slices.Collect(cmp.Or(regional&responsive, regional).All())
-		forwarder := forwarders[chunkIndex%len(forwarders)]
-		routes = append(routes, route{slot: forwarder, forwarded: regional.Without(forwarder)})
-	}
-	return routes
-}
-
 // sendToRegions sends the step to targets, with one copy per remote region.
 func (step *step) sendToRegions(targets clustermap.SlotSet) {
 	view := step.view
@@ -93,12 +67,7 @@ func (step *step) sendThroughForwarder(planned route) {
 	})
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	// A full link silences a forwarder briefly, and a second copy of each chunk would add to it.
-	var minSilence time.Duration
-	if request.Step == wire.WriteStepAppend {
-		minSilence = peer.LagTimeout
-	}
-	for responsiveAt := time.Now(); ; {
+	for watch := newForwarderWatch(step, planned); ; {
 		select {
 		case reply := <-replies:
 			for slot := range planned.forwarded.With(planned.slot).All() {
@@ -106,10 +75,7 @@ func (step *step) sendThroughForwarder(planned route) {
 			}
 			return
 		case now := <-poll.C:
-			if view.IsResponsive(forwarder) {
-				responsiveAt = now
-			}
-			if now.Sub(responsiveAt) <= minSilence {
+			if !watch.isStalled(now) {
 				continue
 			}
 			for slot := range view.SelectSlots(step.group, planned.forwarded, rpc.HealthResponsive, clustermap.CandidateCount).All() {

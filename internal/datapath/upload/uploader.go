@@ -5,7 +5,7 @@
 // durable. Candidates replace failed targets by fetching the video from those that have it.
 //
 // The gateway's side is uploader.go (admission), transfer.go (chunks) and finish.go (durability), which
-// send through step.go and decide by plan.go. target.go is the receiving side.
+// send through step.go and forwarder.go, and decide by plan.go. target.go is the receiving side.
 //
 // Invariant: an ID is revealed only after fsynced replicas, acknowledged under one version of the
 // group's slot list, satisfy the durability rule.
