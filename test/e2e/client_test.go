@@ -26,6 +26,8 @@ const (
 	chunkBytes      = 256 << 10
 	smallBytes      = 8_300
 	multiChunkBytes = 2*chunkBytes + 12_345
+	// multiRangeBytes exceeds the 4 MiB that one fetch between nodes carries.
+	multiRangeBytes = 16*chunkBytes + multiChunkBytes
 	concurrency     = 16
 	epochMetric     = "coralreel_map_epoch"
 )
@@ -161,10 +163,11 @@ func (c cluster) uploadMixed(targets ...string) []video {
 	return append(c.uploadVideos(24, smallBytes, targets...), c.uploadVideos(2, multiChunkBytes, targets...)...)
 }
 
-// uploadBothTiers returns hot videos and cold ones.
+// uploadBothTiers returns hot videos and then cold ones, with one of several ranges in each tier.
 func (c cluster) uploadBothTiers() []video {
 	c.Helper()
-	videos := append(c.uploadMixed(), c.demoteVideos(c.uploadMixed())...)
+	upload := func() []video { return append(c.uploadMixed(), c.uploadVideos(1, multiRangeBytes)...) }
+	videos := append(upload(), c.demoteVideos(upload())...)
 	c.waitForRepair()
 	return videos
 }

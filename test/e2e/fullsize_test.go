@@ -16,17 +16,19 @@ import (
 
 func TestThirtyNodes(t *testing.T) {
 	c := startCluster(t, 10, 9, "cache.memory_bytes=0")
-	c.runStep("storage of cold real-size videos", checkColdStorageRatio)
+	var realSizeVideos []video
+	c.runStep("storage of cold real-size videos", func(c cluster) { realSizeVideos = checkColdStorageRatio(c) })
 	c.runStep("ffmpeg decodes and seeks in every tier", checkPlayback)
 	c.runStep("cross-region traffic", checkCrossRegionTraffic)
 	c.runStep("slow clients", checkSlowClients)
-	c.runStep("region plus two machines wiped", func(c cluster) { checkRegionLosses(c, c.uploadBothTiers()) })
+	c.runStep("region plus two machines wiped", func(c cluster) { checkRegionLosses(c, append(c.uploadBothTiers(), realSizeVideos...)) })
 }
 
 // checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file.
-func checkColdStorageRatio(c cluster) {
+// It returns the videos.
+func checkColdStorageRatio(c cluster) []video {
 	const videoCount, sizeBytes = 24, 8_300_000
-	c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
+	videos := c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
 	var ratio float64
 	c.waitUntil(func() error {
@@ -34,6 +36,7 @@ func checkColdStorageRatio(c cluster) {
 		return checkCondition(ratio <= 1.83, "allocated bytes per uploaded byte: %.4f, expected at most 1.83", ratio)
 	})
 	c.Logf("allocated bytes per uploaded byte: %.4f", ratio)
+	return videos
 }
 
 func runFFmpeg(c cluster, arguments ...string) string {

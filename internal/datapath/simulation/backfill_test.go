@@ -12,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -223,4 +224,30 @@ func TestRateLimitCountsWrittenBytes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHandoffStopsAtTargetThatCannotStore(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		ids := cluster.storeLibraries(nil, coldLibrary{videoCount: 2 * replicate.MaxBatchCount, sizeBytes: 30})[0]
+		cluster.startNodes(cluster.listNodes()...)
+		sentIDs, others := map[videoid.ID]bool{}, cluster.listRegionNodes(0)
+		cluster.failSteps(func(current step) bool {
+			isRejected := isFragmentWrite(current, others...) && current.write.Operation == memorystore.OperationPut
+			cluster.withLock(func() {
+				for index := 0; isRejected && index < len(current.write.Keys); index++ {
+					sentIDs[current.write.Keys[index].ID] = true
+				}
+			})
+			return isRejected
+		})
+		cluster.drainNodes(cluster.getHolder(0))
+		time.Sleep(5 * time.Second)
+		cluster.setInterceptor(nil)
+		cluster.withLock(func() {
+			if len(sentIDs) != replicate.MaxBatchCount {
+				t.Errorf("sentCount=%d, expected only the first batch", len(sentIDs))
+			}
+		})
+		cluster.waitForFragments(cluster.getHolder(0), ids, len(ids), 5*time.Second)
+	})
 }

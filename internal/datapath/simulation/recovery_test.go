@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -355,4 +358,35 @@ func TestFlappingLinkUnderReadsCausesNoMoves(t *testing.T) {
 			}
 		})
 	})
+}
+
+// A replaced node copies a replica and rebuilds a fragment, each in three ranges. It must store neither
+// in part, whichever of its fetches is the first to fail.
+func TestRepairOfMultiRangeVideosIsInterrupted(t *testing.T) {
+	for _, successCount := range []int32{1, 2} {
+		t.Run(fmt.Sprint(successCount), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				const sizeBytes = 2*maxRangeBytes + 1
+				cold, replaced := cluster.createColdVideoOfSize(sizeBytes), cluster.getHolder(0)
+				hot, err := cluster.uploadVideo(cluster.getSpareNode(0), 2, sizeBytes)
+				cluster.requireSuccess(err)
+				time.Sleep(localstore.InFlightWindow)
+				cluster.wipeNodes(replaced)
+				var chunkFetchCount, shardFetchCount atomic.Int32
+				cluster.failSteps(func(current step) bool {
+					return isResponse(current, wire.ReadChunks, replaced) && chunkFetchCount.Add(1) > successCount ||
+						isResponse(current, wire.ReadCells, replaced) && shardFetchCount.Add(1) > 3*successCount
+				})
+				cluster.startNodes(replaced)
+				time.Sleep(2 * time.Second)
+				cluster.requireRecords(replaced, hot, 0)
+				cluster.requireRecords(replaced, cold, markRecord)
+				cluster.requireRepairQueue(replaced, 2, 2)
+				cluster.finishScenario()
+				// The replica and three fragments remain, so the reads depend on the repaired records.
+				cluster.crashNodes(cluster.getHolders(1, 3, 4, 6, 7, 8)...)
+				cluster.checkReads(cluster.getHolder(2))
+			})
+		})
+	}
 }

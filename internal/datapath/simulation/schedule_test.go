@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	maxActionGap      = 600 * time.Millisecond
 	maxFaultDuration  = 16 * time.Second
 	maxAddedNodeCount = 3
+	// maxRangeBytes is the most that one fetch carries. A larger video is copied and encoded in a loop.
+	maxRangeBytes = wire.MaxRangeChunks * videoid.ChunkBytes
 )
 
 // schedule runs the random actions of one seed. Each action has a generator of its own, so that
@@ -25,7 +28,9 @@ const (
 type schedule struct {
 	*cluster
 	isFaultFree bool // Only clients and planned moves run, so every read must succeed.
-	actions     sync.WaitGroup
+	// hasMultiRangeVideos makes the first upload, and the first after the initial ones, exceed maxRangeBytes.
+	hasMultiRangeVideos bool
+	actions             sync.WaitGroup
 
 	// Guarded by the cluster's mutex.
 	triggers        []*trigger
@@ -33,6 +38,7 @@ type schedule struct {
 	damagedRegion   int // -1 until a region is destroyed.
 	damagedMachines []int
 	addedNodeCount  int
+	uploadCount     int
 }
 
 type weightedAction struct {
@@ -115,6 +121,12 @@ func (schedule *schedule) upload(random *rand.Rand) {
 	if random.IntN(40) == 0 {
 		sizeBytes += videoid.ChunkBytes - random.IntN(2)*sizeBytes
 	}
+	schedule.withLock(func() {
+		if schedule.hasMultiRangeVideos && (schedule.uploadCount == 0 || schedule.uploadCount == initialVideoCount) {
+			sizeBytes += maxRangeBytes
+		}
+		schedule.uploadCount++
+	})
 	if _, err := schedule.uploadVideo(schedule.chooseNode(random), random.Uint64(), sizeBytes); err != nil && schedule.isFaultFree && !errors.Is(err, errGatewayStopped) {
 		schedule.fail(nil, "an upload failed without a fault: %v", err)
 	}

@@ -76,7 +76,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	simulate(t, drawSettings(seed, random), func(cluster *cluster) {
-		schedule := &schedule{cluster: cluster, isFaultFree: seed%8 == 0, damagedRegion: -1}
+		schedule := &schedule{cluster: cluster, isFaultFree: seed%8 == 0, hasMultiRangeVideos: seed%10 == 0, damagedRegion: -1}
 		schedule.run(random)
 		cluster.restoreNodes()
 		cluster.waitForConvergence(stableLayoutTime)
