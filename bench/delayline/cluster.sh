@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Runs COMMAND against 30 nodes in a private network namespace, with real TCP over 80 ms round trips
 # and an MTU of 1500 between regions. Node N of region R (1 to 3) is http://10.R.0.N:7000.
+# BANDWIDTH limits each direction of each link with tc; a full link queues 50 ms and then drops.
 # DIRECTORY is created by the first run and reused by later ones.
 #
-# Usage: [SYSCTL_FILE=FILE] [ROUTE_OPTIONS='initcwnd 64'] [LOSS=0.001] cluster.sh DIRECTORY COMMAND...
+# Usage: [SYSCTL_FILE=FILE] [ROUTE_OPTIONS='initcwnd 64'] [LOSS=0.001] [BANDWIDTH=200Mbit] cluster.sh DIRECTORY COMMAND...
 # Needs user namespaces, /dev/net/tun, iproute2, and coralreel and delayline on PATH.
 set -euo pipefail
 [ -n "${IS_IN_NAMESPACE:-}" ] || IS_IN_NAMESPACE=1 exec unshare --map-root-user --net "$0" "$@"
@@ -31,9 +32,24 @@ create_network() {
 	done
 }
 
+# One htb class per direction, whose minor number is the source region followed by the destination.
+limit_links() {
+	tc qdisc add dev delay0 root handle 1: htb
+	for region in 1 2 3; do
+		for other in 1 2 3; do
+			[ $region != $other ] || continue
+			tc class add dev delay0 parent 1: classid "1:$region$other" htb rate "$BANDWIDTH" burst 256k cburst 256k quantum 65536
+			tc qdisc add dev delay0 parent "1:$region$other" tbf rate "$BANDWIDTH" burst 256k latency 50ms
+			tc filter add dev delay0 parent 1: protocol ip u32 \
+				match ip src "10.$region.0.0/16" match ip dst "10.$other.0.0/16" flowid "1:$region$other"
+		done
+	done
+}
+
 print_topology() {
 	local names=('' east central west) host settings
-	echo "plaintext = true"
+	# Release 0.1.0 always uses plain HTTP, and rejects this key.
+	[[ $(coralreel init --help) != *plaintext* ]] || echo "plaintext = true"
 	for region in 1 2 3; do
 		host=10.$region.0.1
 		settings="network.source_address='$host', network.listen_address='$host:7003', controller.peer_listen_address='$host:7004'"
@@ -53,6 +69,7 @@ print_topology() {
 }
 
 create_network
+[ -z "${BANDWIDTH:-}" ] || limit_links
 start_flags=()
 if [ ! -d "$directory" ]; then
 	mkdir -p "$directory"

@@ -36,6 +36,7 @@ func newDevCommand() *cobra.Command {
 		flags.newActionCommand("restart TARGET...", "Restart processes or regions; wiped ones start as replacements", "west", hasTargets, (*devcluster.Cluster).Restart),
 		flags.newActionCommand("cut REGION [REGION]", "Silently stop the traffic of one region's links, or of one link", "east west", cobra.RangeArgs(1, 2), (*devcluster.Cluster).Cut),
 		flags.newActionCommand("heal [REGION [REGION]]", "Restore all links, one region's links, or one link", "east", cobra.MaximumNArgs(2), (*devcluster.Cluster).Heal),
+		newDevBandwidthCommand(flags),
 		newDevDiskCommand(flags),
 		newDevAddCommand(flags),
 		flags.newActionCommand("remove NODE...", "Drain and remove nodes, and leave their processes running", "east-0", hasTargets, (*devcluster.Cluster).Remove),
@@ -87,6 +88,15 @@ func newDevAddCommand(flags *devFlags) *cobra.Command {
 		})
 	command.Flags().IntVar(&count, "count", 1, "number of nodes")
 	return command
+}
+
+func newDevBandwidthCommand(flags *devFlags) *cobra.Command {
+	var bandwidth netsim.Bandwidth
+	parseRate := func(_ *cobra.Command, arguments []string) error { return bandwidth.Set(arguments[0]) }
+	return flags.newActionCommand("bandwidth RATE|unlimited", "Limit each direction of every link between regions", "200Mbit", cobra.MatchAll(cobra.ExactArgs(1), parseRate),
+		func(cluster *devcluster.Cluster, ctx context.Context, _ ...string) error {
+			return cluster.SetBandwidth(ctx, bandwidth)
+		})
 }
 
 func newDevDiskCommand(flags *devFlags) *cobra.Command {

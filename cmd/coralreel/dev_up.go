@@ -42,6 +42,7 @@ every region. An existing DIR is reopened with its stored data, shape and settin
 	flagSet.IntVar(&options.NodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "nodes in each region; at least stripe.width")
 	flagSet.IntVar(&options.ControllersPerRegion, "controllers-per-region", devcluster.DefaultControllersPerRegion, "controllers in each region")
 	flagSet.DurationVar(&options.RegionRoundTrip, "region-rtt", devcluster.DefaultRegionRoundTrip, "round trip between regions")
+	flagSet.Var(&options.RegionBandwidth, "region-bandwidth", "limit of each direction of each link between regions, such as 200Mbit")
 	flagSet.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each process uses 4 (0 picks a free range)")
 	flagSet.StringVar(&options.AuthorityDirectory, "authority", "", authorityFlagUsage)
 	flagSet.StringArrayVar(&options.Settings, "set", nil, "setting of every process, as `KEY=VALUE` (repeatable)")
@@ -95,6 +96,9 @@ func warnAboutStoredShape(command *cobra.Command, directory string) {
 		if command.Flags().Changed(name) {
 			command.PrintErrf("--%s is ignored: the cluster in %s keeps the value that it was created with.\n", name, directory)
 		}
+	}
+	if command.Flags().Changed("region-bandwidth") {
+		command.PrintErrf("--region-bandwidth is ignored: the cluster in %s exists. Change its limit with 'coralreel dev bandwidth'.\n", directory)
 	}
 }
 

@@ -46,13 +46,14 @@ const (
 
 // manifest is the stored definition of a cluster.
 type manifest struct {
-	Version    int           `json:"version"`
-	Executable string        `json:"executable"`
-	BasePort   int           `json:"base_port"`
-	RoundTrip  time.Duration `json:"round_trip_nanoseconds"`
-	Settings   config.Values `json:"settings"` // every value is a string
-	Cuts       netsim.Cuts   `json:"cuts"`
-	Processes  []*process    `json:"processes"`
+	Version    int              `json:"version"`
+	Executable string           `json:"executable"`
+	BasePort   int              `json:"base_port"`
+	RoundTrip  time.Duration    `json:"round_trip_nanoseconds"`
+	Bandwidth  netsim.Bandwidth `json:"bits_per_second,omitempty"`
+	Settings   config.Values    `json:"settings"` // every value is a string
+	Cuts       netsim.Cuts      `json:"cuts"`
+	Processes  []*process       `json:"processes"`
 }
 
 // process is one member of the cluster, running or not.
@@ -69,7 +70,7 @@ type process struct {
 
 // newManifest numbers the nodes first, so that the first node has the base port.
 func newManifest(options Options, basePort, simulatorCount int) *manifest {
-	m := &manifest{Version: manifestVersion, BasePort: basePort, RoundTrip: options.RegionRoundTrip}
+	m := &manifest{Version: manifestVersion, BasePort: basePort, RoundTrip: options.RegionRoundTrip, Bandwidth: options.RegionBandwidth}
 	for region := range regionNames {
 		m.addProcesses(kindNode, region, options.NodesPerRegion)
 	}

@@ -31,7 +31,7 @@ func countSimulators(nodesPerRegion int, maxDescriptorCount uint64) int {
 
 // buildNetworkConfig assigns the processes to the simulators in turn, so adding nodes moves no route.
 func (m *manifest) buildNetworkConfig(simulator *process) netsim.Config {
-	network := netsim.Config{ControlAddress: simulator.getAddress(simulatorControlOffset), RoundTrip: m.RoundTrip, Cuts: m.Cuts}
+	network := netsim.Config{ControlAddress: simulator.getAddress(simulatorControlOffset), RoundTrip: m.RoundTrip, Bandwidth: m.Bandwidth, Cuts: m.Cuts}
 	addRoute := func(p *process, externalOffset, targetOffset int) {
 		route := netsim.Route{ListenAddress: p.getAddress(externalOffset), TargetAddress: p.getAddress(targetOffset), Region: p.Region}
 		network.Routes = append(network.Routes, route)
@@ -48,11 +48,24 @@ func (m *manifest) buildNetworkConfig(simulator *process) netsim.Config {
 	return network
 }
 
-// applyNetwork starts the simulators if necessary, and returns once they have the routes and cuts of m.
+// SetBandwidth limits each direction of every link between regions. The limit outlasts Down and Up.
+func (c *Cluster) SetBandwidth(ctx context.Context, bandwidth netsim.Bandwidth) error {
+	return c.updateManifest(ctx, func(m *manifest) error {
+		m.Bandwidth = bandwidth
+		if len(c.selectStopped(m.Processes)) == len(m.Processes) {
+			return nil
+		}
+		return c.applyNetwork(ctx, m)
+	})
+}
+
+// applyNetwork starts the simulators if necessary, and returns once they have the network of m.
 func (c *Cluster) applyNetwork(ctx context.Context, m *manifest) error {
 	simulators := selectKind(m.Processes, kindSimulator)
 	for _, simulator := range simulators {
-		if err := writeJSON(c.layout.getNetworkPath(simulator), m.buildNetworkConfig(simulator)); err != nil {
+		network := m.buildNetworkConfig(simulator)
+		network.SchedulePath = c.layout.getPath("run", "network.schedule")
+		if err := writeJSON(c.layout.getNetworkPath(simulator), network); err != nil {
 			return err
 		}
 	}

@@ -33,16 +33,17 @@ const (
 const shutdownGracePeriod = 6 * time.Second
 
 // Options describes the cluster that Up starts. The counts, the base port, the
-// round trip and the authority apply only when the cluster is created.
+// round trip, the bandwidth and the authority apply only when the cluster is created.
 type Options struct {
-	Directory            string        // empty: DefaultDirectory
-	Executable           string        // the coralreel binary; empty: this process's
-	NodesPerRegion       int           // 0: DefaultNodesPerRegion
-	ControllersPerRegion int           // 0: DefaultControllersPerRegion
-	BasePort             int           // 0: any free range
-	RegionRoundTrip      time.Duration // 0: no delay
-	AuthorityDirectory   string        // reused for its cluster key; empty: a new key
-	Settings             []string      // KEY=VALUE; stored, and layered over those stored before
+	Directory            string           // empty: DefaultDirectory
+	Executable           string           // the coralreel binary; empty: this process's
+	NodesPerRegion       int              // 0: DefaultNodesPerRegion
+	ControllersPerRegion int              // 0: DefaultControllersPerRegion
+	BasePort             int              // 0: any free range
+	RegionRoundTrip      time.Duration    // 0: no delay
+	RegionBandwidth      netsim.Bandwidth // 0: unlimited
+	AuthorityDirectory   string           // reused for its cluster key; empty: a new key
+	Settings             []string         // KEY=VALUE; stored, and layered over those stored before
 }
 
 // Up creates or reopens the cluster in options.Directory, starts or resumes

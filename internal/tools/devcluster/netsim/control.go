@@ -22,10 +22,12 @@ const (
 // ErrRejected means that a simulator could not apply its configuration file.
 var ErrRejected = errors.New("configuration rejected")
 
-// Config is the JSON file from which a simulator process runs. Reload applies Routes and Cuts only.
+// Config is the JSON file from which a simulator process runs. Reload applies Bandwidth, Routes and Cuts only.
 type Config struct {
 	ControlAddress string        `json:"control_address"`
 	RoundTrip      time.Duration `json:"round_trip_nanoseconds"`
+	SchedulePath   string        `json:"schedule_path"` // of the Schedule that all simulators of a cluster map
+	Bandwidth      Bandwidth     `json:"bits_per_second"`
 	Routes         []Route       `json:"routes"`
 	Cuts           Cuts          `json:"cuts"`
 }
@@ -37,8 +39,13 @@ func Run(ctx context.Context, configPath string, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	simulator := New(config.RoundTrip, logger)
+	schedule, err := mapSchedule(config.SchedulePath)
+	if err != nil {
+		return err
+	}
+	simulator := New(config.RoundTrip, schedule, logger)
 	defer simulator.Close()
+	simulator.SetBandwidth(config.Bandwidth)
 	if err := simulator.Apply(config.Routes, config.Cuts); err != nil {
 		return err
 	}
@@ -65,6 +72,7 @@ func newReloadHandler(simulator *Simulator, configPath string) http.Handler {
 		defer mutex.Unlock()
 		config, err := readConfig(configPath)
 		if err == nil {
+			simulator.SetBandwidth(config.Bandwidth)
 			err = simulator.Apply(config.Routes, config.Cuts)
 		}
 		if err != nil {

@@ -22,6 +22,8 @@ const (
 	// Per direction of a connection. During a cut all connections fill up at once.
 	maxQueuedBytes         = 64 << 20
 	maxQueuedBytesWhileCut = 1 << 20
+	// On a limited link, the kernel would otherwise grow each receive buffer to seconds of traffic.
+	limitedSocketBufferBytes = 32 << 10
 )
 
 type readBuffer [readBufferBytes]byte
@@ -42,7 +44,7 @@ type delayLine struct {
 	hasSpace    signal
 
 	mutex       sync.Mutex
-	segments    []segment // ascending by dueTime; only the last may have an error
+	segments    []segment // only the last may have an error
 	queuedBytes int
 }
 
@@ -57,15 +59,21 @@ func (line *delayLine) receive(ctx context.Context, source *net.TCPConn) {
 		line.enqueue(segment{err: err})
 		return
 	}
-	for {
+	for hasLimitedBuffer := false; ; {
+		if !hasLimitedBuffer && line.link.getBandwidth() != Unlimited {
+			_ = source.SetReadBuffer(limitedSocketBufferBytes) // fails only if source is closed, which the read reports
+			hasLimitedBuffer = true
+		}
 		for line.isFull() {
 			if !line.hasSpace.wait(ctx) {
 				return
 			}
 		}
 		next := line.readSegment(rawSource)
+		departureTime := line.link.reserveDeparture(len(next.data))
+		next.dueTime = departureTime.Add(line.link.delay)
 		line.enqueue(next)
-		if next.err != nil {
+		if next.err != nil || !sleepFor(ctx, time.Until(departureTime)-maxQueueDelay) {
 			return
 		}
 	}
@@ -74,14 +82,14 @@ func (line *delayLine) receive(ctx context.Context, source *net.TCPConn) {
 func (line *delayLine) isFull() bool {
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
-	return line.queuedBytes >= maxQueuedBytes || line.queuedBytes >= maxQueuedBytesWhileCut && line.link.isCut()
+	return line.queuedBytes >= line.link.getWindowBytes()
 }
 
 // readSegment holds a buffer only while source is readable, so an idle connection costs none.
 func (line *delayLine) readSegment(source syscall.RawConn) (result segment) {
 	err := source.Read(func(descriptor uintptr) (isDone bool) {
 		buffer := line.buffers.Get().(*readBuffer)
-		byteCount, err := unix.Read(int(descriptor), buffer[:])
+		byteCount, err := unix.Read(int(descriptor), buffer[:line.link.getQuantumBytes()])
 		if byteCount >= minUncopiedBytes {
 			result = segment{data: buffer[:byteCount], buffer: buffer}
 			return true
@@ -106,7 +114,6 @@ func (line *delayLine) readSegment(source syscall.RawConn) (result segment) {
 }
 
 func (line *delayLine) enqueue(next segment) {
-	next.dueTime = time.Now().Add(line.link.delay)
 	line.mutex.Lock()
 	line.segments = append(line.segments, next)
 	line.queuedBytes += len(next.data)

@@ -6,10 +6,52 @@ import (
 	"time"
 )
 
+const (
+	// A connection queues more bytes only while its last ones are within maxQueueDelay of their departure,
+	// and at most quantumDuration's worth at a time. The connections of a full link therefore take turns.
+	maxQueueDelay   = 20 * time.Millisecond
+	quantumDuration = 250 * time.Microsecond
+	minQuantumBytes = 1500
+)
+
 // link is one direction between two regions.
 type link struct {
-	delay  time.Duration
-	healed atomic.Pointer[chan struct{}] // nil unless cut; closed when the cut ends
+	delay     time.Duration
+	bandwidth atomic.Int64                  // a Bandwidth
+	idleTime  *atomic.Int64                 // in the Schedule
+	healed    atomic.Pointer[chan struct{}] // nil unless cut; closed when the cut ends
+}
+
+func (l *link) getBandwidth() Bandwidth { return Bandwidth(l.bandwidth.Load()) }
+
+// getQuantumBytes returns how much a connection may queue at a time.
+func (l *link) getQuantumBytes() int {
+	if bandwidth := l.getBandwidth(); bandwidth != Unlimited {
+		return min(max(bandwidth.computeBytesIn(quantumDuration), minQuantumBytes), readBufferBytes)
+	}
+	return readBufferBytes
+}
+
+// getWindowBytes returns how much a connection may have queued and in flight.
+func (l *link) getWindowBytes() int {
+	switch bandwidth := l.getBandwidth(); {
+	case bandwidth == Unlimited && l.isCut():
+		return maxQueuedBytesWhileCut
+	case bandwidth == Unlimited:
+		return maxQueuedBytes
+	case l.isCut():
+		return limitedSocketBufferBytes
+	default:
+		return min(bandwidth.computeBytesIn(2*(l.delay+maxQueueDelay)), maxQueuedBytes)
+	}
+}
+
+// reserveDeparture queues byteCount bytes, and returns when the link will have transmitted them.
+func (l *link) reserveDeparture(byteCount int) time.Time {
+	if bandwidth := l.getBandwidth(); bandwidth != Unlimited {
+		return reserveTransmission(l.idleTime, time.Now(), bandwidth.computeTransmissionTime(byteCount))
+	}
+	return time.Now()
 }
 
 // setCut must not run concurrently with itself.

@@ -5,7 +5,9 @@
 // of its client. Between different regions:
 //
 //   - Bytes, end of stream and resets arrive in order, half a round trip after
-//     they were sent. Bandwidth is limited only by maxQueuedBytes per half round trip.
+//     they were sent.
+//   - Each direction of a link has the configured Bandwidth, of which its busy connections get equal
+//     shares; their senders block. Without one, a connection carries maxQueuedBytes per half round trip.
 //   - A new connection carries nothing for one round trip, like a TCP handshake.
 //   - While the link is cut, nothing arrives and nothing is lost. The one exception
 //     is a connection that its client closes before the handshake has crossed the
@@ -63,20 +65,31 @@ type Simulator struct {
 	listeners map[string]net.Listener // by Route.ListenAddress
 }
 
-// New returns a simulator with no routes and no cuts.
-func New(roundTrip time.Duration, logger *slog.Logger) *Simulator {
+// New returns a simulator with no routes, no cuts and unlimited bandwidth.
+func New(roundTrip time.Duration, schedule *Schedule, logger *slog.Logger) *Simulator {
 	s := &Simulator{logger: logger, listeners: map[string]net.Listener{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.buffers.New = func() any { return new(readBuffer) }
 	for source := range RegionCount {
 		for destination := range RegionCount {
-			s.links[source][destination] = &link{}
+			s.links[source][destination] = &link{idleTime: &schedule[source][destination]}
 			if source != destination {
 				s.links[source][destination].delay = roundTrip / 2
 			}
 		}
 	}
 	return s
+}
+
+// SetBandwidth limits each direction of every link between two regions, open connections included.
+func (s *Simulator) SetBandwidth(bandwidth Bandwidth) {
+	for source := range RegionCount {
+		for destination := range RegionCount {
+			if source != destination {
+				s.links[source][destination].bandwidth.Store(int64(bandwidth))
+			}
+		}
+	}
 }
 
 // Apply sets the cuts and starts to listen on those routes that are new.

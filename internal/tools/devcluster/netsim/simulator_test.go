@@ -33,10 +33,14 @@ type testNetwork struct {
 }
 
 func startNetwork(t testing.TB, roundTrip time.Duration) *testNetwork {
+	return startNetworkWithSchedule(t, roundTrip, new(Schedule))
+}
+
+func startNetworkWithSchedule(t testing.TB, roundTrip time.Duration, schedule *Schedule) *testNetwork {
 	target, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	testsupport.RequireSuccess(t, err)
 	t.Cleanup(func() { target.Close() })
-	simulator := New(roundTrip, slog.New(slog.DiscardHandler))
+	simulator := New(roundTrip, schedule, slog.New(slog.DiscardHandler))
 	t.Cleanup(simulator.Close)
 	route := Route{ListenAddress: "127.0.0.1:0", TargetAddress: target.Addr().String(), Region: targetRegion}
 	testsupport.RequireSuccess(t, simulator.Apply([]Route{route}, Cuts{}))
