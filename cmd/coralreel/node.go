@@ -22,7 +22,7 @@ one may be an unmounted disk.`,
 	}
 	flags := addProcessFlags(command,
 		"first start of a new node: format its directories",
-		"a disk was lost: format the empty directories and refill them")
+		"a disk was lost or restored from a copy: format the empty directories, and catch up")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		configuration, logger, err := flags.load()
 		if err != nil {

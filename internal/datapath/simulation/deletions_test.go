@@ -146,7 +146,7 @@ func TestRestartedCandidatesLearnOfNewerMapFromTheirCell(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), subject))
 		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(0), cluster.getHolders(5, 8))...)
-		cluster.failSteps(func(current step) bool { return current.method == methodFetchMap })
+		cluster.failSteps(func(current step) bool { return current.method == methodFetchMap || isRequest(current, wire.PullDeletions) })
 		cluster.startNodes(outdated...)
 		time.Sleep(10 * time.Second)
 		expectNoBytes(cluster, outdated[0], subject)

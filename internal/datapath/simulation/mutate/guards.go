@@ -117,8 +117,38 @@ func listGuards() []guard {
 		},
 		{
 			"a quorum under a slot list known to be outdated does not count", "internal/datapath/repair/sync.go",
-			" && !current.isStale[group]", "",
+			" && !current.isStale[group] && !evidence.isStale[group]", "",
 			"TestQuorumUnderOldSlotListIsRejected",
+		},
+		{
+			"a starting node asks its whole cell for a newer slot list before its quorum", "internal/datapath/repair/sync.go",
+			" && !evidence.isStale[group]", "",
+			"TestRestartedCandidatesLearnOfNewerMapFromTheirCell",
+		},
+		{
+			"an old disk does not count toward that quorum", "internal/datapath/localstore/sequences.go",
+			"table.highest[node], table.isDirty = sequence, true", "table.isDirty = true",
+			"TestOutdatedDisksDoNotCountTowardTombstoneQuorum",
+		},
+		{
+			"a lease expires during a suspend", "internal/platform/clock/clock.go",
+			"max(end.monotonic.Sub(start.monotonic), end.wall.Sub(start.wall))", "end.monotonic.Sub(start.monotonic)",
+			"TestLeaseExpiresDuringSuspend",
+		},
+		{
+			"a cache is emptied after too many senders lose their logs", "internal/datapath/deletion/senders.go",
+			"!durability.IsWithinFaultBudget(missing)", "len(missing) < 0",
+			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
+		},
+		{
+			"a restarted node's cache gets the recent deletions", "internal/datapath/deletion/feed.go",
+			"target.needsReplay = true", "target.needsReplay = false",
+			"TestRestartedGatewayGetsRecentDeletions",
+		},
+		{
+			"a removed node's cache is closed without a controller", "internal/datapath/deletion/probe.go",
+			"feed.pingNeighbor(feed.Network.GetView())", "",
+			"TestRemovedNodeStopsServing",
 		},
 		{
 			"repair refuses to restore a replica of a committed video", "internal/datapath/replicate/restore.go",
