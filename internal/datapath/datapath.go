@@ -215,11 +215,17 @@ func (node *Node) GetReadRate() int64 { return node.reporter.GetReadRate() }
 
 // Upload stores body, and returns its ID once it is durable.
 func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
+	if err := node.CheckMembership(); err != nil {
+		return videoid.ID{}, err
+	}
 	return node.uploader.Upload(ctx, body, mediaType)
 }
 
 // Delete returns once the video's tombstone is durable.
 func (node *Node) Delete(ctx context.Context, id videoid.ID) error {
+	if err := node.CheckMembership(); err != nil {
+		return err
+	}
 	err := node.feed.Delete(ctx, id)
 	node.failures.RecordFailure(failurelog.Delete, err)
 	return err

@@ -37,9 +37,16 @@ func TestRemovedNodeStopsServing(t *testing.T) {
 		"connected": func(*cluster, *node) func() { return func() {} },
 		"paused":    (*cluster).pauseNode,
 		"cut off":   func(cluster *cluster, gateway *node) func() { return cluster.isolateRegion(gateway.region) },
+		"never called again": func(cluster *cluster, gateway *node) func() {
+			cluster.failSteps(func(current step) bool {
+				return current.process.node == gateway && !current.isResponse && current.method != methodFetchMap
+			})
+			return func() {}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+				time.Sleep(time.Minute)                                      // The response to a heat report would carry the map epoch.
 				cluster.withLock(func() { cluster.isControllerDown = true }) // Only its peers can tell the node.
 				reconnect := disconnect(cluster, gateway)
 				cluster.requireSuccess(cluster.changeMap(placement.Change{Remove: listNames(gateway)}))
@@ -146,7 +153,9 @@ func TestRestartedCandidatesLearnOfNewerMapFromTheirCell(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), subject))
 		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(0), cluster.getHolders(5, 8))...)
-		cluster.failSteps(func(current step) bool { return current.method == methodFetchMap || isRequest(current, wire.PullDeletions) })
+		cluster.failSteps(func(current step) bool {
+			return current.method == methodFetchMap || isRequest(current, wire.PullDeletions)
+		})
 		cluster.startNodes(outdated...)
 		time.Sleep(10 * time.Second)
 		expectNoBytes(cluster, outdated[0], subject)

@@ -278,7 +278,9 @@ func TestQuorumUnderOldSlotListIsRejected(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), subject))
 		time.Sleep(time.Second)
-		cluster.failSteps(func(current step) bool { return current.method == methodFetchMap || isRequest(current, wire.PullDeletions) })
+		cluster.failSteps(func(current step) bool {
+			return current.method == methodFetchMap || isRequest(current, wire.PullDeletions)
+		})
 		cluster.startNodes(lagging...)
 		time.Sleep(10 * time.Second)
 		cluster.finishScenario()
