@@ -23,8 +23,10 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/read"
+	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/datapath/smallobject"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heatreport"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
@@ -48,6 +50,8 @@ type Options struct {
 	Signer         *videoid.Signer
 	ReportMoveEnds func(ends []placement.MoveEnd)
 	Clock          clock.Clock
+	// GetSchedulingDelay returns how long runnable work waits for a core.
+	GetSchedulingDelay func() time.Duration
 
 	HalfLife             time.Duration
 	CacheBytes           int64
@@ -71,6 +75,7 @@ type Node struct {
 	ctx      context.Context
 	failures *failurelog.Log
 	feed     *deletion.Feed
+	resolver *rebuild.Resolver
 	uploader *upload.Uploader
 	reporter *heatreport.Reporter
 	repairer *repair.Repairer
@@ -87,8 +92,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge:    func(id videoid.ID) { node.Purge(id) },
-		PurgeAll: func() { node.PurgeAll(); node.repairer.RequestSync() },
+		Purge:    func(id videoid.ID) { node.Cache.Remove(id); node.resolver.DropRebuilt(id) },
+		PurgeAll: func() { node.Cache.Clear(); node.resolver.DropAllRebuilt(); node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
@@ -104,18 +109,21 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.Cache, err = cache.New(options.CacheBytes); err != nil {
 		return nil, err
 	}
-	node.Reader = read.NewReader(ctx, read.Options{
-		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, CanJoinTree: options.CacheBytes > 0,
-		IsDeleted: node.feed.IsDeleted, Logger: options.Logger, Registerer: options.Registerer,
+	node.Reader = read.NewReader(read.Options{
+		Network: network, Cache: node.Cache, HasReplica: node.Local.HasReplica, CanJoinTree: options.CacheBytes > 0, CheckServable: node.checkServable,
+	})
+	node.resolver = rebuild.NewResolver(rebuild.Options{
+		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Batcher: smallobject.NewBatcher(network),
+		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})
-	pacer := admission.NewPacer(node.GetReadRate)
+	pacer := admission.NewPacer(options.GetSchedulingDelay)
 	replicator := replicate.NewReplicator(replicate.Options{
-		Network: network, Local: node.Local, Reader: node.Reader, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
+		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
 	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
-		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.DropRebuilt, Failures: node.failures,
+		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.resolver.DropRebuilt, Failures: node.failures,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator, Failures: node.failures})
@@ -133,7 +141,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 // Run runs the background loops until the node's context ends.
 func (node *Node) Run() {
 	var loops sync.WaitGroup
-	loops.Go(node.Reader.Run)
+	loops.Go(func() { node.resolver.Run(node.ctx) })
 	loops.Go(node.Demoter.Run)
 	loops.Go(node.Promoter.Run)
 	loops.Go(func() { node.Heat.Run(node.ctx) })
@@ -196,7 +204,7 @@ func (node *Node) storeAnnouncedTombstones(ids []videoid.ID) {
 
 func (node *Node) dropRebuilt(ids []videoid.ID) {
 	for _, id := range ids {
-		node.DropRebuilt(id)
+		node.resolver.DropRebuilt(id)
 	}
 }
 
@@ -205,13 +213,18 @@ func (node *Node) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
 	return node.Cache.Get(id, index)
 }
 
+// CheckNotDeleted returns videoid.ErrDeleted if this node has recently received the video's deletion.
+func (node *Node) CheckNotDeleted(id videoid.ID) error {
+	if node.feed.IsDeleted(id) {
+		return videoid.ErrDeleted
+	}
+	return nil
+}
+
 // RecordRead counts a read toward the video's heat.
 func (node *Node) RecordRead(id videoid.ID, servedBytes int64) {
 	node.reporter.RecordRead(id, servedBytes)
 }
-
-// GetReadRate returns the recent reads per second of this gateway.
-func (node *Node) GetReadRate() int64 { return node.reporter.GetReadRate() }
 
 // Upload stores body, and returns its ID once it is durable.
 func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {

@@ -1,12 +1,11 @@
 package datapath
 
 import (
-	"context"
+	"cmp"
 	"errors"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 // A removed node is not told of deletions, so it must serve nothing. Removal is final. It closes the
@@ -26,39 +25,11 @@ func (node *Node) CheckMembership() error {
 func (node *Node) closeCacheIfRemoved() {
 	if node.CheckMembership() != nil {
 		node.Cache.Close()
-		node.PurgeAll()
+		node.resolver.DropAllRebuilt()
 	}
 }
 
-// OpenStream is Reader.OpenStream, with a stream that fails once the node is removed.
-func (node *Node) OpenStream(id videoid.ID, firstChunk, lastChunk int) cache.Stream {
-	return &memberStream{Stream: node.Reader.OpenStream(id, firstChunk, lastChunk), node: node}
-}
-
-type memberStream struct {
-	cache.Stream
-	node *Node
-}
-
-func (stream *memberStream) ReadChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if err := stream.node.CheckMembership(); err != nil {
-		return cache.Chunk{}, err
-	}
-	return stream.Stream.ReadChunk(ctx, index)
-}
-
-// CheckVideo is Reader.CheckVideo, unless the node is removed.
-func (node *Node) CheckVideo(ctx context.Context, id videoid.ID) error {
-	if err := node.CheckMembership(); err != nil {
-		return err
-	}
-	return node.Reader.CheckVideo(ctx, id)
-}
-
-// GetManifest is Reader.GetManifest, unless the node is removed.
-func (node *Node) GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
-	if err := node.CheckMembership(); err != nil {
-		return nil, err
-	}
-	return node.Reader.GetManifest(ctx, id)
+// checkServable returns the reason for which this node must not serve a video, if there is one.
+func (node *Node) checkServable(id videoid.ID) error {
+	return cmp.Or(node.CheckMembership(), node.CheckNotDeleted(id))
 }

@@ -23,8 +23,8 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/scheduling"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
-	"github.com/coralreel/coralreel/internal/platform/wakeup"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
@@ -46,8 +46,8 @@ type RunOptions struct {
 type process struct {
 	configuration config.Config
 	logger        *slog.Logger
-	heap          *heap
 	fileSystem    vfs.FS
+	scheduling    scheduling.Monitor
 	metrics       *prometheus.Registry
 	credentials   *secrets.Credentials
 	signer        *videoid.Signer
@@ -64,7 +64,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		"http.listen_address", "admin.listen_address", "storage.fast_directories", "storage.capacity_directories"); err != nil {
 		return err
 	}
-	process := &process{configuration: configuration, logger: logger, heap: prepareHeap(), metrics: prometheus.NewRegistry()}
+	process := &process{configuration: configuration, logger: logger, metrics: prometheus.NewRegistry()}
 	// Until this call, SIGHUP would end the process. One that arrives while the store opens is handled afterwards.
 	process.hangups = make(chan os.Signal, 1)
 	signal.Notify(process.hangups, syscall.SIGHUP)
@@ -122,7 +122,8 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
 		ReportMoveEnds: process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
-		Logger: process.logger, Registerer: process.metrics,
+		GetSchedulingDelay: process.scheduling.GetDelay,
+		Logger:             process.logger, Registerer: process.metrics,
 	})
 	if err != nil {
 		return err
@@ -135,10 +136,9 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}
 	process.followMap(dataPath)
 	background.Go(dataPath.Run)
-	background.Go(func() { process.heap.useHugePagesWhenBusy(dataPathCtx, dataPath.GetReadRate) })
 	background.Go(func() {
-		if err := wakeup.Coalesce(dataPathCtx, dataPath.GetReadRate); err != nil {
-			process.logger.Warn("wake-ups are no longer coalesced", "error", err)
+		if err := process.scheduling.Run(dataPathCtx); err != nil {
+			process.logger.Warn("the scheduling delay is no longer measured", "error", err)
 		}
 	})
 	background.Go(func() { process.agent.Run(dataPathCtx, process.transport) })

@@ -15,7 +15,9 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/api/gateway"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
+	"github.com/coralreel/coralreel/internal/platform/scheduling"
 )
 
 const (
@@ -32,10 +34,16 @@ type listeners struct {
 	publicCertificate, adminCertificate *certificate // Nil for plain HTTP.
 }
 
-// backend adds the process's drain state to the data path.
+// backend adds the process's own state to the data path.
 type backend struct {
 	*datapath.Node
 	isDraining atomic.Bool
+	scheduling *scheduling.Monitor
+}
+
+func (backend *backend) RecordRead(id videoid.ID, servedBytes int64) {
+	backend.scheduling.CountRequest()
+	backend.Node.RecordRead(id, servedBytes)
 }
 
 func (backend *backend) CheckHealth() error {
@@ -73,7 +81,7 @@ func (process *process) bindListeners() (bound listeners, err error) {
 
 // serveListeners runs the three servers until ctx ends or one fails. SIGHUP reloads certificates and tokens.
 func (process *process) serveListeners(ctx context.Context, bound listeners) error {
-	configuration, backend := process.configuration, &backend{Node: process.dataPath.Load()}
+	configuration, backend := process.configuration, &backend{Node: process.dataPath.Load(), scheduling: &process.scheduling}
 	publicServer := gateway.NewServer(gateway.Options{
 		Backend: backend, Signer: process.signer, UploadURLKey: process.credentials.GetClusterKey(),
 		IsUploadToken: process.credentials.IsUploadToken, IsAdminToken: process.credentials.IsAdminToken,

@@ -16,9 +16,9 @@ type Stream = cache.Stream
 type Backend interface {
 	// GetCachedChunk returns a chunk from memory and never blocks. It misses for a deleted video.
 	GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool)
-	// OpenStream is cheap. The range is inclusive, and read-ahead stays inside it.
-	// The gateway opens a stream at the first chunk that GetCachedChunk misses.
-	OpenStream(id videoid.ID, firstChunk, lastChunk int) Stream
+	// OpenStream is cheap, and is called at the first chunk that GetCachedChunk misses. Read-ahead ends at
+	// lastChunk. isStarted says that the response's header is written, so the read must not be refused.
+	OpenStream(id videoid.ID, lastChunk int, isStarted bool) Stream
 	// GetManifest returns the verified manifest, which is empty for a one-chunk video.
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
 	// CheckVideo returns nil if the video is readable. It serves responses that have no video bytes.

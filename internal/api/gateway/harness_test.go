@@ -76,9 +76,9 @@ func (backend *memoryBackend) GetCachedChunk(id videoid.ID, index int) (cache.Ch
 	return backend.chunks.Get(id, index)
 }
 
-func (backend *memoryBackend) OpenStream(id videoid.ID, firstChunk, lastChunk int) Stream {
+func (backend *memoryBackend) OpenStream(id videoid.ID, lastChunk int, _ bool) Stream {
 	backend.openStreamCount.Add(1)
-	return &memoryStream{backend, id, firstChunk, lastChunk}
+	return &memoryStream{backend, id, 0, lastChunk}
 }
 
 func (backend *memoryBackend) GetManifest(_ context.Context, id videoid.ID) (videoid.Manifest, error) {

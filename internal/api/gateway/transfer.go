@@ -20,7 +20,7 @@ func (read *videoRead) fetchChunk(ctx context.Context, remaining byteRange) (cac
 		if chunk, ok := backend.GetCachedChunk(read.id, index); ok {
 			return chunk, nil
 		}
-		read.stream = backend.OpenStream(read.id, index, int((remaining.end-1)/videoid.ChunkBytes))
+		read.stream = backend.OpenStream(read.id, int((remaining.end-1)/videoid.ChunkBytes), read.servedBytes > 0)
 	}
 	return read.stream.ReadChunk(ctx, index)
 }

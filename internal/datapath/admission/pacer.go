@@ -4,61 +4,46 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
-	// A probe is probeCount short sleeps. Their mean lateness is how long a read waits for a core.
-	probeCount       = 8
-	probeSleep       = 4 * time.Millisecond
-	maxProbeLateness = 4 * time.Millisecond
-	// minPacedReadRate is the reads per second of one node from which its background work yields.
-	minPacedReadRate = 50
-	initialGap       = 2 * time.Second
-	minGap           = 20 * time.Millisecond
-	// Under any load a batch starts once per maxGap, and once per maxGapReadCount reads. At a hundred
-	// videos a batch, that is twice the uploads that usually accompany those reads.
-	maxGap          = 30 * time.Second
-	maxGapReadCount = 20_000
+	// Background work is paced from minPacedDelay of scheduling delay, by gapPerDelay times the excess.
+	minPacedDelay = time.Millisecond
+	gapPerDelay   = 500
+	// maxGap guarantees its share: under any load a batch starts this often. At a hundred videos a batch,
+	// that is several times the uploads of a saturated node.
+	maxGap = 3 * time.Second
 )
 
-// Pacer spaces batches of background work while clients are reading, and more so while they wait
-// for the CPU. It is safe for concurrent use.
+// Pacer spaces batches of background work while the process waits for cores. It is safe for concurrent use.
 type Pacer struct {
-	getReadRate func() int64
-
-	turn chan struct{} // Held while waiting, so that concurrent batches are spaced too. It guards gap.
-	gap  time.Duration
+	getSchedulingDelay func() time.Duration
+	waiting            *semaphore.Weighted // Held during a gap, so that concurrent batches are spaced too.
 }
 
-// NewPacer returns a Pacer. getReadRate returns this node's recent reads per second.
-func NewPacer(getReadRate func() int64) *Pacer {
-	return &Pacer{getReadRate: getReadRate, turn: make(chan struct{}, 1), gap: initialGap}
+// NewPacer returns a Pacer.
+func NewPacer(getSchedulingDelay func() time.Duration) *Pacer {
+	return &Pacer{getSchedulingDelay: getSchedulingDelay, waiting: semaphore.NewWeighted(1)}
 }
 
 // IsActive reports whether batches are being paced, and so should be small.
-func (pacer *Pacer) IsActive() bool { return pacer.getReadRate() >= minPacedReadRate }
+func (pacer *Pacer) IsActive() bool { return computeGap(pacer.getSchedulingDelay()) > 0 }
 
 // Wait returns when the next batch may start.
 func (pacer *Pacer) Wait(ctx context.Context) {
-	if !pacer.IsActive() {
+	if !pacer.IsActive() || pacer.waiting.Acquire(ctx, 1) != nil {
 		return
 	}
-	pacer.turn <- struct{}{}
-	defer func() { <-pacer.turn }()
-	startedAt := time.Now()
-	for range probeCount {
-		time.Sleep(probeSleep)
-	}
-	pacer.gap = computeGap(pacer.gap, time.Since(startedAt)/probeCount-probeSleep, pacer.getReadRate())
-	// Short sleeps notice when the readers have left.
-	for deadline := time.Now().Add(pacer.gap/2 + rand.N(pacer.gap)); time.Now().Before(deadline) && pacer.IsActive() && ctx.Err() == nil; {
-		time.Sleep(min(time.Until(deadline), initialGap/4))
-	}
+	defer pacer.waiting.Release(1)
+	// Jitter keeps the batches of many nodes apart.
+	gap := computeGap(pacer.getSchedulingDelay())
+	wait.Sleep(ctx, gap/2+rand.N(gap/2+1))
 }
 
-func computeGap(gap, lateness time.Duration, readRate int64) time.Duration {
-	if lateness > maxProbeLateness {
-		return min(max(3*gap, initialGap), maxGap, maxGapReadCount*time.Second/time.Duration(max(readRate, 1)))
-	}
-	return max(gap*3/4, minGap)
+func computeGap(schedulingDelay time.Duration) time.Duration {
+	return min(max(schedulingDelay-minPacedDelay, 0)*gapPerDelay, maxGap)
 }

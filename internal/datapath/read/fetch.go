@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,58 +10,54 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
-	// firstHealthCheck is the earliest time at which the transport can suspect a silent local peer.
-	firstHealthCheck    = 45 * time.Millisecond
-	healthCheckInterval = 100 * time.Millisecond
-	firstRetryDelay     = 100 * time.Millisecond
-	maxAttemptCount     = 4
+	firstRetryDelay = 100 * time.Millisecond
+	maxAttemptCount = 4
+	// resolverTimeout only ends a call that a resolver has lost. It is long, because a resolver behind a
+	// full link queues ranges, and gives up by itself when its holders make no progress.
+	resolverTimeout = 2 * time.Minute
+	// parentTimeout leaves a new read half of its time for asking without the tree. It also ends a cycle
+	// of gateways that are each other's parents in the trees of two nodes.
+	parentTimeout = startTimeout / 2
 )
 
-func (reader *Reader) runFetch(started *flight) {
-	span, err := reader.fetchRange(reader.fetchTimeout.GetContext(), started.chunkRange)
-	if err == nil {
-		reader.addToCache(started.chunkRange, span)
-	}
-	reader.fetches.finishFlight(started, span, err, false)
-}
-
-// Fetch reads a range as a gateway does on a cache miss: from its own replica, or through the owner.
-func (reader *Reader) Fetch(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	return reader.fetchRange(ctx, chunkRange)
-}
-
-// fetchRange is Fetch under a context that has a deadline.
-func (reader *Reader) fetchRange(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
-	if reader.Local.HasReplica(chunkRange.ID) {
-		if span, err := reader.Local.ReadReplica(chunkRange); isFinal(err) {
-			return span, err
+// fetchRange returns a range from a replica in this region, or else from a resolver.
+func (reader *Reader) fetchRange(ctx context.Context, chunkRange wire.ChunkRange, priority wire.Priority) (localstore.Span, error) {
+	return reader.retryFetch(ctx, chunkRange.ID, func(view peer.View) (localstore.Span, error) {
+		request := wire.ReadChunksRequest{Range: chunkRange, CanJoinTree: reader.CanJoinTree, Priority: priority}
+		answer := reader.askCandidates(ctx, view, request)
+		if chunkfetch.IsFinal(answer.Err) {
+			return answer.Span, answer.Err
 		}
-	}
-	return reader.retryFetch(ctx, chunkRange.ID, func(ctx context.Context, view peer.View) (localstore.Span, error) {
-		return reader.askCandidates(ctx, view, chunkRange)
+		request.IsCommitted = errors.Is(answer.Err, wire.ErrCommitted)
+		for _, resolver := range listResolvers(view, chunkRange.ID.GetGroup(), answer.Resolver) {
+			if answer = reader.askResolver(ctx, view, resolver, request); chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
+				break
+			}
+		}
+		return answer.Span, answer.Err
 	})
 }
 
 // retryFetch repeats fetch under a fresh view, which outlasts a restart, a move or a failover.
-func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(context.Context, peer.View) (localstore.Span, error)) (localstore.Span, error) {
+func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(peer.View) (localstore.Span, error)) (localstore.Span, error) {
 	for attemptCount, delay := 1, firstRetryDelay; ; attemptCount, delay = attemptCount+1, 3*delay {
-		if reader.IsDeleted(id) {
-			return localstore.Span{}, videoid.ErrDeleted
+		if err := reader.CheckServable(id); err != nil {
+			return localstore.Span{}, err
 		}
 		span, err := localstore.Span{}, wire.ErrStale
 		if view := reader.Network.GetView(); view.HasGroup(id.GetGroup()) {
-			span, err = fetch(ctx, view)
+			span, err = fetch(view)
 		}
-		if isFinal(err) {
+		if chunkfetch.IsFinal(err) {
 			return span, err
 		}
 		if attemptCount == maxAttemptCount || !wait.Sleep(ctx, delay) {
@@ -69,74 +66,70 @@ func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(
 	}
 }
 
-// askCandidates asks each responsive local candidate in turn to act as the owner, and acts as the
-// owner itself if none can.
-func (reader *Reader) askCandidates(ctx context.Context, view peer.View, chunkRange wire.ChunkRange) (localstore.Span, error) {
-	group := chunkRange.ID.GetGroup()
-	candidates := view.GetRegionCandidates(view.Region)
-	for slot := range candidates.All() {
-		owner := view.GetNode(group, slot)
-		if !view.IsResponsive(owner) {
-			continue
-		}
-		var span localstore.Span
-		var err error
-		if owner == view.Self {
-			span, err = reader.readAsOwner(ctx, chunkRange)
-		} else {
-			span, err = reader.askOwner(ctx, view, chunkRange, owner, candidates.Without(slot))
-		}
-		if isFinal(err) || ctx.Err() != nil {
-			return span, err
-		}
+// askCandidates asks this region's replica candidates, which answer from their own disks only. So a hedge
+// never starts a rebuild. wire.ErrCommitted means that the video is cold in this region.
+func (reader *Reader) askCandidates(ctx context.Context, view peer.View, request wire.ReadChunksRequest) chunkfetch.Answer {
+	id := request.Range.ID
+	nodes := view.GetHolders(id.GetGroup(), view.GetRegionCandidates(view.Region))
+	if reader.HasReplica(id) {
+		nodes = slices.Insert(slices.DeleteFunc(nodes, func(node clustermap.NodeIndex) bool { return node == view.Self }), 0, view.Self)
+		request.CanJoinTree = false
 	}
-	return reader.resolveRange(ctx, chunkRange, false)
-}
-
-// getSlowTransferTime returns how long the bytes of a range may take before their sender counts as slow.
-func getSlowTransferTime(chunkRange wire.ChunkRange) time.Duration {
-	return time.Duration(chunkRange.GetSizeBytes()) * time.Second / slowBytesPerSecond
-}
-
-// verifyResponse returns the span of a response, once it has passed verification.
-func verifyResponse(chunkRange wire.ChunkRange, response *wire.ReadChunksResponse, err error) (localstore.Span, error) {
-	if err != nil {
-		return localstore.Span{}, err
-	}
-	if err := response.Status.GetError(); err != nil {
-		return localstore.Span{}, err
-	}
-	span := localstore.Span{Manifest: response.Manifest, Chunks: response.Chunks}
-	if err := span.Verify(chunkRange); err != nil {
-		return localstore.Span{}, err
-	}
-	return span, nil
-}
-
-// askInTurn sends a request that is never forwarded to each responsive node until one has the
-// answer. Otherwise it returns wire.ErrCommitted if any node did, or else the last error.
-func askInTurn(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, request *wire.ReadChunksRequest, purpose purpose) (localstore.Span, error) {
-	lastErr := wire.ErrFailed
-	// Suspect nodes go last.
-	nodes = slices.Clone(nodes)
-	slices.SortStableFunc(nodes, func(left, right clustermap.NodeIndex) int {
-		return int(view.GetHealth(left)) - int(view.GetHealth(right))
+	request.Mode = wire.ReadModeReplica
+	return reader.runCall(ctx, chunkfetch.Call{
+		View: view, Nodes: nodes, Request: request, Options: peer.Options{Timeout: chunkfetch.DiskTimeout},
+		IsDecisive: func(err error) bool { return chunkfetch.IsFinal(err) || errors.Is(err, wire.ErrCommitted) },
 	})
-	for _, node := range nodes {
-		if !view.IsResponsive(node) || ctx.Err() != nil {
-			continue
-		}
-		response, err := peer.Call(ctx, view, node, wire.ReadChunks, request, purpose.getOptions())
-		if err == nil && request.Mode == wire.ReadModeStatus && response.Status == wire.StatusOK {
-			return localstore.Span{}, nil
-		}
-		span, err := verifyResponse(request.Range, response, err)
-		if isFinal(err) {
-			return span, err
-		}
-		if !errors.Is(lastErr, wire.ErrCommitted) {
-			lastErr = err
+}
+
+// askResolver waits for resolver for as long as it is responsive.
+func (reader *Reader) askResolver(ctx context.Context, view peer.View, resolver clustermap.NodeIndex, request wire.ReadChunksRequest) chunkfetch.Answer {
+	request.Mode = wire.ReadModeResolve
+	request.CanJoinTree = request.CanJoinTree && resolver != view.Self
+	options := peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * view.GetCrossRegionRoundTrip(request.Range.ID.GetGroup())}
+	return reader.runCall(ctx, chunkfetch.Call{
+		View: view, Nodes: []clustermap.NodeIndex{resolver}, Request: request, Options: options, IsDecisive: chunkfetch.IsFinal,
+	})
+}
+
+// runCall follows a redirect to a parent. If the parent fails, it repeats the call outside the tree.
+func (reader *Reader) runCall(ctx context.Context, call chunkfetch.Call) chunkfetch.Answer {
+	call.Hedges = &reader.hedges
+	repeated := call
+	answer := call.Run(ctx)
+	if answer.Parent == clustermap.NoNode {
+		return answer
+	}
+	parentCall := chunkfetch.Call{
+		View: call.View, Nodes: []clustermap.NodeIndex{answer.Parent},
+		Request: wire.ReadChunksRequest{Range: call.Request.Range, Mode: wire.ReadModeParent},
+		Options: peer.Options{Timeout: parentTimeout, HandlerTime: call.Options.HandlerTime}, Hedges: call.Hedges, IsDecisive: chunkfetch.IsFinal,
+	}
+	if answer = parentCall.Run(ctx); answer.Err == nil {
+		return answer
+	}
+	repeated.Request.CanJoinTree = false
+	return repeated.Run(ctx)
+}
+
+// listResolvers returns the nodes to resolve a video, in order: the one that a candidate has named, this
+// region's candidates, and this node. Gateways that agree on the first healthy one share one rebuild.
+func listResolvers(view peer.View, group uint32, named clustermap.NodeIndex) []clustermap.NodeIndex {
+	resolvers := make([]clustermap.NodeIndex, 0, clustermap.CandidateCount+2)
+	addResolver := func(node clustermap.NodeIndex) {
+		if node != clustermap.NoNode && !slices.Contains(resolvers, node) {
+			resolvers = append(resolvers, node)
 		}
 	}
-	return localstore.Span{}, lastErr
+	addResolver(named)
+	for slot := range view.GetRegionCandidates(view.Region).All() {
+		addResolver(view.GetNode(group, slot))
+	}
+	addResolver(view.Self)
+	if view.GetHealth(resolvers[0]) != health.Responsive {
+		slices.SortStableFunc(resolvers, func(left, right clustermap.NodeIndex) int {
+			return cmp.Compare(view.GetHealth(left), view.GetHealth(right))
+		})
+	}
+	return resolvers
 }

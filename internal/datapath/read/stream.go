@@ -1,81 +1,110 @@
 package read
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const (
-	// minLookaheadChunks is how far a stream fetches ahead of its first chunk, rounded up to a span.
-	minLookaheadChunks = 5
-	// maxReadAheadDelay is how long read-ahead waits for the first chunk, with which it would compete for
-	// the same disks, connections and cores. It is more than a local fetch takes, and less than a rebuild.
-	maxReadAheadDelay = 25 * time.Millisecond
-	// maxLookaheadChunks is how far a stream fetches ahead: 12 MiB per cross-region round trip.
-	maxLookaheadChunks = 3 * wire.MaxRangeChunks
-	// maxUnreservedBytes is the largest chunk that needs no budget: it costs about as much as its connection.
-	maxUnreservedBytes = 64 << 10
-)
+// maxReadAheadDelay is how long read-ahead waits for the first chunk, with which it would compete for
+// the same disks, connections and cores. It is more than a local fetch takes, and less than a round trip
+// between regions.
+const maxReadAheadDelay = 25 * time.Millisecond
 
-// stream reads a range of one video for one request. Its lookahead grows with the chunks that the
-// client has taken, so an abandoned view wastes little.
+var errStartTimeout = fmt.Errorf("the first chunk did not arrive within startTimeout=%v: the node is overloaded, or the holders are slow", startTimeout)
+
+// stream reads a range of one video for one request. A run is the part of it between two suspensions.
 type stream struct {
 	reader    *Reader
 	id        videoid.ID
 	lastChunk int
-	runStart  int       // The first chunk read since the stream opened or was suspended; -1 before it.
-	nextChunk int       // The first chunk that the window does not cover and that was not seen cached.
-	window    []*flight // Ascending. The stream holds a reference to the reservation of each.
+	priority  wire.Priority
+
+	runStart     int // The first chunk of the run; -1 before it.
+	runStartedAt time.Time
+	nextChunk    int                  // The first chunk that window does not cover and that was not seen cached.
+	window       []*chunkfetch.Flight // Ascending. The stream holds a reference to each.
 }
 
-// OpenStream returns a stream that fetches nothing beyond lastChunk.
-func (reader *Reader) OpenStream(id videoid.ID, _, lastChunk int) cache.Stream {
-	return &stream{reader: reader, id: id, lastChunk: lastChunk, runStart: -1}
+// OpenStream returns a stream that fetches nothing beyond lastChunk. isStarted says that the client
+// already has a part of its response.
+func (reader *Reader) OpenStream(id videoid.ID, lastChunk int, isStarted bool) cache.Stream {
+	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, runStart: -1}
+	if isStarted {
+		opened.priority = wire.PriorityStarted
+	}
+	return opened
 }
 
-// ReadChunk returns one verified chunk.
+// ReadChunk returns one verified chunk. The first one is the stream's admission: it may be refused, and
+// it has a deadline. Later ones take as long as their sources make progress.
 func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if stream.reader.IsDeleted(stream.id) {
-		return cache.Chunk{}, videoid.ErrDeleted
+	if stream.priority == wire.PriorityNew {
+		startCtx, cancel := context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+		chunk, err := stream.tryChunk(startCtx, index)
+		if err == nil {
+			stream.priority = wire.PriorityStarted
+		} else if startCtx.Err() != nil {
+			err = cmp.Or(ctx.Err(), errStartTimeout)
+		}
+		return chunk, err
+	}
+	for delay := time.Duration(0); ; delay = firstRetryDelay {
+		chunk, err := stream.tryChunk(ctx, index)
+		// The flight that was shed had been started for a read that was new at the time.
+		if !errors.Is(err, wire.ErrOverloaded) || !wait.Sleep(ctx, delay) {
+			return chunk, err
+		}
+		stream.Suspend()
+	}
+}
+
+func (stream *stream) tryChunk(ctx context.Context, index int) (cache.Chunk, error) {
+	if err := stream.reader.CheckServable(stream.id); err != nil {
+		return cache.Chunk{}, err
+	}
+	for len(stream.window) > 0 && stream.window[0].Range.GetEnd() <= index {
+		stream.leaveOldest()
 	}
 	if stream.runStart < 0 {
-		stream.runStart, stream.nextChunk = index, index
-	}
-	for len(stream.window) > 0 && stream.window[0].chunkRange.GetEnd() <= index {
-		stream.dropOldest()
+		stream.runStart, stream.runStartedAt, stream.nextChunk = index, time.Now(), index
+		stream.extendWindow(index, 1)
 	}
 	if index < stream.lastChunk && (index > stream.runStart || !stream.waitForFirstChunk(ctx)) {
-		stream.extendWindow(index, min(minLookaheadChunks+2*(index-stream.runStart), maxLookaheadChunks))
+		stream.extendWindow(index, computeLookahead(index-stream.runStart, time.Since(stream.runStartedAt)))
 	}
-	if len(stream.window) > 0 && stream.window[0].chunkRange.First <= index {
-		return stream.readWindow(ctx, index)
+	if len(stream.window) == 0 || stream.window[0].Range.First > index {
+		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
+			return chunk, nil
+		}
+		if err := stream.fetchOnDemand(ctx, index); err != nil {
+			return cache.Chunk{}, err
+		}
 	}
-	if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
-		return chunk, nil
-	}
-	chunkRange := wire.ChunkRange{ID: stream.id, First: index, Count: 1}
-	if chunkRange.GetSizeBytes() > maxUnreservedBytes {
-		return stream.readOnDemand(ctx, chunkRange)
-	}
-	span, err := stream.reader.fetches.collectRange(ctx, chunkRange, stream.reader.runFetch)
+	span, err := stream.window[0].Wait(ctx)
 	if err != nil {
 		return cache.Chunk{}, err
 	}
-	return cache.Chunk{Data: span.Chunks[0]}, nil
+	return cache.Chunk{Data: span.Chunks[index-stream.window[0].Range.First]}, nil
 }
 
-// waitForFirstChunk fetches the first chunk of a run, and reports whether that ended within maxReadAheadDelay.
+// waitForFirstChunk reports whether the fetch of the run's first chunk ended within maxReadAheadDelay.
 func (stream *stream) waitForFirstChunk(ctx context.Context) bool {
-	if stream.extendWindow(stream.runStart, 1); len(stream.window) == 0 {
-		return false // The chunk is cached, or must be read on demand.
+	if len(stream.window) == 0 {
+		return false // The chunk is cached, or must be fetched on demand.
 	}
 	select {
-	case <-stream.window[0].done:
+	case <-stream.window[0].GetDone():
 		return true
 	case <-ctx.Done():
 		return true
@@ -84,44 +113,7 @@ func (stream *stream) waitForFirstChunk(ctx context.Context) bool {
 	}
 }
 
-// readWindow returns a chunk that the first flight of the window covers.
-func (stream *stream) readWindow(ctx context.Context, index int) (cache.Chunk, error) {
-	current := stream.window[0]
-	if err := current.wait(ctx); err != nil {
-		return cache.Chunk{}, err
-	}
-	return cache.Chunk{Data: current.span.Chunks[index-current.chunkRange.First]}, nil
-}
-
-// readOnDemand fetches one chunk that precedes the window, once the process has the memory for it.
-func (stream *stream) readOnDemand(ctx context.Context, chunkRange wire.ChunkRange) (cache.Chunk, error) {
-	reader := stream.reader
-	joined := reader.joinFetch(chunkRange)
-	if joined == nil {
-		if !reader.demand.TryAcquire(chunkRange.GetSizeBytes()) {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, fetchTimeout) // The wait and the fetch share one timeout.
-			defer cancel()
-			if reader.demand.Acquire(ctx, chunkRange.GetSizeBytes()) != nil {
-				return cache.Chunk{}, wire.ErrOverloaded
-			}
-			if chunk, isCached := reader.Cache.Get(stream.id, chunkRange.First); isCached {
-				reader.demand.Release(chunkRange.GetSizeBytes())
-				return chunk, nil
-			}
-		}
-		joined = reader.startFetch(chunkRange, reader.demand)
-	}
-	stream.window = slices.Insert(stream.window, 0, joined)
-	chunk, err := stream.readWindow(ctx, chunkRange.First)
-	if err != nil && ctx.Err() != nil {
-		err = wire.ErrOverloaded
-	}
-	return chunk, err
-}
-
-// extendWindow starts fetches for lookahead chunks from index, as far as the process-wide budget allows.
-// Spans end on fixed boundaries, so that the gateways of a viral video ask for the same ranges.
+// extendWindow starts fetches for lookahead chunks from index, as far as the read-ahead budget allows.
 func (stream *stream) extendWindow(index, lookahead int) {
 	reader := stream.reader
 	stream.nextChunk = max(stream.nextChunk, index)
@@ -130,31 +122,40 @@ func (stream *stream) extendWindow(index, lookahead int) {
 			stream.nextChunk++
 			continue
 		}
-		spanEnd := min(getSpanEnd(stream.nextChunk, stream.runStart), stream.lastChunk+1)
-		chunkRange := wire.ChunkRange{ID: stream.id, First: stream.nextChunk, Count: spanEnd - stream.nextChunk}
-		// Streams that share a fetch share its memory, so only the one that starts it reserves bytes.
-		joined := reader.joinFetch(chunkRange)
+		// Streams that share a flight share its memory, so only the one that starts it reserves bytes.
+		joined := reader.flights.Find(stream.id, stream.nextChunk)
 		if joined == nil {
-			if !reader.readAhead.TryAcquire(chunkRange.GetSizeBytes()) {
+			end := min(getRangeEnd(stream.nextChunk, stream.runStart), stream.lastChunk+1)
+			chunkRange := wire.ChunkRange{ID: stream.id, First: stream.nextChunk, Count: end - stream.nextChunk}
+			sizeBytes := chunkRange.GetSizeBytes()
+			if !reader.readAhead.TryAcquire(sizeBytes) {
 				return
 			}
-			joined = reader.startFetch(chunkRange, reader.readAhead)
+			joined = reader.startFlight(chunkRange, stream.priority, func() { reader.readAhead.Release(sizeBytes) })
 		}
 		stream.window = append(stream.window, joined)
-		stream.nextChunk = joined.chunkRange.GetEnd()
+		stream.nextChunk = joined.Range.GetEnd()
 	}
 }
 
-// getSpanEnd keeps the first chunk of a run in a span of its own, because the client waits for it.
-func getSpanEnd(index, runStart int) int {
-	if index == runStart {
-		return index + 1
+// fetchOnDemand puts a flight for one chunk at the front of the window, once the process has memory for it.
+func (stream *stream) fetchOnDemand(ctx context.Context, index int) error {
+	reader := stream.reader
+	joined := reader.flights.Find(stream.id, index)
+	if joined == nil {
+		chunkRange := wire.ChunkRange{ID: stream.id, First: index, Count: 1}
+		sizeBytes := chunkRange.GetSizeBytes()
+		if err := reader.demand.Acquire(ctx, sizeBytes); err != nil {
+			return err
+		}
+		joined = reader.startFlight(chunkRange, stream.priority, func() { reader.demand.Release(sizeBytes) })
 	}
-	return (index/wire.MaxRangeChunks + 1) * wire.MaxRangeChunks
+	stream.window = slices.Insert(stream.window, 0, joined)
+	return nil
 }
 
-func (stream *stream) dropOldest() {
-	stream.window[0].reservation.dropReference()
+func (stream *stream) leaveOldest() {
+	stream.window[0].Leave()
 	stream.window[0] = nil
 	stream.window = stream.window[1:]
 }
@@ -162,10 +163,10 @@ func (stream *stream) dropOldest() {
 // Suspend frees the read-ahead of a stalled client.
 func (stream *stream) Suspend() {
 	for len(stream.window) > 0 {
-		stream.dropOldest()
+		stream.leaveOldest()
 	}
 	stream.runStart = -1
 }
 
-// Close frees the read-ahead. Fetches in progress finish into the cache.
+// Close frees the read-ahead, and cancels the fetches that no other stream waits for.
 func (stream *stream) Close() { stream.Suspend() }

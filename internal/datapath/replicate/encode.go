@@ -120,7 +120,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 func (replicator *Replicator) EncodeVideo(ctx context.Context, task EncodeTask) (*erasure.Stripe, error) {
 	var stripe *erasure.Stripe
 	for chunkRange := range wire.SplitVideo(task.ID) {
-		span, err := replicator.Reader.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
+		span, err := replicator.Resolver.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
 		if err != nil {
 			// Only this node's own mark may tell a coordinator that the video is committed.
 			if errors.Is(err, wire.ErrCommitted) {

@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/read"
+	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -34,6 +35,7 @@ type Options struct {
 	Network    *peer.Network
 	Local      *localstore.Store
 	Reader     *read.Reader
+	Resolver   *rebuild.Resolver
 	Codec      *erasure.Codec
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

@@ -52,7 +52,7 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 			// Through the owner, so that the promotion shares the readers' rebuild.
 			return replicator.Reader.Fetch(ctx, chunkRange)
 		}
-		return replicator.Reader.FetchInBackground(ctx, chunkRange, request.Source)
+		return replicator.Resolver.FetchInBackground(ctx, chunkRange, request.Source)
 	}
 	if err := replicator.copyVideo(id, fetch); err != nil {
 		return err

@@ -27,16 +27,6 @@ func (cluster *cluster) createColdVideoOfSize(sizeBytes int) *video {
 	return created
 }
 
-func TestLargeColdReadUsesNoRelay(t *testing.T) {
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold := cluster.createColdVideoOfSize(3 * videoid.ChunkBytes)
-		cluster.failSteps(func(current step) bool { return current.write == nil && current.method == uint8(wire.GatherCells) })
-		for _, gateway := range cluster.listNodes() {
-			cluster.requireSuccess(cluster.readVideo(gateway, cold))
-		}
-	})
-}
-
 func TestLargeColdReadLeavesIsolatedRegion(t *testing.T) {
 	for _, region := range []int{1, 2} {
 		t.Run(fmt.Sprint(region), func(t *testing.T) {
@@ -101,7 +91,7 @@ func requireFetchCount(t *testing.T, fetchDelay time.Duration, expectedCount int
 			return isFetch
 		})
 		cluster.requireSuccess(cluster.runOperation("read", gateway, func(running *process) error {
-			stream := running.dataPath.OpenStream(hot.id, 0, hot.id.GetChunkCount()-1)
+			stream := running.dataPath.OpenStream(hot.id, hot.id.GetChunkCount()-1, false)
 			defer stream.Close()
 			chunk, err := stream.ReadChunk(running.ctx, 0)
 			chunk.Release()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -62,25 +63,43 @@ func (cluster *cluster) recordSteps(isSelected func(step) bool, action func()) [
 	return slices.Clone(records)
 }
 
-func TestOnlySmallCellSharesALocalRelay(t *testing.T) {
+func TestSmallRebuildsShareMessagesOnlyInSmallCell(t *testing.T) {
 	t.Parallel()
-	for nodesPerRegion, expectsLocalRelay := range map[int]bool{24: true, 32: false} {
+	const videoCount, remoteShardCount = 20, 2
+	for nodesPerRegion, expectsSharing := range map[int]bool{24: true, 32: false} {
 		simulateCell(t, nodesPerRegion, func(cluster *cluster) {
 			var colds []*video
-			for range 4 { // The turn is the owner's own at most once.
+			for range videoCount {
 				colds = append(colds, cluster.createColdVideo())
 			}
-			relays := cluster.recordSteps(func(current step) bool { return isRequest(current, wire.GatherCells) }, func() {
+			isRemoteRead := func(current step) bool { return isRequest(current, wire.ReadCells) && current.process.node.region != 0 }
+			requests := cluster.recordSteps(isRemoteRead, func() {
+				var clients sync.WaitGroup
 				for _, cold := range colds {
-					cluster.requireSuccess(cluster.readVideo(cluster.getHolder(0), cold))
+					clients.Go(func() { requireReadWithin(cluster, cluster.getSpareNode(0), cold, 150*time.Millisecond) })
 				}
+				clients.Wait()
 			})
-			hasLocalRelay := slices.ContainsFunc(relays, func(relay stepRecord) bool { return relay.node.region == 0 })
-			if hasLocalRelay != expectsLocalRelay || len(relays) < len(colds) {
-				t.Errorf("nodesPerRegion=%d: hasLocalRelay=%t relayCount=%d", nodesPerRegion, hasLocalRelay, len(relays))
+			if isShared := len(requests) < videoCount*remoteShardCount/4; isShared != expectsSharing {
+				t.Errorf("nodesPerRegion=%d: requestCount=%d for videoCount=%d", nodesPerRegion, len(requests), videoCount)
 			}
 		})
 	}
+}
+
+func TestRelayServesTheShardsOfItsRegion(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold, running := cluster.createColdVideo(), cluster.getProcess(cluster.getSpareNode(0))
+		cluster.crashNodes(cluster.getHolder(6))
+		view := running.dataPath.Network.GetView()
+		request := &wire.GatherCellsRequest{Range: wire.ChunkRange{ID: cold.id, Count: 1}, Slots: view.GetRegionSlots(1), Count: 3}
+		response, err := peer.Call(running.ctx, view, view.GetNode(0, 5), wire.GatherCells, request, peer.Options{Timeout: time.Second})
+		cluster.requireSuccess(err)
+		if expected := clustermap.SlotSet(0).With(5).With(7).With(8); response.Found != expected || len(response.Cells) != 3 {
+			cluster.t.Errorf("found=%b expected=%b shardCount=%d", response.Found, expected, len(response.Cells))
+		}
+	})
 }
 
 func TestRequestedRoundsAreSpreadOnlyInLargeCell(t *testing.T) {

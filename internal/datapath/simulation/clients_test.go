@@ -61,7 +61,7 @@ func (cluster *cluster) readVideo(gateway *node, subject *video) error {
 			min(time.Since(subject.deletedAt), time.Since(cluster.connectedSince)) > deletionDelay
 	})
 	err := cluster.runOperation("read", gateway, func(running *process) error {
-		stream := running.dataPath.OpenStream(subject.id, 0, subject.id.GetChunkCount()-1)
+		stream := running.dataPath.OpenStream(subject.id, subject.id.GetChunkCount()-1, false)
 		defer stream.Close()
 		for index, expected := range slices.Collect(slices.Chunk(subject.content, videoid.ChunkBytes)) {
 			chunk, isCached := running.dataPath.GetCachedChunk(subject.id, index)

@@ -239,7 +239,8 @@ func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Stor
 func (process *process) open(disk *memorystore.Store) {
 	cluster, metrics := process.cluster, prometheus.NewRegistry()
 	dataPath, err := datapath.Open(process.ctx, datapath.Options{
-		Name: process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
+		GetSchedulingDelay: func() time.Duration { return 0 },
+		Name:               process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
 		Clock:  clock.Clock{GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) }},

@@ -25,7 +25,7 @@ func TestColdReadDoesNotWaitForPausedHolder(t *testing.T) {
 	})
 }
 
-func TestColdReadLeavesIsolatedRegionAfterOneRelay(t *testing.T) {
+func TestColdReadLeavesIsolatedRegionPromptly(t *testing.T) {
 	for _, region := range []int{1, 2} {
 		t.Run(fmt.Sprint(region), func(t *testing.T) {
 			t.Parallel()

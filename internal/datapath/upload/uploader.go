@@ -59,7 +59,7 @@ type Options struct {
 // Uploader takes uploads as a gateway, and stores them as a target. It is safe for concurrent use.
 type Uploader struct {
 	Options
-	admission   *admission.Controller
+	admission   *admission.Window
 	budget      chunkBudget
 	buffers     sync.Pool
 	uploadCount atomic.Int32
@@ -72,7 +72,7 @@ type Uploader struct {
 func NewUploader(options Options) *Uploader {
 	uploader := &Uploader{
 		Options:   options,
-		admission: admission.NewController(admission.Options{CongestionDelay: congestionDelay, MaxQueueDelay: maxQueueDelay}),
+		admission: admission.NewWindow(),
 		budget:    newChunkBudget(),
 		buffers:   sync.Pool{New: func() any { return new([videoid.ChunkBytes]byte) }},
 		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -121,23 +121,26 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 }
 
 // storeWholeVideo stores a video of less than a chunk in one step. It costs fsyncs rather than bytes,
-// so a concurrency limit admits it instead of the chunkBudget.
-func (uploader *Uploader) storeWholeVideo(ctx context.Context, video []byte, mediaType videoid.MediaType) (videoid.ID, error) {
-	if err := uploader.admission.Acquire(ctx, int64(len(video))); err != nil {
-		return videoid.ID{}, err
+// so a window admits it instead of the chunkBudget.
+func (uploader *Uploader) storeWholeVideo(ctx context.Context, video []byte, mediaType videoid.MediaType) (id videoid.ID, err error) {
+	// maxUploadCount bounds the queue, so the window need not refuse a burst.
+	operation := admission.Operation{
+		Priority: wire.PriorityStarted, SizeBytes: int64(len(video)),
+		TargetLatency: uploader.Network.GetView().GetCellRoundTrip() + congestionDelay,
 	}
-	var roundTrip time.Duration
-	defer func(startedAt time.Time) {
-		uploader.admission.Release(int64(len(video)), time.Since(startedAt), roundTrip)
-	}(time.Now())
-	transfer, err := uploader.startTransfer(ctx, mediaType)
-	if err != nil {
-		return videoid.ID{}, err
-	}
-	roundTrip = transfer.view.GetCrossRegionRoundTrip(transfer.fields.Group)
-	transfer.wholeVideo = video
-	transfer.addChunk(video)
-	return transfer.publishVideo(ctx)
+	queueCtx, cancel := context.WithTimeoutCause(ctx, maxQueueDelay, wire.ErrOverloaded)
+	defer cancel()
+	err = uploader.admission.Run(queueCtx, operation, func() error {
+		transfer, err := uploader.startTransfer(ctx, mediaType)
+		if err != nil {
+			return err
+		}
+		transfer.wholeVideo = video
+		transfer.addChunk(video)
+		id, err = transfer.publishVideo(ctx)
+		return err
+	})
+	return id, err
 }
 
 // publishVideo issues the ID of the complete body, and makes the video durable under it.

@@ -46,10 +46,9 @@ func (latency *Latency) Predict(sizeBytes int64) time.Duration {
 	return delay + latency.timePerMiB.getValue(initialTimePerMiB)*time.Duration(sizeBytes>>10)/(1<<10)
 }
 
-// GetLimit returns the latency, beyond the round trip, above which a response of sizeBytes is late.
-func (latency *Latency) GetLimit(sizeBytes int64) time.Duration {
-	return suspectMargin + toleranceFactor*latency.Predict(sizeBytes)
-}
+// GetLatencyLimit returns the latency above which a response is late, if usual is that of its peers.
+// Both exclude the round trip.
+func GetLatencyLimit(usual time.Duration) time.Duration { return suspectMargin + toleranceFactor*usual }
 
 // median tracks the median of a stream by moving a sixteenth toward each sample. Concurrent samples may
 // overwrite each other, which only drops one.

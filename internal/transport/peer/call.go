@@ -105,10 +105,10 @@ func startLocally[Request, Response any](view View, method wire.Method[Request, 
 	}
 	timer := time.AfterFunc(options.Timeout, func() { end(nil, fmt.Errorf("call node=%s: %w", origin.Name, rpc.ErrTimeout)) })
 	function := view.network.handlers[method].function.(func(context.Context, Origin, *Request) (*Response, error))
-	go func() {
+	view.network.Workers.Go(func() {
 		defer timer.Stop()
 		end(function(view.network.ctx, origin, request))
-	}()
+	})
 	return func() {
 		end(nil, context.Canceled)
 		origin.Table.Cancel(origin.CallID)

@@ -7,9 +7,12 @@ package peer
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/workers"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -24,17 +27,24 @@ type MapSource interface {
 
 // Network is one node's access to the others, and its table of handlers.
 type Network struct {
-	ctx      context.Context
-	self     clustermap.NodeIndex
-	maps     MapSource
-	caller   rpc.Caller
-	lags     lagTable
-	handlers [256]handler // Written only before the node serves.
+	// Workers runs the short tasks of requests.
+	Workers workers.Pool
+
+	ctx       context.Context
+	self      clustermap.NodeIndex
+	maps      MapSource
+	caller    rpc.Caller
+	lags      lagTable
+	handlers  [256]handler // Written only before the node serves.
+	links     [clustermap.RegionCount]linkState
+	histories atomic.Pointer[[]health.ResponseHistory] // By node.
 }
 
 // NewNetwork returns the network of node self. Calls that it makes to itself end with ctx.
 func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, caller rpc.Caller) *Network {
-	return &Network{ctx: ctx, self: self, maps: maps, caller: caller}
+	network := &Network{ctx: ctx, self: self, maps: maps, caller: caller}
+	context.AfterFunc(ctx, network.Workers.Close)
+	return network
 }
 
 // View is one version of the cluster map, seen from one node, with the current health of its peers.
@@ -106,6 +116,17 @@ func (view View) GetCrossRegionRoundTrip(group uint32) time.Duration {
 	for region := range clustermap.RegionCount {
 		if region != view.Region {
 			roundTrip = max(roundTrip, view.GetRoundTrip(view.GetNode(group, region*view.Width)))
+		}
+	}
+	return roundTrip
+}
+
+// GetCellRoundTrip returns the longer of the round trips to the other regions' parts of this node's cell.
+func (view View) GetCellRoundTrip() time.Duration {
+	var roundTrip time.Duration
+	for region := range clustermap.RegionCount {
+		if nodes := view.GetCellNodes(view.Nodes[view.Self].Cell, region); region != view.Region && len(nodes) > 0 {
+			roundTrip = max(roundTrip, view.GetRoundTrip(nodes[0]))
 		}
 	}
 	return roundTrip

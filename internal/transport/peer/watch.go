@@ -2,6 +2,9 @@ package peer
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -10,7 +13,10 @@ import (
 )
 
 const (
-	watchInterval = 500 * time.Millisecond
+	// watchInterval is the time without a response from a region after which one of its nodes is pinged.
+	watchInterval = 400 * time.Millisecond
+	// watchDuration is how long after its latest read between regions a node watches the links.
+	watchDuration = time.Minute
 	pingTimeout   = 5 * time.Second
 	// probeGapPerPeer limits the probes of a region to 20 pings a second. In a congested network
 	// nodes go silent all the time, and more pings would prolong the congestion.
@@ -44,34 +50,51 @@ func (view View) SelectCellNode(cell, region, position int) clustermap.NodeIndex
 	return nodes[(cell*len(nodes)/view.GetCellCount()+position)%len(nodes)]
 }
 
-// WatchRegions probes the whole cell in a region whenever one more of its nodes goes silent, until
-// ctx ends. A cut silences all of them at once, and otherwise each would cost one slow request.
+// WatchRegions makes the failure detector notice a cut link before reads do, until ctx ends. A cut stops
+// all nodes of a region at once, and otherwise each would cost one slow request.
 func (network *Network) WatchRegions(ctx context.Context) {
-	var previousSilentCounts [clustermap.RegionCount]int
-	var nextProbeTimes [clustermap.RegionCount]time.Time
-	wait.RunPeriodically(ctx, watchInterval, func() {
-		view := network.GetView()
-		for region := range clustermap.RegionCount {
-			peers := view.GetCellPeers(region)
-			var responsivePeers []clustermap.NodeIndex
-			for _, node := range peers {
-				if view.IsResponsive(node) {
-					responsivePeers = append(responsivePeers, node)
-				}
-			}
-			silentCount := len(peers) - len(responsivePeers)
-			if region != view.Region && silentCount > previousSilentCounts[region] {
-				if time.Now().Before(nextProbeTimes[region]) {
-					continue // The increase still counts at the next check.
-				}
-				nextProbeTimes[region] = time.Now().Add(time.Duration(len(responsivePeers)) * probeGapPerPeer)
-				for _, node := range responsivePeers {
-					Notify(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout})
-				}
-			}
-			previousSilentCounts[region] = silentCount
+	var watchers sync.WaitGroup
+	for region := range clustermap.RegionCount {
+		if region != network.GetView().Region {
+			watchers.Go(func() { network.watchRegion(ctx, region) })
 		}
-	})
+	}
+	watchers.Wait()
+}
+
+// watchRegion pings one node of the cell in region, and all of them if it does not answer in time or if
+// one more of them has become unresponsive.
+func (network *Network) watchRegion(ctx context.Context, region int) {
+	previousUnresponsiveCount := 0
+	for wait.Sleep(ctx, watchInterval) {
+		view := network.GetView()
+		peers := view.GetCellPeers(region)
+		peerCount := len(peers)
+		peers = slices.DeleteFunc(peers, func(node clustermap.NodeIndex) bool { return !view.IsResponsive(node) })
+		unresponsiveCount := peerCount - len(peers)
+		if len(peers) > 0 && (unresponsiveCount > previousUnresponsiveCount || !view.checkLink(ctx, peers[rand.N(len(peers))])) {
+			for _, node := range peers {
+				Notify(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout})
+			}
+			wait.Sleep(ctx, time.Duration(len(peers))*probeGapPerPeer)
+		}
+		previousUnresponsiveCount = unresponsiveCount
+	}
+}
+
+// checkLink reports false if reads need the link to node, and neither they nor a ping get an answer.
+func (view View) checkLink(ctx context.Context, node clustermap.NodeIndex) bool {
+	link, isNeeded := view.GetLink(node), false
+	for region := range view.network.links {
+		isNeeded = isNeeded || region != view.Region && time.Since(view.network.links[region].getLastReadTime()) < watchDuration
+	}
+	if !isNeeded || time.Since(link.GetLastReadTime()) < link.GetLatencyLimit(0) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, link.GetLatencyLimit(0))
+	defer cancel()
+	_, err := Call(ctx, view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout})
+	return err == nil
 }
 
 // RequestSync tells the named node that it may have missed writes.

@@ -16,6 +16,8 @@ const (
 	// maxHandshakeCount and handshakeTimeout bound what unauthenticated clients can hold.
 	maxHandshakeCount = 1024
 	handshakeTimeout  = 20 * time.Second
+	// maxHandlerCount bounds the requests that a process handles at once.
+	maxHandlerCount = 1 << 15
 	// acceptRetryInterval is the pause after a failed accept, for example without free descriptors.
 	acceptRetryInterval = 100 * time.Millisecond
 	// progressInterval is how often the arrival of a large request is reported to its sender, whose
@@ -117,11 +119,7 @@ func (source *inbound) handleMessage(incoming message) error {
 			source.dropMessage(incoming.callID)
 			return nil
 		}
-		source.unstartedCount.Add(1)
-		if !source.transport.workers.submitJob(job{source, incoming}) {
-			source.unstartedCount.Add(-1)
-			source.sendResponse(&incoming.header, nil, errOverloaded)
-		}
+		source.startHandler(incoming)
 	case framePing:
 		source.resolveRegion()
 		source.sendPong(incoming.callID)
@@ -141,6 +139,21 @@ func (source *inbound) handleProgress(transferTime time.Duration) {
 func (source *inbound) sendPong(timestamp uint64) {
 	source.enqueueControl(header{frameType: framePong, callID: timestamp, epoch: source.transport.incarnation})
 	source.flush()
+}
+
+func (source *inbound) startHandler(request message) {
+	transport := source.transport
+	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
+		transport.handlerCount.Add(-1)
+		source.sendResponse(&request.header, nil, errOverloaded)
+		return
+	}
+	source.unstartedCount.Add(1)
+	transport.workers.Go(func() {
+		defer transport.goroutines.Done()
+		defer transport.handlerCount.Add(-1)
+		source.answerRequest(request)
+	})
 }
 
 func (source *inbound) answerRequest(request message) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // Transport implements Caller, and serves the calls of other processes. It is safe for concurrent use.
@@ -19,7 +21,7 @@ type Transport struct {
 	metrics     metrics
 	buffers     bufferPool
 	yielder     pollYielder
-	workers     workerPool
+	workers     workers.Pool
 	monitor     monitor
 
 	// networkContext ends before handlerContext, so that no handler's shutdown error is sent.
@@ -27,7 +29,8 @@ type Transport struct {
 	stopNetwork, stopHandlers      context.CancelFunc
 	goroutines                     sync.WaitGroup
 
-	probeCount atomic.Int32 // dials to peers that are down
+	handlerCount atomic.Int32
+	probeCount   atomic.Int32 // dials to peers that are down
 
 	persistentMutex sync.Mutex // serializes KeepConnected
 
@@ -50,7 +53,6 @@ func NewTransport(options Options) *Transport {
 	}
 	transport.networkContext, transport.stopNetwork = context.WithCancel(context.Background())
 	transport.handlerContext, transport.stopHandlers = context.WithCancel(context.Background())
-	transport.workers.transport = transport
 	transport.monitor.alarm = newAlarm(transport.origin)
 	transport.goroutines.Go(func() { transport.monitor.run(transport.networkContext, transport) })
 	return transport
@@ -144,7 +146,7 @@ func (transport *Transport) Close() error {
 	}
 	transport.stopNetwork()
 	transport.stopHandlers()
-	transport.workers.close()
+	transport.workers.Close()
 	transport.goroutines.Wait()
 	return transport.yielder.close()
 }

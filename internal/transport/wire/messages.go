@@ -53,7 +53,7 @@ type ReadMode uint8
 const (
 	// ReadModeReplica uses the node's own replica only, so it is never forwarded.
 	ReadModeReplica ReadMode = iota
-	// ReadModeResolve makes the node act as the regional owner: it uses any source.
+	// ReadModeResolve makes the node resolve the range for its region: it uses any source.
 	ReadModeResolve
 	// ReadModeParent uses only what the node has cached or is fetching as a gateway.
 	ReadModeParent
@@ -61,19 +61,38 @@ const (
 	ReadModeStatus
 )
 
+// Priority orders the fetches that wait for a full link.
+type Priority uint8
+
+const (
+	// PriorityNew is a read that has sent nothing to its client, and so may still be refused.
+	PriorityNew Priority = iota
+	// PriorityStarted is a read that has been admitted, and must finish.
+	PriorityStarted
+	// PriorityBackground is repair and demotion.
+	PriorityBackground
+
+	// PriorityCount is the number of priorities.
+	PriorityCount = 3
+)
+
 // ReadChunksRequest asks for verified chunks.
 type ReadChunksRequest struct {
 	Range       ChunkRange
 	Mode        ReadMode
 	CanJoinTree bool // The sender caches the chunks for others, and follows a redirect.
+	Priority    Priority
+	IsCommitted bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.
 type ReadChunksResponse struct {
 	Status   Status
-	Manifest []byte               `msg:",zerocopy,limit=536870912"`
-	Chunks   [][]byte             `msg:",zerocopy,limit=536870912"`
-	Parent   clustermap.NodeIndex // Set with StatusRedirect.
+	Manifest []byte   `msg:",zerocopy,limit=536870912"`
+	Chunks   [][]byte `msg:",zerocopy,limit=536870912"`
+	// Target is the node to ask next: the parent with StatusRedirect, and the resolver with HasResolver.
+	Target      clustermap.NodeIndex
+	HasResolver bool
 }
 
 // CellRange is the part of one fragment that encodes a range of chunks.

@@ -3,9 +3,10 @@
 package wire
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization
@@ -2588,6 +2589,34 @@ func (z PingRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Priority) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Priority) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Priority(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Priority) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PulledDeletions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2938,8 +2967,8 @@ func (z *ReadCellsResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -2947,6 +2976,8 @@ func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Mode))
 	o = msgp.AppendBool(o, z.CanJoinTree)
+	o = msgp.AppendUint8(o, uint8(z.Priority))
+	o = msgp.AppendBool(o, z.IsCommitted)
 	return
 }
 
@@ -2987,6 +3018,26 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+			z.Priority = Priority(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCommitted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCommitted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3001,22 +3052,23 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
 		o = msgp.AppendBytes(o, z.Chunks[za0001])
 	}
-	o = msgp.AppendInt32(o, int32(z.Parent))
+	o = msgp.AppendInt32(o, int32(z.Target))
+	o = msgp.AppendBool(o, z.HasResolver)
 	return
 }
 
@@ -3100,10 +3152,18 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0006 int32
 			zb0006, bts, err = msgp.ReadInt32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Parent")
+				err = msgp.WrapError(err, "Target")
 				return
 			}
-			z.Parent = clustermap.NodeIndex(zb0006)
+			z.Target = clustermap.NodeIndex(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasResolver, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasResolver")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3126,7 +3186,7 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += msgp.BytesPrefixSize + len(z.Chunks[za0001])
 	}
-	s += msgp.Int32Size
+	s += msgp.Int32Size + msgp.BoolSize
 	return
 }
 

@@ -9,7 +9,6 @@ package heatreport
 import (
 	"context"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -31,8 +30,6 @@ type Reporter struct {
 	network *peer.Network
 	deliver func(entries []wire.Heat)
 	counter counter
-	// readRate is the reads per second that passed through this node in the latest interval.
-	readRate atomic.Int64
 }
 
 // NewReporter returns a Reporter that passes reports addressed to this node to deliver.
@@ -61,25 +58,19 @@ func (reporter *Reporter) handleReport(_ context.Context, _ peer.Origin, report 
 // Run reports once per interval until ctx ends.
 func (reporter *Reporter) Run(ctx context.Context, interval time.Duration) {
 	wait.Sleep(ctx, rand.N(interval)) // Nodes that start together must not report together.
-	wait.RunPeriodically(ctx, interval, func() {
-		reporter.readRate.Store(reporter.flushReports() * int64(time.Second) / int64(interval))
-	})
+	wait.RunPeriodically(ctx, interval, reporter.flushReports)
 }
-
-// GetReadRate returns the recent reads per second of this gateway.
-func (reporter *Reporter) GetReadRate() int64 { return reporter.readRate.Load() }
 
 type destination struct {
 	node    clustermap.NodeIndex
 	isFinal bool
 }
 
-func (reporter *Reporter) flushReports() (readCount int64) {
+func (reporter *Reporter) flushReports() {
 	view, now := reporter.network.GetView(), time.Now()
 	routes := map[uint32][]destination{}
 	reports := map[destination][]wire.Heat{}
 	reporter.counter.drainEntries(func(counted *entry) {
-		readCount += int64(counted.heat.ReadCount)
 		group := counted.heat.ID.GetGroup()
 		route, isRouted := routes[group]
 		if !isRouted {
@@ -94,7 +85,6 @@ func (reporter *Reporter) flushReports() (readCount int64) {
 	for next, entries := range reports {
 		peer.Notify(view, next.node, wire.ReportHeat, &wire.HeatReport{Entries: entries, IsFinal: next.isFinal}, peer.Options{Timeout: reportTimeout})
 	}
-	return readCount
 }
 
 // findRoute returns the next hops of a group's heat.

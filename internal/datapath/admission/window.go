@@ -1,0 +1,159 @@
+// Package admission limits the work that waits for other regions, so that overload queues it or refuses
+// it before it has cost anything, instead of slowing hot reads and timing out half done.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// messageCostBytes is what the messages of a rebuild cost, in video bytes that take as much CPU time.
+	messageCostBytes = 32 << 10
+	// maxQueueDelay leaves a new read half of its time for the rebuild itself.
+	maxQueueDelay = 2 * time.Second
+	// The queue of new reads holds twice the limit, and at least minQueueLength. Waiting requests hold their
+	// clients' connections, so a flood is refused at once.
+	minQueueLength = 32
+	// maxQueueLength bounds the other queues, which the budgets of their callers normally keep far shorter.
+	maxQueueLength = 8192
+)
+
+// getWeight returns a priority's share of a full window. New reads get less than streams in progress,
+// so that the admitted streams finish faster than new ones are added.
+func getWeight(priority wire.Priority) int64 {
+	return [wire.PriorityCount]int64{wire.PriorityStarted: 12, wire.PriorityNew: 3, wire.PriorityBackground: 1}[priority]
+}
+
+// Operation is one exchange with other nodes.
+type Operation struct {
+	Priority  wire.Priority
+	SizeBytes int64
+	// FollowingBytes is what admitting the operation commits to besides: the rest of a new stream.
+	FollowingBytes int64
+	// TargetLatency is the latency above which the operation has met a queue.
+	TargetLatency time.Duration
+}
+
+func (operation Operation) getCost() int64 { return operation.SizeBytes + messageCostBytes }
+
+// Window is the flow control of one kind of operation. It limits the bytes in progress to what the links,
+// disks and cores deliver without long queues, and shares them among the priorities by weighted fair
+// queueing. Only a new read is ever refused for waiting. It is safe for concurrent use.
+type Window struct {
+	mutex       sync.Mutex
+	limit       byteLimit
+	classes     [wire.PriorityCount]priorityClass
+	virtualTime int64 // The start time of the latest operation that left a queue.
+}
+
+type priorityClass struct {
+	activeBytes, queuedBytes int64
+	queue                    list.List
+	// virtualTime is the start time of the front of queue. An operation takes its bytes over the weight.
+	virtualTime int64
+}
+
+type waiter struct {
+	operation Operation
+	admitted  chan struct{}
+}
+
+// NewWindow returns a Window with no active operation.
+func NewWindow() *Window { return &Window{limit: byteLimit{bytes: initialLimitBytes}} }
+
+// Run calls fetch once operation is admitted, or returns wire.ErrOverloaded or the error of ctx.
+func (window *Window) Run(ctx context.Context, operation Operation, fetch func() error) error {
+	if err := window.acquire(ctx, operation); err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	err := fetch()
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	// A quick failure says nothing about the capacity.
+	if latency := time.Since(startedAt); err == nil || latency > operation.TargetLatency {
+		window.limit.addSample(operation, latency, window.getClientBytesLocked()+window.classes[wire.PriorityBackground].activeBytes, time.Now())
+	}
+	window.classes[operation.Priority].activeBytes -= operation.getCost()
+	window.dispatchLocked()
+	return err
+}
+
+func (window *Window) acquire(ctx context.Context, operation Operation) error {
+	class := &window.classes[operation.Priority]
+	window.mutex.Lock()
+	if window.hasRoomLocked(class) { // Then its queue is empty.
+		class.activeBytes += operation.getCost()
+		window.mutex.Unlock()
+		return nil
+	}
+	if length := class.queue.Len(); length >= maxQueueLength ||
+		operation.Priority == wire.PriorityNew && length >= minQueueLength && class.queuedBytes >= 2*window.limit.bytes {
+		window.mutex.Unlock()
+		return wire.ErrOverloaded
+	}
+	queued := waiter{operation: operation, admitted: make(chan struct{})}
+	element := class.queue.PushBack(queued)
+	class.queuedBytes += operation.getCost()
+	class.virtualTime = max(class.virtualTime, window.virtualTime) // An idle class saves no credit.
+	window.mutex.Unlock()
+
+	if operation.Priority == wire.PriorityNew {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, maxQueueDelay, wire.ErrOverloaded)
+		defer cancel()
+	}
+	select {
+	case <-queued.admitted:
+		return nil
+	case <-ctx.Done():
+	}
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	select {
+	case <-queued.admitted:
+		return nil
+	default:
+		class.queue.Remove(element)
+		class.queuedBytes -= operation.getCost()
+		return context.Cause(ctx)
+	}
+}
+
+func (window *Window) getClientBytesLocked() int64 {
+	return window.classes[wire.PriorityStarted].activeBytes + window.classes[wire.PriorityNew].activeBytes
+}
+
+// hasRoomLocked admits one operation under any limit. Background work never holds up a client, because
+// it may wait far longer for a stalled peer.
+func (window *Window) hasRoomLocked(class *priorityClass) bool {
+	return max(window.getClientBytesLocked(), class.activeBytes) < window.limit.bytes
+}
+
+// dispatchLocked admits the queued operations that fit, earliest virtual time first.
+func (window *Window) dispatchLocked() {
+	for {
+		var next *priorityClass
+		for index := range window.classes {
+			class := &window.classes[index]
+			if class.queue.Len() > 0 && window.hasRoomLocked(class) && (next == nil || class.virtualTime < next.virtualTime) {
+				next = class
+			}
+		}
+		if next == nil {
+			return
+		}
+		admitted := next.queue.Remove(next.queue.Front()).(waiter)
+		operation := admitted.operation
+		window.virtualTime = max(window.virtualTime, next.virtualTime)
+		next.virtualTime += (operation.getCost() + operation.FollowingBytes) / getWeight(operation.Priority)
+		next.queuedBytes -= operation.getCost()
+		next.activeBytes += operation.getCost()
+		close(admitted.admitted)
+	}
+}

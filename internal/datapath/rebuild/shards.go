@@ -1,0 +1,266 @@
+package rebuild
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// fetchedShards is the result of a fetch.
+type fetchedShards struct {
+	slots    clustermap.SlotSet
+	shards   [][]byte // By slot; nil outside slots.
+	manifest videoid.Manifest
+}
+
+// shardFetch reads the shards of one range straight from their holders: all of this region's, and the
+// rest from one other region. So a rebuild takes one round trip, over one connection per holder.
+type shardFetch struct {
+	*search
+	requiredCount int
+	isBatched     bool
+	shardBytes    int64
+	regions       [clustermap.RegionCount]int // In order of preference.
+	links         [clustermap.RegionCount]peer.Link
+	// wake fires only when run has something to decide, and not for each of many replies.
+	wake wait.Trigger
+
+	mutex     sync.Mutex
+	unasked   clustermap.SlotSet
+	pending   []*shardRead
+	fetched   fetchedShards
+	isDeleted bool
+	// bareCount counts the reads that leave the manifest out. It stays below requiredCount, so every
+	// sufficient set of replies has a manifest.
+	bareCount int
+}
+
+// shardRead is one request to one holder.
+type shardRead struct {
+	fetch            *shardFetch
+	node             clustermap.NodeIndex
+	slot             int
+	includesManifest bool
+	sentAt, lateAt   time.Time
+	cancel           func() // Nil for a batched read.
+}
+
+// fetchShards returns the shards of requiredCount of slots, and the manifest. If it runs out of holders
+// first, it returns what it has, and erasure.ErrTooFewFragments.
+func (search *search) fetchShards(ctx context.Context, slots clustermap.SlotSet, requiredCount int) (fetchedShards, error) {
+	view, id := search.view, search.chunkRange.ID
+	fetch := &shardFetch{
+		search: search, requiredCount: requiredCount, unasked: slots, wake: wait.NewTrigger(),
+		isBatched:  search.priority != wire.PriorityBackground && search.chunkRange.Count > 0 && search.Batcher.IsBatched(view, id),
+		shardBytes: search.chunkRange.GetSizeBytes() / int64(view.GetDataFragmentCount()),
+		fetched:    fetchedShards{shards: make([][]byte, view.GetAllSlots().Count())},
+	}
+	seed := id.GetHash()
+	if fetch.isBatched {
+		seed = uint64(view.Self) // The reads of one resolver share their messages to one region.
+	}
+	remoteRegions := orderRemoteRegions(view, search.chunkRange, seed)
+	fetch.regions = [...]int{view.Region, remoteRegions[0], remoteRegions[1]}
+	for region := range fetch.links {
+		fetch.links[region] = view.GetLink(view.GetNode(id.GetGroup(), region*view.Width))
+	}
+	err := fetch.run(ctx)
+	fetch.abandonPending()
+	return fetch.fetched, err
+}
+
+func (fetch *shardFetch) run(ctx context.Context) error {
+	timer := time.NewTimer(chunkfetch.DiskTimeout)
+	defer timer.Stop()
+	// A client waits for a single chunk, so one spare shard is worth hiding a lost packet or a slow disk.
+	spareCount := 0
+	if fetch.chunkRange.Count == 1 && fetch.requiredCount > fetch.view.Width && fetch.priority != wire.PriorityBackground && !fetch.isBatched {
+		spareCount = 1
+	}
+	for ; ; spareCount = 0 {
+		reads, checkDelay, err := fetch.planReads(spareCount)
+		if err != nil || checkDelay == 0 {
+			return err
+		}
+		for index := range reads {
+			fetch.sendRead(&reads[index])
+		}
+		timer.Reset(checkDelay)
+		select {
+		case <-fetch.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// planReads returns the reads to send now, and when to plan again. That delay is 0 once the fetch is complete.
+func (fetch *shardFetch) planReads(spareCount int) (reads []shardRead, checkDelay time.Duration, err error) {
+	fetch.mutex.Lock()
+	defer fetch.mutex.Unlock()
+	if fetch.isDeleted {
+		return nil, 0, videoid.ErrDeleted
+	}
+	receivedCount := fetch.fetched.slots.Count()
+	if receivedCount >= fetch.requiredCount {
+		return nil, 0, nil
+	}
+	now := time.Now()
+	plan := shardPlan{requiredCount: fetch.requiredCount + spareCount, reliable: fetch.fetched.slots}
+	regions := fetch.regions
+	for _, read := range fetch.pending {
+		outlook := read.judge(now)
+		plan.addRead(clustermap.SlotSet(0).With(read.slot), outlook)
+		if outlook != outlookOnTime && read.slot/fetch.view.Width == fetch.regions[1] {
+			regions[1], regions[2] = fetch.regions[2], fetch.regions[1] // The cause may be that region's link.
+		}
+	}
+	for _, region := range regions {
+		for slot := range (fetch.unasked & fetch.view.GetRegionSlots(region)).All() {
+			if plan.needsRead() {
+				reads = fetch.appendReadsLocked(slices.Grow(reads, plan.requiredCount-plan.reliable.Count()), &plan, slot, now)
+			}
+		}
+	}
+	for index := range reads {
+		fetch.pending = append(slices.Grow(fetch.pending, len(reads)-index), &reads[index])
+	}
+	if len(fetch.pending) == 0 {
+		return nil, 0, fmt.Errorf("fragmentCount=%d requiredCount=%d: %w", receivedCount, fetch.requiredCount, erasure.ErrTooFewFragments)
+	}
+	checkDelay = chunkfetch.DiskTimeout
+	for _, read := range fetch.pending {
+		checkDelay = min(checkDelay, chunkfetch.GetCheckDelay(now, read.sentAt, read.lateAt, read.getLink().RoundTrip))
+	}
+	return reads, checkDelay, nil
+}
+
+// appendReadsLocked adds a read for the holder of slot, and during a move for both holders.
+func (fetch *shardFetch) appendReadsLocked(reads []shardRead, plan *shardPlan, slot int, now time.Time) []shardRead {
+	view, id := fetch.view, fetch.chunkRange.ID
+	fetch.unasked = fetch.unasked.Without(slot)
+	holders := view.Groups[id.GetGroup()].Slots[slot]
+	for _, node := range [...]clustermap.NodeIndex{holders.Node, holders.Previous} {
+		if node == clustermap.NoNode || view.GetHealth(node) == health.Down {
+			continue
+		}
+		read := shardRead{fetch: fetch, node: node, slot: slot, sentAt: now}
+		read.lateAt = now.Add(read.getLink().GetLatencyLimit(fetch.shardBytes))
+		if read.isRemote() && fetch.bareCount < fetch.requiredCount-1 {
+			fetch.bareCount++
+		} else {
+			read.includesManifest = id.GetManifestBytes() > 0
+		}
+		plan.addRead(clustermap.SlotSet(0).With(slot), read.judge(now))
+		reads = append(reads, read)
+	}
+	return reads
+}
+
+func (fetch *shardFetch) sendRead(read *shardRead) {
+	part := wire.CellRange{Range: fetch.chunkRange, Fragment: read.slot}
+	if fetch.isBatched {
+		fetch.Batcher.ReadShards(fetch.view, read.node, part, read)
+		return
+	}
+	request := &wire.ReadCellsRequest{Ranges: []wire.CellRange{part}}
+	if read.includesManifest && fetch.chunkRange.Count > 0 {
+		request.Ranges = append(request.Ranges, wire.CellRange{Range: wire.ChunkRange{ID: part.Range.ID}, Fragment: read.slot})
+	}
+	read.cancel = peer.Start(fetch.view, read.node, wire.ReadCells, request, fetch.getCallOptions(read.isRemote()), func(response *wire.ReadCellsResponse, err error) {
+		if err != nil || len(response.Results) != len(request.Ranges) {
+			response = &wire.ReadCellsResponse{}
+		}
+		read.ReceiveShards(response.Results)
+	})
+}
+
+// abandonPending ends the fetch: later replies no longer change fetch.fetched.
+func (fetch *shardFetch) abandonPending() {
+	fetch.mutex.Lock()
+	abandoned := fetch.pending
+	fetch.pending = nil
+	fetch.mutex.Unlock()
+	for _, read := range abandoned {
+		if fetch.fetched.slots.Count() >= fetch.requiredCount && time.Now().After(read.lateAt) {
+			fetch.view.RecordLateCall(read.node)
+		}
+		// A single shard costs less than the message that would cancel it.
+		if read.cancel != nil && fetch.chunkRange.Count > 1 {
+			read.cancel()
+		}
+	}
+}
+
+func (read *shardRead) isRemote() bool {
+	return read.slot/read.fetch.view.Width != read.fetch.view.Region
+}
+
+func (read *shardRead) getLink() peer.Link { return read.fetch.links[read.slot/read.fetch.view.Width] }
+
+func (read *shardRead) judge(now time.Time) outlook {
+	view := read.fetch.view
+	switch {
+	case view.GetHealth(read.node) != health.Responsive:
+		return outlookLost
+	case !now.Before(read.lateAt) || view.IsSlow(read.node):
+		return outlookLate
+	}
+	return outlookOnTime
+}
+
+// ReceiveShards takes the shards and then, if the read includes it, the manifest. A failed call has no results.
+func (read *shardRead) ReceiveShards(results []wire.CellResult) {
+	fetch := read.fetch
+	isValid := len(results) > 0 && !slices.ContainsFunc(results, func(result wire.CellResult) bool { return result.Status != wire.StatusOK })
+	fetch.mutex.Lock()
+	defer fetch.mutex.Unlock()
+	if isValid {
+		fetch.recordLatencyLocked(read)
+	}
+	index := slices.Index(fetch.pending, read)
+	if index < 0 {
+		return
+	}
+	fetch.pending = slices.Delete(fetch.pending, index, index+1)
+	fetch.isDeleted = fetch.isDeleted || len(results) > 0 && results[0].Status == wire.StatusDeleted
+	if isValid && read.includesManifest && fetch.fetched.manifest == nil {
+		manifest := results[len(results)-1].Cells
+		if isValid = fetch.chunkRange.ID.VerifyManifest(manifest) == nil; isValid {
+			fetch.fetched.manifest = manifest
+		}
+	}
+	if isValid {
+		fetch.fetched.slots, fetch.fetched.shards[read.slot] = fetch.fetched.slots.With(read.slot), results[0].Cells
+	}
+	if !isValid || fetch.fetched.slots.Count() >= fetch.requiredCount || len(fetch.pending) == 0 {
+		fetch.wake.Fire()
+	}
+}
+
+// recordLatencyLocked also extends the limits of a region's reads by its first reply. They share its link,
+// whose queue can grow far faster than the median follows.
+func (fetch *shardFetch) recordLatencyLocked(answered *shardRead) {
+	link, regionSlots := answered.getLink(), fetch.view.GetRegionSlots(answered.slot/fetch.view.Width)
+	if fetch.fetched.slots&regionSlots == 0 {
+		limit := link.RoundTrip + health.GetLatencyLimit(time.Since(answered.sentAt)-link.RoundTrip)
+		for _, read := range fetch.pending {
+			if lateAt := read.sentAt.Add(limit); regionSlots.Has(read.slot) && lateAt.After(read.lateAt) {
+				read.lateAt = lateAt
+			}
+		}
+	}
+	link.RecordResponse(answered.node, fetch.shardBytes, answered.sentAt, answered.lateAt)
+}

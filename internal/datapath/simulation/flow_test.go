@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/rebuild"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// These scenarios check cold reads on full links and beside slow holders.
+
+func (cluster *cluster) limitLinks(bytesPerSecond int64) {
+	cluster.withLock(func() { cluster.linkBytesPerSecond, cluster.crossRegionBytes = bytesPerSecond, 0 })
+}
+
+func (cluster *cluster) getCrossRegionBytes() (byteCount int64) {
+	cluster.withLock(func() { byteCount = cluster.crossRegionBytes })
+	return byteCount
+}
+
+// readChunks reads the first chunkCount chunks of a video, and returns how many arrived.
+func (cluster *cluster) readChunks(gateway *node, subject *video, chunkCount int) (readCount int, err error) {
+	running := cluster.getProcess(gateway)
+	stream := running.dataPath.OpenStream(subject.id, subject.id.GetChunkCount()-1, false)
+	defer stream.Close()
+	for expected := range slices.Chunk(subject.content[:min(len(subject.content), chunkCount*videoid.ChunkBytes)], videoid.ChunkBytes) {
+		chunk, err := stream.ReadChunk(running.ctx, readCount)
+		if err != nil {
+			return readCount, err
+		}
+		if !bytes.Equal(chunk.Data, expected) {
+			cluster.fail(subject, "gateway=%s served wrong bytes in chunkIndex=%d", gateway.name, readCount)
+		}
+		chunk.Release()
+		readCount++
+	}
+	return readCount, nil
+}
+
+func TestFullLinkTruncatesNoReadAndStaysUseful(t *testing.T) {
+	t.Parallel()
+	const videoCount, chunkCount, linkBytesPerSecond = 16, 18, 512 << 10
+	simulateWideStripe(t, func(cluster *cluster) {
+		var colds []*video
+		for range videoCount {
+			colds = append(colds, cluster.createColdVideoOfSize(chunkCount*videoid.ChunkBytes))
+		}
+		defer cluster.isolateRegion(2)() // One link carries everything.
+		time.Sleep(time.Minute)
+		cluster.limitLinks(linkBytesPerSecond)
+		defer cluster.limitLinks(0)
+		gateways, startedAt := cluster.selectNodes(func(member *node) bool { return member.region == 0 }), time.Now()
+		var clients sync.WaitGroup
+		for index, cold := range colds {
+			clients.Go(func() {
+				for time.Since(startedAt) < 5*time.Minute {
+					askedAt := time.Now()
+					readCount, err := cluster.readChunks(gateways[index%len(gateways)], cold, chunkCount)
+					if err == nil {
+						return
+					}
+					if readCount > 0 || time.Since(askedAt) > 5*time.Second {
+						cluster.t.Errorf("a read failed after readCount=%d and elapsed=%v: %v", readCount, time.Since(askedAt), err)
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		clients.Wait()
+		const neededBytes = videoCount * chunkCount * videoid.ChunkBytes * 2 / 7 // Two of seven shards are remote.
+		if goodput := neededBytes / time.Since(startedAt).Seconds(); goodput < 0.85*linkBytesPerSecond {
+			cluster.t.Errorf("goodput=%.0f linkBytesPerSecond=%d sentBytes=%d neededBytes=%d", goodput, linkBytesPerSecond, cluster.getCrossRegionBytes(), neededBytes)
+		}
+	})
+}
+
+func TestAbandonedReadStopsItsTransfers(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold := cluster.createColdVideoOfSize(16 * videoid.ChunkBytes)
+		cluster.limitLinks(256 << 10)
+		defer cluster.limitLinks(0)
+		_, err := cluster.readChunks(cluster.getSpareNode(0), cold, 1)
+		cluster.requireSuccess(err)
+		sentBytes := cluster.getCrossRegionBytes()
+		time.Sleep(10 * time.Second)
+		if laterBytes := cluster.getCrossRegionBytes() - sentBytes; laterBytes > 3*frameBytes {
+			cluster.t.Errorf("laterBytes=%d were sent after the stream had closed", laterBytes)
+		}
+	})
+}
+
+func TestStalledHolderCostsReadsLittle(t *testing.T) {
+	t.Parallel()
+	for _, slot := range []int{0, 3, 5, 10} {
+		simulateWideStripe(t, func(cluster *cluster) {
+			gateway := cluster.getSpareNode(0)
+			hot, err := cluster.uploadVideo(gateway, 1, videoid.ChunkBytes)
+			cluster.requireSuccess(err)
+			var colds []*video
+			for index := range 24 {
+				colds = append(colds, cluster.createColdVideoOfSize([]int{2000, 3 * videoid.ChunkBytes}[index%2]))
+			}
+			for _, cold := range colds[:16] { // The latency estimates need samples.
+				cluster.requireSuccess(errors.Join(cluster.readVideo(gateway, cold), cluster.readVideo(gateway, hot)))
+			}
+			stalled := cluster.getHolder(slot)
+			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadCells, stalled) })
+			if slot == 0 {
+				cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
+				requireReadWithin(cluster, gateway, hot, 50*time.Millisecond)
+				return
+			}
+			for _, cold := range colds[16:] {
+				requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
+			}
+			// After two late reads the resolver no longer counts on the holder.
+			for _, limit := range []time.Duration{300, 300, 130} {
+				time.Sleep(2 * rebuild.RetentionPeriod)
+				requireReadWithin(cluster, gateway, colds[1], limit*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestColdReadsAvoidACutRegionWithinASecond(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		var colds []*video
+		for range 12 {
+			colds = append(colds, cluster.createColdVideoOfSize(100_000))
+		}
+		gateway := cluster.getSpareNode(0)
+		cluster.requireSuccess(cluster.readVideo(gateway, colds[0]))
+		defer cluster.isolateRegion(1)()
+		time.Sleep(time.Second)
+		for _, cold := range colds[1:] {
+			requireReadWithin(cluster, gateway, cold, crossRegionRoundTrip*5/4)
+		}
+	})
+}

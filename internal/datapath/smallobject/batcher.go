@@ -1,0 +1,120 @@
+// Package smallobject makes the rebuilds of kilobyte videos share their messages. Such a rebuild costs
+// its 15 messages, and not its bytes. No video of real size comes here.
+//
+// One node of a cell at a time resolves all small videos of its region (assign.go), and it sends each
+// holder at most one message per interval (batcher.go). journal/one-data-path.md has the measurements.
+package smallobject
+
+import (
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/rebuild"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// maxVideoBytes is the largest video whose shards cost less than the messages that carry them.
+	maxVideoBytes = 64 << 10
+	// maxCellNodeCount is the largest cell, in nodes per region, in which rebuilds have enough holders in
+	// common (journal/scale.md).
+	maxCellNodeCount = 24
+	// intervalShare is the wait for a batch, as a share of the round trip that a rebuild takes anyway. At 80 ms
+	// two intervals cover a rotationPeriod.
+	intervalShare = 0.45
+	// minBusyReadCount is the reads of about three rebuilds.
+	minBusyReadCount = 40
+	maxBatchLength   = 256
+)
+
+// Batcher implements rebuild.Batcher. It is safe for concurrent use.
+type Batcher struct {
+	network     *peer.Network
+	assignments assignmentTable
+
+	mutex sync.Mutex
+	// batches is nil while the batcher is idle. Otherwise a timer will call flush.
+	batches   map[clustermap.NodeIndex]*batch
+	interval  time.Duration
+	readCount int // Since the batcher was last idle.
+}
+
+// batch is the next message to one holder.
+type batch struct {
+	request   wire.ReadCellsRequest
+	receivers []rebuild.ShardReceiver
+}
+
+// NewBatcher returns an idle Batcher.
+func NewBatcher(network *peer.Network) *Batcher { return &Batcher{network: network} }
+
+// IsBatched implements rebuild.Batcher.
+func (batcher *Batcher) IsBatched(view peer.View, id videoid.ID) bool {
+	return id.GetSizeBytes() <= maxVideoBytes && view.HasGroup(id.GetGroup()) &&
+		len(view.GetCellNodes(view.Groups[id.GetGroup()].Cell, view.Region)) <= maxCellNodeCount
+}
+
+// ReadShards implements rebuild.Batcher.
+func (batcher *Batcher) ReadShards(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver rebuild.ShardReceiver) {
+	batcher.mutex.Lock()
+	if batcher.batches == nil {
+		batcher.startLocked(view.GetCrossRegionRoundTrip(part.Range.ID.GetGroup()))
+	}
+	batcher.readCount++
+	next := batcher.batches[node]
+	if next == nil {
+		next = &batch{}
+		batcher.batches[node] = next
+	}
+	next.request.Ranges, next.receivers = append(next.request.Ranges, part), append(next.receivers, receiver)
+	isFull := len(next.receivers) == maxBatchLength
+	if isFull {
+		delete(batcher.batches, node)
+	}
+	batcher.mutex.Unlock()
+	if isFull {
+		next.send(view, node)
+	}
+}
+
+// startLocked ends an idle period. Unless the period before it was busy, the first batch waits only for
+// the other reads of its rebuild, so a quiet cluster adds little latency.
+func (batcher *Batcher) startLocked(roundTrip time.Duration) {
+	batcher.interval = time.Duration(intervalShare * float64(roundTrip))
+	delay := batcher.interval
+	if batcher.readCount < minBusyReadCount {
+		delay /= 32
+	}
+	batcher.batches, batcher.readCount = map[clustermap.NodeIndex]*batch{}, 0
+	time.AfterFunc(delay, batcher.flush)
+}
+
+func (batcher *Batcher) flush() {
+	batcher.mutex.Lock()
+	batches := batcher.batches
+	if batcher.batches = nil; len(batches) > 0 {
+		batcher.batches = make(map[clustermap.NodeIndex]*batch, len(batches))
+		time.AfterFunc(batcher.interval, batcher.flush)
+	}
+	batcher.mutex.Unlock()
+	view := batcher.network.GetView()
+	for node, next := range batches {
+		next.send(view, node)
+	}
+}
+
+func (next *batch) send(view peer.View, node clustermap.NodeIndex) {
+	peer.Start(view, node, wire.ReadCells, &next.request, peer.Options{Timeout: chunkfetch.DiskTimeout}, func(response *wire.ReadCellsResponse, err error) {
+		for index, receiver := range next.receivers {
+			if err != nil || len(response.Results) != len(next.receivers) {
+				receiver.ReceiveShards(nil)
+			} else {
+				receiver.ReceiveShards(response.Results[index : index+1])
+			}
+		}
+	})
+}

@@ -1,0 +1,102 @@
+// Package scheduling measures how long this process waits for a core. That delay is a node's only
+// estimate of its own overload: it paces background work, and it coalesces wake-ups (coalesce.go).
+package scheduling
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const sampleInterval = 500 * time.Millisecond
+
+// usage is what all threads and goroutines of the process have done in some period.
+type usage struct {
+	running, waiting time.Duration // On a core, and in the kernel's run queue.
+	threadRunCount   uint64
+	// goroutineWaiting is the time that a sample of goroutineRunCount runs spent in the runtime's run queue.
+	goroutineWaiting  time.Duration
+	goroutineRunCount uint64
+}
+
+// subtract never returns a negative time, although the counters of a thread vanish with it.
+func (current usage) subtract(previous usage) usage {
+	return usage{
+		running: max(current.running-previous.running, 0), waiting: max(current.waiting-previous.waiting, 0),
+		threadRunCount:   current.threadRunCount - min(previous.threadRunCount, current.threadRunCount),
+		goroutineWaiting: current.goroutineWaiting - previous.goroutineWaiting, goroutineRunCount: current.goroutineRunCount - previous.goroutineRunCount,
+	}
+}
+
+// getDelay returns the mean time from becoming runnable to running.
+func (current usage) getDelay() time.Duration {
+	return current.waiting/time.Duration(max(current.threadRunCount, 1)) + current.goroutineWaiting/time.Duration(max(current.goroutineRunCount, 1))
+}
+
+// Monitor holds the scheduling delay of the process. The zero value is ready, and is safe for concurrent use.
+type Monitor struct {
+	delay        atomic.Int64
+	requestCount atomic.Int64 // Since the latest sample.
+}
+
+// GetDelay returns the recent mean time for which runnable work has waited for a core.
+func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.delay.Load()) }
+
+// CountRequest counts one request of a client.
+func (monitor *Monitor) CountRequest() { monitor.requestCount.Add(1) }
+
+// Run measures, and coalesces wake-ups while that saves CPU time, until ctx ends.
+func (monitor *Monitor) Run(ctx context.Context) error {
+	coalescer, err := newCoalescer()
+	if err != nil {
+		return err
+	}
+	defer coalescer.close()
+	previous, err := readUsage()
+	for interval := time.Duration(0); err == nil && ctx.Err() == nil; {
+		startedAt := time.Now()
+		if interval, err = coalescer.run(interval, startedAt.Add(sampleInterval)); err != nil {
+			break
+		}
+		wait.Sleep(ctx, sampleInterval-time.Since(startedAt))
+		if monitor.requestCount.Load() == 0 {
+			wait.Sleep(ctx, sampleInterval) // A sample is a large part of an idle node's work.
+		}
+		var current usage
+		if current, err = readUsage(); err == nil {
+			growth := current.subtract(previous)
+			monitor.delay.Store(int64(monitor.GetDelay()+growth.getDelay()) / 2)
+			previous, interval = current, computePollInterval(interval, growth, monitor.requestCount.Swap(0), time.Since(startedAt))
+		}
+	}
+	monitor.delay.Store(0)
+	return err
+}
+
+func readUsage() (total usage, err error) {
+	threads, err := procfs.AllThreads(os.Getpid())
+	if err != nil {
+		return usage{}, fmt.Errorf("list threads: %w", err)
+	}
+	for _, thread := range threads {
+		statistics, _ := thread.Schedstat() // A thread that has just exited counts for nothing.
+		total.running += time.Duration(statistics.RunningNanoseconds)
+		total.waiting += time.Duration(statistics.WaitingNanoseconds)
+		total.threadRunCount += statistics.RunTimeslices
+	}
+	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(samples)
+	histogram := samples[0].Value.Float64Histogram()
+	for index, count := range histogram.Counts {
+		total.goroutineWaiting += time.Duration(count) * time.Duration(max(histogram.Buckets[index], 0)*float64(time.Second))
+		total.goroutineRunCount += count
+	}
+	return total, nil
+}

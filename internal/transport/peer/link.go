@@ -1,0 +1,71 @@
+package peer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/health"
+)
+
+// Link is the path from this node to the peers of one region, with their measured latency.
+type Link struct {
+	RoundTrip time.Duration
+	network   *Network
+	state     *linkState
+}
+
+type linkState struct {
+	latency health.Latency
+	// lastReadAt is the time of the latest response to a read, in Unix nanoseconds.
+	lastReadAt atomic.Int64
+}
+
+func (state *linkState) getLastReadTime() time.Time { return time.Unix(0, state.lastReadAt.Load()) }
+
+// GetLink returns the link to the region of node.
+func (view View) GetLink(node clustermap.NodeIndex) Link {
+	return Link{RoundTrip: view.GetRoundTrip(node), network: view.network, state: &view.network.links[view.Nodes[node].Region]}
+}
+
+// PredictLatency returns the usual latency of a read of sizeBytes.
+func (link Link) PredictLatency(sizeBytes int64) time.Duration {
+	return link.RoundTrip + link.state.latency.Predict(sizeBytes)
+}
+
+// GetLatencyLimit returns the latency above which a read of sizeBytes is late, and worth a hedge.
+func (link Link) GetLatencyLimit(sizeBytes int64) time.Duration {
+	return link.RoundTrip + health.GetLatencyLimit(link.state.latency.Predict(sizeBytes))
+}
+
+// GetLastReadTime returns when a peer of the region last answered a read.
+func (link Link) GetLastReadTime() time.Time { return link.state.getLastReadTime() }
+
+// RecordResponse takes the response of node to a read that was sent at sentAt, and was late from lateAt.
+func (link Link) RecordResponse(node clustermap.NodeIndex, sizeBytes int64, sentAt, lateAt time.Time) {
+	now := time.Now()
+	link.network.getHistory(node).AddResponse(now.After(lateAt))
+	link.state.latency.AddSample(sizeBytes, now.Sub(sentAt)-link.RoundTrip)
+	link.state.lastReadAt.Store(now.UnixNano())
+}
+
+// RecordLateCall takes a read that was abandoned after its latency limit.
+func (view View) RecordLateCall(node clustermap.NodeIndex) {
+	view.network.getHistory(node).AddResponse(true)
+}
+
+// IsSlow reports whether the latest reads from node were late. Callers still ask such a node, which
+// shows when it has recovered, but do not count on its answer.
+func (view View) IsSlow(node clustermap.NodeIndex) bool {
+	return view.network.getHistory(node).IsSlow()
+}
+
+// getHistory forgets all histories when the map has grown, which costs a slow peer two more hedges.
+func (network *Network) getHistory(node clustermap.NodeIndex) *health.ResponseHistory {
+	histories := network.histories.Load()
+	if histories == nil || int(node) >= len(*histories) {
+		histories = new(make([]health.ResponseHistory, len(network.maps.GetMap().Nodes)))
+		network.histories.Store(histories)
+	}
+	return &(*histories)[node]
+}
