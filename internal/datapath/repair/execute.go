@@ -42,12 +42,13 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 	}
 	var batches errgroup.Group
 	batches.SetLimit(maxConcurrentBatches)
-	for rank := 0; len(pending) > 0 && ctx.Err() == nil; {
+	for rank, margin := 0, 0; len(pending) > 0 && ctx.Err() == nil; {
 		var batch []*task
 		batch, pending = cutTaskBatch(pending, repairer.Local.Codec, int64(repairer.limiter.Burst()))
 		// While this node finishes one rank, its neighbors write what it has under the next.
-		if batch[0].rank != rank {
-			_, rank = batches.Wait(), batch[0].rank
+		// A video with less margin may take longer to rebuild, and must not be overtaken.
+		if batch[0].rank != rank || batch[0].margin != margin {
+			_, rank, margin = batches.Wait(), batch[0].rank, batch[0].margin
 		}
 		batches.Go(func() error { repairer.executeBatch(ctx, view, current, batch); return nil })
 	}
