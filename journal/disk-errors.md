@@ -55,3 +55,15 @@ reads, the scrubber and compaction had a path already. Only the scanner had to l
 
 I did not build the first three. The variable has no `CORALREEL_` prefix, and is not a flag, because 0.1.0 must still start under a newer `dev`.
 The wrapper cannot lose the pages of a failed fsync; `testutil/diskmodel` does that.
+
+## What the checker found
+
+Before removed nodes stopped serving, each of five runs reported them, with 242 to 309 reads of deleted videos. Afterwards seed 7 still had
+two such reads, from a member whose disks both failed writes while the map changed. It could not persist the new map, so it installed none,
+and it refused every call of a node that had it, announcements of deletions included. It kept serving its cache. Full disks can do the same.
+
+| Option | Why not |
+| --- | --- |
+| Install any map without persisting it | The disk may recover. The node would acknowledge under a map that its next start has forgotten. |
+| Stop serving while the map is behind | Filling the disks of a cluster would end its reads at the next change of the map. |
+| **Accept announcements under any map, and install a map that removes the node without persisting it** | Chosen. Both only take something out of service. |

@@ -69,6 +69,7 @@ func Open(options Options) (*Agent, error) {
 		BootstrapMapPath: options.BootstrapMapPath,
 		Directories:      options.StateDirectories,
 		FileSystem:       options.FileSystem,
+		IsRemovedBy:      agent.isRemovedBy,
 		CheckMap:         agent.checkMap,
 		Logger:           agent.logger,
 	})
@@ -101,6 +102,10 @@ func (a *Agent) checkMap(next *clustermap.Map) error {
 		return fmt.Errorf("node name=%q is no longer at index=%d: add it again and restart it with the new map as map_file", a.name, a.index)
 	}
 	return nil
+}
+
+func (a *Agent) isRemovedBy(next *clustermap.Map) bool {
+	return next.Nodes[a.index].State == clustermap.StateRemoved
 }
 
 // GetMap returns the installed map.

@@ -67,7 +67,8 @@ func NewFeed(options Options) *Feed {
 		Options: options, startedAt: time.Now(), trigger: wait.NewTrigger(), checkTrigger: wait.NewTrigger(),
 		logged: map[videoid.ID]struct{}{}, neighbors: map[clustermap.NodeIndex]*neighbor{},
 	}
-	peer.Handle(options.Network, wire.Announce, feed.handleAnnounce)
+	// A node without a writable disk installs no map, but still serves its cache.
+	peer.HandleWithAnyMap(options.Network, wire.Announce, feed.handleAnnounce)
 	peer.Handle(options.Network, wire.PullDeletions, feed.handlePullDeletions)
 	return feed
 }

@@ -32,8 +32,9 @@ type Origin struct {
 
 // handler serves one method: from another node through serve, and from this node through function.
 type handler struct {
-	serve    func(ctx context.Context, origin Origin, body []byte) (response any, err error)
-	function any
+	serve            func(ctx context.Context, origin Origin, body []byte) (response any, err error)
+	function         any
+	isMapIndependent bool
 }
 
 // Handle registers the function that serves a method.
@@ -49,6 +50,14 @@ func Handle[Request, Response any](network *Network, method wire.Method[Request,
 	}}
 }
 
+// HandleWithAnyMap is Handle for a method that must be served even if this node cannot install the caller's map.
+func HandleWithAnyMap[Request, Response any](network *Network, method wire.Method[Request, Response],
+	function func(ctx context.Context, origin Origin, request *Request) (*Response, error),
+) {
+	Handle(network, method, function)
+	network.handlers[method].isMapIndependent = true
+}
+
 // HandleRPC serves a request from another node.
 func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]byte, error) {
 	serve := network.handlers[request.Method].serve
@@ -56,8 +65,10 @@ func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]
 		return nil, fmt.Errorf("unknown method=%d", request.Method)
 	}
 	epoch := clustermap.Epoch(request.Epoch)
-	if err := network.maps.CatchUp(ctx, request.Peer, epoch); err != nil {
-		return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
+	if !network.handlers[request.Method].isMapIndependent {
+		if err := network.maps.CatchUp(ctx, request.Peer, epoch); err != nil {
+			return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
+		}
 	}
 	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class, Cancellation: request.Cancellation}, request.Body)
 	if err != nil {
