@@ -117,7 +117,6 @@ func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
 
 func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request *wire.InspectRequest) (*wire.InspectResponse, error) {
 	holdings := make([]wire.Holding, len(request.IDs))
-	local.Blobs.Prefetch(request.IDs)
 	for index, id := range request.IDs {
 		entry, err := local.GetEntry(id)
 		holdings[index] = wire.Holding{Status: wire.GetStatus(err), HasReplica: entry.HasReplica, IsCommitted: entry.IsCommitted, Fragments: clustermap.SlotSet(entry.Fragments)}

@@ -72,7 +72,7 @@ func TestSmallRebuildsShareMessagesOnlyInSmallCell(t *testing.T) {
 			for range videoCount {
 				colds = append(colds, cluster.createColdVideo())
 			}
-			isRemoteRead := func(current step) bool { return isRequest(current, wire.ReadCells) && current.process.node.region != 0 }
+			isRemoteRead := func(current step) bool { return isRequest(current, wire.ReadCells) && current.process.region != 0 }
 			requests := cluster.recordSteps(isRemoteRead, func() {
 				var clients sync.WaitGroup
 				for _, cold := range colds {

@@ -121,9 +121,9 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 				requireReadWithin(cluster, gateway, cold, 300*time.Millisecond) // A hedge costs a second round trip.
 			}
 			// After two late reads the resolver no longer counts on the holder.
-			for _, limit := range []time.Duration{300, 300, 130} {
+			for _, limit := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 130 * time.Millisecond} {
 				time.Sleep(2 * rebuild.RetentionPeriod)
-				requireReadWithin(cluster, gateway, colds[1], limit*time.Millisecond)
+				requireReadWithin(cluster, gateway, colds[1], limit)
 			}
 		})
 	}

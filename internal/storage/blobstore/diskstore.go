@@ -210,7 +210,6 @@ func (s *DiskStore) Close() error {
 	defer s.mutationGate.Unlock()
 	var err error
 	for _, v := range s.volumes.Load().listHealthy() {
-		v.log.runExclusively(v.log.removePadding)
 		// Without space for the checkpoint, the next Open replays the tail.
 		if checkpointErr := v.writeCheckpoint(nil); !errors.Is(checkpointErr, ErrFull) {
 			err = errors.Join(err, checkpointErr)

@@ -102,13 +102,6 @@ func (x *index) appendEntry(destination locations, id *videoid.ID) (locations, e
 	return x.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
 }
 
-// prefetchEntries speeds up the lookups of ids that follow.
-func (x *index) prefetchEntries(ids []videoid.ID) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	x.entries.inline.Prefetch(len(ids), func(index int) *videoid.ID { return &ids[index] })
-}
-
 func (x *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, isKnown bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()

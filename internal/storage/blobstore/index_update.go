@@ -10,7 +10,6 @@ import (
 func (x *index) applyOperations(operations []*operation) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.entries.inline.Prefetch(len(operations), func(index int) *videoid.ID { return &operations[index].ID })
 	for _, op := range operations {
 		if op.at != (position{}) {
 			x.advanceLogEnd(&op.header, op.at)

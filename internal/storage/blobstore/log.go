@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,9 +45,6 @@ type segmentLog struct {
 	file vfs.File
 	path string
 	end  position
-	// paddedEnd is the end of the zeros that follow the records, or 0. Only the leader changes it.
-	paddedEnd        atomic.Int64
-	shortCommitCount int
 }
 
 // commitOperations returns once every operation is fsynced and indexed, or has its err set.
@@ -99,7 +97,6 @@ func (l *segmentLog) sealSegment(number uint32) {
 
 func (l *segmentLog) closeSegment() {
 	if l.file != nil {
-		l.removePadding()
 		closeQuietly(l.file)
 		l.file = nil
 	}
@@ -141,9 +138,6 @@ func (l *segmentLog) appendDurably(batch []*operation) (committedCount int, err 
 	}
 	if err := l.writeRecords(batch[:committedCount]); err != nil {
 		return 0, l.undoWrite(err)
-	}
-	if err := l.extendPadding(end); err != nil {
-		return 0, l.volume.markFailed(err)
 	}
 	syncStart := time.Now()
 	// After a failed fsync the kernel may have dropped the dirty pages: no retry can be trusted.
@@ -220,9 +214,8 @@ func (l *segmentLog) undoWrite(writeErr error) error {
 	}
 	info, err := l.file.Stat()
 	if err == nil && info.Size() > int64(l.end.Offset) {
-		l.paddedEnd.Store(0)
 		l.unsyncedSegment.Store(l.end.Segment)
-		err = l.truncateToEnd()
+		err = syscall.Ftruncate(int(l.file.Fd()), int64(l.end.Offset))
 	}
 	if err != nil {
 		return l.volume.markFailed(errors.Join(writeErr, err))

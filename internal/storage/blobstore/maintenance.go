@@ -97,8 +97,6 @@ func (v *volume) scheduleMaintenance() {
 		v.maintenance.requestRun(0)
 	case usage.hasGarbage || !v.space.ballast.hasSize(v.getBallastBytes(usage.allocatedBytes)):
 		v.maintenance.requestRun(reclaimDelay)
-	case v.log.paddedEnd.Load() != 0:
-		v.maintenance.requestRun(idleDelay)
 	case usage.tailRecordCount > 0:
 		v.maintenance.requestRun(time.Duration(v.maintenance.tailDelay.Load()))
 	}
@@ -122,9 +120,6 @@ func (s *DiskStore) runMaintenance(v *volume) {
 	isIdle, tailDelay := now.Sub(timer.lastActivityAt) >= idleDelay, time.Duration(timer.tailDelay.Load())
 	if !isIdle && !isShortOfSpace {
 		tailDelay *= busyTailFactor
-	}
-	if isIdle {
-		v.log.runExclusively(v.log.removePadding)
 	}
 	err := s.reclaimSpace(v, isShortOfSpace || isIdle)
 	if err == nil { // Otherwise compaction may need the ballast's space.

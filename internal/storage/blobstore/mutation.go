@@ -66,7 +66,6 @@ func (m *mutation) loadEntries(ids []videoid.ID) (err error) {
 	states, entries := make([]videoState, len(ids)), make([]locations, len(ids)*slotCount)
 	statesByHash := make(map[uint64]*videoState, len(ids))
 	m.videos = make([]*videoState, len(ids))
-	m.prefetchEntries(ids)
 	for index := range ids {
 		id := &ids[index]
 		video := statesByHash[id.GetHash()]

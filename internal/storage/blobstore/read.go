@@ -101,6 +101,3 @@ func (s *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
 	}
 	return result, nil
 }
-
-// Prefetch implements Store.
-func (s *DiskStore) Prefetch(ids []videoid.ID) { s.volumes.Load().prefetchEntries(ids) }

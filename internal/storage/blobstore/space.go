@@ -56,8 +56,6 @@ type diskUsage struct {
 	measuredAt                 time.Time
 }
 
-func (budget *spaceBudget) isDiskAmple() bool { return budget.ampleUsage.Load() != nil }
-
 func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/16, maxReserveBytes) }
 
 // getSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.

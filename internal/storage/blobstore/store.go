@@ -157,8 +157,6 @@ type Store interface {
 	// HasBytes reports whether any file holds payload bytes of a video, in a live record or an unerased
 	// dead one. It returns ErrUnavailable if it finds none but cannot rule them out. It ignores a Staged.
 	HasBytes(id videoid.ID) (bool, error)
-	// Prefetch makes the lookups of ids that follow it cheaper. It has no other effect.
-	Prefetch(ids []videoid.ID)
 	// ListEntries returns at most limit entries of a group with IDs above after, in byte order.
 	ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error)
 	// ListBucket returns the entries of one bucket in byte order.

@@ -24,14 +24,6 @@ func (set *volumeSet) getSlot(id *videoid.ID, kind Kind, rank int) int {
 	return own.start + (int(id.GetHash()>>40)+rank)%own.count
 }
 
-func (set *volumeSet) prefetchEntries(ids []videoid.ID) {
-	for _, v := range set.volumes {
-		if v.isHealthy() {
-			v.index.prefetchEntries(ids)
-		}
-	}
-}
-
 func (set *volumeSet) countCommits() (commitCount uint64) {
 	for _, v := range set.volumes {
 		commitCount += v.log.commitCount.Load()

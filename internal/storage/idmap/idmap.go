@@ -9,7 +9,6 @@ package idmap
 
 import (
 	"hash/maphash"
-	"runtime"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -19,8 +18,6 @@ const (
 	shardBits = 4
 	// minSlotCount is a power of two, as is the length of every shard.
 	minSlotCount = 8
-	// prefetchCount exceeds the misses that one core can have outstanding.
-	prefetchCount = 32
 )
 
 // Map maps IDs to values. The zero value is empty. It is not safe for concurrent modification.
@@ -84,40 +81,6 @@ func (m *Map[Value]) Find(id *videoid.ID) *Value {
 		}
 	}
 	return nil
-}
-
-// Prefetch loads the slots of getID(0) to getID(count-1) into the CPU cache. The loads are independent,
-// so their misses overlap, whereas each Find waits for its own.
-func (m *Map[Value]) Prefetch(count int, getID func(index int) *videoid.ID) {
-	if m.entryCount == 0 || count < 2 {
-		return
-	}
-	var probes [prefetchCount]struct {
-		*shard[Value]
-		position uint64
-		tag      uint8
-	}
-	var sum uint64
-	for index := 0; index < count; {
-		probeCount := 0
-		for ; index < count && probeCount < len(probes); index++ {
-			if s, key := m.findShard(getID(index)); s.entryCount > 0 {
-				probe := &probes[probeCount]
-				probe.shard, probe.position, probe.tag = s, key.seededHash&uint64(len(s.tags)-1), key.getTag()
-				probeCount++
-			}
-		}
-		for _, probe := range probes[:probeCount] {
-			sum += uint64(probe.tags[probe.position])
-		}
-		for number, probe := range probes[:probeCount] {
-			probes[number].position = probe.findTag(probe.position, probe.tag)
-		}
-		for _, probe := range probes[:probeCount] {
-			sum += probe.slots[probe.position].seededHash
-		}
-	}
-	runtime.KeepAlive(sum) // Otherwise the compiler removes the loads.
 }
 
 // Set adds or replaces the value of id.

@@ -34,7 +34,6 @@ func TestMapMatchesBuiltInMap(t *testing.T) {
 					expected[number] = step
 				}
 			}
-			actual.Prefetch(idCount, newID)
 			for number := range idCount {
 				actualValue := actual.Find(newID(number))
 				if expectedValue, isExpected := expected[number]; (actualValue != nil) != isExpected || isExpected && *actualValue != expectedValue {

@@ -357,6 +357,3 @@ func (s *Store) VerifyAll(keys []blobstore.Key) []error {
 	}
 	return errs
 }
-
-// Prefetch implements blobstore.Store.
-func (*Store) Prefetch([]videoid.ID) {}
