@@ -58,7 +58,7 @@ The wrapper cannot lose the pages of a failed fsync; `testutil/diskmodel` does t
 
 ## What the checker found
 
-Before removed nodes stopped serving, each of five runs reported them, with 242 to 309 reads of deleted videos. Afterwards seed 7 still had
+Before removed nodes stopped serving, each of four complete runs reported them, with 242 to 309 reads of deleted videos. Afterwards seed 7 still had
 two such reads, from a member whose disks both failed writes while the map changed. It could not persist the new map, so it installed none,
 and it refused every call of a node that had it, announcements of deletions included. It kept serving its cache. Full disks can do the same.
 
