@@ -67,3 +67,6 @@ and it refused every call of a node that had it, announcements of deletions incl
 | Install any map without persisting it | The disk may recover. The node would acknowledge under a map that its next start has forgotten. |
 | Stop serving while the map is behind | Filling the disks of a cluster would end its reads at the next change of the map. |
 | **Accept announcements under any map, and install a map that removes the node without persisting it** | Chosen. Both only take something out of service. |
+
+With that change, three runs had no violation: seed 7 on 12 nodes and seed 11 on 15, for 5 minutes each, and seed 3 on 30 nodes for 6.
+Each replaced two nodes and injected 11 to 13 disk faults. Together they made 219,000 requests, on a machine that other work shared.
