@@ -68,7 +68,8 @@ ramp or move workload misses a limit. A missed limit of another workload is only
 	flagSet.BoolVar(&flags.isBrief, "brief", false, "print the report as one line")
 	command.MarkFlagsMutuallyExclusive("brief", "find-peak")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runBenchmark(command) }
-	command.AddCommand(newBenchPrepareCommand(flags.benchFlags), newBenchVerifyCommand(flags.benchFlags), newBenchMergeCommand(flags.benchFlags))
+	command.AddCommand(newBenchPrepareCommand(flags.benchFlags), newBenchVerifyCommand(flags.benchFlags), newBenchMergeCommand(flags.benchFlags),
+		newBenchSaturateCommand(flags.benchFlags))
 	return command
 }
 
