@@ -42,7 +42,8 @@ const (
 // Options configures a Client. The zero value of a field selects its default.
 type Options struct {
 	// Endpoints are the public URLs of nodes or load balancers, preferably in
-	// the caller's region. A missing scheme means http.
+	// the caller's region. A missing scheme means https, or http for a loopback
+	// host if RootCAs is nil.
 	Endpoints []string
 	// AdminEndpoints are the admin URLs that List uses. By default they are
 	// discovered through Endpoints.
@@ -108,11 +109,11 @@ func New(options Options) (*Client, error) {
 }
 
 func (c *Client) configureEndpoints() (err error) {
-	if c.endpoints, err = newEndpointSet(c.options.Endpoints); err != nil {
+	if c.endpoints, err = c.newEndpointSet(c.options.Endpoints); err != nil {
 		return err
 	}
 	if len(c.options.AdminEndpoints) > 0 {
-		adminEndpoints, err := newEndpointSet(c.options.AdminEndpoints)
+		adminEndpoints, err := c.newEndpointSet(c.options.AdminEndpoints)
 		c.adminEndpoints.Store(adminEndpoints)
 		return err
 	}

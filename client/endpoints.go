@@ -1,12 +1,11 @@
 package client
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"net/url"
-	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 )
 
 // avoidancePeriod is how long other endpoints are preferred to one that failed.
@@ -31,10 +30,10 @@ type endpointSet struct {
 	operationCount atomic.Uint32 // selects the first endpoint of each operation
 }
 
-func newEndpointSet(addresses []string) (*endpointSet, error) {
+func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 	set := &endpointSet{}
 	for _, address := range addresses {
-		baseURL, err := parseEndpoint(address)
+		baseURL, err := endpointurl.Parse(trimInput(address), c.options.RootCAs != nil)
 		if err != nil {
 			return nil, err
 		}
@@ -42,19 +41,6 @@ func newEndpointSet(addresses []string) (*endpointSet, error) {
 	}
 	rand.Shuffle(len(set.endpoints), func(a, b int) { set.endpoints[a], set.endpoints[b] = set.endpoints[b], set.endpoints[a] })
 	return set, nil
-}
-
-func parseEndpoint(address string) (string, error) {
-	text := trimInput(address)
-	if !strings.Contains(text, "://") {
-		text = "http://" + text
-	}
-	parsed, err := url.Parse(text)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" ||
-		parsed.User != nil || strings.ContainsAny(text, "?#") {
-		return "", fmt.Errorf("invalid endpoint %q: expected http://HOST:PORT or https://HOST:PORT", address)
-	}
-	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
 // findNext returns the index of the first endpoint after index that has not

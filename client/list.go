@@ -115,5 +115,5 @@ func readAdminEndpoints(a *attempt) (*endpointSet, error) {
 	if len(addresses) == 0 {
 		return nil, a.wrapError(errors.New("response lists no admin_url"))
 	}
-	return newEndpointSet(addresses)
+	return a.client.newEndpointSet(addresses)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
@@ -71,12 +71,11 @@ func resolveDirectory(flagValue string) string {
 // resolve selects the cluster without network traffic. Flags take precedence
 // over the environment, and among either, endpoints over a directory.
 func (flags *targetFlags) resolve() (target, error) {
-	defaultScheme := "http://"
-	if caPath := cmp.Or(flags.caPath, os.Getenv(config.CAFileVariable)); caPath != "" {
+	caPath := cmp.Or(flags.caPath, os.Getenv(config.CAFileVariable))
+	if caPath != "" {
 		if err := trustCAFile(caPath); err != nil {
 			return target{}, err
 		}
-		defaultScheme = "https://" // A plain request would expose the token before the node refuses it.
 	}
 	endpoints, adminEndpoints := flags.endpoints, flags.adminEndpoints
 	if flags.directory == "" && len(endpoints)+len(adminEndpoints) == 0 {
@@ -85,10 +84,10 @@ func (flags *targetFlags) resolve() (target, error) {
 	}
 	var resolved target
 	var err error
-	if resolved.Endpoints, err = parseEndpoints(endpoints, defaultScheme); err != nil {
+	if resolved.Endpoints, err = parseEndpoints(endpoints, caPath != ""); err != nil {
 		return target{}, err
 	}
-	if resolved.AdminEndpoints, err = parseEndpoints(adminEndpoints, defaultScheme); err != nil {
+	if resolved.AdminEndpoints, err = parseEndpoints(adminEndpoints, caPath != ""); err != nil {
 		return target{}, err
 	}
 	isRemote := len(resolved.Endpoints)+len(resolved.AdminEndpoints) > 0
@@ -120,21 +119,18 @@ func (flags *targetFlags) resolveAdmin() (target, error) {
 	return resolved.discoverNodes(flags.command.Root().Context())
 }
 
-func parseEndpoints(arguments []string, defaultScheme string) ([]string, error) {
+func parseEndpoints(arguments []string, hasCA bool) ([]string, error) {
 	var endpoints []string
 	for _, argument := range arguments {
 		endpoint := strings.TrimSpace(argument)
 		if endpoint == "" {
 			continue
 		}
-		if !strings.Contains(endpoint, "://") {
-			endpoint = defaultScheme + endpoint
+		endpoint, err := endpointurl.Parse(endpoint, hasCA)
+		if err != nil {
+			return nil, newUsageError("%v", err)
 		}
-		parsed, err := url.Parse(endpoint)
-		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return nil, newUsageError("invalid endpoint %q: expected http://HOST:PORT or https://HOST:PORT", argument)
-		}
-		endpoints = append(endpoints, strings.TrimRight(parsed.String(), "/"))
+		endpoints = append(endpoints, endpoint)
 	}
 	return endpoints, nil
 }

@@ -40,7 +40,7 @@ func TestTargetResolution(t *testing.T) {
 		{"", "--token flag", "[http://local:1] [http://local:2] flag"},
 		{server.URL, "", "[http://discovered:1] [http://discovered:2] variable"},
 		{server.URL, "--dir .coralreel", "[http://local:1] [http://local:2] local"},
-		{server.URL, "--endpoint a:1,HTTPS://b/ --admin-endpoint c:2", "[http://a:1 https://b] [http://c:2] variable"},
+		{server.URL, "--endpoint a:1,HTTPS://b/ --admin-endpoint c:2,localhost:3", "[https://a:1 https://b] [https://c:2 http://localhost:3] variable"},
 		{server.URL, "--token flag", "wrong token"},
 		{"", "--endpoint ftp://a", "invalid endpoint"},
 		{"", "--dir absent", "no local cluster"},
