@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,19 +38,32 @@ func (c *Client) newAuthorizedHeader() http.Header {
 // attempt is one request to one endpoint. Its context is canceled with
 // errStalled when the stall timer expires.
 type attempt struct {
-	client     *Client
-	endpoint   *endpoint
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	stallTimer *time.Timer
-	response   *http.Response // set by sendRequest
+	client           *Client
+	endpoint         *endpoint
+	ctx              context.Context
+	cancel           context.CancelCauseFunc
+	stallTimer       *time.Timer
+	uploadConnection atomic.Pointer[net.Conn] // nil unless the request has a body
+	response         *http.Response           // set by sendRequest
 }
 
 func (c *Client) newAttempt(ctx context.Context, endpoint *endpoint) *attempt {
 	a := &attempt{client: c, endpoint: endpoint}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
-	a.stallTimer = time.AfterFunc(c.options.StallTimeout, func() { a.cancel(errStalled) })
+	a.stallTimer = time.AfterFunc(c.options.StallTimeout, a.cancelIfStalled)
 	return a
+}
+
+// cancelIfStalled spares an upload whose socket is still draining. On a slow link that takes
+// minutes, in which the transport reads nothing from the body.
+func (a *attempt) cancelIfStalled() {
+	if connection := a.uploadConnection.Load(); connection != nil && a.ctx.Err() == nil {
+		if idleTime, isKnown := getSendIdleTime(*connection); isKnown && idleTime < a.client.options.StallTimeout {
+			a.stallTimer.Reset(a.client.options.StallTimeout - idleTime)
+			return
+		}
+	}
+	a.cancel(errStalled)
 }
 
 func (a *attempt) restartStallTimer() { a.stallTimer.Reset(a.client.options.StallTimeout) }
@@ -56,7 +72,11 @@ func (a *attempt) restartStallTimer() { a.stallTimer.Reset(a.client.options.Stal
 // the transport directly: http.Client would follow redirects with the token, and
 // copy the URL, which contains the video ID, into its errors.
 func (a *attempt) sendRequest(r request) error {
-	httpRequest, err := http.NewRequestWithContext(a.ctx, r.method, a.endpoint.baseURL+r.path, r.body)
+	ctx := a.ctx
+	if r.body != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { a.uploadConnection.Store(&info.Conn) }})
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, a.endpoint.baseURL+r.path, r.body)
 	if err != nil {
 		return permanentError{err}
 	}

@@ -29,8 +29,9 @@ type uploadStream struct {
 	current uploadChunk // owned by Read
 }
 
+// uploadChunk is a chunk, or a part of one.
 type uploadChunk struct {
-	buffer *chunkBuffer
+	buffer *chunkBuffer // set only in the last part, after which it is free
 	unread []byte
 }
 
@@ -63,7 +64,7 @@ func (s *uploadStream) Read(buffer []byte) (int, error) {
 	}
 	s.attempt.restartStallTimer()
 	byteCount := copy(buffer, s.current.unread)
-	if s.current.unread = s.current.unread[byteCount:]; len(s.current.unread) == 0 {
+	if s.current.unread = s.current.unread[byteCount:]; len(s.current.unread) == 0 && s.current.buffer != nil {
 		s.attempt.client.chunkBuffers.Put(s.current.buffer)
 	}
 	return byteCount, nil
@@ -89,25 +90,39 @@ func (s *uploadStream) receiveChunk() error {
 	return io.EOF
 }
 
+// produceChunks queues the result of each read at once: a node ends an upload that is silent for
+// 30 s, and a slow source takes longer than that to fill a chunk.
 func (s *uploadStream) produceChunks() uploadSummary {
 	var digests []videoid.Digest
 	var sizeBytes int64
+	var buffer *chunkBuffer
 	for isLast := false; !isLast; {
-		buffer := s.attempt.client.chunkBuffers.Get().(*chunkBuffer)
-		byteCount, err := readChunk(s.source.reader, buffer[:])
-		sizeBytes, isLast = sizeBytes+int64(byteCount), byteCount < len(buffer)
+		if buffer == nil {
+			buffer = s.attempt.client.chunkBuffers.Get().(*chunkBuffer)
+		}
+		start := int(sizeBytes % videoid.ChunkBytes)
+		byteCount, err := s.source.reader.Read(buffer[start:])
+		sizeBytes += int64(byteCount)
+		if err == io.EOF { // By the io.Reader contract, a wrapped io.EOF is a failure.
+			isLast, err = true, nil
+		}
 		if err == nil && s.source.sizeBytes >= 0 && (isLast || sizeBytes >= s.source.sizeBytes) {
 			isLast, err = true, s.source.checkEnd(sizeBytes)
 		}
 		if err != nil {
 			return uploadSummary{err: err}
 		}
-		if byteCount == 0 {
-			break
+		end := start + byteCount
+		next := uploadChunk{unread: buffer[start:end]}
+		if end == len(buffer) || isLast && end > 0 {
+			digests = append(digests, videoid.ComputeDigest(buffer[:end]))
+			next.buffer, buffer = buffer, nil
 		}
-		digests = append(digests, videoid.ComputeDigest(buffer[:byteCount]))
+		if byteCount == 0 {
+			continue
+		}
 		select {
-		case s.chunks <- uploadChunk{buffer, buffer[:byteCount]}:
+		case s.chunks <- next:
 		case <-s.attempt.ctx.Done():
 			return uploadSummary{}
 		}
@@ -122,25 +137,11 @@ func (s *uploadStream) produceChunks() uploadSummary {
 // checkEnd verifies that the source ends where it was measured to. It precedes
 // the last chunk, after which the node would publish the video.
 func (s uploadSource) checkEnd(readBytes int64) error {
-	extraBytes, err := readChunk(s.reader, make([]byte, 1))
+	extraBytes, err := io.Copy(io.Discard, io.LimitReader(s.reader, 1))
 	if err == nil && (readBytes != s.sizeBytes || extraBytes > 0) {
-		err = fmt.Errorf("size changed during the upload: expectedBytes=%d readBytes=%d", s.sizeBytes, readBytes+int64(extraBytes))
+		err = fmt.Errorf("size changed during the upload: expectedBytes=%d readBytes=%d", s.sizeBytes, readBytes+extraBytes)
 	}
 	return err
-}
-
-// readChunk fills buffer, unless the source ends first. Unlike io.ReadFull, it
-// keeps the source's own io.ErrUnexpectedEOF apart from a short last chunk.
-func readChunk(source io.Reader, buffer []byte) (totalBytes int, err error) {
-	for totalBytes < len(buffer) && err == nil {
-		var byteCount int
-		byteCount, err = source.Read(buffer[totalBytes:])
-		totalBytes += byteCount
-	}
-	if err == io.EOF { // By the io.Reader contract, a wrapped io.EOF is a failure.
-		err = nil
-	}
-	return totalBytes, err
 }
 
 // stop returns the summary, after the attempt is closed. It waits for the

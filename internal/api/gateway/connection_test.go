@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -114,7 +113,7 @@ func TestPlainRequestToTLSPortIsExplained(t *testing.T) {
 	expectProblem(t, client.readReply("GET"), http.StatusBadRequest, "https://")
 }
 
-func TestSlowClientsAreDisconnected(t *testing.T) {
+func TestSilentClientsAreDisconnected(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	startFixture(t, Options{Timeouts: httpserver.Timeouts{Header: timeout}}).dialRaw("").expectEOF()
 
@@ -122,16 +121,6 @@ func TestSlowClientsAreDisconnected(t *testing.T) {
 	idle := startFixture(t, options).dialRaw(formatRequest("GET", videoPathPrefix))
 	idle.readReply("GET")
 	idle.expectEOF()
-
-	runWithAndWithoutTLS(t, options, func(t *testing.T, fixture *fixture) {
-		path, _ := fixture.addVideo(16 << 20)
-		response := fixture.startRequest("GET", path, nil)
-		defer response.Body.Close()
-		testsupport.WaitUntil(t, testTimeout, "the connection is closed", func() bool { return fixture.server.connections.GetConnectionCount() == 0 })
-		if _, err := io.Copy(io.Discard, response.Body); err == nil {
-			t.Error("the whole video arrived after the timeout")
-		}
-	})
 }
 
 func TestConnectionLimit(t *testing.T) {

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bufio"
+	"errors"
+	"io"
 	"net/http"
 	"strings"
 
@@ -10,12 +13,17 @@ import (
 // detectionBytes is the length of the prefix from which a media type is detected.
 const detectionBytes = 512
 
-// chooseMediaType prefers a declared video or audio type to the one detected from prefix.
-func chooseMediaType(declaredType string, prefix []byte) videoid.MediaType {
+// chooseMediaType prefers a declared video or audio type to the one detected in body. It then
+// reads nothing, so that the Backend too can refuse the upload before "100 Continue".
+func chooseMediaType(declaredType string, body *bufio.Reader) (videoid.MediaType, error) {
 	if mediaType := videoid.FindMediaType(declaredType); mediaType != videoid.MediaTypeUnknown {
-		return mediaType
+		return mediaType, nil
 	}
-	return videoid.FindMediaType(detectContentType(string(prefix)))
+	prefix, err := body.Peek(detectionBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return videoid.MediaTypeUnknown, err
+	}
+	return videoid.FindMediaType(detectContentType(string(prefix))), nil
 }
 
 // detectContentType covers the containers that http.DetectContentType lacks or names too broadly.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 )
 
 type requestKind int
@@ -30,7 +32,7 @@ type metrics struct {
 	readLatency   prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, getConnectionCount func() int) *metrics {
+func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server) *metrics {
 	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -47,7 +49,9 @@ func newMetrics(registerer prometheus.Registerer, getConnectionCount func() int)
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_http_connections", Help: "Open client connections."},
-		func() float64 { return float64(getConnectionCount()) })
+		func() float64 { return float64(connections.GetConnectionCount()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_http_stalled_connections", Help: "Open connections that a new one may evict, such as those of paused players."},
+		func() float64 { return float64(connections.GetStalledCount()) })
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "coralreel_http_requests_total",
 		Help: "Requests to the video API, by kind and status class.",

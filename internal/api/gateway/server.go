@@ -82,7 +82,7 @@ func NewServer(options Options) *Server {
 		TLSConfig:      options.TLSConfig,
 		Logger:         options.Logger,
 	})
-	server.metrics = newMetrics(options.Registerer, server.connections.GetConnectionCount)
+	server.metrics = newMetrics(options.Registerer, server.connections)
 	return server
 }
 

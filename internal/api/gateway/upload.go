@@ -25,11 +25,11 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 		return response{}, err
 	}
 	buffered := bufio.NewReaderSize(body, detectionBytes)
-	prefix, err := buffered.Peek(detectionBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
+	mediaType, err := chooseMediaType(getContentType(request), buffered)
+	if err != nil {
 		return response{}, err
 	}
-	id, err := server.options.Backend.Upload(request.Context(), buffered, chooseMediaType(getContentType(request), prefix))
+	id, err := server.options.Backend.Upload(request.Context(), buffered, mediaType)
 	if clientError, ok := errors.AsType[*requestError](err); ok {
 		return response{}, clientError
 	} else if err != nil {

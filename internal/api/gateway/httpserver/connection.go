@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,6 @@ import (
 const (
 	// inputBufferBytes also bounds the header that the fast parser accepts.
 	inputBufferBytes = 4 << 10
-	// lingerTimeout bounds the discarding of input after an early response. To close with unread
-	// input would send a reset, which can destroy the response before the client has read it.
-	lingerTimeout = 5 * time.Second
 	// idleDeadlineSlack is the fraction of Timeouts.Idle by which the read deadline may be stale.
 	// A busy connection therefore changes its timer every few seconds, not for every request.
 	idleDeadlineSlack = 16
@@ -31,18 +27,20 @@ const (
 	stateClosed // by Shutdown, from stateIdle
 )
 
-// connection is one client connection. Only its own goroutine uses it, except for state and accepted.
+// connection is one client connection. Only its own goroutine uses it, except for state, accepted and stalledEntry.
 type connection struct {
-	server    *Server
-	accepted  net.Conn
-	state     atomic.Int32
-	isRefused bool
+	server       *Server
+	accepted     net.Conn
+	state        atomic.Int32
+	isRefused    bool
+	stalledEntry stalledEntry
 
 	stream         net.Conn // accepted, or the layers above it
 	input          inputReader
 	reader         *bufio.Reader // buffers input
 	idleDeadlineAt time.Time     // when the idle deadline was set; zero if another deadline replaced it
 	hasUnreadInput bool
+	isReadingBody  bool
 	emptyLineBytes int // since the previous request
 
 	request ReadRequest
@@ -50,7 +48,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn, isRefused bool) *connection {
-	return &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused}
+	return &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused, stalledEntry: stalledEntry{accepted: accepted}}
 }
 
 func (connection *connection) run() {
@@ -76,7 +74,8 @@ func (connection *connection) run() {
 // open builds the layers above the accepted connection.
 func (connection *connection) open() error {
 	options := &connection.server.options
-	connection.writer.server = connection.server
+	connection.writer.server, connection.writer.connection = connection.server, connection
+	connection.input.beforeRead = connection.extendBodyDeadline
 	connection.reader = bufio.NewReaderSize(&connection.input, inputBufferBytes)
 	_ = connection.accepted.SetReadDeadline(time.Now().Add(options.Timeouts.Header))
 	if tcpConnection, isTCP := connection.accepted.(*net.TCPConn); isTCP {
@@ -87,7 +86,7 @@ func (connection *connection) open() error {
 		}
 		setUnsentLimit(tcpConnection, initialUnsentBytes)
 	}
-	sender := newStreamSender(connection.accepted, options.TLSConfig, &options.Timeouts)
+	sender := newStreamSender(observedConn{connection.accepted, connection.extendBodyDeadline}, options.TLSConfig, &options.Timeouts)
 	connection.stream, connection.input.source, connection.writer.sender = sender.stream, sender.stream, sender
 	if tlsConnection, isTLS := sender.stream.(*tls.Conn); isTLS {
 		return connection.performHandshake(tlsConnection)
@@ -182,20 +181,11 @@ func (connection *connection) tryMarkClosed() bool {
 	return connection.state.CompareAndSwap(stateIdle, stateClosed)
 }
 
-// closeStream ends the output so that the client receives all of it, if the client still reads.
-func (connection *connection) closeStream() {
-	if err := connection.writer.err; err != nil {
-		if tcpConnection, isTCP := connection.accepted.(*net.TCPConn); isTCP && errors.Is(err, os.ErrDeadlineExceeded) {
-			_ = tcpConnection.SetLinger(0) // frees the send buffer at once
-		}
-		return
-	}
-	if halfCloser, ok := connection.stream.(interface{ CloseWrite() error }); ok {
-		_ = halfCloser.CloseWrite()
-	}
-	if connection.hasUnreadInput || connection.reader.Buffered() > 0 {
-		_ = connection.accepted.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, connection.accepted)
+// extendBodyDeadline precedes each read of the socket, so that any byte of a request body is progress,
+// also within an HTTP chunk or a TLS record.
+func (connection *connection) extendBodyDeadline() {
+	if connection.isReadingBody {
+		_ = connection.accepted.SetReadDeadline(time.Now().Add(connection.server.options.Timeouts.Transfer))
 	}
 }
 
@@ -203,15 +193,17 @@ var errHeaderTooLarge = errors.New("header is too large")
 
 // inputReader records a header and limits its size.
 type inputReader struct {
-	source    io.Reader
-	isLimited bool
-	header    []byte // all input since the start of the request, while isLimited
-	headerErr error  // the cause of a truncated header, which net/http can report as a syntax error
+	source     io.Reader
+	beforeRead func()
+	isLimited  bool
+	header     []byte // all input since the start of the request, while isLimited
+	headerErr  error  // the cause of a truncated header, which net/http can report as a syntax error
 }
 
 func (input *inputReader) Read(buffer []byte) (byteCount int, err error) {
 	switch {
 	case !input.isLimited:
+		input.beforeRead()
 		return input.source.Read(buffer)
 	case len(input.header) == MaxHeaderBytes:
 		err = errHeaderTooLarge

@@ -106,7 +106,7 @@ func (connection *connection) refuseRequest(status int, detail string) {
 	response.send(&connection.writer, false)
 }
 
-// requestBody sends "100 Continue" at its first Read, and gives each Read its own deadline.
+// requestBody sends "100 Continue" at its first Read.
 type requestBody struct {
 	connection    *connection
 	source        io.Reader
@@ -121,8 +121,9 @@ func (body *requestBody) Read(buffer []byte) (int, error) {
 		connection.writer.WriteText([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 		connection.writer.flush()
 	}
-	_ = connection.stream.SetReadDeadline(time.Now().Add(connection.server.options.Timeouts.Transfer))
+	connection.isReadingBody = true
 	byteCount, err := body.source.Read(buffer)
+	connection.isReadingBody = false
 	if err != nil {
 		// net/http reports a truncated body once and returns io.EOF afterwards.
 		body.source, body.isComplete = failedReader{err}, err == io.EOF

@@ -1,9 +1,7 @@
 package httpserver
 
 import (
-	"errors"
 	"net"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,13 +17,17 @@ const (
 	systemUnsentLimit = 0
 )
 
-// setUnsentLimit can fail only on a closed connection, which the next read or write reports.
-func setUnsentLimit(connection *net.TCPConn, limitBytes int) {
+// controlSocket can fail only on a closed connection, which the next read or write reports.
+func controlSocket(connection *net.TCPConn, control func(descriptor uintptr)) {
 	if rawConnection, err := connection.SyscallConn(); err == nil {
-		_ = rawConnection.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
-		})
+		_ = rawConnection.Control(control)
 	}
+}
+
+func setUnsentLimit(connection *net.TCPConn, limitBytes int) {
+	controlSocket(connection, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+	})
 }
 
 func (socket *tcpSocket) countPromptBytes(sentBytes int) {
@@ -35,20 +37,21 @@ func (socket *tcpSocket) countPromptBytes(sentBytes int) {
 	}
 }
 
-// waitWritable fails only after a whole Timeouts.Transfer in which the client acknowledged nothing.
-// A slow client can need longer than that to drain a full send buffer.
 func (socket *tcpSocket) waitWritable() error {
 	socket.promptBytes = 0
 	setUnsentLimit(socket.connection, initialUnsentBytes)
-	defer func() { _ = socket.connection.SetWriteDeadline(time.Time{}) }()
-	for {
-		queuedBytes := socket.getQueuedBytes()
-		_ = socket.connection.SetWriteDeadline(time.Now().Add(socket.timeouts.Transfer))
-		err := socket.rawConnection.Write(isWritable)
-		if !errors.Is(err, os.ErrDeadlineExceeded) || socket.getQueuedBytes() >= queuedBytes {
-			return err
-		}
+	return pollWritable(socket.connection, socket.timeouts.Transfer)
+}
+
+// pollWritable blocks, for at most timeout, until the unsent bytes are below their limit.
+func pollWritable(connection *net.TCPConn, timeout time.Duration) error {
+	rawConnection, err := connection.SyscallConn()
+	if err != nil {
+		return err
 	}
+	_ = connection.SetWriteDeadline(time.Now().Add(timeout))
+	defer func() { _ = connection.SetWriteDeadline(time.Time{}) }()
+	return rawConnection.Write(isWritable)
 }
 
 // isWritable is also true after an error, which the next send reports if it matters.
@@ -57,10 +60,10 @@ func isWritable(descriptor uintptr) bool {
 	return readyCount != 0 || err != nil
 }
 
-// getQueuedBytes returns the unacknowledged bytes in the send buffer, or 0 for a closed connection.
-func (socket *tcpSocket) getQueuedBytes() (queuedBytes int) {
-	_ = socket.rawConnection.Control(func(descriptor uintptr) {
-		queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-	})
+// getQueuedBytes returns the unacknowledged bytes in the send buffer, or 0 unless connection is an open TCP connection.
+func getQueuedBytes(connection net.Conn) (queuedBytes int) {
+	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+		controlSocket(tcpConnection, func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	}
 	return queuedBytes
 }

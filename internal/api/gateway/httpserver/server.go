@@ -8,7 +8,7 @@
 // Invariants:
 //   - The fast parser accepts only requests that net/http accepts, with the same meaning and length.
 //   - A connection is reused only after its request body was read to an unambiguous end.
-//   - Every wait for a client has a deadline, and every refusal is a problem document.
+//   - Every wait for a client has a deadline or is in the stalledList, and every refusal is a problem document.
 package httpserver
 
 import (
@@ -38,7 +38,8 @@ const (
 type Timeouts struct {
 	Header   time.Duration // for a request header, and for the first byte of a connection; default 10 s
 	Idle     time.Duration // between requests; default 2 min, above that of common clients and proxies
-	Transfer time.Duration // without progress in a request or response body; default 30 s
+	Transfer time.Duration // without progress, after which a request body fails and a response can be evicted; default 30 s
+	Linger   time.Duration // for input after an early response, after which a client that still sends can be evicted; default 5 s
 	Stall    time.Duration // until WriteChunk returns ErrStalled; default 200 ms
 }
 
@@ -72,6 +73,7 @@ type Server struct {
 	commonFields   atomic.Pointer[commonFields]
 	isShuttingDown atomic.Bool // set under mutex
 	goroutines     sync.WaitGroup
+	stalled        stalledList
 
 	mutex        sync.Mutex
 	listeners    []net.Listener
@@ -85,6 +87,7 @@ func New(options Options) *Server {
 		Header:   cmp.Or(options.Timeouts.Header, 10*time.Second),
 		Idle:     cmp.Or(options.Timeouts.Idle, 2*time.Minute),
 		Transfer: cmp.Or(options.Timeouts.Transfer, 30*time.Second),
+		Linger:   cmp.Or(options.Timeouts.Linger, 5*time.Second),
 		Stall:    cmp.Or(options.Timeouts.Stall, 200*time.Millisecond),
 	}
 	if options.TLSConfig != nil {
@@ -137,7 +140,7 @@ func (server *Server) addListener(listener net.Listener) bool {
 func (server *Server) startConnection(accepted net.Conn) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	isRefused := len(server.connections)-server.refusedCount >= server.options.MaxConnections
+	isRefused := len(server.connections)-server.refusedCount >= server.options.MaxConnections && !server.stalled.evictOldest()
 	if server.isShuttingDown.Load() || (isRefused && server.refusedCount >= maxRefusedCount) {
 		_ = accepted.Close()
 		return
@@ -169,8 +172,15 @@ func (server *Server) GetConnectionCount() int {
 	return len(server.connections) - server.refusedCount
 }
 
+// GetStalledCount returns the number of connections that only wait for their client, and can be evicted.
+func (server *Server) GetStalledCount() int {
+	server.stalled.mutex.Lock()
+	defer server.stalled.mutex.Unlock()
+	return server.stalled.entries.Len()
+}
+
 // Shutdown stops accepting connections, answers the requests in progress with "Connection: close",
-// and closes idle connections. If ctx ends first, it aborts the rest and returns the error of ctx.
+// and closes idle and stalled connections. If ctx ends first, it aborts the rest and returns the error of ctx.
 // No handler is running once it returns.
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.closeListeners()
@@ -188,6 +198,9 @@ func (server *Server) Shutdown(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 			server.closeConnections((*connection).tryMarkClosed)
+			for hasEvicted := true; hasEvicted; {
+				hasEvicted = server.stalled.evictOldest()
+			}
 		case <-ctx.Done():
 			server.abort()
 			server.closeConnections(func(*connection) bool { return true })

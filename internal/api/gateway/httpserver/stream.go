@@ -51,9 +51,22 @@ func (sender *streamSender) send(text []byte, chunk cache.Chunk, start, end int)
 
 func (sender *streamSender) waitWritable() error {
 	_ = sender.backlog.SetWriteDeadline(time.Now().Add(sender.timeouts.Transfer))
-	_, err := sender.backlog.Conn.Write(sender.backlog.unsent)
-	sender.backlog.unsent = nil
+	byteCount, err := sender.backlog.Conn.Write(sender.backlog.unsent)
+	if sender.backlog.unsent = sender.backlog.unsent[byteCount:]; err == nil {
+		sender.backlog.unsent = nil
+	}
 	return err
+}
+
+// observedConn calls beforeRead for each read below TLS.
+type observedConn struct {
+	net.Conn
+	beforeRead func()
+}
+
+func (observed observedConn) Read(buffer []byte) (int, error) {
+	observed.beforeRead()
+	return observed.Conn.Read(buffer)
 }
 
 // backlogConn keeps the bytes that miss the write deadline and reports them as written, because a

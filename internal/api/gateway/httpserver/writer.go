@@ -29,13 +29,14 @@ type sender interface {
 // ResponseWriter writes one response: WriteStatus, its fields, EndHeader, then its body.
 // Text is buffered and shares a system call with the next chunk.
 type ResponseWriter struct {
-	server    *Server
-	sender    sender
-	text      []byte
-	date      time.Time
-	isHTTP10  bool
-	isClosing bool  // this response is the last one
-	err       error // the failure of the connection
+	server     *Server
+	connection *connection
+	sender     sender
+	text       []byte
+	date       time.Time
+	isHTTP10   bool
+	isClosing  bool  // this response is the last one
+	err        error // the failure of the connection
 }
 
 // commonFields are the encoded fields that all responses of one second share.
@@ -109,9 +110,9 @@ func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int
 	return chunkBytes, err
 }
 
-// WaitWritable blocks until a stalled client accepts bytes again, for at most Timeouts.Transfer.
+// WaitWritable blocks until a stalled client accepts bytes again, or its connection ends or is evicted.
 func (writer *ResponseWriter) WaitWritable() error {
-	writer.err = writer.sender.waitWritable()
+	writer.err = writer.connection.waitForClient(writer.sender.waitWritable)
 	return writer.err
 }
 
