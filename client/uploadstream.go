@@ -103,7 +103,7 @@ func (s *uploadStream) produceChunks() uploadSummary {
 		start := int(sizeBytes % videoid.ChunkBytes)
 		byteCount, err := s.source.reader.Read(buffer[start:])
 		sizeBytes += int64(byteCount)
-		if err == io.EOF { // By the io.Reader contract, a wrapped io.EOF is a failure.
+		if err == io.EOF { //nolint:errorlint // By the io.Reader contract, a wrapped io.EOF is a failure.
 			isLast, err = true, nil
 		}
 		if err == nil && s.source.sizeBytes >= 0 && (isLast || sizeBytes >= s.source.sizeBytes) {

@@ -60,7 +60,7 @@ func (saturation Saturation) RunOverload(ctx context.Context, overload Overload)
 			if !wait.Sleep(ctx, time.Until(startTime)) {
 				return
 			}
-			transfers.Go(func() { run.executeTransfer(ctx, video, startTime, run.downloadVideo, true) })
+			transfers.Go(func() { _ = run.executeTransfer(ctx, video, startTime, run.downloadVideo, true) }) // It records its error.
 			bytesPerSecond := overload.getLoadShare(offset) * overload.CapacityBytesPerSecond
 			offset += time.Duration(float64(run.content.GetSizeBytes(video.Index)) / bytesPerSecond * float64(time.Second))
 		}
