@@ -22,8 +22,9 @@ const (
 	// Per direction of a connection. During a cut all connections fill up at once.
 	maxQueuedBytes         = 64 << 20
 	maxQueuedBytesWhileCut = 1 << 20
-	// On a limited link, the kernel would otherwise grow each receive buffer to seconds of traffic.
-	limitedSocketBufferBytes = 32 << 10
+	// On a limited link, the kernel would otherwise grow each receive buffer to seconds of traffic. It doubles
+	// this value. A buffer of only one loopback segment (64 KiB) would advance once per 200 ms window probe.
+	limitedSocketBufferBytes = 128 << 10
 )
 
 type readBuffer [readBufferBytes]byte
