@@ -189,8 +189,12 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 		return nil, fmt.Errorf("start etcd: directory=%q: %w", options.Directory, err)
 	}
 	if actualID := uint64(server.MemberID()); expectedID != 0 && actualID != expectedID {
-		server.Cleanup()
-		return nil, fmt.Errorf("%w: a peer assigned memberID=%x instead of expectedID=%x", ErrUnusable, actualID, expectedID)
+		// A lagging peer began to answer after waitForAdmission, so the caller may join again. Only a started
+		// server releases its log and its connections, and it must send nothing under the ID of an earlier member.
+		server.PauseSending()
+		server.Start()
+		server.HardStop()
+		return nil, fmt.Errorf("join etcd: a lagging peer assigned memberID=%x instead of expectedID=%x", actualID, expectedID)
 	}
 	// The port opens only now, because starting peers would wait on one that accepts but does not answer.
 	listener, err := transport.NewListenerWithOpts(options.ListenAddress, "https",
