@@ -43,9 +43,14 @@ type Log struct {
 
 // New returns a Log, and registers its counter.
 func New(logger *slog.Logger, registerer prometheus.Registerer) *Log {
-	return &Log{logger: logger, counts: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+	counts := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "coralreel_operation_failures_total", Help: "Failed operations on one video, by operation and reason.",
-	}, []string{"operation", "reason"})}
+	}, []string{"operation", "reason"})
+	// A node without failures exports 0 for each operation, instead of no series.
+	for _, operation := range []Operation{Upload, UploadTarget, Delete, Promotion, Demotion, Release} {
+		counts.WithLabelValues(string(operation), wire.StatusFailed.String())
+	}
+	return &Log{logger: logger, counts: counts}
 }
 
 // RecordFailure counts err under the reason wire.GetStatus(err). A nil err is no failure.

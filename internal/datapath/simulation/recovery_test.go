@@ -278,8 +278,9 @@ func TestQuorumUnderOldSlotListIsRejected(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), subject))
 		time.Sleep(time.Second)
+		// The deletion feed would deliver the tombstone, and so hide an invalid quorum.
 		cluster.failSteps(func(current step) bool {
-			return current.method == methodFetchMap || isRequest(current, wire.PullDeletions)
+			return current.method == methodFetchMap || isRequest(current, wire.PullDeletions) || isRequest(current, wire.Announce)
 		})
 		cluster.startNodes(lagging...)
 		time.Sleep(10 * time.Second)

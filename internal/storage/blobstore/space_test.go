@@ -95,8 +95,13 @@ func TestLimitOverflowsThenRefuses(t *testing.T) {
 		options.FastLimitBytes, options.CapacityLimitBytes = limitBytes, limitBytes
 	})
 	records := h.fillStore(blobstore.KindReplica)
-	if usage := h.GetUsage(); usage.Fast.AllocatedBytes < limitBytes*9/10 || usage.Fast.AllocatedBytes > limitBytes || usage.Capacity.AllocatedBytes < limitBytes/4 {
-		t.Fatalf("usage=%+v limitBytes=%d", usage, limitBytes)
+	fast, capacity := h.GetUsage().Fast, h.GetUsage().Capacity
+	// The capacity volume is full once it has just the space for the fragments of all replicas, which take half their bytes.
+	demotionBytes := (fast.AllocatedBytes + capacity.AllocatedBytes) / 2
+	for name, usedBytes := range map[string]int64{"fast": fast.AllocatedBytes, "capacity": capacity.AllocatedBytes + demotionBytes} {
+		if usedBytes < limitBytes*9/10 || usedBytes > limitBytes || fast.LimitBytes != limitBytes || capacity.LimitBytes != limitBytes {
+			t.Fatalf("class=%s usedBytes=%d limitBytes=%d usage=%+v", name, usedBytes, limitBytes, h.GetUsage())
+		}
 	}
 	_, err := h.StageReplica()
 	storetest.ExpectError(t, err, blobstore.ErrFull)

@@ -49,5 +49,20 @@ func listStoreGuards() []guard {
 			"strings.HasPrefix(name, manifestPrefix)", "strings.HasPrefix(name, \"none\")",
 			"TestSegmentIsUnlinkedOnlyOnDurableCheckpoint",
 		},
+		{
+			"the store erases only records that the index does not refer to", storeDirectory + "erase.go",
+			"return live.position == at", "return false",
+			"TestDeadPayloadsAreErased",
+		},
+		{
+			"the store erases bytes without a valid header only after finding every live record", storeDirectory + "erase.go",
+			"len(gaps) > 0 && liveBytes != usage.LiveBytes", "false",
+			"TestErasureKeepsLiveRecordWithCorruptHeader",
+		},
+		{
+			"the store returns an overflowed replica only while it is the live record", storeDirectory + "overflow.go",
+			"return errReplicaChanged", "return nil",
+			"TestReplicaDeletedDuringItsReturnStaysDeleted",
+		},
 	}
 }

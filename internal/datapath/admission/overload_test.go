@@ -1,0 +1,64 @@
+package admission
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+func TestWindowQueuesBurstAndShedsFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const activeCount, queuedCount = 32, 64
+		operation := Operation{Priority: wire.PriorityNew, SizeBytes: initialLimitBytes/activeCount - messageCostBytes}
+		window, finish, outcomes := NewWindow(), make(chan struct{}), make(chan error, activeCount+queuedCount)
+		// A failed operation leaves the limit as it is.
+		fetch := func() error { <-finish; return wire.ErrFailed }
+		for range cap(outcomes) {
+			go func() { outcomes <- window.Run(t.Context(), operation, fetch) }()
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		if err := window.Run(t.Context(), operation, fetch); !errors.Is(err, wire.ErrOverloaded) || time.Since(startedAt) != 0 || len(outcomes) != 0 {
+			t.Errorf("with a full queue: err=%v waitTime=%v finishedCount=%d", err, time.Since(startedAt), len(outcomes))
+		}
+		finish <- struct{}{}
+		time.Sleep(maxQueueDelay)
+		synctest.Wait()
+		close(finish)
+		shedCount := 0
+		for range cap(outcomes) {
+			if errors.Is(<-outcomes, wire.ErrOverloaded) {
+				shedCount++
+			}
+		}
+		if shedCount != queuedCount-1 {
+			t.Errorf("shedCount=%d expectedCount=%d", shedCount, queuedCount-1)
+		}
+	})
+}
+
+func TestOneCongestedWaveDecreasesTheLimitOnce(t *testing.T) {
+	limit, now := byteLimit{bytes: initialLimitBytes}, time.Now()
+	for range 100 {
+		limit.addSample(Operation{SizeBytes: 8 << 10, TargetLatency: testTarget}, 10*testTarget, initialLimitBytes, now)
+	}
+	if limit.bytes < initialLimitBytes*4/10 || limit.bytes > initialLimitBytes/2 {
+		t.Errorf("limitBytes=%d initialLimitBytes=%d", limit.bytes, initialLimitBytes)
+	}
+}
+
+func TestBurstsOfSlowOperationsDoNotDecreaseTheLimit(t *testing.T) {
+	limit, operation := byteLimit{bytes: initialLimitBytes}, Operation{SizeBytes: 8 << 10, TargetLatency: testTarget}
+	for index := range 10_000 {
+		previousBytes, latency := limit.bytes, testTarget*3/4
+		if index%50 < 5 {
+			latency = testTarget * 5 / 4
+		}
+		if limit.addSample(operation, latency, 100*operation.getCost(), time.UnixMilli(int64(5*index))); limit.bytes < previousBytes {
+			t.Fatalf("index=%d limitBytes=%d previousBytes=%d", index, limit.bytes, previousBytes)
+		}
+	}
+}
