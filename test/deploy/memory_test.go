@@ -48,7 +48,7 @@ func computePeakMiB(cacheMiB, stalledMiB int) int {
 // then show that its clients are still connected, because their timeouts would release any memory.
 func expectLiveMemory(t *testing.T, node *testcluster.Process, initialMiB, stalledMiB int) {
 	t.Helper()
-	const timeout = 15 * time.Second // Rebuilt chunks expire after 4 s, and stalled clients after 30 s.
+	const timeout = 15 * time.Second // Rebuilt chunks expire after 4 s.
 	node.WaitUntilIdle()
 	growthMiB, maxGrowthMiB := node.MeasureLiveMemoryMiB()-initialMiB, stalledMiB+liveMarginMiB
 	for deadline := time.Now().Add(timeout); growthMiB > maxGrowthMiB && time.Now().Before(deadline); {
