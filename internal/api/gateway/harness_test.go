@@ -40,7 +40,7 @@ type memoryBackend struct {
 	// onReadChunk, if set, runs before each read of a stream and can fail it.
 	onReadChunk atomic.Pointer[func(ctx context.Context, index int) error]
 
-	isUnavailable, isDraining                                           atomic.Bool
+	isUnavailable, isRestUnreachable, isDraining                        atomic.Bool
 	openStreamCount, suspendCount, fetchCount, recordCount, servedBytes atomic.Int64
 
 	mutex  sync.Mutex
@@ -79,6 +79,13 @@ func (backend *memoryBackend) GetCachedChunk(id videoid.ID, index int) (cache.Ch
 func (backend *memoryBackend) OpenStream(id videoid.ID, lastChunk int, _ bool) Stream {
 	backend.openStreamCount.Add(1)
 	return &memoryStream{backend, id, 0, lastChunk}
+}
+
+func (backend *memoryBackend) CheckReachable(context.Context, videoid.ID, int, int) error {
+	if backend.isRestUnreachable.Load() {
+		return errUnavailable
+	}
+	return nil
 }
 
 func (backend *memoryBackend) GetManifest(_ context.Context, id videoid.ID) (videoid.Manifest, error) {

@@ -62,7 +62,7 @@ func (read *videoRead) serveHeader(ctx context.Context, status int, ranges []byt
 
 func (read *videoRead) serveBody(ctx context.Context, status int, ranges []byteRange) error {
 	defer read.finish()
-	chunk, err := read.fetchChunk(ctx, ranges[0])
+	chunk, err := read.fetchFirstChunk(ctx, ranges)
 	read.server.metrics.readLatency.Observe(time.Since(read.request.ReceivedAt).Seconds())
 	if err != nil {
 		read.writeProblem(err)

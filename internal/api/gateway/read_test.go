@@ -250,3 +250,15 @@ func TestManifest(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreachableRestIsRefusedBeforeTheHeader(t *testing.T) {
+	fixture := startFixture(t, Options{})
+	path, _ := fixture.addVideo(3 * videoid.ChunkBytes)
+	fixture.backend.isRestUnreachable.Store(true)
+	for range 2 { // The second time, the first chunk is cached.
+		expectProblem(t, fixture.sendRequest("GET", path, nil), http.StatusServiceUnavailable, errUnavailable.Error())
+		expectStatus(t, fixture.sendRequest("GET", path, nil, "Range: bytes=0-262144"), http.StatusServiceUnavailable)
+		expectStatus(t, fixture.sendRequest("GET", path, nil, "Range: bytes=0-9,600000-600009"), http.StatusServiceUnavailable)
+		expectStatus(t, fixture.sendRequest("GET", path, nil, "Range: bytes=0-262143"), http.StatusPartialContent)
+	}
+}

@@ -25,6 +25,23 @@ func (read *videoRead) fetchChunk(ctx context.Context, remaining byteRange) (cac
 	return read.stream.ReadChunk(ctx, index)
 }
 
+// fetchFirstChunk is fetchChunk before the header. The first chunk may be in this region when the others are
+// out of reach, and then an error is better than a truncated response.
+func (read *videoRead) fetchFirstChunk(ctx context.Context, ranges []byteRange) (cache.Chunk, error) {
+	for index, part := range ranges {
+		firstChunk, lastChunk := int(part.start/videoid.ChunkBytes), int((part.end-1)/videoid.ChunkBytes)
+		if index == 0 {
+			firstChunk++
+		}
+		if firstChunk <= lastChunk {
+			if err := read.server.options.Backend.CheckReachable(ctx, read.id, firstChunk, lastChunk); err != nil {
+				return cache.Chunk{}, err
+			}
+		}
+	}
+	return read.fetchChunk(ctx, ranges[0])
+}
+
 // fetchLaterChunk is fetchChunk after the header, when the cause can no longer reach the client.
 func (read *videoRead) fetchLaterChunk(ctx context.Context, remaining byteRange) (cache.Chunk, error) {
 	chunk, err := read.fetchChunk(ctx, remaining)

@@ -26,13 +26,7 @@ type BadCell struct {
 // Decode returns chunkCount verified chunks. cells[i] is the GetCellRange of fragment i, or nil.
 // If the first data-count fragments do not verify, it searches the others, and reports the bad cells.
 func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk, chunkCount int, cells [][]byte) ([][]byte, []BadCell, error) {
-	_, rangeBytes := codec.GetCellRange(id, firstChunk, chunkCount)
-	present := make([]int, 0, codec.fragmentCount)
-	for index, cellRange := range cells {
-		if int64(len(cellRange)) == rangeBytes {
-			present = append(present, index)
-		}
-	}
+	present := codec.listPresent(id, firstChunk, chunkCount, cells)
 	if len(present) < codec.dataCount {
 		return nil, nil, fmt.Errorf("decode: fragmentCount=%d requiredCount=%d: %w", len(present), codec.dataCount, ErrTooFewFragments)
 	}
@@ -57,6 +51,28 @@ func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk,
 		chunks[position] = chunk
 	}
 	return chunks, badCells, nil
+}
+
+// FindBadCells compares cells, as passed to Decode, with the encoding of the verified chunks from firstChunk.
+func (codec *Codec) FindBadCells(id videoid.ID, firstChunk int, chunks, cells [][]byte) (badCells []BadCell) {
+	present := codec.listPresent(id, firstChunk, len(chunks), cells)
+	for position, chunk := range chunks {
+		offset := position * codec.getCellBytes(videoid.ChunkBytes)
+		badCells = append(badCells, codec.findBadCells(chunk, firstChunk+position, cells, offset, present)...)
+	}
+	return badCells
+}
+
+// listPresent returns the indexes of the cell ranges that have the length of chunkCount chunks.
+func (codec *Codec) listPresent(id videoid.ID, firstChunk, chunkCount int, cells [][]byte) []int {
+	_, rangeBytes := codec.GetCellRange(id, firstChunk, chunkCount)
+	present := make([]int, 0, codec.fragmentCount)
+	for index, cellRange := range cells {
+		if int64(len(cellRange)) == rangeBytes {
+			present = append(present, index)
+		}
+	}
+	return present
 }
 
 // searchSubsets permutes present until decode accepts its first data-count fragments.

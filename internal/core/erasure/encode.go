@@ -16,8 +16,12 @@ type Stripe struct {
 	Fragments [][]byte
 	// Checksums holds the CRC32C of the payload of every fragment, selected or not.
 	Checksums []uint32
+	// StartShards holds the start shard of each selected fragment that has one, and nil for the others.
+	StartShards [][]byte
 
-	codec *Codec
+	codec      *Codec
+	id         videoid.ID
+	chunkCount int
 }
 
 // ComputeChecksum returns the checksum that Stripe.Checksums holds for a fragment's payload.
@@ -30,9 +34,11 @@ func updateChecksum(checksum uint32, data []byte) uint32 {
 // StartStripe returns an empty stripe that keeps the fragments whose bits are set in selection.
 func (codec *Codec) StartStripe(id videoid.ID, manifest videoid.Manifest, selection uint64) *Stripe {
 	stripe := &Stripe{
-		Fragments: make([][]byte, codec.fragmentCount),
-		Checksums: make([]uint32, codec.fragmentCount),
-		codec:     codec,
+		Fragments:   make([][]byte, codec.fragmentCount),
+		Checksums:   make([]uint32, codec.fragmentCount),
+		StartShards: make([][]byte, codec.fragmentCount),
+		codec:       codec,
+		id:          id,
 	}
 	manifestChecksum, fragmentBytes := ComputeChecksum(manifest), int(codec.GetFragmentBytes(id))
 	payloads := make([]byte, bits.OnesCount64(selection&(1<<codec.fragmentCount-1))*fragmentBytes)
@@ -55,6 +61,9 @@ func (stripe *Stripe) AppendChunk(chunk []byte) error {
 	}
 	defer codec.workspaces.Put(space)
 	cellBytes := codec.getCellBytes(len(chunk))
+	if stripe.chunkCount++; stripe.chunkCount == 1 {
+		stripe.keepStartShards(space.shards)
+	}
 	// The checksums precede the proof, so that no memory error can fall between the two unnoticed.
 	for index, shard := range space.shards {
 		stripe.Checksums[index] = updateChecksum(stripe.Checksums[index], shard[:cellBytes])

@@ -37,6 +37,8 @@ type Operation struct {
 	FollowingBytes int64
 	// TargetLatency is the latency above which the operation has met a queue.
 	TargetLatency time.Duration
+	// IsLocal says that the operation itself is expected to need no link between regions.
+	IsLocal bool
 }
 
 func (operation Operation) getCost() int64 { return operation.SizeBytes + messageCostBytes }
@@ -75,8 +77,8 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 	err := fetch()
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	// A quick failure says nothing about the capacity.
-	if latency := time.Since(startedAt); err == nil || latency > operation.TargetLatency {
+	// A quick failure says nothing about the capacity, and neither does a quick local operation.
+	if latency := time.Since(startedAt); err == nil && !operation.IsLocal || latency > operation.TargetLatency {
 		window.limit.addSample(operation, latency, window.getClientBytesLocked()+window.classes[wire.PriorityBackground].activeBytes, time.Now())
 	}
 	window.classes[operation.Priority].activeBytes -= operation.getCost()
@@ -87,7 +89,7 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 func (window *Window) acquire(ctx context.Context, operation Operation) error {
 	class := &window.classes[operation.Priority]
 	window.mutex.Lock()
-	if window.hasRoomLocked(class) { // Then its queue is empty.
+	if window.hasRoomLocked(class) || operation.IsLocal && window.isUncongestedLocked() {
 		class.activeBytes += operation.getCost()
 		window.mutex.Unlock()
 		return nil
@@ -133,6 +135,13 @@ func (window *Window) getClientBytesLocked() int64 {
 // it may wait far longer for a stalled peer.
 func (window *Window) hasRoomLocked(class *priorityClass) bool {
 	return max(window.getClientBytesLocked(), class.activeBytes) < window.limit.bytes
+}
+
+// isUncongestedLocked reports whether the limit only paces read-ahead, of which two fast streams have enough
+// to fill it. A local operation then has no reason to wait for a round trip of theirs.
+func (window *Window) isUncongestedLocked() bool {
+	queuedBytes := window.classes[wire.PriorityStarted].queuedBytes + window.classes[wire.PriorityNew].queuedBytes
+	return window.limit.bytes >= initialLimitBytes && window.getClientBytesLocked()+queuedBytes < maxLimitBytes
 }
 
 // dispatchLocked admits the queued operations that fit, earliest virtual time first.

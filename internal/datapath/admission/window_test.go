@@ -112,3 +112,23 @@ func TestFewSlowOperationsDoNotDecreaseTheLimit(t *testing.T) {
 		t.Errorf("limitBytes=%d expectedBytes=%d", limit.bytes, initialLimitBytes)
 	}
 }
+
+func TestLocalOperationQueuesOnlyUnderCongestion(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		limitBytes, activeBytes int64
+		expectedErr             error
+	}{
+		"read-ahead fills the limit": {initialLimitBytes, initialLimitBytes, nil},
+		"the limit has decreased":    {initialLimitBytes / 2, initialLimitBytes, wire.ErrOverloaded},
+		"a flood has begun":          {initialLimitBytes, maxLimitBytes, wire.ErrOverloaded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			window := &Window{limit: byteLimit{bytes: testCase.limitBytes}}
+			window.classes[wire.PriorityStarted].activeBytes = testCase.activeBytes
+			operation := Operation{Priority: wire.PriorityNew, SizeBytes: 1, IsLocal: true}
+			if err := window.Run(t.Context(), operation, func() error { return nil }); !errors.Is(err, testCase.expectedErr) {
+				t.Errorf("%s: err=%v", name, err)
+			}
+		})
+	}
+}

@@ -107,6 +107,9 @@ func (local *Store) readFragmentRecord(chunkRange wire.ChunkRange, fragment int)
 	if err := chunkRange.Validate(); err != nil {
 		return nil, err
 	}
+	if holder, exists := local.findStartShardHolder(wire.CellRange{Range: chunkRange, Fragment: fragment}); exists {
+		return local.ReadStartShard(chunkRange.ID, holder)
+	}
 	offset, length := int64(0), int64(chunkRange.ID.GetManifestBytes())
 	if chunkRange.Count > 0 {
 		offset, length = local.Codec.GetCellRange(chunkRange.ID, chunkRange.First, chunkRange.Count)
@@ -115,7 +118,7 @@ func (local *Store) readFragmentRecord(chunkRange wire.ChunkRange, fragment int)
 	return cells, translateError(err)
 }
 
-// ReadFragment returns the whole payload of one of this node's fragments, for a handoff.
+// ReadFragment returns the whole payload of one of this node's fragments, without its start shard.
 func (local *Store) ReadFragment(id videoid.ID, fragment int) ([]byte, error) {
 	payload, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), 0, local.Codec.GetFragmentBytes(id))
 	return payload, translateError(err)
@@ -134,13 +137,17 @@ func (local *Store) handleReadCells(_ context.Context, _ peer.Origin, request *w
 	return &wire.ReadCellsResponse{Results: results}, nil
 }
 
-// handleBadCellReport discards a fragment only if its own read confirms the report, because the
+// handleBadCellReport discards a fragment or a start shard only if its own read confirms the report, because the
 // cell may have been damaged on its way to the reporter.
 func (local *Store) handleBadCellReport(_ context.Context, _ peer.Origin, report *wire.BadCellReport) (*wire.Empty, error) {
-	cell, err := local.readFragmentRecord(wire.ChunkRange{ID: report.ID, First: report.Chunk, Count: 1}, report.Fragment)
-	if err == nil && videoid.ComputeDigest(cell) != report.ExpectedDigest {
-		local.discardRecord(GetFragmentKey(report.ID, report.Fragment))
+	part := wire.CellRange{Range: wire.ChunkRange{ID: report.ID, First: report.Chunk, Count: 1}, Fragment: report.Fragment}
+	if cell, err := local.readFragmentRecord(part.Range, part.Fragment); err != nil || videoid.ComputeDigest(cell) == report.ExpectedDigest {
+		return &wire.Empty{}, nil
 	}
+	if holder, exists := local.findStartShardHolder(part); exists {
+		return &wire.Empty{}, local.ReplaceStartShards([]videoid.ID{report.ID}, holder, [][]byte{nil})[0]
+	}
+	local.discardRecord(GetFragmentKey(report.ID, report.Fragment))
 	return &wire.Empty{}, nil
 }
 

@@ -42,6 +42,8 @@ type Store struct {
 	// Groups tracks which groups this node may serve and vote for.
 	Groups    *GroupTable
 	Sequences *SequenceTable
+	// StartShardBacklog holds the groups in which a fragment may lack its start shard.
+	StartShardBacklog GroupSet
 
 	replicas *replicaTable
 	uploads  *uploadTable

@@ -112,19 +112,29 @@ func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, re
 		return nil, fmt.Errorf("put fragments: profile=%08x expectedProfile=%08x", request.Profile, expectedProfile)
 	}
 	ids, errs := make([]videoid.ID, len(request.Fragments)), make([]error, len(request.Fragments))
-	records, recordIndexes := make([]blobstore.Record, 0, len(ids)), make([]int, 0, len(ids))
 	for index, fragment := range request.Fragments {
-		ids[index] = fragment.ID
-		if errs[index] = local.checkFragment(fragment, origin.Epoch); errs[index] == nil {
-			records = append(records, blobstore.Record{Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: request.Profile, Payload: fragment.Payload})
+		ids[index], errs[index] = fragment.ID, local.checkFragment(fragment, origin.Epoch)
+	}
+	local.putFragments(request.Fragments, errs)
+	return local.Acknowledge(ids, errs, origin.Epoch), nil
+}
+
+// putFragments stores each of fragments whose element of errs is nil, and sets that element to the outcome.
+func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
+	records, recordIndexes := make([]blobstore.Record, 0, len(fragments)), make([]int, 0, len(fragments))
+	for index, fragment := range fragments {
+		if errs[index] == nil {
+			payload := local.Codec.AppendTrailer(fragment.ID, fragment.Index, fragment.Payload, fragment.StartShard)
+			records = append(records, blobstore.Record{Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(local.Codec.GetProfile()), Payload: payload})
 			recordIndexes = append(recordIndexes, index)
 		}
 	}
 	for position, err := range local.Blobs.Put(records) {
+		record := &records[position]
 		errs[recordIndexes[position]] = translateError(err)
-		local.DetectStrayRecords(blobstore.Entry{ID: records[position].ID, Fragments: 1 << records[position].Fragment})
+		local.DetectStrayRecords(blobstore.Entry{ID: record.ID, Fragments: 1 << record.Fragment})
+		local.DetectMissingStartShard(record.ID, int(record.Fragment))
 	}
-	return local.Acknowledge(ids, errs, origin.Epoch), nil
 }
 
 func (local *Store) checkFragment(fragment wire.Fragment, epoch clustermap.Epoch) error {

@@ -82,6 +82,26 @@ func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
 	return err
 }
 
+// CheckReachable fails if the chunks from firstChunk to lastChunk are known to be out of reach: too few
+// holders respond for a rebuild, and no replica supplies the first one that is not cached.
+func (reader *Reader) CheckReachable(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error {
+	for firstChunk <= lastChunk && reader.Cache.Contains(id, firstChunk) {
+		firstChunk++
+	}
+	view := reader.Network.GetView()
+	if firstChunk > lastChunk || !view.HasGroup(id.GetGroup()) ||
+		view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots()).Count() >= view.GetDataFragmentCount() {
+		return nil
+	}
+	probe := reader.OpenStream(id, firstChunk, false)
+	defer probe.Close()
+	chunk, err := probe.ReadChunk(ctx, firstChunk)
+	if err == nil {
+		chunk.Release()
+	}
+	return err
+}
+
 // GetManifest returns the video's verified manifest.
 func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
 	if id.GetManifestBytes() == 0 {

@@ -54,6 +54,7 @@ func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, er
 		chunk, err := stream.tryChunk(startCtx, index)
 		if err == nil {
 			stream.priority = wire.PriorityStarted
+			stream.extendWindow(index, minLookaheadChunks) // The rest arrives while the client takes this chunk.
 		} else if startCtx.Err() != nil {
 			err = cmp.Or(ctx.Err(), errStartTimeout)
 		}

@@ -50,13 +50,19 @@ func (search *search) continuesRebuild() bool {
 	return preceding != nil
 }
 
+// isLocalStart reports whether a client waits for chunk 0 of a video whose start shards put it in this region.
+func (search *search) isLocalStart() bool {
+	chunkRange := search.chunkRange
+	return chunkRange.First == 0 && chunkRange.Count == 1 && search.priority != wire.PriorityBackground && search.Codec.HasStartShards(chunkRange.ID)
+}
+
 func (search *search) describeOperation() admission.Operation {
 	chunkRange := search.chunkRange
 	// A connection in slow start doubles its bytes in each round trip.
 	shardBytes := chunkRange.GetSizeBytes() / int64(search.view.GetDataFragmentCount())
 	roundTripCount := bits.Len64(uint64(shardBytes/initialCongestionWindowBytes + 1))
 	operation := admission.Operation{
-		Priority: search.priority, SizeBytes: chunkRange.GetSizeBytes(),
+		Priority: search.priority, SizeBytes: chunkRange.GetSizeBytes(), IsLocal: search.isLocalStart(),
 		TargetLatency: time.Duration(roundTripCount)*search.view.GetCrossRegionRoundTrip(chunkRange.ID.GetGroup()) + maxQueueingDelay,
 	}
 	if search.priority == wire.PriorityNew && chunkRange.Count == 1 {
@@ -79,8 +85,12 @@ func (search *search) fetchAndDecode(ctx context.Context) (localstore.Span, erro
 	chunks, badShards, err := search.Codec.Decode(id, manifest, chunkRange.First, chunkRange.Count, fetched.shards)
 	if errors.Is(err, videoid.ErrDigestMismatch) {
 		// A fragment passed its own checksum and is wrong all the same. Any further ones help to identify it.
-		if fetched, err = search.fetchShards(ctx, view.GetAllSlots(), view.GetAllSlots().Count()); err == nil || errors.Is(err, erasure.ErrTooFewFragments) {
-			chunks, badShards, err = search.Codec.Decode(id, manifest, chunkRange.First, chunkRange.Count, fetched.shards)
+		var refetched fetchedShards
+		if refetched, err = search.fetchShards(ctx, view.GetAllSlots(), view.GetAllSlots().Count()); err == nil || errors.Is(err, erasure.ErrTooFewFragments) {
+			chunks, _, err = search.Codec.Decode(id, manifest, chunkRange.First, chunkRange.Count, refetched.shards)
+		}
+		if err == nil { // The second decode may have avoided the wrong shard, and has no start shards.
+			badShards = search.Codec.FindBadCells(id, chunkRange.First, chunks, fetched.shards)
 		}
 	}
 	if err != nil {
@@ -95,7 +105,11 @@ func (search *search) reportBadShards(badShards []erasure.BadCell) {
 	for _, bad := range badShards {
 		search.Logger.Warn("fragment differs from its stripe", "video", id.GetLabel(), "fragment", bad.Fragment)
 		report := &wire.BadCellReport{ID: id, Fragment: bad.Fragment, Chunk: bad.Chunk, ExpectedDigest: bad.ExpectedDigest}
-		for _, node := range search.view.GetHolders(id.GetGroup(), clustermap.SlotSet(0).With(bad.Fragment)) {
+		slots := clustermap.SlotSet(0).With(bad.Fragment)
+		if holder, exists := search.Codec.FindStartShardHolder(id, bad.Fragment); exists && bad.Chunk == 0 {
+			slots = slots.With(holder)
+		}
+		for _, node := range search.view.GetHolders(id.GetGroup(), slots) {
 			peer.Notify(search.view, node, wire.ReportBadCell, report, peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout})
 		}
 	}

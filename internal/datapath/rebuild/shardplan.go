@@ -20,14 +20,16 @@ type shardPlan struct {
 	requiredCount int
 	reliable      clustermap.SlotSet // Received, or on time.
 	late          clustermap.SlotSet
+	lateHolders   clustermap.SlotSet // The slots that were asked for late, which a start shard makes fewer.
 }
 
-func (plan *shardPlan) addRead(slots clustermap.SlotSet, outlook outlook) {
+// addRead takes a read of shards from the holder of slot.
+func (plan *shardPlan) addRead(slot int, shards clustermap.SlotSet, outlook outlook) {
 	switch outlook {
 	case outlookOnTime:
-		plan.reliable |= slots
+		plan.reliable |= shards
 	case outlookLate:
-		plan.late |= slots
+		plan.late, plan.lateHolders = plan.late|shards, plan.lateHolders.With(slot)
 	}
 }
 
@@ -36,7 +38,7 @@ func (plan *shardPlan) addRead(slots clustermap.SlotSet, outlook outlook) {
 // which further reads would make worse.
 func (plan *shardPlan) needsRead() bool {
 	expected := plan.reliable
-	if (plan.late &^ plan.reliable).Count() > max(1, plan.requiredCount/5) {
+	if (plan.lateHolders &^ plan.reliable).Count() > max(1, plan.requiredCount/5) {
 		expected |= plan.late
 	}
 	return expected.Count() < plan.requiredCount

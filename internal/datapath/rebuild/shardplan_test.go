@@ -25,7 +25,7 @@ func TestShardPlanHedgesOnlyAFewLateReads(t *testing.T) {
 		plan, slot := shardPlan{requiredCount: testCase.requiredCount}, 0
 		for readOutlook, count := range map[outlook]int{outlookOnTime: testCase.onTimeCount, outlookLate: testCase.lateCount, outlookLost: testCase.lostCount} {
 			for range count {
-				plan.addRead(clustermap.SlotSet(0).With(slot), readOutlook)
+				plan.addRead(slot, clustermap.SlotSet(0).With(slot), readOutlook)
 				slot++
 			}
 		}

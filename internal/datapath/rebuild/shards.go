@@ -24,23 +24,32 @@ type fetchedShards struct {
 	manifest videoid.Manifest
 }
 
+func (fetched *fetchedShards) addShard(slot int, result wire.CellResult) {
+	if result.Status == wire.StatusOK {
+		fetched.slots, fetched.shards[slot] = fetched.slots.With(slot), result.Cells
+	}
+}
+
 // shardFetch reads the shards of one range straight from their holders: all of this region's, and the
 // rest from one other region. So a rebuild takes one round trip, over one connection per holder.
+// With usesStartShards, it asks the other regions only for what this region's holders fail to deliver.
 type shardFetch struct {
 	*search
-	requiredCount int
-	isBatched     bool
-	shardBytes    int64
-	regions       [clustermap.RegionCount]int // In order of preference.
-	links         [clustermap.RegionCount]peer.Link
+	requiredCount   int
+	isBatched       bool
+	usesStartShards bool
+	shardBytes      int64
+	regions         [clustermap.RegionCount]int // In order of preference.
+	links           [clustermap.RegionCount]peer.Link
 	// wake fires only when run has something to decide, and not for each of many replies.
 	wake wait.Trigger
 
-	mutex     sync.Mutex
-	unasked   clustermap.SlotSet
-	pending   []*shardRead
-	fetched   fetchedShards
-	isDeleted bool
+	mutex       sync.Mutex
+	unasked     clustermap.SlotSet
+	pending     []*shardRead
+	fetched     fetchedShards
+	isDeleted   bool
+	hasAnswered [clustermap.RegionCount]bool
 	// bareCount counts the reads that leave the manifest out. It stays below requiredCount, so every
 	// sufficient set of replies has a manifest.
 	bareCount int
@@ -51,6 +60,7 @@ type shardRead struct {
 	fetch            *shardFetch
 	node             clustermap.NodeIndex
 	slot             int
+	shards           clustermap.SlotSet // slot, and the source of the holder's start shard if that is requested too.
 	includesManifest bool
 	sentAt, lateAt   time.Time
 	cancel           func() // Nil for a batched read.
@@ -66,6 +76,7 @@ func (search *search) fetchShards(ctx context.Context, slots clustermap.SlotSet,
 		shardBytes: search.chunkRange.GetSizeBytes() / int64(view.GetDataFragmentCount()),
 		fetched:    fetchedShards{shards: make([][]byte, view.GetAllSlots().Count())},
 	}
+	fetch.usesStartShards = search.isLocalStart() && requiredCount == view.GetDataFragmentCount() && !fetch.isBatched
 	seed := id.GetHash()
 	if fetch.isBatched {
 		seed = uint64(view.Self) // The reads of one resolver share their messages to one region.
@@ -85,7 +96,7 @@ func (fetch *shardFetch) run(ctx context.Context) error {
 	defer timer.Stop()
 	// A client waits for a single chunk, so one spare shard is worth hiding a lost packet or a slow disk.
 	spareCount := 0
-	if fetch.chunkRange.Count == 1 && fetch.requiredCount > fetch.view.Width && fetch.priority != wire.PriorityBackground && !fetch.isBatched {
+	if fetch.chunkRange.Count == 1 && fetch.requiredCount > fetch.view.Width && fetch.priority != wire.PriorityBackground && !fetch.isBatched && !fetch.usesStartShards {
 		spareCount = 1
 	}
 	for ; ; spareCount = 0 {
@@ -122,15 +133,17 @@ func (fetch *shardFetch) planReads(spareCount int) (reads []shardRead, checkDela
 	regions := fetch.regions
 	for _, read := range fetch.pending {
 		outlook := read.judge(now)
-		plan.addRead(clustermap.SlotSet(0).With(read.slot), outlook)
+		plan.addRead(read.slot, read.shards, outlook)
 		if outlook != outlookOnTime && read.slot/fetch.view.Width == fetch.regions[1] {
 			regions[1], regions[2] = fetch.regions[2], fetch.regions[1] // The cause may be that region's link.
 		}
 	}
 	for _, region := range regions {
 		for slot := range (fetch.unasked & fetch.view.GetRegionSlots(region)).All() {
-			if plan.needsRead() {
-				reads = fetch.appendReadsLocked(slices.Grow(reads, plan.requiredCount-plan.reliable.Count()), &plan, slot, now)
+			// All local holders are asked for a start. Their spare shards hide any one of them, and the rest of
+			// the view needs the same disk reads.
+			if plan.needsRead() && !plan.reliable.Has(slot) || fetch.usesStartShards && region == fetch.view.Region {
+				reads = fetch.appendReadsLocked(slices.Grow(reads, max(plan.requiredCount-plan.reliable.Count(), 0)), &plan, slot, now)
 			}
 		}
 	}
@@ -156,14 +169,17 @@ func (fetch *shardFetch) appendReadsLocked(reads []shardRead, plan *shardPlan, s
 		if node == clustermap.NoNode || view.GetHealth(node) == health.Down {
 			continue
 		}
-		read := shardRead{fetch: fetch, node: node, slot: slot, sentAt: now}
+		read := shardRead{fetch: fetch, node: node, slot: slot, shards: clustermap.SlotSet(0).With(slot), sentAt: now}
+		if source, exists := fetch.Codec.FindStartShard(id, slot); exists && fetch.usesStartShards && !read.isRemote() {
+			read.shards = read.shards.With(source)
+		}
 		read.lateAt = now.Add(read.getLink().GetLatencyLimit(fetch.shardBytes))
 		if read.isRemote() && fetch.bareCount < fetch.requiredCount-1 {
 			fetch.bareCount++
 		} else {
 			read.includesManifest = id.GetManifestBytes() > 0
 		}
-		plan.addRead(clustermap.SlotSet(0).With(slot), read.judge(now))
+		plan.addRead(slot, read.shards, read.judge(now))
 		reads = append(reads, read)
 	}
 	return reads
@@ -178,6 +194,9 @@ func (fetch *shardFetch) sendRead(read *shardRead) {
 	request := &wire.ReadCellsRequest{Ranges: []wire.CellRange{part}}
 	if read.includesManifest && fetch.chunkRange.Count > 0 {
 		request.Ranges = append(request.Ranges, wire.CellRange{Range: wire.ChunkRange{ID: part.Range.ID}, Fragment: read.slot})
+	}
+	for source := range read.shards.Without(read.slot).All() {
+		request.Ranges = append(request.Ranges, wire.CellRange{Range: part.Range, Fragment: source})
 	}
 	read.cancel = peer.Start(fetch.view, read.node, wire.ReadCells, request, fetch.getCallOptions(read.isRemote()), func(response *wire.ReadCellsResponse, err error) {
 		if err != nil || len(response.Results) != len(request.Ranges) {
@@ -221,9 +240,14 @@ func (read *shardRead) judge(now time.Time) outlook {
 	return outlookOnTime
 }
 
-// ReceiveShards takes the shards and then, if the read includes it, the manifest. A failed call has no results.
+// ReceiveShards takes the shards and then, as far as the read includes them, the manifest and the start
+// shard. A failed call has no results.
 func (read *shardRead) ReceiveShards(results []wire.CellResult) {
 	fetch := read.fetch
+	var startShard wire.CellResult
+	if last := len(results) - 1; read.shards.Count() > 1 && last > 0 {
+		results, startShard = results[:last], results[last]
+	}
 	isValid := len(results) > 0 && !slices.ContainsFunc(results, func(result wire.CellResult) bool { return result.Status != wire.StatusOK })
 	fetch.mutex.Lock()
 	defer fetch.mutex.Unlock()
@@ -243,9 +267,12 @@ func (read *shardRead) ReceiveShards(results []wire.CellResult) {
 		}
 	}
 	if isValid {
-		fetch.fetched.slots, fetch.fetched.shards[read.slot] = fetch.fetched.slots.With(read.slot), results[0].Cells
+		fetch.fetched.addShard(read.slot, results[0])
+		for source := range read.shards.Without(read.slot).All() {
+			fetch.fetched.addShard(source, startShard)
+		}
 	}
-	if !isValid || fetch.fetched.slots.Count() >= fetch.requiredCount || len(fetch.pending) == 0 {
+	if read.shards&^fetch.fetched.slots != 0 || fetch.fetched.slots.Count() >= fetch.requiredCount || len(fetch.pending) == 0 {
 		fetch.wake.Fire()
 	}
 }
@@ -253,8 +280,10 @@ func (read *shardRead) ReceiveShards(results []wire.CellResult) {
 // recordLatencyLocked also extends the limits of a region's reads by its first reply. They share its link,
 // whose queue can grow far faster than the median follows.
 func (fetch *shardFetch) recordLatencyLocked(answered *shardRead) {
-	link, regionSlots := answered.getLink(), fetch.view.GetRegionSlots(answered.slot/fetch.view.Width)
-	if fetch.fetched.slots&regionSlots == 0 {
+	region := answered.slot / fetch.view.Width
+	link, regionSlots := answered.getLink(), fetch.view.GetRegionSlots(region)
+	if !fetch.hasAnswered[region] {
+		fetch.hasAnswered[region] = true
 		limit := link.RoundTrip + health.GetLatencyLimit(time.Since(answered.sentAt)-link.RoundTrip)
 		for _, read := range fetch.pending {
 			if lateAt := read.sentAt.Add(limit); regionSlots.Has(read.slot) && lateAt.After(read.lateAt) {

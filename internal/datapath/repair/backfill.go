@@ -24,6 +24,7 @@ const maxConcurrentInspections = 4
 func (repairer *Repairer) runBackfill(ctx context.Context) {
 	for repairer.backfillTrigger.Wait(ctx, time.Hour) {
 		hasRepaired := false
+		repairer.isBackfilling.Store(true)
 		for ctx.Err() == nil {
 			repairer.reportEnds(&repairer.filledEnds, repairer.backlog.listFilledEnds())
 			current := repairer.backlog.takePage(time.Now())
@@ -32,6 +33,7 @@ func (repairer *Repairer) runBackfill(ctx context.Context) {
 			}
 			hasRepaired = repairer.repairPage(ctx, current) || hasRepaired
 		}
+		repairer.isBackfilling.Store(false)
 		if hasRepaired {
 			repairer.RequestSync() // For the writes that this node has missed meanwhile.
 		}

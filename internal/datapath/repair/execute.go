@@ -164,10 +164,7 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 	}
 	rebuilds.Wait()
 	putFragments := func(ctx context.Context, slots []clustermap.SlotSet) []clustermap.SlotSet {
-		return repairer.Replicator.PutFragments(ctx, view, ids, func(index int) clustermap.SlotSet { return slots[index] },
-			func(target peer.Target) ([]byte, uint32) {
-				return stripes[target.Index].Fragments[target.Slot], stripes[target.Index].Checksums[target.Slot]
-			})
+		return repairer.Replicator.PutFragments(ctx, view, ids, func(index int) clustermap.SlotSet { return slots[index] }, replicate.SelectFragments(ids, stripes))
 	}
 	var ownStored []clustermap.SlotSet
 	rebuilds.Go(func() { ownStored = putFragments(ctx, ownSlots) })

@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // moveFragments pushes fragments to the holders of their slots, and reports whether all are gone.
@@ -52,8 +53,10 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 	}
 	handoff.Local.PutTombstones(deletedIDs)
 	stored := handoff.Replicator.PutFragments(ctx, handoff.view, ids, func(index int) clustermap.SlotSet { return sent[index] },
-		func(target peer.Target) ([]byte, uint32) {
-			return payloads[target.Index], erasure.ComputeChecksum(payloads[target.Index])
+		func(target peer.Target) wire.Fragment {
+			id, payload := ids[target.Index], payloads[target.Index]
+			startShard, _ := handoff.Local.ReadStartShard(id, target.Slot) // Without it, the new holder copies it from its source.
+			return wire.Fragment{ID: id, Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload, StartShard: startShard}
 		})
 	var movedKeys []blobstore.Key
 	var writtenBytes int64

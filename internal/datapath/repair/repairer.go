@@ -8,6 +8,7 @@
 // Each summary round (schedule.go, sync.go) starts a scan (scan.go), which puts the inventory buckets
 // that differ into the backlog (backlog.go). The backfill (backfill.go) takes a page of the most urgent
 // buckets, lists and assesses its missing records (assess.go), and writes them (execute.go).
+// While it is idle, startshards.go adds the start shards that older fragments lack.
 //
 // Invariants: repair never restores a deleted video or a released replica, and deletes nothing on
 // the evidence of an inventory.
@@ -51,18 +52,19 @@ type Options struct {
 // Repairer runs the background loops of one node.
 type Repairer struct {
 	Options
-	limiter     *rate.Limiter
-	latestRound atomic.Pointer[summaryRound]
-	hasCaughtUp bool // This process has had every group ready. Only runSync uses it.
-	backlog     backlog
-	breakers    breakers
+	limiter       *rate.Limiter
+	latestRound   atomic.Pointer[summaryRound]
+	hasCaughtUp   bool // This process has had every group ready. Only runSync uses it.
+	backlog       backlog
+	isBackfilling atomic.Bool // runBackfill is working on the backlog.
+	breakers      breakers
 
 	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger wait.Trigger
 
 	mutex                 sync.Mutex
 	filledEnds, emptyEnds []placement.MoveEnd
 
-	repairedCount, repairedBytes, handedOffCount, scrubbedCount prometheus.Counter
+	repairedCount, repairedBytes, handedOffCount, scrubbedCount, startShardCount prometheus.Counter
 }
 
 // NewRepairer returns a Repairer.
@@ -74,10 +76,11 @@ func NewRepairer(options Options) *Repairer {
 	repairer := &Repairer{
 		Options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(options.BytesPerSecond/maxConcurrentBatches+1)),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
-		repairedCount:  newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
-		repairedBytes:  newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
-		handedOffCount: newCounter("coralreel_handed_off_records_total", "Records that this node dropped after handing them off."),
-		scrubbedCount:  newCounter("coralreel_scrubbed_records_total", "Records that the scrubber has read."),
+		repairedCount:   newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
+		repairedBytes:   newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
+		handedOffCount:  newCounter("coralreel_handed_off_records_total", "Records that this node dropped after handing them off."),
+		startShardCount: newCounter("coralreel_backfilled_start_shards_total", "Start shards that this node added to fragments that were stored without one."),
+		scrubbedCount:   newCounter("coralreel_scrubbed_records_total", "Records that the scrubber has read."),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_repair_queue_records", Help: "Replicas and fragments that this node lacks, including those that it cannot repair at present."},
 		func() float64 { return float64(repairer.backlog.countMissingRecords(repairer.newOwnCounter())) })
@@ -89,7 +92,9 @@ func NewRepairer(options Options) *Repairer {
 // Run repairs until ctx ends.
 func (repairer *Repairer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, runLoop := range []func(context.Context){repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub} {
+	for _, runLoop := range []func(context.Context){
+		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runStartShardBackfill,
+	} {
 		loops.Go(func() { runLoop(ctx) })
 	}
 	loops.Wait()

@@ -97,9 +97,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 			}
 			return tasks[index].Slots
 		},
-		func(target peer.Target) ([]byte, uint32) {
-			return stripes[target.Index].Fragments[target.Slot], stripes[target.Index].Checksums[target.Slot]
-		})
+		SelectFragments(ids, stripes))
 	batch.IsSufficient = isSufficient
 	for target, status := range batch.Scatter(ctx, view, GetBulkOptions()) {
 		if encoding := &encodings[target.Index]; status == wire.StatusOK {
@@ -141,24 +139,31 @@ func (replicator *Replicator) EncodeVideo(ctx context.Context, task EncodeTask) 
 	return stripe, nil
 }
 
+// SelectFragments returns the getFragment of PutFragments for one stripe per video.
+func SelectFragments(ids []videoid.ID, stripes []*erasure.Stripe) func(peer.Target) wire.Fragment {
+	return func(target peer.Target) wire.Fragment {
+		stripe, slot := stripes[target.Index], target.Slot
+		return wire.Fragment{ID: ids[target.Index], Index: slot, Checksum: stripe.Checksums[slot], Payload: stripe.Fragments[slot], StartShard: stripe.StartShards[slot]}
+	}
+}
+
 // PutFragments sends fragments to the holders of their slots, and returns the slots of each video
 // that acknowledged.
 func (replicator *Replicator) PutFragments(ctx context.Context, view peer.View, ids []videoid.ID,
-	getSlots func(index int) clustermap.SlotSet, getPayload func(peer.Target) (payload []byte, checksum uint32),
+	getSlots func(index int) clustermap.SlotSet, getFragment func(peer.Target) wire.Fragment,
 ) []clustermap.SlotSet {
-	return peer.CollectAcknowledgements(replicator.newFragmentBatch(ids, getSlots, getPayload).Scatter(ctx, view, GetBulkOptions()), len(ids))
+	return peer.CollectAcknowledgements(replicator.newFragmentBatch(ids, getSlots, getFragment).Scatter(ctx, view, GetBulkOptions()), len(ids))
 }
 
 func (replicator *Replicator) newFragmentBatch(ids []videoid.ID,
-	getSlots func(index int) clustermap.SlotSet, getPayload func(peer.Target) (payload []byte, checksum uint32),
+	getSlots func(index int) clustermap.SlotSet, getFragment func(peer.Target) wire.Fragment,
 ) peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status] {
 	return peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status]{
 		Method: wire.PutFragments, IDs: ids, GetSlots: getSlots, GetResults: peer.GetStatuses,
-		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.PutFragmentsRequest {
+		BuildRequest: func(_ clustermap.NodeIndex, _ []videoid.ID, targets []peer.Target) *wire.PutFragmentsRequest {
 			request := &wire.PutFragmentsRequest{Profile: uint32(replicator.Codec.GetProfile()), Fragments: make([]wire.Fragment, len(targets))}
 			for position, target := range targets {
-				payload, checksum := getPayload(target)
-				request.Fragments[position] = wire.Fragment{ID: ids[position], Index: target.Slot, Checksum: checksum, Payload: payload}
+				request.Fragments[position] = getFragment(target)
 			}
 			return request
 		},

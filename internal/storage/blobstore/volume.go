@@ -118,6 +118,9 @@ func (v *volume) readRange(id *videoid.ID, record location, offset, length int64
 		return nil, v.handleOpenError(err)
 	}
 	defer file.release()
+	if record.kind == KindFragment {
+		payload.readAhead(file.File, offset, length)
+	}
 	data, err := payload.readRange(file, offset, length)
 	return data, v.handleError(err)
 }

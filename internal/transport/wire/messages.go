@@ -95,7 +95,8 @@ type ReadChunksResponse struct {
 	HasResolver bool
 }
 
-// CellRange is the part of one fragment that encodes a range of chunks.
+// CellRange is the part of one fragment that encodes a range of chunks. For chunk 0 of a fragment of another
+// region, a holder answers with its start shard.
 type CellRange struct {
 	Range    ChunkRange
 	Fragment int
@@ -196,10 +197,11 @@ type RestoreRequest struct {
 
 // Fragment is the payload of one fragment.
 type Fragment struct {
-	ID       videoid.ID
-	Index    int
-	Checksum uint32
-	Payload  []byte `msg:",zerocopy,limit=536870912"`
+	ID         videoid.ID
+	Index      int
+	Checksum   uint32
+	Payload    []byte `msg:",zerocopy,limit=536870912"`
+	StartShard []byte `msg:",zerocopy,limit=536870912"` // Optional. Checksum does not cover it.
 }
 
 // PutFragmentsRequest stores fragments on the node that holds their slots.

@@ -3,10 +3,9 @@
 package wire
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization
@@ -1331,12 +1330,13 @@ func (z *Evidence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fragment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendInt(o, z.Index)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBytes(o, z.Payload)
+	o = msgp.AppendBytes(o, z.StartShard)
 	return
 }
 
@@ -1392,6 +1392,25 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartShard")
+			return
+		}
+		if zb0003 > 536870912 {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		z.StartShard = bts[:zb0003]
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1406,7 +1425,7 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fragment) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Payload)
+	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Payload) + msgp.BytesPrefixSize + len(z.StartShard)
 	return
 }
 

@@ -1,0 +1,89 @@
+package localstore
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// GroupSet is a set of placement groups. The zero value is empty, and is safe for concurrent use.
+type GroupSet struct {
+	mutex  sync.Mutex
+	groups map[uint32]struct{}
+}
+
+// AddGroup adds group to the set.
+func (set *GroupSet) AddGroup(group uint32) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.groups == nil {
+		set.groups = map[uint32]struct{}{}
+	}
+	set.groups[group] = struct{}{}
+}
+
+// TakeGroups empties the set, and returns its groups in ascending order.
+func (set *GroupSet) TakeGroups() []uint32 {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	defer clear(set.groups)
+	return slices.Sorted(maps.Keys(set.groups))
+}
+
+// ReadStartShard returns the start shard that is stored with one of this node's fragments.
+func (local *Store) ReadStartShard(id videoid.ID, fragment int) ([]byte, error) {
+	offset, length := local.Codec.GetTrailerRange(id)
+	trailer, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), offset, length)
+	if err != nil && !errors.Is(err, blobstore.ErrInvalid) { // ErrInvalid is a record without a trailer.
+		return nil, translateError(err)
+	}
+	if startShard, isValid := erasure.ParseTrailer(trailer); isValid {
+		return startShard, nil
+	}
+	return nil, wire.ErrMissing
+}
+
+// IsStartShardMissing reports, from the index alone, whether this node has the fragment without its start shard.
+func (local *Store) IsStartShardMissing(id videoid.ID, fragment int) bool {
+	if _, exists := local.Codec.FindStartShard(id, fragment); !exists {
+		return false
+	}
+	offset, length := local.Codec.GetTrailerRange(id)
+	_, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), offset+length, 0)
+	return errors.Is(err, blobstore.ErrInvalid)
+}
+
+// DetectMissingStartShard adds the video's group to StartShardBacklog if IsStartShardMissing holds.
+func (local *Store) DetectMissingStartShard(id videoid.ID, fragment int) {
+	if local.IsStartShardMissing(id, fragment) {
+		local.StartShardBacklog.AddGroup(id.GetGroup())
+	}
+}
+
+// ReplaceStartShards rewrites this node's fragment of each video with startShards[i] as its start shard,
+// or with none if that is nil. The store drops an old record only after its replacement is fsynced.
+func (local *Store) ReplaceStartShards(ids []videoid.ID, fragment int, startShards [][]byte) []error {
+	fragments, errs := make([]wire.Fragment, len(ids)), make([]error, len(ids))
+	for index, id := range ids {
+		fragments[index] = wire.Fragment{ID: id, Index: fragment, StartShard: startShards[index]}
+		fragments[index].Payload, errs[index] = local.ReadFragment(id, fragment)
+	}
+	local.putFragments(fragments, errs)
+	return errs
+}
+
+// findStartShardHolder returns the fragment of this node's region whose start shard answers a read of part.
+func (local *Store) findStartShardHolder(part wire.CellRange) (fragment int, exists bool) {
+	if part.Range.First != 0 || part.Range.Count != 1 {
+		return 0, false
+	}
+	view := local.Network.GetView()
+	fragment, exists = local.Codec.FindStartShardHolder(part.Range.ID, part.Fragment)
+	return fragment, exists && fragment/view.Width == view.Region
+}
