@@ -38,6 +38,7 @@ func (s *Simulator) serveConnection(client *net.TCPConn, route Route) {
 	}
 	connection, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", route.TargetAddress)
 	if err != nil {
+		forward.link.waitUntilHealed(ctx, clientEnded) // The link may have been cut during the dial.
 		resetConnection(client)
 		return
 	}
