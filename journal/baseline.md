@@ -12,6 +12,6 @@ Measured on 4 cores of an otherwise idle 32-core guest, three runs each:
 | Cold reads | 2,500 | 1,572, 1,567, 1,553 µs | 258, 221, 655 ms |
 | Small uploads | 1,400 | 2,805, 2,802, 2,749 µs per upload | 487, 266, 496 ms |
 
-The mix used the commands of [performance](../docs/performance.md), with the newer commit's load generator. It held the limits
+The mix used the commands of [the release's runs](runs-performance.md), with the newer commit's load generator. It held the limits
 in two of three runs at 10,000, and in none at 14,000: about 2,500 reads a second per core. In an earlier set of three with a
 half-life of 15 s, the highest rates that held were none, 10,000 and 14,000.

@@ -1,7 +1,7 @@
 # Control plane
 
 The controllers hold one value, the cluster map. The hard parts are what happens when they lose it, and telling a dead node from a blind leader.
-Figures are from a 32-core guest that other work shared; `docs/membership.md` has the table and the commands.
+Figures are from a 32-core guest that other work shared; [runs-operations](runs-operations.md#controllers) has the table and the commands.
 Options marked "not built" were rejected by reasoning or by reading the library's source, and have no numbers.
 
 ## Embedding etcd

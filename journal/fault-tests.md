@@ -8,6 +8,8 @@ All figures are from local clusters of 30 nodes, regions 80 ms apart, pinned to 
 AMD EPYC guest. Other work shared those cores and the disk, at load averages of 70 to 410. Byte counts
 hardly depend on that; latencies and rates do, and are pessimistic.
 
+The runs below were made before release 0.1.0, on its read and upload paths.
+
 ## The checker's design
 
 | Question | Choice | Why |
@@ -178,7 +180,7 @@ Those runs precede the rotating relay. These last 8 s, with no warm-up, and star
 | Cut | **778, 942** | 0.405, 0.403 | **348, 348** | 0.387, 0.400 |
 
 After a cut, an owner hedged to the next relay of the same silent region, one after another. A hedge now goes to the region that
-was asked least (`573ce72`, `TestColdReadLeavesIsolatedRegionAfterOneRelay`). The reads that are sent before the cut is noticed still
+was asked least (`573ce72`, `TestColdReadLeavesIsolatedRegionPromptly`). The reads that are sent before the cut is noticed still
 pay one timeout, so a window that starts at a cut misses 1.25 times the healthy p99. Asking both regions every time would avoid that, and double the bytes.
 
 ## Refilling a wiped node

@@ -1,5 +1,8 @@
 # The cost of a small read
 
+This is the read path of release 0.1.0. [one-data-path](one-data-path.md) replaced its relay, ticks and turns, and removed its huge pages
+and most of the changes that were within the noise.
+
 ## Problem
 
 The main figure is verified reads per second per core on the standard mix. A hot read is one system call each way. A

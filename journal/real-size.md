@@ -131,7 +131,7 @@ spread over hundreds of package initializers, none above 2 ms. The Go client was
 
 **Problem.** On 30 machines, a cold video's first 256 KiB took 470 ms at p50 and 0.9 to 1.4 s at p99, against 92 and 118 ms in
 section 3. The network simulator is a proxy, so its senders are acknowledged at once. `bench/delayline` delays IP packets
-instead, and reproduced it on one machine: 422 and 958 ms. [Scaling](../docs/scaling.md#real-size-videos) has the commands.
+instead, and reproduced it on one machine: 422 and 958 ms. [runs-scale](runs-scale.md#real-size-videos) has the commands.
 Unless noted, the figures below are from idle 8-core AMD EPYC guests.
 
 **Roofline.** A new or idle connection sends 14 KB in its first round trip, and twice as much in each next one. A plain socket took 2 round
@@ -201,7 +201,7 @@ So huge pages cost real-size reads their margin, at least while a new process fi
 
 Four other runs, of about 60 on this machine, failed 7 to 94% of their reads, with and without BBR. Where `ss -ti` was recorded, the median round trip had grown from 80 ms to several hundred,
 so the delay line was starved of CPU. None of eight runs failed with a higher priority for it, and none on the idle guests. But it shows that **on a saturated
-link read-ahead times out instead of slowing down**, and hedges and the generator's retries then keep the link saturated. That is not fixed.
+link read-ahead times out instead of slowing down**, and hedges and the generator's retries then keep the link saturated. Release 0.1.0 still did that; [flow-control](flow-control.md) has the fix.
 
 ## 7. Viral videos
 

@@ -2,7 +2,7 @@
 
 The design had run on 30 local nodes. It then ran on virtual machines: 30 nodes on 30 machines, 600 on 30, and 2,400
 on 219 (sections 1 to 9), as 900 local nodes (10 to 12), and on virtual machines again (13 and 14).
-[docs/scaling.md](../docs/scaling.md) has the method and the results. Every figure here is one run, on hosts
+[runs-scale](runs-scale.md) has the method and the results. Every figure here is one run, on hosts
 that other work shared, so only large differences mean anything.
 
 ## 1. The machines

@@ -1,5 +1,8 @@
 # Small writes
 
+Release 0.1.0 had the zeros ahead of the log and the batches below. Both have since been removed: see [one-data-path](one-data-path.md) and
+[upload-quorum](upload-quorum.md).
+
 ## Problem
 
 A small upload cost 415 to 868 µs of CPU per stored copy, against 161 for SeaweedFS, and its p99 was 109 to 127 ms against a

@@ -50,6 +50,8 @@ cost 112 µs (102–115), one with `File.ReadAt` from the page cache 158 (146–
 `preadv2(RWF_NOWAIT)` 111 (109–113).
 
 ### Delayed frames
+They were part of release 0.1.0, and have since been [removed](one-data-path.md).
+
 `Request.Delay` holds frames until a tick of the wall clock, so that processes wake together.
 
 | Operations a second per process | No delay | 2 ms | 10 ms |
@@ -84,7 +86,7 @@ Latency of a small call beside four concurrent 4 MiB responses, between two proc
 Periodic heartbeats fast enough for a 30 ms verdict would cost more than the reads. A connection pings only when
 a call has met silence for the round trip plus 20 ms, and only an unanswered ping raises the peer's state. The
 reading goroutine answers pings, so a slow handler is not a silent peer. Timeouts, pings and probes share one timer
-with a resolution of 4 ms.
+with a resolution of 4 ms at the time of these runs, and of 8 ms since.
 
 Two rules keep a paused or starved process from blaming its peers: the lateness of its own timer is subtracted from
 the silence, and a socket with unread bytes is never silent. A dial for a call has no timer, for the same reason.
