@@ -93,7 +93,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
 		Purge:    func(id videoid.ID) { node.Cache.Remove(id); node.resolver.DropRebuilt(id) },
-		PurgeAll: func() { node.Cache.Clear(); node.resolver.DropAllRebuilt(); node.repairer.RequestSync() },
+		PurgeAll: func() { node.PurgeCache(); node.resolver.DropAllRebuilt(); node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{

@@ -148,6 +148,16 @@ func (table *Table) Expire(usedAt time.Time) {
 	}
 }
 
+// Clear removes every flight. A running one still answers the holders of its references, but is not retained.
+func (table *Table) Clear() {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for table.retained.Len() > 0 {
+		table.removeLocked(table.getOldestLocked())
+	}
+	clear(table.flights)
+}
+
 // RemoveVideo drops the retained flights of a video.
 func (table *Table) RemoveVideo(id videoid.ID) {
 	table.mutex.Lock()
@@ -178,7 +188,7 @@ func (table *Table) finishFlight(finished *Flight) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	finished.isFinished = true
-	if finished.err != nil || finished.referenceCount == 0 || table.retentionBudgetBytes == 0 {
+	if finished.err != nil || !slices.Contains(table.flights[finished.Range.ID], finished) || table.retentionBudgetBytes == 0 {
 		table.removeLocked(finished)
 		return
 	}

@@ -106,3 +106,18 @@ func TestLastReferenceCancelsTheFetchAndReleasesItsMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestFlightThatSpansClearIsNeitherJoinedNorRetained(t *testing.T) {
+	table, chunkRange, finish := newTestTable(1<<30), wire.ChunkRange{ID: issueID(1, 1), Count: 1}, make(chan struct{})
+	running := table.Start(chunkRange, func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
+		<-finish
+		return fetchIndexes(ctx, chunkRange)
+	}, nil)
+	defer running.Leave()
+	table.Clear()
+	isJoinable := table.Find(chunkRange.ID, 0) != nil
+	close(finish)
+	if span, err := running.Wait(t.Context()); err != nil || len(span.Chunks) != 1 || isJoinable || table.retainedBytes != 0 {
+		t.Errorf("err=%v chunkCount=%d isJoinable=%t retainedBytes=%d", err, len(span.Chunks), isJoinable, table.retainedBytes)
+	}
+}

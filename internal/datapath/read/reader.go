@@ -12,6 +12,7 @@ package read
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -53,6 +54,8 @@ type Reader struct {
 	hedges    health.HedgeBudget
 	readAhead *semaphore.Weighted
 	demand    *semaphore.Weighted
+	// purgeCount counts the calls of PurgeCache.
+	purgeCount atomic.Uint64
 }
 
 // NewReader returns a Reader.
@@ -136,14 +139,22 @@ func (reader *Reader) ServeChild(ctx context.Context, chunkRange wire.ChunkRange
 	return localstore.Span{}, wire.ErrMissing
 }
 
+// PurgeCache empties the cache, and keeps the results of the fetches in progress out of it.
+func (reader *Reader) PurgeCache() {
+	reader.purgeCount.Add(1)
+	reader.flights.Clear()
+	reader.Cache.Clear()
+}
+
 // startFlight starts or joins the fetch of the first chunk of chunkRange, whose result is cached.
 func (reader *Reader) startFlight(chunkRange wire.ChunkRange, priority wire.Priority, release func()) *chunkfetch.Flight {
 	return reader.flights.Start(chunkRange, func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
+		purgeCount := reader.purgeCount.Load()
 		span, err := reader.fetchRange(ctx, chunkRange, priority)
 		if err == nil {
 			chunkfetch.AddToCache(reader.Cache, chunkRange, span)
 			// A deletion that purged the cache during the fetch is visible by now.
-			if reader.CheckServable(chunkRange.ID) != nil {
+			if reader.CheckServable(chunkRange.ID) != nil || reader.purgeCount.Load() != purgeCount {
 				reader.Cache.Remove(chunkRange.ID)
 			}
 		}

@@ -112,8 +112,8 @@ func (resolver *Resolver) Run(ctx context.Context) {
 // DropRebuilt frees the retained chunks of a video.
 func (resolver *Resolver) DropRebuilt(id videoid.ID) { resolver.flights.RemoveVideo(id) }
 
-// DropAllRebuilt frees every retained chunk.
-func (resolver *Resolver) DropAllRebuilt() { resolver.flights.Expire(time.Now()) }
+// DropAllRebuilt frees every retained chunk, and retains none of the rebuilds in progress.
+func (resolver *Resolver) DropAllRebuilt() { resolver.flights.Clear() }
 
 func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest) (*wire.ReadChunksResponse, error) {
 	chunkRange := request.Range

@@ -123,6 +123,20 @@ func TestCacheIsPurgedAfterSuspend(t *testing.T) {
 	})
 }
 
+// The response was read before the purge, so it may be of a video whose deletion the gateway has missed.
+func TestFetchThatSpansPurgeIsNotCached(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		running := cluster.getProcess(gateway)
+		running.dataPath.Cache.Clear()
+		cluster.delaySteps(3*time.Second, func(current step) bool { return isResponse(current, wire.ReadChunks, gateway) })
+		running.suspendedTime.Add(int64(time.Hour))
+		cluster.requireSuccess(cluster.readVideo(gateway, subject))
+		if cluster.isCached(gateway, subject) {
+			cluster.fail(subject, "gateway=%s cached a fetch that started before its purge", gateway.name)
+		}
+	})
+}
+
 // The gateway restarts after the flood, and its owner has yet to learn of the deletion. The owner's own
 // announcement would later stop at the nodes that have logged it.
 func TestRestartedGatewayGetsRecentDeletions(t *testing.T) {
@@ -154,7 +168,7 @@ func TestRestartedCandidatesLearnOfNewerMapFromTheirCell(t *testing.T) {
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(0), subject))
 		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(0), cluster.getHolders(5, 8))...)
 		cluster.failSteps(func(current step) bool {
-			return current.method == methodFetchMap || isRequest(current, wire.PullDeletions)
+			return current.method == methodFetchMap || isRequest(current, wire.PullDeletions) || isRequest(current, wire.Announce)
 		})
 		cluster.startNodes(outdated...)
 		time.Sleep(10 * time.Second)

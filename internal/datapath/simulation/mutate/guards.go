@@ -141,6 +141,11 @@ func listGuards() []guard {
 			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
 		},
 		{
+			"a fetch that started before a purge is not cached", "internal/datapath/read/reader.go",
+			"reader.purgeCount.Load() != purgeCount", "reader.purgeCount.Load() < purgeCount",
+			"TestFetchThatSpansPurgeIsNotCached",
+		},
+		{
 			"a restarted node's cache gets the recent deletions", "internal/datapath/deletion/feed.go",
 			"target.needsReplay = true", "target.needsReplay = false",
 			"TestRestartedGatewayGetsRecentDeletions",
