@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -16,18 +17,20 @@ var errLeaseExpired = fmt.Errorf("the acknowledgements are older than leaseDurat
 // stripe. Any failed check keeps the replica. wire.ErrMissing means that there was none to drop.
 func (local *Store) Release(lease uint64, evidence []wire.Evidence, epoch clustermap.Epoch) []error {
 	errs := make([]error, len(evidence))
-	var keys []blobstore.Key
-	var ids []videoid.ID
-	dropErr := local.Network.WithView(func(view peer.View) error {
+	entries := make([]blobstore.Entry, len(evidence))
+	for index, item := range evidence {
+		entries[index], errs[index] = local.getReplicaEntry(item.ID)
+	}
+	ids, dropErr := local.dropRecords("release", func(view peer.View) (keys []blobstore.Key, err error) {
 		for index, item := range evidence {
-			if errs[index] = local.checkRelease(view, item, epoch); errs[index] == nil {
-				keys, ids = append(keys, GetReplicaKey(item.ID)), append(ids, item.ID)
+			if errs[index] = cmp.Or(errs[index], checkRelease(view, entries[index], item, epoch)); errs[index] == nil {
+				keys = append(keys, GetReplicaKey(item.ID))
 			}
 		}
 		if !local.leases.isValid(lease) {
-			return errLeaseExpired
+			return nil, errLeaseExpired
 		}
-		return local.dropRecords("release", keys, ids)
+		return keys, nil
 	})
 	for index := range errs {
 		if errs[index] == nil {
@@ -40,12 +43,9 @@ func (local *Store) Release(lease uint64, evidence []wire.Evidence, epoch cluste
 	return errs
 }
 
-func (local *Store) checkRelease(view peer.View, evidence wire.Evidence, epoch clustermap.Epoch) error {
+func checkRelease(view peer.View, entry blobstore.Entry, evidence wire.Evidence, epoch clustermap.Epoch) error {
 	group := evidence.ID.GetGroup()
-	entry, err := local.GetEntry(evidence.ID)
 	switch {
-	case err != nil:
-		return err
 	case !entry.HasReplica:
 		return wire.ErrMissing
 	case !entry.IsCommitted:
@@ -63,33 +63,39 @@ func (local *Store) checkRelease(view peer.View, evidence wire.Evidence, epoch c
 // node meanwhile, its other holder may be dropping the same records on this node's acknowledgement.
 // The acknowledgements must be newer than handoffLease, because their senders may lose their disks.
 func (local *Store) DropHandedOff(handoffLease uint64, group uint32, keys []blobstore.Key, epoch clustermap.Epoch) error {
-	return local.Network.WithView(func(view peer.View) error {
+	_, err := local.dropRecords("handoff", func(view peer.View) ([]blobstore.Key, error) {
 		if !view.IsUnchangedSince(group, epoch) {
-			return wire.ErrStale
+			return nil, wire.ErrStale
 		}
 		if !local.leases.isValid(handoffLease) {
-			return errLeaseExpired
+			return nil, errLeaseExpired
 		}
-		ids := make([]videoid.ID, len(keys))
-		for index, key := range keys {
-			ids[index] = key.ID
-		}
-		return local.dropRecords("handoff", keys, ids)
+		return keys, nil
 	})
+	return err
 }
 
-func (local *Store) dropRecords(reason string, keys []blobstore.Key, ids []videoid.ID) error {
-	if len(keys) == 0 {
-		return nil
+// dropRecords drops the keys that guard returns, and returns their videos. guard holds the map lock, so it must do no I/O.
+func (local *Store) dropRecords(reason string, guard func(peer.View) ([]blobstore.Key, error)) (ids []videoid.ID, err error) {
+	var keys []blobstore.Key
+	var endDrop func()
+	err = local.Network.WithView(func(view peer.View) (err error) {
+		keys, err = guard(view)
+		endDrop = local.drops.beginDrop(view, keys)
+		return err
+	})
+	defer endDrop()
+	if err != nil || len(keys) == 0 {
+		return nil, err
 	}
-	err := translateError(local.Blobs.Drop(keys))
+	err = translateError(local.Blobs.Drop(keys))
 	for _, key := range keys {
-		if key.Kind != blobstore.KindFragment {
+		if ids = append(ids, key.ID); key.Kind != blobstore.KindFragment {
 			local.replicas.refreshVideo(key.ID)
 		}
 	}
 	if err == nil {
 		local.logDeletion(reason, ids)
 	}
-	return err
+	return ids, err
 }

@@ -44,6 +44,7 @@ type storedGroups struct {
 // GroupTable holds the persistent SlotState of each slot, and which groups this process may serve.
 type GroupTable struct {
 	store blobstore.Store
+	drops *dropFence
 	ready atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
 
 	mutex      sync.Mutex
@@ -82,8 +83,8 @@ func saveGroups(store blobstore.Store, stored storedGroups) error {
 	return nil
 }
 
-func openGroupTable(store blobstore.Store, view peer.View) (*GroupTable, error) {
-	table := &GroupTable{store: store, stored: storedGroups{Version: groupStateVersion}}
+func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*GroupTable, error) {
+	table := &GroupTable{store: store, drops: drops, stored: storedGroups{Version: groupStateVersion}}
 	table.ready.Store(&map[uint32]struct{}{})
 	value, err := store.GetValue(groupStateName)
 	if err == nil && value != nil {
@@ -204,17 +205,18 @@ func (table *GroupTable) GetState(group uint32) SlotState {
 
 // Observation marks the start of work whose conclusion is valid only if nothing was lost meanwhile.
 type Observation struct {
-	table      *GroupTable
-	view       peer.View
-	generation uint64
-	strayCount uint64
+	table        *GroupTable
+	view         peer.View
+	generation   uint64
+	strayCount   uint64
+	fencedGroups []uint32
 }
 
 // Observe starts an Observation under view.
 func (table *GroupTable) Observe(view peer.View) Observation {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	return Observation{table: table, view: view, generation: table.generation, strayCount: table.strayCount}
+	return Observation{table: table, view: view, generation: table.generation, strayCount: table.strayCount, fencedGroups: table.drops.listGroups(view)}
 }
 
 // MarkReady records that this node has pulled the groups' tombstones from a quorum of candidates.
@@ -238,6 +240,9 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
 	for _, group := range groups {
+		if slices.Contains(observation.fencedGroups, group) {
+			continue
+		}
 		if state, isHolder := slots[group]; isHolder {
 			if observation.view.GetNode(group, state.Slot) != observation.view.Self || observation.view.Epoch < state.MoveVersion {
 				continue

@@ -105,18 +105,25 @@ func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
 func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, request *wire.SummarizeRequest) (*wire.SummarizeResponse, error) {
 	summaries := make([]wire.Summary, len(request.Groups))
 	for index, group := range request.Groups {
+		isFenced := local.checkDropFence(group) != nil
 		summaries[index] = local.Summarize(group, time.UnixMilli(request.UnixMillis))
-		summaries[index].IsStale = !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
+		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{Summaries: summaries}, nil
 }
 
 func (local *Store) handleDigestBuckets(_ context.Context, origin peer.Origin, request *wire.DigestBucketsRequest) (*wire.DigestList, error) {
+	if err := local.checkDropFence(request.Group); err != nil {
+		return nil, err
+	}
 	digests := local.DigestBuckets(request.Group, request.Inventory)
 	return &wire.DigestList{Digests: digests}, local.checkGroupVersion(request.Group, origin.Epoch)
 }
 
 func (local *Store) handleListRecords(_ context.Context, origin peer.Origin, request *wire.ListRecordsRequest) (*wire.RecordList, error) {
+	if err := local.checkDropFence(request.Group); err != nil {
+		return nil, err
+	}
 	response := &wire.RecordList{}
 	if request.Inventory == wire.InventoryHot {
 		local.visitHotVideos(request.Group, func(id videoid.ID) {
@@ -145,6 +152,9 @@ func (local *Store) handleListRecords(_ context.Context, origin peer.Origin, req
 }
 
 func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, request *wire.ListVideosRequest) (*wire.ListVideosResponse, error) {
+	if err := local.checkDropFence(request.Group); err != nil {
+		return nil, err
+	}
 	state, isReady := local.Groups.GetState(request.Group), local.Groups.IsReady(request.Group)
 	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
 	if err != nil {

@@ -32,10 +32,10 @@ func (span Span) Verify(chunkRange wire.ChunkRange) error {
 	return nil
 }
 
-// GetServingEntry is GetEntry for a read: it fails until the group's tombstones are synchronized.
+// GetServingEntry is getReplicaEntry for a read: it fails until the group's tombstones are synchronized.
 func (local *Store) GetServingEntry(id videoid.ID) (blobstore.Entry, error) {
 	isReady := local.Groups.IsReady(id.GetGroup())
-	entry, err := local.GetEntry(id)
+	entry, err := local.getReplicaEntry(id)
 	if err == nil && !isReady {
 		return blobstore.Entry{}, wire.ErrNotReady
 	}

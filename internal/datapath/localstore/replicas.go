@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,17 +23,24 @@ type Replica struct {
 // replicaTable mirrors the store's replicas in memory, for the scans of tiering and repair.
 // Replicas are about one record in 500. No deletion relies on the table: each asks the store.
 type replicaTable struct {
-	store     blobstore.Store
+	store blobstore.Store
+	// refreshMutexes order the lookups and updates of one video. Readers take only mutex, which is never held across a lookup.
+	refreshMutexes [videoid.BucketCount]sync.Mutex
+
 	mutex     sync.RWMutex
 	positions idmap.Map[int] // of each replica within its group
 	groups    map[uint32][]Replica
 }
 
 func (table *replicaTable) reload() error {
+	for index := range table.refreshMutexes {
+		table.refreshMutexes[index].Lock()
+		defer table.refreshMutexes[index].Unlock()
+	}
+	entries, err := table.store.ListReplicas()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.positions, table.groups = idmap.Map[int]{}, map[uint32][]Replica{}
-	entries, err := table.store.ListReplicas()
 	if err != nil {
 		return fmt.Errorf("list replicas: %w", err)
 	}
@@ -42,13 +50,16 @@ func (table *replicaTable) reload() error {
 	return nil
 }
 
-// refreshVideo copies the store's state of one video. Holding the mutex across the lookup orders
-// concurrent refreshes.
+// refreshVideo copies the store's state of one video.
 func (table *replicaTable) refreshVideo(id videoid.ID) {
+	table.refreshMutexes[id.GetBucket()].Lock()
+	defer table.refreshMutexes[id.GetBucket()].Unlock()
+	entry, err := table.store.GetReplicaEntry(id)
+	if errors.Is(err, blobstore.ErrStalled) { // After any other error, the replica counts as missing.
+		return
+	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	entry, _ := table.store.GetEntry(id) // A replica that cannot be looked up counts as missing.
-	entry.ID = id
 	table.applyEntry(entry)
 }
 

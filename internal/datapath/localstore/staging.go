@@ -56,6 +56,10 @@ func (replica *StagedReplica) Seal(id videoid.ID) error {
 		replica.Cancel()
 		return fmt.Errorf("seal replica: video=%s stagedChunkCount=%d: %w", id.GetLabel(), len(replica.chunkDigests), videoid.ErrDigestMismatch)
 	}
+	if err := replica.local.checkDropFence(id.GetGroup()); err != nil {
+		replica.Cancel()
+		return err
+	}
 	defer replica.local.replicas.refreshVideo(id)
 	return translateError(replica.staged.Commit(id, manifest))
 }

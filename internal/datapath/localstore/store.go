@@ -48,13 +48,15 @@ type Store struct {
 	replicas *replicaTable
 	uploads  *uploadTable
 	leases   *leaseTable
+	drops    *dropFence
 }
 
 // Open loads the holder's state from the store, and registers its handlers.
 func Open(options Options) (*Store, error) {
 	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable(options.Clock)}
+	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
 	var err error
-	if local.Groups, err = openGroupTable(options.Blobs, options.Network.GetView()); err != nil {
+	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network.GetView()); err != nil {
 		return nil, err
 	}
 	if local.Sequences, err = openSequenceTable(options.Blobs); err != nil {
@@ -110,7 +112,18 @@ func (local *Store) checkGroupVersion(group uint32, epoch clustermap.Epoch) erro
 
 // GetEntry returns what this node has on disk for a video, or videoid.ErrDeleted.
 func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
-	entry, err := local.Blobs.GetEntry(id)
+	if err := local.checkDropFence(id.GetGroup()); err != nil {
+		return blobstore.Entry{ID: id}, err
+	}
+	return translateEntry(local.Blobs.GetEntry(id))
+}
+
+// getReplicaEntry is GetEntry without Entry.Fragments, and without I/O. Its result is no evidence for another node's drop.
+func (local *Store) getReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
+	return translateEntry(local.Blobs.GetReplicaEntry(id))
+}
+
+func translateEntry(entry blobstore.Entry, err error) (blobstore.Entry, error) {
 	if err == nil && entry.IsDeleted {
 		return entry, videoid.ErrDeleted
 	}
@@ -145,6 +158,9 @@ func (local *Store) excludeUnverifiedFragments(ids []videoid.ID, holdings []wire
 	for position, err := range local.Blobs.VerifyAll(keys) {
 		if holding := &holdings[indexes[position]]; err != nil {
 			holding.Fragments = holding.Fragments.Without(int(keys[position].Fragment))
+			if errors.Is(err, blobstore.ErrStalled) { // The fragment is unknown, not missing.
+				holding.Status = wire.StatusDiskStalled
+			}
 		}
 	}
 }
@@ -168,6 +184,8 @@ func translateError(err error) error {
 		return wire.ErrMissing
 	case errors.Is(err, blobstore.ErrFull):
 		return fmt.Errorf("%w: %w", wire.ErrDiskFull, err)
+	case errors.Is(err, blobstore.ErrStalled):
+		return fmt.Errorf("%w: %w", wire.ErrDiskStalled, err)
 	case errors.Is(err, blobstore.ErrUnavailable):
 		return fmt.Errorf("%w: %w", wire.ErrDiskFailed, err)
 	}

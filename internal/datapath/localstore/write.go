@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -15,6 +16,9 @@ import (
 // PutReplica verifies and stores a video of one chunk.
 func (local *Store) PutReplica(id videoid.ID, video []byte) error {
 	if err := (Span{Chunks: [][]byte{video}}).Verify(wire.ChunkRange{ID: id, Count: 1}); err != nil {
+		return err
+	}
+	if err := local.checkDropFence(id.GetGroup()); err != nil {
 		return err
 	}
 	defer local.replicas.refreshVideo(id)
@@ -44,8 +48,8 @@ func (local *Store) DetectStrayRecords(entry blobstore.Entry) {
 func (local *Store) PutTombstones(ids []videoid.ID) []error {
 	wasLive := make([]bool, len(ids))
 	for index, id := range ids {
-		entry, _ := local.Blobs.GetEntry(id)
-		wasLive[index] = HasLiveRecord(entry)
+		entry, err := local.Blobs.GetEntry(id)
+		wasLive[index] = err != nil || HasLiveRecord(entry)
 	}
 	errs := local.putFlags(ids, blobstore.KindTombstone)
 	// Announcing a tombstone that no disk has would hide the video only until the next restarts.
@@ -72,13 +76,13 @@ func (local *Store) putFlags(ids []videoid.ID, kind blobstore.Kind) []error {
 	if len(ids) == 0 {
 		return nil
 	}
-	records := make([]blobstore.Record, len(ids))
+	records, fenceErrs := make([]blobstore.Record, len(ids)), make([]error, len(ids))
 	for index, id := range ids {
-		records[index].Key = blobstore.Key{ID: id, Kind: kind}
+		records[index].Key, fenceErrs[index] = blobstore.Key{ID: id, Kind: kind}, local.checkDropFence(id.GetGroup())
 	}
 	errs := local.Blobs.Put(records)
 	for index, id := range ids {
-		errs[index] = translateError(errs[index])
+		errs[index] = cmp.Or(translateError(errs[index]), fenceErrs[index])
 		if local.HasReplica(id) {
 			local.replicas.refreshVideo(id)
 		}
@@ -141,5 +145,5 @@ func (local *Store) checkFragment(fragment wire.Fragment, epoch clustermap.Epoch
 	if int64(len(fragment.Payload)) != local.Codec.GetFragmentBytes(fragment.ID) || erasure.ComputeChecksum(fragment.Payload) != fragment.Checksum {
 		return videoid.ErrDigestMismatch
 	}
-	return local.CheckVersion(fragment.ID, epoch)
+	return cmp.Or(local.CheckVersion(fragment.ID, epoch), local.checkDropFence(fragment.ID.GetGroup()))
 }

@@ -30,7 +30,7 @@ func chooseTargets(clusterMap *clustermap.Map, group uint32, usable clustermap.S
 
 // isPermanent reports whether another attempt on the same node would end with the same status.
 func isPermanent(status wire.Status) bool {
-	return status == wire.StatusDiskFull || status == wire.StatusDiskFailed || status == wire.StatusDeleted
+	return status == wire.StatusDiskFull || status == wire.StatusDiskFailed || status == wire.StatusDiskStalled || status == wire.StatusDeleted
 }
 
 // replicaProgress tracks the attempts to store one complete video, under one version of its group.

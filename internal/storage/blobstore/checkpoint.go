@@ -13,7 +13,7 @@ import (
 
 // Keys of the database. Numbers in keys are big-endian, and those in values little-endian.
 //
-//	'c'                 summary, field by field
+//	'c'                 summary, field by field, then the IDs of index.suspects
 //	'd' group(4) kind   per non-empty bucket: bucket(1) count(4) sum(8)
 //	'r' ID              blob number(4) of the video's replica
 //	's' segment(4)      segmentUsage, field by field
@@ -67,9 +67,13 @@ type checkpoint struct {
 func (x *index) captureCheckpoint() *checkpoint {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	encodedSummary := encodeStruct(x.summary)
+	for id := range x.suspects {
+		encodedSummary = append(encodedSummary, id[:]...)
+	}
 	captured := &checkpoint{
 		version: x.version, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
-		metadata: map[string][]byte{string(rune(prefixSummary)): encodeStruct(x.summary)}, changes: map[uint32][]change{},
+		metadata: map[string][]byte{string(rune(prefixSummary)): encodedSummary}, changes: map[uint32][]change{},
 	}
 	x.version++
 	for number, group := range x.groups {
@@ -118,7 +122,7 @@ func (c *checkpoint) listLatestChanges() (latest []*change) {
 	})
 	hadReplica := false
 	for index, current := range sorted {
-		hadReplica = hadReplica || current.hadReplica
+		hadReplica = hadReplica || current.previous.hasKind(KindReplica)
 		if index+1 == len(sorted) || sorted[index+1].id != current.id {
 			c.updateReplicaKey(current.change, hadReplica)
 			latest, hadReplica = append(latest, current.change), false
@@ -199,7 +203,11 @@ func (x *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
 	var err error
 	switch {
 	case prefix == prefixSummary:
-		_, err = binary.Decode(value, binary.LittleEndian, &x.summary)
+		var summaryBytes int
+		summaryBytes, err = binary.Decode(value, binary.LittleEndian, &x.summary)
+		for ids := value[summaryBytes:]; len(ids) >= videoid.EncodedBytes; ids = ids[videoid.EncodedBytes:] {
+			x.suspects[videoid.ID(ids)] = struct{}{}
+		}
 	case prefix == prefixDigests && len(key) == 5 && key[4] < KindCount && len(value)%encodedDigestBytes == 0:
 		digests := new([BucketCount]Digest)
 		for encoded := range slices.Chunk(value, encodedDigestBytes) {

@@ -22,9 +22,9 @@ const (
 	manifestPrefix     = "MANIFEST-"
 	ingestFileName     = "checkpoint.tmp"
 	indexProbeName     = "index-probe" + temporarySuffix
-	// blockCacheBytes holds the index blocks of 34 million entries, which leaves just under one disk
-	// read per lookup. It is shared by all volumes and allocated on demand.
-	blockCacheBytes        = 128 << 20
+	// blockCacheBytes serves mutations, listings and the scrubber; reads use the locator tables.
+	// It is shared by all volumes and allocated on demand.
+	blockCacheBytes        = 64 << 20
 	maxOpenTableCount      = 512
 	minCheckpointFreeBytes = 64 << 10
 )

@@ -34,8 +34,6 @@ type DiskStore struct {
 
 	// mutationGate is shared by mutations, and exclusive while the set of volumes changes.
 	mutationGate sync.RWMutex
-	// checkpointGate is shared by mutations that span volumes, and exclusive while an index is copied.
-	checkpointGate sync.RWMutex
 
 	lifecycleMutex  sync.Mutex // orders failureHandlers.Go with Open's end and Close's start
 	isServing       bool
@@ -62,7 +60,7 @@ func Open(options Options) (*DiskStore, error) {
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		blockCache: pebble.NewCache(blockCacheBytes),
 	}
-	s.metrics = newMetrics(s.GetUsage)
+	s.metrics = newMetrics(s.GetUsage, s.ListDisks)
 	err = s.openVolumes()
 	if err == nil && options.Registerer != nil {
 		err = options.Registerer.Register(s.metrics)
@@ -211,7 +209,7 @@ func (s *DiskStore) Close() error {
 	var err error
 	for _, v := range s.volumes.Load().listHealthy() {
 		// Without space for the checkpoint, the next Open replays the tail.
-		if checkpointErr := v.writeCheckpoint(nil); !errors.Is(checkpointErr, ErrFull) {
+		if checkpointErr := v.writeCheckpoint(); !errors.Is(checkpointErr, ErrFull) {
 			err = errors.Join(err, checkpointErr)
 		}
 	}

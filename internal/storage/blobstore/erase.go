@@ -77,7 +77,7 @@ func (v *volume) eraseSegment(number uint32, snapshot *segmentState) error {
 	}
 	return v.updateSegmentFile(number, func(file vfs.File) error {
 		for _, dead := range ranges {
-			if err := zeroRange(file, dead); err != nil {
+			if err := v.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,9 @@
 package blobstore
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 const (
 	HeaderBytes          = headerBytes
@@ -20,7 +23,15 @@ func (s *DiskStore) LocateRecord(key Key) (path string, offset int64) {
 // WriteCheckpoints writes the checkpoint of every healthy volume.
 func (s *DiskStore) WriteCheckpoints() (err error) {
 	for _, v := range s.volumes.Load().listHealthy() {
-		err = errors.Join(err, v.writeCheckpoint(&s.checkpointGate))
+		err = errors.Join(err, v.writeCheckpoint())
+	}
+	return err
+}
+
+// LoadLocators loads, without waiting, the tables that maintenance loads.
+func (s *DiskStore) LoadLocators() (err error) {
+	for _, v := range s.volumes.Load().listHealthy() {
+		err = errors.Join(err, s.loadLocators(v))
 	}
 	return err
 }
@@ -51,4 +62,12 @@ func (s *DiskStore) CountQueuedRecords() (recordCount int) {
 // WithResidentLimit lowers the number of entries up to which an index is kept in memory.
 func WithResidentLimit(entryCount int) func(*Options) {
 	return func(options *Options) { options.residentLimit = entryCount }
+}
+
+// EvictIndexBlocks empties the block cache.
+func (s *DiskStore) EvictIndexBlocks() { s.blockCache.Reserve(blockCacheBytes)() }
+
+// AreReadsStalled reports whether a volume refuses reads.
+func (s *DiskStore) AreReadsStalled() bool {
+	return slices.ContainsFunc(s.volumes.Load().volumes, func(v *volume) bool { return v.checkReadable() != nil })
 }

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 const (
@@ -36,7 +38,8 @@ type owner struct {
 type volumeSpec struct {
 	directory
 	owner
-	limitBytes    int64 // 0: the size of the file system
+	monitor       *diskmonitor.Monitor // of directory.fileSystem
+	limitBytes    int64                // 0: the size of the file system
 	residentLimit int
 }
 
@@ -48,8 +51,10 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 	}
 	var specs []volumeSpec
 	for index, path := range slices.Concat(options.FastDirectories, options.CapacityDirectories) {
+		monitor := &diskmonitor.Monitor{}
 		spec := volumeSpec{
-			directory: directory{fileSystem, filepath.Clean(path)},
+			monitor:   monitor,
+			directory: directory{monitor.WrapFileSystem(fileSystem), filepath.Clean(path)},
 			owner:     owner{formatVersion, options.ClusterID, options.NodeName, classCapacity},
 		}
 		if path == "" || slices.ContainsFunc(specs, func(other volumeSpec) bool { return other.path == spec.path }) {

@@ -26,6 +26,7 @@ type index struct {
 	isResident    bool
 	entries       entryTable
 	residentLimit int
+	needsLocators bool // a group may lack its locatorTable
 	database      *database
 
 	version           uint64
@@ -34,6 +35,9 @@ type index struct {
 	groups            map[uint32]*groupState
 	segments          map[uint32]*segmentState
 	replicas          map[videoid.ID]uint32 // every replica of the volume, with its blob number
+	// suspects have a record here whose drops on other volumes are in progress. A checkpoint takes that
+	// record out of the tail, so it lists them for the reconciliation after a crash.
+	suspects map[videoid.ID]struct{}
 
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint
@@ -57,22 +61,23 @@ type summary struct {
 }
 
 type groupState struct {
-	version uint64
-	digests [KindCount]*[BucketCount]Digest // nil for a kind that the group never had
-	changes []change                        // newer than the database, oldest first; elements are never modified
+	version  uint64
+	digests  [KindCount]*[BucketCount]Digest // nil for a kind that the group never had
+	changes  []change                        // newer than the database, oldest first; elements are never modified
+	locators *locatorTable                   // nil while the index is resident, and until it is loaded
 }
 
 type change struct {
-	id         videoid.ID
-	hadReplica bool // the video had a replica before the change
-	entry      locations
+	id              videoid.ID
+	previous, entry locations
 }
 
 func newIndex(database *database, residentLimit int) *index {
 	return &index{
 		database: database, version: 1, residentLimit: residentLimit,
 		groups: map[uint32]*groupState{}, segments: map[uint32]*segmentState{},
-		replicas: map[videoid.ID]uint32{}, garbageSegments: map[uint32]struct{}{}, unerasedSince: map[uint32]time.Time{},
+		replicas: map[videoid.ID]uint32{}, suspects: map[videoid.ID]struct{}{},
+		garbageSegments: map[uint32]struct{}{}, unerasedSince: map[uint32]time.Time{},
 	}
 }
 
@@ -92,31 +97,6 @@ func (group *groupState) isEmpty() bool {
 		}
 	}
 	return true
-}
-
-// appendEntry appends the records of a video to destination.
-func (x *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
-	if entry, isKnown := x.appendEntryFromMemory(destination, id); isKnown {
-		return entry, nil
-	}
-	return x.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
-}
-
-func (x *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, isKnown bool) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if entry, isFound := x.entries.appendEntry(destination, id); isFound || x.isResident {
-		return entry, true
-	}
-	if group := x.groups[id.GetGroup()]; group == nil || group.countBucketVideos(id.GetBucket()) == 0 {
-		return destination, true
-	}
-	// A fast volume normally holds nothing but replicas, so it answers a miss without the database.
-	if counts := &x.summary.RecordCounts; counts[KindFragment]+counts[KindMark]+counts[KindTombstone] == 0 {
-		_, hasReplica := x.replicas[*id]
-		return destination, !hasReplica
-	}
-	return destination, false
 }
 
 type videoEntry struct {
@@ -198,7 +178,7 @@ type volumeUsage struct {
 	summary
 	liveBytes, allocatedBytes  int64
 	tailRecordCount, tailBytes int64
-	hasGarbage                 bool
+	hasGarbage, needsLocators  bool
 }
 
 func (x *index) getUsage() volumeUsage {
@@ -207,7 +187,7 @@ func (x *index) getUsage() volumeUsage {
 	return volumeUsage{
 		summary: x.summary, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
 		liveBytes: x.liveBytes + x.summary.BlobBytes, allocatedBytes: x.allocatedBytes + x.summary.BlobBytes,
-		hasGarbage: len(x.garbageSegments)+len(x.unerasedSince)+len(x.deadBlobs) > 0,
+		hasGarbage: len(x.garbageSegments)+len(x.unerasedSince)+len(x.deadBlobs) > 0, needsLocators: x.needsLocators,
 	}
 }
 
@@ -225,5 +205,16 @@ func (x *index) setNeedsReconciliation(isNeeded bool) {
 	if x.summary.NeedsReconciliation != isNeeded {
 		x.summary.NeedsReconciliation = isNeeded
 		x.tailRecordCount++ // makes a checkpoint due
+	}
+}
+
+// setSuspect adds a video, whose lock the caller holds, to suspects or removes it.
+func (x *index) setSuspect(id *videoid.ID, isSuspect bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if isSuspect {
+		x.suspects[*id] = struct{}{}
+	} else {
+		delete(x.suspects, *id)
 	}
 }

@@ -49,17 +49,21 @@ func (x *index) replaceEntry(id *videoid.ID, old, updated locations) {
 			x.accountRecord(record, +1)
 		}
 	}
-	hadReplica := old.hasKind(KindReplica)
 	if replica, hasReplica := updated.findRecord(KindReplica, 0); hasReplica {
 		x.replicas[*id] = replica.blob
-	} else if hadReplica {
+	} else if old.hasKind(KindReplica) {
 		delete(x.replicas, *id)
 	}
 	group := x.getOrAddGroup(id.GetGroup())
 	group.updateDigests(id, old, updated)
 	group.version = x.version
-	group.changes = append(group.changes, change{id: *id, hadReplica: hadReplica, entry: updated})
+	group.changes = append(group.changes, change{id: *id, previous: old, entry: updated})
 	x.storeEntry(id, updated)
+	if group.locators != nil {
+		group.locators.replaceEntry(id, old, updated)
+	} else if !x.isResident {
+		x.needsLocators = true
+	}
 }
 
 // storeEntry updates the table of entries, and ends its residence once that is too large.

@@ -58,6 +58,9 @@ func (s *DiskStore) listRange(group uint32, after, before videoid.ID, limit int)
 func (set *volumeSet) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
 	var merged []videoEntry
 	for _, v := range set.listHealthy() {
+		if err := v.checkReadable(); err != nil {
+			return nil, err
+		}
 		listed, err := v.index.listEntries(group, after, before, limit)
 		if err == nil {
 			merged = mergeEntries(merged, listed)
@@ -95,7 +98,7 @@ func (s *DiskStore) ListReplicas() ([]Entry, error) {
 	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
 	var entries []Entry
 	for _, id := range slices.Compact(ids) {
-		entry, err := s.GetEntry(id)
+		entry, err := s.GetReplicaEntry(id)
 		if err != nil {
 			return nil, err
 		}

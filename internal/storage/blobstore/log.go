@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -54,7 +55,11 @@ func (l *segmentLog) commitOperations(operations []*operation) {
 	l.queue = append(l.queue, operations...)
 	ownBatch := l.startedBatches + 1
 	for l.hasLeader && l.endedBatches < ownBatch {
-		l.leaderLeft.Wait()
+		if err := l.volume.checkWritable(); err != nil && l.startedBatches < ownBatch {
+			l.withdrawOperations(operations, err)
+			return
+		}
+		waitForBroadcast(&l.leaderLeft)
 	}
 	if l.endedBatches < ownBatch {
 		// Runnable submitters join first. An fdatasync would keep their processor, and each would start its own.
@@ -63,6 +68,19 @@ func (l *segmentLog) commitOperations(operations []*operation) {
 		l.queue, l.startedBatches = nil, ownBatch
 		l.runAsLeader(func() { l.commitBatch(batch) })
 		l.endedBatches = ownBatch
+	}
+}
+
+// withdrawOperations fails the operations of one submitter, which are still adjacent in the queue.
+func (l *segmentLog) withdrawOperations(operations []*operation, err error) {
+	first := slices.Index(l.queue, operations[0])
+	l.queue = slices.Delete(l.queue, first, first+len(operations))
+	failOperations(operations, err)
+}
+
+func failOperations(operations []*operation, err error) {
+	for _, op := range operations {
+		op.err = err
 	}
 }
 
@@ -111,10 +129,7 @@ func (l *segmentLog) commitBatch(batch []*operation) {
 			committedCount, err = l.appendDurably(batch)
 		}
 		if err != nil {
-			err = l.volume.handleError(fmt.Errorf("append records: recordCount=%d: %w", len(batch), err))
-			for _, op := range batch {
-				op.err = err
-			}
+			failOperations(batch, l.volume.handleError(fmt.Errorf("append records: recordCount=%d: %w", len(batch), err)))
 			return
 		}
 		l.volume.index.applyOperations(batch[:committedCount])
@@ -124,6 +139,9 @@ func (l *segmentLog) commitBatch(batch []*operation) {
 
 // appendDurably writes and fsyncs the operations that start within the active segment.
 func (l *segmentLog) appendDurably(batch []*operation) (committedCount int, err error) {
+	if err := l.volume.checkWritable(); err != nil {
+		return 0, err
+	}
 	if err := l.syncTruncation(); err != nil {
 		return 0, err
 	}

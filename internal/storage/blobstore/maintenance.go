@@ -20,7 +20,7 @@ const (
 	busyTailFactor     = 8
 	maxTailRecordCount = 64 << 10
 	maxTailBytes       = 256 << 20
-	// maxReplayRecordCount is more than writers can add before limitTails stops them.
+	// maxReplayRecordCount is more than writers can add before limitTail stops them.
 	maxReplayRecordCount = 4 * maxTailRecordCount
 )
 
@@ -95,7 +95,7 @@ func (v *volume) scheduleMaintenance() {
 	switch usage := v.index.getUsage(); {
 	case usage.isTailLong(1):
 		v.maintenance.requestRun(0)
-	case usage.hasGarbage || !v.space.ballast.hasSize(v.getBallastBytes(usage.allocatedBytes)):
+	case usage.hasGarbage || usage.needsLocators || !v.space.ballast.hasSize(v.getBallastBytes(usage.allocatedBytes)):
 		v.maintenance.requestRun(reclaimDelay)
 	case usage.tailRecordCount > 0:
 		v.maintenance.requestRun(time.Duration(v.maintenance.tailDelay.Load()))
@@ -107,7 +107,7 @@ func (v *volume) markSegmentDamaged(number uint32) {
 	v.scheduleMaintenance()
 }
 
-// runMaintenance reclaims space and writes a checkpoint if one is due.
+// runMaintenance loads missing locators, reclaims space and writes a checkpoint if one is due.
 func (s *DiskStore) runMaintenance(v *volume) {
 	timer, now := &v.maintenance, time.Now()
 	if commitCount := s.volumes.Load().countCommits(); commitCount != timer.lastCommitCount {
@@ -121,17 +121,18 @@ func (s *DiskStore) runMaintenance(v *volume) {
 	if !isIdle && !isShortOfSpace {
 		tailDelay *= busyTailFactor
 	}
+	loadErr := s.loadLocators(v)
 	err := s.reclaimSpace(v, isShortOfSpace || isIdle)
 	if err == nil { // Otherwise compaction may need the ballast's space.
 		err = v.restoreBallast()
 	}
-	err = errors.Join(err, s.returnOverflow(v))
+	err = errors.Join(err, loadErr, s.returnOverflow(v))
 	if isIdle {
 		timer.lastCommitCount = s.volumes.Load().countCommits() // Compaction's own commits do not end idleness.
 	}
 	if usage := v.index.getUsage(); usage.isTailLong(1) || usage.tailRecordCount == 0 || now.Sub(timer.tailStartedAt) >= tailDelay {
 		timer.tailStartedAt = time.Time{}
-		if checkpointErr := v.writeCheckpoint(&s.checkpointGate); err == nil {
+		if checkpointErr := v.writeCheckpoint(); err == nil {
 			err = checkpointErr
 		}
 	}
@@ -145,14 +146,9 @@ func (s *DiskStore) runMaintenance(v *volume) {
 	}
 }
 
-// limitTails makes a writer that outruns the background checkpoint write one itself.
-func (s *DiskStore) limitTails() {
-	for _, v := range s.volumes.Load().volumes {
-		if !v.isHealthy() {
-			continue
-		}
-		if usage := v.index.getUsage(); usage.isTailLong(2) {
-			_ = v.writeCheckpoint(&s.checkpointGate) // The records are durable, and maintenance retries.
-		}
+// limitTail makes a writer that outruns the background checkpoint write one itself.
+func (v *volume) limitTail() {
+	if usage := v.index.getUsage(); usage.isTailLong(2) {
+		_ = v.writeCheckpoint() // The records are durable, and maintenance retries.
 	}
 }

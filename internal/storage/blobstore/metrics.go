@@ -1,6 +1,10 @@
 package blobstore
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // metrics is the Prometheus collector of one store.
 type metrics struct {
@@ -9,7 +13,7 @@ type metrics struct {
 	collectors                         []prometheus.Collector
 }
 
-func newMetrics(getUsage func() Usage) *metrics {
+func newMetrics(getUsage func() Usage, listDisks func() []Disk) *metrics {
 	m := &metrics{syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "coralreel_storage_sync_seconds", Help: "Duration of the fdatasync of each group commit.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
@@ -27,6 +31,9 @@ func newMetrics(getUsage func() Usage) *metrics {
 		m.addGauge("limit_bytes", "Size limit of the healthy volumes.", labels, func() int64 { return getClassUsage().LimitBytes })
 		m.addGauge("available_bytes", "Bytes that the class can still accept.", labels, func() int64 { return getClassUsage().AvailableBytes })
 		m.addGauge("failed_volumes", "Volumes that are not serving.", labels, func() int64 { return int64(getClassUsage().FailedVolumeCount) })
+		m.addGauge("stalled_volumes", "Volumes whose disk does not answer.", labels, func() int64 {
+			return int64(len(slices.DeleteFunc(listDisks(), func(disk Disk) bool { return disk.Class != class || !disk.IsStalled })))
+		})
 	}
 	for kind, getCount := range map[Kind]func() int64{
 		KindReplica:   func() int64 { return getUsage().ReplicaCount },

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
@@ -55,6 +56,7 @@ func TestAgainstModel(t *testing.T) {
 			},
 			"reclaim":    func(*rapid.T) { h.expectSuccess(h.ReclaimSpace()) },
 			"checkpoint": func(*rapid.T) { h.expectSuccess(h.WriteCheckpoints()) },
+			"load":       func(*rapid.T) { h.expectSuccess(h.LoadLocators()) },
 			"rebuild":    func(*rapid.T) { h.restartWith(h.removeIndexes) },
 			"crash": func(t *rapid.T) {
 				h.restartFrom(h.cloneCrashImage(rapid.IntRange(0, 100).Draw(t, "unsyncedPercent"), rapid.Uint64().Draw(t, "seed")))
@@ -63,6 +65,7 @@ func TestAgainstModel(t *testing.T) {
 				expectSameContent(t, h, model)
 				h.expectValue("value")
 				for _, record := range written {
+					expectSameEntries(t, h, model, record.ID)
 					actual, actualErr := h.Read(record.Key, record.Profile, 0, -1)
 					expected, expectedErr := model.Read(record.Key, record.Profile, 0, -1)
 					if !errors.Is(actualErr, expectedErr) || !bytes.Equal(actual, expected) {
@@ -72,4 +75,14 @@ func TestAgainstModel(t *testing.T) {
 			},
 		})
 	})
+}
+
+func expectSameEntries(t storetest.T, actualStore, expectedStore blobstore.Store, id videoid.ID) {
+	for _, getEntry := range []func(blobstore.Store, videoid.ID) (blobstore.Entry, error){blobstore.Store.GetEntry, blobstore.Store.GetReplicaEntry} {
+		actual, actualErr := getEntry(actualStore, id)
+		expected, expectedErr := getEntry(expectedStore, id)
+		if err := errors.Join(actualErr, expectedErr); err != nil || actual != expected {
+			t.Fatalf("actualEntry=%+v expectedEntry=%+v err=%v", actual, expected, err)
+		}
+	}
 }

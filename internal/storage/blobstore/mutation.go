@@ -1,7 +1,9 @@
 package blobstore
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -20,7 +22,9 @@ type videoState struct {
 	id       videoid.ID
 	entries  []locations // per slot
 	sameHash *videoState // the next video of the mutation with the same ID.GetHash
-	lastPlan int         // of a putBatch: position in planned, plus one
+	// err is set if the video is not locked, or a volume did not answer. Nothing may be written for it then.
+	err      error
+	lastPlan int // of a putBatch: position in planned, plus one
 }
 
 type queuedRecord struct {
@@ -31,28 +35,48 @@ type queuedRecord struct {
 
 // withMutation locks the videos and runs action. The caller holds mutationGate.
 func (s *DiskStore) withMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
+	return s.withPartialMutation(set, ids, requireAllVideos(action))
+}
+
+// requireAllVideos returns the err of a video in place of running action.
+func requireAllVideos(action func(*mutation) error) func(*mutation) error {
+	return func(m *mutation) error {
+		for _, video := range m.videos {
+			if video.err != nil {
+				return video.err
+			}
+		}
+		return action(m)
+	}
+}
+
+// withPartialMutation is withMutation for an action that checks videoState.err.
+func (s *DiskStore) withPartialMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
 	hashes := make([]uint64, len(ids))
 	for index := range ids {
 		hashes[index] = ids[index].GetHash()
 	}
-	s.locks.lockVideos(hashes)
-	defer s.locks.unlockVideos(hashes)
+	skipped := s.locks.lockVideos(hashes, set.checkBlockedSince)
+	defer s.locks.unlockVideos(hashes, skipped)
 	m := &mutation{store: s, volumeSet: set, queues: make([][]*queuedRecord, len(set.volumes))}
-	if err := m.loadEntries(ids); err != nil {
-		return err
-	}
+	m.loadEntries(ids, skipped)
 	return action(m)
 }
 
 // mutateVideos is withMutation for a store that is serving.
 func (s *DiskStore) mutateVideos(ids []videoid.ID, action func(*mutation) error) error {
+	return s.mutateAvailableVideos(ids, requireAllVideos(action))
+}
+
+// mutateAvailableVideos is withPartialMutation for a store that is serving.
+func (s *DiskStore) mutateAvailableVideos(ids []videoid.ID, action func(*mutation) error) error {
 	s.mutationGate.RLock()
 	defer s.mutationGate.RUnlock()
 	set, err := s.getVolumes()
 	if err != nil {
 		return err
 	}
-	return s.withMutation(set, ids, func(m *mutation) error {
+	return s.withPartialMutation(set, ids, func(m *mutation) error {
 		// A volume that this mutation ignores must be known as absent before anything is written.
 		if err := s.state.recordMembership(set); err != nil {
 			return err
@@ -61,7 +85,7 @@ func (s *DiskStore) mutateVideos(ids []videoid.ID, action func(*mutation) error)
 	})
 }
 
-func (m *mutation) loadEntries(ids []videoid.ID) (err error) {
+func (m *mutation) loadEntries(ids []videoid.ID, lockErrs map[uint64]error) {
 	slotCount := len(m.volumes)
 	states, entries := make([]videoState, len(ids)), make([]locations, len(ids)*slotCount)
 	statesByHash := make(map[uint64]*videoState, len(ids))
@@ -75,16 +99,14 @@ func (m *mutation) loadEntries(ids []videoid.ID) (err error) {
 		if video == nil {
 			video = &states[index]
 			video.id, video.entries, video.sameHash = *id, entries[index*slotCount:][:slotCount], statesByHash[id.GetHash()]
-			for slot, v := range m.volumes {
-				if video.entries[slot], err = v.appendEntry(nil, id); err != nil {
-					return err
-				}
+			video.err = lockErrs[id.GetHash()]
+			for slot := 0; slot < slotCount && video.err == nil; slot++ {
+				video.entries[slot], video.err = m.volumes[slot].appendEntry(nil, id)
 			}
 			statesByHash[id.GetHash()] = video
 		}
 		m.videos[index] = video
 	}
-	return nil
 }
 
 // findKind returns the slot that holds the video's records of a kind, or -1.
@@ -110,27 +132,36 @@ func (m *mutation) queueDrop(video *videoState, slot int, record location) {
 	m.queueRecord(video, slot, newDropHeader(record.getKey(video.id), record.position), nil)
 }
 
-// commitQueues commits the queued records and returns them, with the first error.
+// commitQueues commits the queued records, on all volumes at once, and returns them with the first error.
 func (m *mutation) commitQueues() (records []*queuedRecord, err error) {
+	var commits sync.WaitGroup
+	records = slices.Concat(m.queues...)
 	for slot, queue := range m.queues {
-		if len(queue) == 0 {
-			continue
+		if v := m.volumes[slot]; len(queue) > 0 && len(queue) == len(records) {
+			v.commitQueue(queue)
+		} else if len(queue) > 0 {
+			commits.Go(func() { v.commitQueue(queue) })
 		}
-		operations := make([]*operation, len(queue))
-		for index, queued := range queue {
-			operations[index] = &queued.operation
-		}
-		m.volumes[slot].commitWithBallast(operations)
-		m.volumes[slot].scheduleMaintenance()
-		if err == nil {
-			err = queue[len(queue)-1].err // A failure extends to the end of its batch.
-		}
-		records, m.queues[slot] = append(records, queue...), nil
+	}
+	commits.Wait()
+	clear(m.queues)
+	for _, record := range records {
+		err = cmp.Or(err, record.err)
 	}
 	return records, err
 }
 
-// commitForcedDrops commits drops that must take effect even on a full disk. Those that cannot be
+func (v *volume) commitQueue(queue []*queuedRecord) {
+	operations := make([]*operation, len(queue))
+	for index, queued := range queue {
+		operations[index] = &queued.operation
+	}
+	v.commitWithBallast(operations)
+	v.limitTail()
+	v.scheduleMaintenance()
+}
+
+// commitForcedDrops commits drops that must take effect even on a full or stalled disk. Those that cannot be
 // logged change only the index, and so are durable with the next checkpoint.
 func (m *mutation) commitForcedDrops() (isDurable bool) {
 	records, err := m.commitQueues()
@@ -152,7 +183,7 @@ func canSupersedeRemotely(record *header) bool {
 
 func (record *queuedRecord) hasRemoteEffect() bool {
 	for slot, entry := range record.video.entries {
-		if slot != record.slot && (record.Kind == KindTombstone || entry.hasKind(record.Kind)) {
+		if slot != record.slot && (record.Kind == KindTombstone && len(entry) > 0 || entry.hasKind(record.Kind)) {
 			return true
 		}
 	}
@@ -162,10 +193,11 @@ func (record *queuedRecord) hasRemoteEffect() bool {
 // commitAndSupersede commits the queued puts and links, then drops what they supersede. The drops
 // need a second commit: within one, a torn write could keep a drop and lose the record that justifies it.
 func (m *mutation) commitAndSupersede() {
-	if slices.ContainsFunc(slices.Concat(m.queues...), (*queuedRecord).hasRemoteEffect) {
-		// No checkpoint between the two commits: after a crash, replay must find the first one.
-		m.store.checkpointGate.RLock()
-		defer m.store.checkpointGate.RUnlock()
+	for _, record := range slices.Concat(m.queues...) {
+		if index := m.volumes[record.slot].index; record.hasRemoteEffect() {
+			index.setSuspect(&record.ID, true)
+			defer index.setSuspect(&record.ID, false)
+		}
 	}
 	records, _ := m.commitQueues() // Each record carries its own error.
 	for _, record := range records {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 // pageEvicter is a file without a descriptor that has a page cache of its own, as in a disk model.
@@ -17,7 +18,7 @@ type pageEvicter interface{ EvictPages() }
 // evictPages removes the clean pages of file from the page cache. It covers the whole file, because
 // the kernel keeps a folio that a range covers only in part.
 func evictPages(file vfs.File) error {
-	if evicter, isEvicter := file.(pageEvicter); isEvicter {
+	if evicter, isEvicter := diskmonitor.UnwrapFile(file).(pageEvicter); isEvicter {
 		evicter.EvictPages()
 	}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {

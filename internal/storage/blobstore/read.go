@@ -3,8 +3,6 @@ package blobstore
 import (
 	"errors"
 	"fmt"
-
-	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // maxReadAttemptCount bounds the retries of a read whose record keeps being moved or replaced.
@@ -12,7 +10,7 @@ const maxReadAttemptCount = 8
 
 // Read implements Store.
 func (s *DiskStore) Read(key Key, profile uint32, offset, length int64) (data []byte, err error) {
-	err = s.withRecord(&key, func(v *volume, record location) (err error) {
+	read := func(v *volume, record location) (err error) {
 		if record.profile != profile {
 			return ErrNotFound
 		}
@@ -21,7 +19,11 @@ func (s *DiskStore) Read(key Key, profile uint32, offset, length int64) (data []
 			data, err = v.readRange(&key.ID, record, offset, rangeBytes)
 		}
 		return err
-	})
+	}
+	if isDone, err := s.withLocator(&key, profile, read); isDone && (err != nil || len(data) > 0) { // An empty range has no checksum.
+		return data, err
+	}
+	err = s.withRecord(&key, read)
 	return data, err
 }
 
@@ -60,44 +62,4 @@ func (s *DiskStore) withRecord(key *Key, read func(*volume, location) error) err
 		}
 	}
 	return fmt.Errorf("read record: %s moved during each of %d attempts: %w", key.GetLabel(), maxReadAttemptCount, ErrUnavailable)
-}
-
-func (s *DiskStore) findRecord(key *Key) (*volume, location, error) {
-	set, err := s.getVolumes()
-	if err != nil {
-		return nil, location{}, err
-	}
-	var buffer inlineRecords
-	for rank := range set.volumes {
-		v := set.volumes[set.getSlot(&key.ID, key.Kind, rank)]
-		entry, err := v.appendEntry(buffer[:0], &key.ID)
-		if err != nil {
-			return nil, location{}, err
-		}
-		if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
-			return v, record, nil
-		}
-		if entry.hasKind(KindTombstone) {
-			return nil, location{}, ErrDeleted
-		}
-	}
-	return nil, location{}, ErrNotFound
-}
-
-// GetEntry implements Store.
-func (s *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
-	result := Entry{ID: id}
-	set, err := s.getVolumes()
-	if err != nil {
-		return result, err
-	}
-	var buffer inlineRecords
-	for _, v := range set.volumes {
-		entry, err := v.appendEntry(buffer[:0], &id)
-		if err != nil {
-			return Entry{ID: id}, err
-		}
-		entry.addFlags(&result)
-	}
-	return result, nil
 }

@@ -105,7 +105,7 @@ func (s *DiskStore) compactSegment(v *volume, number uint32) error {
 			return err
 		}
 	}
-	if err := v.writeCheckpoint(&s.checkpointGate); err != nil {
+	if err := v.writeCheckpoint(); err != nil {
 		return err
 	}
 	if err := errors.Join(v.files.removeFile(fileName{number: number}), v.syncEntries()); err != nil {
@@ -231,7 +231,6 @@ func (c *segmentCompaction) moveStep() error {
 	if len(lostKeys) > 0 {
 		c.store.reportLoss(lostKeys, fmt.Errorf("compact segment=%d directory=%q: %w", c.number, c.volume.path, ErrCorrupt))
 	}
-	c.store.limitTails()
 	return err
 }
 

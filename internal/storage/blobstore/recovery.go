@@ -97,6 +97,8 @@ func (v *volume) recoverIndex() (result recovery, err error) {
 		return result, err
 	}
 	replay := replayer{volume: v, blobs: blobs}
+	replay.suspectIDs = slices.Collect(maps.Keys(v.index.suspects))
+	clear(v.index.suspects)
 	if err := replay.replaySegments(segments); err != nil {
 		return result, err
 	}

@@ -58,6 +58,9 @@ func (s *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blobWrit
 		if chosen != nil && chosen.Class != v.Class {
 			break
 		}
+		if err = v.checkWritable(); err != nil {
+			continue
+		}
 		err = ErrFull
 		if freeBytes := set.measureFreeSpace(v).replicaBytes - v.space.pendingBytes.Load(); v != excluded && freeBytes > chosenFreeBytes {
 			chosen, chosenFreeBytes = v, freeBytes
@@ -70,6 +73,9 @@ func (s *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blobWrit
 }
 
 func (s *DiskStore) createBlobOn(v *volume) (*blobWriter, error) {
+	if err := v.checkWritable(); err != nil {
+		return nil, err
+	}
 	name := fileName{number: v.index.allocateFile(), isBlob: true}
 	file, err := v.createFile(name.String())
 	if err != nil {
@@ -80,7 +86,7 @@ func (s *DiskStore) createBlobOn(v *volume) (*blobWriter, error) {
 
 func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
 	v, storedBytes := b.volume, getStoredBytes(int64(len(data)))
-	if err := v.checkHealthy(); err != nil {
+	if err := cmp.Or(v.checkHealthy(), v.checkWritable()); err != nil {
 		return err
 	}
 	if !v.space.admitBytes(storedBytes, b.store.volumes.Load().measureFreeSpace(v).replicaBytes) {
@@ -102,6 +108,9 @@ func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
 // publish fsyncs the blob, and makes it the replica of id unless checkEntry, which runs under the video's lock, fails.
 func (b *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry func(*mutation) error) error {
 	v := b.volume
+	if err := v.checkWritable(); err != nil {
+		return err
+	}
 	if err := errors.Join(b.file.SyncData(), v.syncEntries()); err != nil {
 		return v.handleError(err)
 	}
@@ -120,6 +129,14 @@ func (b *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry func(
 }
 
 func (b *blobWriter) close(shouldRemove bool) {
+	if b.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
+		go b.closeFile(shouldRemove)
+	} else {
+		b.closeFile(shouldRemove)
+	}
+}
+
+func (b *blobWriter) closeFile(shouldRemove bool) {
 	closeQuietly(b.file)
 	b.volume.space.pendingBytes.Add(-b.pendingBytes)
 	if shouldRemove && b.volume.isHealthy() { // Otherwise the next Open removes it, unless it is linked.

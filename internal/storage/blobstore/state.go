@@ -83,14 +83,14 @@ func (state *nodeState) resetValuesLocked(set *volumeSet) error {
 	healthy := set.listHealthy()
 	document := &stateDocument{Token: rand.Text(), MemberCount: len(healthy)}
 	state.document.Store(document)
-	for _, v := range healthy {
+	if err := writeCopies(healthy, func(v *volume) error {
 		err := v.handleError(v.writeDocument(stateFileName, document))
 		if errors.Is(err, ErrFull) { // A missing copy invalidates the state too, and needs no space.
 			err = errors.Join(v.removeFile(stateFileName), v.syncEntries())
 		}
-		if err := v.ignoreFailure(err); err != nil {
-			return fmt.Errorf("reset node state: %w", err)
-		}
+		return v.ignoreFailure(err)
+	}); err != nil {
+		return fmt.Errorf("reset node state: %w", err)
 	}
 	state.memberCount.Store(int64(len(healthy)))
 	return nil
@@ -113,13 +113,32 @@ func (state *nodeState) setValue(set *volumeSet, name string, value []byte) erro
 		return fmt.Errorf("%w: the name must be UTF-8, and totalBytes=%d at most %d", ErrInvalid, totalBytes, maxTotalValueBytes)
 	}
 	document.Values, document.Sequence = values, document.Sequence+1
-	for _, v := range set.listHealthy() {
-		if err := v.handleError(v.writeDocument(stateFileName, &document)); err != nil {
-			return err
-		}
+	if err := writeCopies(set.listHealthy(), func(v *volume) error { return v.handleError(v.writeDocument(stateFileName, &document)) }); err != nil {
+		return err
 	}
 	state.document.Store(&document)
 	return nil
+}
+
+// writeCopies runs write for each volume, and needs at least one that is not stalled. A stalled volume gets
+// the last write once it recovers. Until then loadDocument ignores its copy, or finds the state not intact.
+func writeCopies(volumes []*volume, write func(*volume) error) (stallErr error) {
+	isWritten := false
+	for _, v := range volumes {
+		var err error
+		done := v.stateWriter.Submit(func() { err = write(v) })
+		if stallErr = waitUntilStalled(done, v.checkWritable); stallErr != nil {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		isWritten = true
+	}
+	if isWritten {
+		return nil
+	}
+	return stallErr
 }
 
 // GetValue implements Store.

@@ -3,6 +3,7 @@ package blobstore
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -27,6 +28,8 @@ var (
 	ErrFull = errors.New("storage is full")
 	// ErrUnavailable reports a failed volume or a closed store.
 	ErrUnavailable = errors.New("storage is unavailable")
+	// ErrStalled reports a volume whose disk does not answer. It keeps its records, and recovers by itself.
+	ErrStalled = fmt.Errorf("disk is stalled: %w", ErrUnavailable)
 	// ErrInvalid reports a malformed argument, such as a range beyond the payload.
 	ErrInvalid = errors.New("invalid argument")
 	// ErrUnformatted reports a directory without an identity file.
@@ -132,6 +135,13 @@ type Usage struct {
 	FragmentBytes  int64
 }
 
+// Disk is the responsiveness of one volume. A latency is a recent median, or 0 if the disk was idle.
+type Disk struct {
+	Directory, Class         string
+	IsStalled                bool
+	ReadLatency, SyncLatency time.Duration
+}
+
 // Store holds the records of one node. All methods are safe for concurrent use.
 type Store interface {
 	// Put returns one error per record, nil only once the record is fsynced. It is idempotent, and a
@@ -154,6 +164,8 @@ type Store interface {
 	Drop(keys []Key) error
 	// GetEntry returns the entry of a video, with zero flags if it has no record.
 	GetEntry(id videoid.ID) (Entry, error)
+	// GetReplicaEntry is GetEntry without Entry.Fragments. It reads no disk, except just after a start.
+	GetReplicaEntry(id videoid.ID) (Entry, error)
 	// HasBytes reports whether any file holds payload bytes of a video, in a live record or an unerased
 	// dead one. It returns ErrUnavailable if it finds none but cannot rule them out. It ignores a Staged.
 	HasBytes(id videoid.ID) (bool, error)
@@ -161,7 +173,7 @@ type Store interface {
 	ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error)
 	// ListBucket returns the entries of one bucket in byte order.
 	ListBucket(group uint32, bucket int) ([]Entry, error)
-	// ListReplicas returns the entries of all videos with a replica in byte order.
+	// ListReplicas returns the entries of all videos with a replica in byte order, as GetReplicaEntry does.
 	ListReplicas() ([]Entry, error)
 	// ListGroups returns the groups with any record in ascending order.
 	ListGroups() []uint32
@@ -174,6 +186,8 @@ type Store interface {
 	SetValue(name string, value []byte) error
 	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage
+	// ListDisks describes the disk of each healthy volume, without I/O.
+	ListDisks() []Disk
 }
 
 // Staged is a replica under construction. It is invisible until Commit, and a crash removes it.

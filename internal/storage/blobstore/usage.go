@@ -53,3 +53,13 @@ func (v *volume) getAvailableBytes(free freeSpace) int64 {
 	}
 	return max(0, free.unreservedBytes)
 }
+
+// ListDisks implements Store.
+func (s *DiskStore) ListDisks() (disks []Disk) {
+	for _, v := range s.volumes.Load().listHealthy() {
+		disk := Disk{Directory: v.path, Class: v.Class, IsStalled: v.checkWritable() != nil}
+		disk.ReadLatency, disk.SyncLatency = v.monitor.GetLatencies()
+		disks = append(disks, disk)
+	}
+	return disks
+}

@@ -136,6 +136,9 @@ func (files reopenedFiles) releaseAll() {
 }
 
 func (v *volume) withReopenedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
+	if err := v.checkReadable(); err != nil {
+		return err
+	}
 	file := files[volumeFile{v, name}]
 	if file == nil {
 		if file, err = v.files.openFile(name); err != nil {

@@ -1,8 +1,8 @@
 package blobstore
 
 import (
-	"slices"
 	"sync"
+	"time"
 )
 
 // videoLocks locks sets of videos by ID.GetHash. A set is taken all at once, so there is no lock order,
@@ -10,31 +10,49 @@ import (
 type videoLocks struct {
 	mutex    sync.Mutex
 	released sync.Cond
-	held     map[uint64]bool
+	lockedAt map[uint64]time.Time
 }
 
 func newVideoLocks() *videoLocks {
-	locks := &videoLocks{held: map[uint64]bool{}}
+	locks := &videoLocks{lockedAt: map[uint64]time.Time{}}
 	locks.released.L = &locks.mutex
 	return locks
 }
 
-func (l *videoLocks) lockVideos(hashes []uint64) {
+// lockVideos leaves out the videos whose lock holder fails checkHolder, and returns those errors by hash.
+func (l *videoLocks) lockVideos(hashes []uint64, checkHolder func(lockedAt time.Time) error) (skipped map[uint64]error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for slices.ContainsFunc(hashes, func(hash uint64) bool { return l.held[hash] }) {
-		l.released.Wait()
+	for index := 0; index < len(hashes); index++ {
+		lockedAt, isLocked := l.lockedAt[hashes[index]]
+		if !isLocked || skipped[hashes[index]] != nil {
+			continue
+		}
+		if err := checkHolder(lockedAt); err == nil {
+			waitForBroadcast(&l.released)
+			index = -1
+		} else if skipped == nil {
+			skipped = map[uint64]error{hashes[index]: err}
+		} else {
+			skipped[hashes[index]] = err
+		}
 	}
+	now := time.Now()
 	for _, hash := range hashes {
-		l.held[hash] = true
+		if skipped[hash] == nil {
+			l.lockedAt[hash] = now
+		}
 	}
+	return skipped
 }
 
-func (l *videoLocks) unlockVideos(hashes []uint64) {
+func (l *videoLocks) unlockVideos(hashes []uint64, skipped map[uint64]error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, hash := range hashes {
-		delete(l.held, hash)
+		if skipped[hash] == nil {
+			delete(l.lockedAt, hash)
+		}
 	}
 	l.released.Broadcast()
 }

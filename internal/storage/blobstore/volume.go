@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // volume is one directory. Once failed it stays failed; a rebuild replaces it with a new value.
@@ -30,6 +31,7 @@ type volume struct {
 	log        segmentLog
 	space      spaceBudget
 
+	stateWriter     workers.Latest
 	checkpointMutex sync.Mutex
 	maintenance     maintenanceTimer
 }
@@ -83,18 +85,6 @@ func (v *volume) ignoreFailure(err error) error {
 	return nil
 }
 
-// appendEntry appends the records of a video to destination. A failed volume has none.
-func (v *volume) appendEntry(destination locations, id *videoid.ID) (locations, error) {
-	if !v.isHealthy() {
-		return destination, nil
-	}
-	entry, err := v.index.appendEntry(destination, id)
-	if err != nil {
-		return destination, v.ignoreFailure(err)
-	}
-	return entry, nil
-}
-
 func (v *volume) locatePayload(id *videoid.ID, record location) (fileName, extent) {
 	if record.blob != 0 {
 		return fileName{number: record.blob, isBlob: true},
@@ -111,6 +101,9 @@ func (v *volume) locatePayload(id *videoid.ID, record location) (fileName, exten
 func (v *volume) readRange(id *videoid.ID, record location, offset, length int64) ([]byte, error) {
 	if length == 0 {
 		return []byte{}, nil
+	}
+	if err := v.checkReadable(); err != nil {
+		return nil, err
 	}
 	name, payload := v.locatePayload(id, record)
 	file, err := v.files.acquireFile(name)
@@ -139,21 +132,17 @@ func (v *volume) handleOpenError(err error) error {
 	return v.handleError(err)
 }
 
-// writeCheckpoint persists the index. gate, if not nil, is held while the index is copied.
-func (v *volume) writeCheckpoint(gate sync.Locker) error {
+// writeCheckpoint persists the index.
+func (v *volume) writeCheckpoint() error {
+	if err := v.checkWritable(); err != nil {
+		return err
+	}
 	v.checkpointMutex.Lock()
 	defer v.checkpointMutex.Unlock()
 	if err := v.checkHealthy(); err != nil || v.index.getUsage().tailRecordCount == 0 {
 		return err
 	}
-	if gate != nil {
-		gate.Lock()
-	}
-	captured := v.index.captureCheckpoint()
-	if gate != nil {
-		gate.Unlock()
-	}
-	return v.handleError(v.index.persistCheckpoint(captured))
+	return v.handleError(v.index.persistCheckpoint(v.index.captureCheckpoint()))
 }
 
 // close releases whatever open has acquired, without a checkpoint. It may be called repeatedly.

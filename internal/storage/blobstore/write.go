@@ -2,8 +2,10 @@ package blobstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -11,8 +13,25 @@ import (
 
 var errNoVolume = fmt.Errorf("no healthy volume of the required class: %w", ErrUnavailable)
 
-// Put implements Store.
+// Put implements Store. Without payloads, which a blocked write would retain, it returns even if it is
+// the call that a stall blocks. So a node's single loop for tombstones keeps storing them on the other volumes.
 func (s *DiskStore) Put(records []Record) []error {
+	if slices.ContainsFunc(records, func(record Record) bool { return len(record.Payload) > 0 }) {
+		return s.putRecords(records)
+	}
+	var errs []error
+	owned, done, start := slices.Clone(records), make(chan struct{}), time.Now()
+	go func() {
+		defer close(done)
+		errs = s.putRecords(owned)
+	}()
+	if err := waitUntilStalled(done, func() error { return s.volumes.Load().checkBlockedSince(start) }); err != nil {
+		return slices.Repeat([]error{err}, len(records))
+	}
+	return errs
+}
+
+func (s *DiskStore) putRecords(records []Record) []error {
 	errs := make([]error, len(records))
 	remaining := make([]int, 0, len(records))
 	for index := range records {
@@ -27,7 +46,7 @@ func (s *DiskStore) Put(records []Record) []error {
 		for position, index := range remaining {
 			ids[position] = records[index].ID
 		}
-		if err := s.mutateVideos(ids, func(m *mutation) error {
+		if err := s.mutateAvailableVideos(ids, func(m *mutation) error {
 			batch := putBatch{mutation: m, refusals: refusals, errs: errs, files: reopenedFiles{}}
 			defer batch.files.releaseAll()
 			remaining = batch.putRecords(records, remaining)
@@ -39,7 +58,6 @@ func (s *DiskStore) Put(records []Record) []error {
 			break
 		}
 	}
-	s.limitTails()
 	return errs
 }
 
@@ -102,6 +120,9 @@ func (b *putBatch) findPlannedSlot(video *videoState, key *Key) int {
 }
 
 func (b *putBatch) planRecord(video *videoState, record *Record, recordIndex int) error {
+	if video.err != nil {
+		return video.err
+	}
 	requiredSlot := b.findPlannedSlot(video, &record.Key)
 	requiredSlot = max(requiredSlot, video.findKind(record.Kind))
 	if record.Kind != KindTombstone && video.findKind(KindTombstone) >= 0 {
@@ -159,6 +180,8 @@ func (b *putBatch) admitRecord(record *header, requiredSlot int, hasGrant bool) 
 				err = b.refusals[slot]
 			}
 		case !v.isHealthy():
+		case v.checkWritable() != nil:
+			err = cmp.Or(v.checkWritable(), err)
 		case v.space.admitBytes(record.getRecordBytes(), b.getFreeSpace(slot).getFreeBytes(record.Kind, hasGrant)):
 			return slot, nil
 		default:
@@ -184,7 +207,6 @@ func (s *DiskStore) Drop(keys []Key) error {
 		}
 		ids[index] = key.ID
 	}
-	defer s.limitTails()
 	return s.mutateVideos(ids, func(m *mutation) error {
 		for index, key := range keys {
 			for slot, entry := range m.videos[index].entries {

@@ -46,6 +46,8 @@ const (
 	StatusNotCommitted
 	// StatusStripeNotDurable means that too few fragments were verified for a release.
 	StatusStripeNotDurable
+	// StatusDiskStalled means that the disk which the operation needs does not answer. It keeps its records.
+	StatusDiskStalled
 
 	statusCount
 )
@@ -61,6 +63,7 @@ var (
 	ErrRedirect         = errors.New("the node refers to a peer that has the chunks")
 	ErrDiskFull         = errors.New("the disk is full")
 	ErrDiskFailed       = errors.New("the disk has failed")
+	ErrDiskStalled      = errors.New("the disk is stalled")
 	ErrUnreachable      = errors.New("the node is unreachable")
 	ErrStalled          = errors.New("the node or its disk is stalled")
 	ErrCorrupt          = errors.New("the holder's bytes failed verification")
@@ -87,6 +90,7 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusRedirect:         {"redirect", ErrRedirect},
 		StatusDiskFull:         {"disk_full", ErrDiskFull},
 		StatusDiskFailed:       {"disk_failed", ErrDiskFailed},
+		StatusDiskStalled:      {"disk_stalled", ErrDiskStalled},
 		StatusUnreachable:      {"unreachable", ErrUnreachable},
 		StatusStalled:          {"stalled", ErrStalled},
 		StatusCorrupt:          {"corrupt", ErrCorrupt},

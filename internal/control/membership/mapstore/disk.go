@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,7 +17,11 @@ import (
 // FileName is the name of the persisted map in each directory. Its content is clustermap.Map.Encode.
 const FileName = "cluster.map"
 
-const temporarySuffix = ".tmp"
+const (
+	temporarySuffix = ".tmp"
+	// gracePeriod is what a stalled disk adds to the installation of a map.
+	gracePeriod = 250 * time.Millisecond
+)
 
 // loadNewestMap returns the newest valid map, and the directories that do not belong to another cluster.
 func loadNewestMap(options Options) (*clustermap.Map, []string, error) {
@@ -73,21 +78,36 @@ func readMapFile(fileSystem vfs.FS, path string) (*clustermap.Map, error) {
 	return decoded, nil
 }
 
-// persistMap writes encodedMap to every directory, and fails only if no write succeeds.
-func persistMap(options Options, encodedMap []byte) error {
+// persistMap writes encodedMap to all directories at once, and fails only if no write succeeds. It waits
+// gracePeriod for the others after the first success, or from the start if the map isOptional. They go on afterwards.
+func (s *Store) persistMap(encodedMap []byte, isOptional bool) error {
+	results := make(chan error, len(s.writers))
+	for index, directory := range s.options.Directories {
+		s.writers[index].Submit(func() {
+			err := writeFile(s.options.FileSystem, directory, FileName, encodedMap)
+			if err != nil {
+				s.options.Logger.Warn("cannot persist the cluster map in one directory", "error", err)
+			}
+			results <- err
+		})
+	}
 	var failures []error
-	for _, directory := range options.Directories {
-		if err := writeFile(options.FileSystem, directory, FileName, encodedMap); err != nil {
-			failures = append(failures, err)
+	var timeout <-chan time.Time
+	for range s.writers {
+		if isOptional && timeout == nil {
+			timeout = time.After(gracePeriod)
+		}
+		select {
+		case <-timeout:
+			return nil
+		case err := <-results:
+			failures, isOptional = append(failures, err), isOptional || err == nil
 		}
 	}
-	if len(failures) == len(options.Directories) {
-		return errors.Join(failures...)
+	if isOptional {
+		return nil
 	}
-	for _, err := range failures {
-		options.Logger.Warn("cannot persist the cluster map in one directory", "error", err)
-	}
-	return nil
+	return errors.Join(failures...)
 }
 
 // WriteFile atomically and durably replaces the file name in directory.

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // Options configures Open.
@@ -38,6 +39,7 @@ type Options struct {
 type Store struct {
 	options Options
 	current atomic.Pointer[clustermap.Map]
+	writers []workers.Latest // per directory
 
 	installMutex sync.Mutex   // serializes Install; guards subscribers
 	useMutex     sync.RWMutex // held for reading by WithMap, for writing while current is replaced
@@ -58,7 +60,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	options.Directories = directories
-	store := &Store{options: options, fetches: map[string]*fetch{}}
+	store := &Store{options: options, writers: make([]workers.Latest, len(directories)), fetches: map[string]*fetch{}}
 	store.history = history{epoch: newest.Epoch, encodedMap: newest.Encode()}
 	store.current.Store(newest)
 	return store, nil
@@ -100,7 +102,7 @@ func (s *Store) Install(next *clustermap.Map) error {
 		}
 	}
 	encodedMap := next.Encode()
-	if err := persistMap(s.options, encodedMap); err != nil && (s.options.IsRemovedBy == nil || !s.options.IsRemovedBy(next)) {
+	if err := s.persistMap(encodedMap, s.options.IsRemovedBy != nil && s.options.IsRemovedBy(next)); err != nil {
 		return fmt.Errorf("install map: epoch=%d: %w", next.Epoch, err)
 	}
 	// The history advances first, so a peer that has seen the new epoch can always fetch it.

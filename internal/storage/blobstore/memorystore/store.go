@@ -229,6 +229,16 @@ func (s *Store) Drop(keys []blobstore.Key) error {
 	})
 }
 
+// GetReplicaEntry implements blobstore.Store.
+func (s *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
+	entry, err := s.GetEntry(id)
+	entry.Fragments = 0
+	return entry, err
+}
+
+// ListDisks implements blobstore.Store. There are none.
+func (s *Store) ListDisks() []blobstore.Disk { return nil }
+
 // GetValue implements blobstore.Store.
 func (s *Store) GetValue(name string) ([]byte, error) {
 	s.mutex.RLock()
@@ -326,7 +336,10 @@ func (s *Store) ListBucket(group uint32, bucket int) ([]blobstore.Entry, error) 
 
 // ListReplicas implements blobstore.Store.
 func (s *Store) ListReplicas() ([]blobstore.Entry, error) {
-	return s.listMatches(s.ListGroups(), func(entry *blobstore.Entry) bool { return entry.HasReplica })
+	return s.listMatches(s.ListGroups(), func(entry *blobstore.Entry) bool {
+		entry.Fragments = 0
+		return entry.HasReplica
+	})
 }
 
 // ListGroups implements blobstore.Store.

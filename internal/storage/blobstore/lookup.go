@@ -1,0 +1,139 @@
+package blobstore
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// appendEntry appends the records of a video to destination. It does not check for a stall.
+func (x *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+	if entry, _, isKnown := x.appendEntryFromMemory(destination, id); isKnown {
+		return entry, nil
+	}
+	return x.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+}
+
+// appendEntryFromMemory reports false if only the database has the entry. kinds is then the result of
+// locatorTable.findKinds, or 0 if the table is not loaded.
+func (x *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, kinds kindSet, isKnown bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if entry, isFound := x.entries.appendEntry(destination, id); isFound || x.isResident {
+		return entry, 0, true
+	}
+	group := x.groups[id.GetGroup()]
+	if group == nil {
+		return destination, 0, true
+	}
+	if group.locators == nil {
+		return destination, 0, group.countBucketVideos(id.GetBucket()) == 0
+	}
+	kinds = group.locators.findKinds(id)
+	return destination, kinds, kinds == 0
+}
+
+// appendEntry appends the records of a video to destination. A failed volume has none.
+func (v *volume) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+	return v.appendPartialEntry(destination, id, ^kindSet(0))
+}
+
+// appendPartialEntry reads the database only for a video with a record of one of locatedKinds.
+// Otherwise it may append only the records of marker kinds, and those without their locations.
+func (v *volume) appendPartialEntry(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, error) {
+	if !v.isHealthy() {
+		return destination, nil
+	}
+	entry, kinds, isKnown := v.index.appendEntryFromMemory(destination, id)
+	if isKnown {
+		return entry, nil
+	}
+	if kinds != 0 && kinds&locatedKinds == 0 {
+		for kind := range Kind(KindCount) {
+			if kinds.has(kind) && isMarkerKind(kind) {
+				destination = append(destination, location{kind: kind})
+			}
+		}
+		return destination, nil
+	}
+	if err := v.checkReadable(); err != nil {
+		return destination, v.ignoreFailure(err)
+	}
+	entry, err := v.index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+	if err != nil {
+		return destination, v.ignoreFailure(err)
+	}
+	return entry, nil
+}
+
+// findRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
+// that it finds rules out a tombstone on a volume that has not.
+func (s *DiskStore) findRecord(key *Key) (*volume, location, error) {
+	set, err := s.getVolumes()
+	if err != nil {
+		return nil, location{}, err
+	}
+	var buffer inlineRecords
+	for rank := range set.volumes {
+		v := set.volumes[set.getSlot(&key.ID, key.Kind, rank)]
+		entry, lookupErr := v.appendPartialEntry(buffer[:0], &key.ID, 1<<key.Kind)
+		if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
+			return v, record, nil
+		}
+		if entry.hasKind(KindTombstone) {
+			return nil, location{}, ErrDeleted
+		}
+		err = cmp.Or(err, lookupErr)
+	}
+	return nil, location{}, cmp.Or(err, ErrNotFound)
+}
+
+// withLocator runs read on the probable location of key, which takes no disk read to find. read must
+// verify a checksum. If isDone is false, the result says nothing about the record.
+func (s *DiskStore) withLocator(key *Key, profile uint32, read func(*volume, location) error) (isDone bool, err error) {
+	set, err := s.getVolumes()
+	if err != nil || isMarkerKind(key.Kind) {
+		return false, err
+	}
+	for rank := range set.volumes {
+		v := set.volumes[set.getSlot(&key.ID, key.Kind, rank)]
+		if !v.isHealthy() {
+			continue
+		}
+		if record, isFound := v.index.findLocator(key, profile); isFound {
+			err = read(v, record)
+			return !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrInvalid), err
+		}
+	}
+	return false, nil
+}
+
+// GetEntry implements Store.
+func (s *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
+	return s.getPartialEntry(&id, 1<<KindFragment)
+}
+
+// GetReplicaEntry implements Store.
+func (s *DiskStore) GetReplicaEntry(id videoid.ID) (Entry, error) {
+	entry, err := s.getPartialEntry(&id, 0)
+	entry.Fragments = 0
+	return entry, err
+}
+
+func (s *DiskStore) getPartialEntry(id *videoid.ID, locatedKinds kindSet) (Entry, error) {
+	result := Entry{ID: *id}
+	set, err := s.getVolumes()
+	if err != nil {
+		return result, err
+	}
+	var buffer inlineRecords
+	for _, v := range set.volumes {
+		entry, err := v.appendPartialEntry(buffer[:0], id, locatedKinds)
+		if err != nil {
+			return Entry{ID: *id}, err
+		}
+		entry.addFlags(&result)
+	}
+	return result, nil
+}

@@ -1,0 +1,178 @@
+package blobstore_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+// observedDisk counts the reads under /data/capacity*, and can block the operations under one directory.
+type observedDisk struct {
+	readCount atomic.Int64
+	isBlocked atomic.Pointer[func(errorfs.Op) bool]
+	gate      sync.RWMutex
+}
+
+func (disk *observedDisk) wrapFileSystem(options *blobstore.Options) {
+	options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "/data/capacity") {
+			disk.readCount.Add(1)
+		}
+		if isBlocked := disk.isBlocked.Load(); isBlocked != nil && op.Kind != errorfs.OpGetDiskUsage && (*isBlocked)(op) {
+			disk.gate.RLock()
+			defer disk.gate.RUnlock()
+		}
+		return nil
+	}))
+}
+
+func (disk *observedDisk) stallDirectory(t *testing.T, directory string, blocksReads bool) (resume func()) {
+	disk.gate.Lock()
+	disk.isBlocked.Store(new(func(op errorfs.Op) bool {
+		return strings.HasPrefix(op.Path+"/", directory+"/") && (blocksReads || op.Kind.ReadOrWrite() == errorfs.OpIsWrite)
+	}))
+	resume = sync.OnceFunc(disk.gate.Unlock)
+	t.Cleanup(resume)
+	return resume
+}
+
+// newLargeIndexHarness has indexes that are not resident, and an empty block cache.
+func newLargeIndexHarness(t *testing.T, capacityCount int, records []blobstore.Record) (*harness, *observedDisk) {
+	disk := &observedDisk{}
+	h := &harness{memory: vfs.NewCrashableMem()}
+	h.options = newOptions(h.memory, "/data")
+	startHarness(t, h, []func(*blobstore.Options){disk.wrapFileSystem, blobstore.WithResidentLimit(1), func(options *blobstore.Options) {
+		for number := 2; number <= capacityCount; number++ {
+			options.CapacityDirectories = append(options.CapacityDirectories, fmt.Sprintf("/data/capacity-%d", number))
+		}
+	}})
+	storetest.PutRecords(t, h, records...)
+	h.restartWith(func() {})
+	h.expectSuccess(h.LoadLocators())
+	h.EvictIndexBlocks()
+	return h, disk
+}
+
+func (h *harness) waitUntilStalledCount(expectedCount int) {
+	h.t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		disks := h.ListDisks()
+		if len(slices.DeleteFunc(slices.Clone(disks), func(disk blobstore.Disk) bool { return !disk.IsStalled })) == expectedCount {
+			return
+		} else if time.Now().After(deadline) {
+			h.t.Fatalf("disks=%+v expectedStalledCount=%d", disks, expectedCount)
+		}
+	}
+}
+
+func TestLookupsReadNoIndexOnCapacityDisks(t *testing.T) {
+	t.Parallel()
+	const videoCount = 2000
+	fragments, replicas := storetest.NewRecords(0, videoCount, blobstore.KindFragment, 100), storetest.NewRecords(videoCount, 50, blobstore.KindReplica, 100)
+	tombstones := storetest.NewRecords(2*videoCount, 50, blobstore.KindTombstone, 0)
+	h, disk := newLargeIndexHarness(t, 7, slices.Concat(fragments, storetest.NewRecords(0, videoCount, blobstore.KindMark, 0), replicas, tombstones))
+
+	startCount := disk.readCount.Load()
+	storetest.ExpectRecords(t, h, replicas...)
+	for _, record := range slices.Concat(fragments, tombstones) {
+		expected := blobstore.Entry{ID: record.ID, IsCommitted: record.Kind == blobstore.KindFragment, IsDeleted: record.Kind == blobstore.KindTombstone}
+		if actual, err := h.GetReplicaEntry(record.ID); err != nil || actual != expected {
+			t.Fatalf("actualEntry=%+v expectedEntry=%+v err=%v", actual, expected, err)
+		}
+		if _, err := h.Read(blobstore.Key{ID: record.ID}, 0, 0, -1); !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
+			t.Fatalf("read an absent replica: err=%v", err)
+		}
+	}
+	if readCount := disk.readCount.Load() - startCount; readCount != 0 {
+		t.Fatalf("replica lookups: readCount=%d expectedCount=0", readCount)
+	}
+	for _, record := range fragments {
+		_, err := h.Read(record.Key, record.Profile, 0, -1)
+		h.expectSuccess(err)
+	}
+	if readCount := disk.readCount.Load() - startCount; readCount > videoCount+videoCount/200 { // A tag can match falsely.
+		t.Fatalf("fragment reads: readCount=%d expectedCount=%d", readCount, videoCount)
+	}
+}
+
+func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
+	t.Parallel()
+	for name, blocksReads := range map[string]bool{"frozen": false, "hung": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const stalledDirectory = "/data/capacity-2"
+			fragments, replicas := storetest.NewRecords(0, 40, blobstore.KindFragment, 100), storetest.NewRecords(100, 10, blobstore.KindReplica, 100)
+			tombstones := storetest.NewRecords(200, 40, blobstore.KindTombstone, 0)
+			h, disk := newLargeIndexHarness(t, 2, slices.Concat(fragments, replicas, tombstones))
+			var isOnStalledVolume []bool
+			for _, record := range fragments {
+				path, _ := h.LocateRecord(record.Key)
+				isOnStalledVolume = append(isOnStalledVolume, strings.HasPrefix(path, stalledDirectory))
+			}
+			digests := h.GetDigests(0, blobstore.KindFragment)
+			resume := disk.stallDirectory(t, stalledDirectory, blocksReads)
+
+			// The calls that meet the stall first return, although their writes do not.
+			storetest.ExpectError(t, errors.Join(h.Put(storetest.NewRecords(300, 20, blobstore.KindTombstone, 0))...), blobstore.ErrStalled)
+			h.expectSuccess(h.SetValue("name", []byte("first")))
+			h.expectSuccess(h.SetValue("name", []byte("last")))
+			if blocksReads {
+				go func() { _ = h.Verify(fragments[slices.Index(isOnStalledVolume, true)].Key) }()
+				for !h.AreReadsStalled() {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			for index, record := range fragments {
+				var expectedErr error
+				if blocksReads && isOnStalledVolume[index] {
+					expectedErr = blobstore.ErrStalled
+				}
+				_, err := h.Read(record.Key, record.Profile, 0, -1)
+				storetest.ExpectError(t, err, expectedErr)
+				storetest.ExpectError(t, h.Verify(record.Key), expectedErr)
+			}
+			for _, record := range tombstones {
+				if entry, err := h.GetReplicaEntry(record.ID); err != nil || !entry.IsDeleted {
+					t.Fatalf("a tombstone is hidden: entry=%+v err=%v", entry, err)
+				}
+			}
+			if h.GetDigests(0, blobstore.KindFragment) != digests || h.GetUsage().Capacity.FailedVolumeCount != 0 {
+				t.Fatalf("the stalled volume does not count: usage=%+v", h.GetUsage())
+			}
+			added := slices.Concat(storetest.NewRecords(400, 40, blobstore.KindFragment, 100), storetest.NewRecords(500, 10, blobstore.KindReplica, 100))
+			storetest.PutRecords(t, h, added...)
+			storetest.ExpectRecords(t, h, slices.Concat(replicas, added)...)
+			h.expectSuccess(h.Drop(storetest.ListKeys(replicas)))
+
+			resume()
+			h.waitUntilStalledCount(0)
+			storetest.PutRecords(t, h, storetest.NewRecords(300, 20, blobstore.KindTombstone, 0)...)
+			storetest.ExpectRecords(t, h, slices.Concat(fragments, added)...)
+		})
+	}
+}
+
+// The checkpoint takes the tombstone out of the tail while the drop of the replica is blocked.
+func TestCheckpointDuringBlockedDropKeepsDeletion(t *testing.T) {
+	t.Parallel()
+	replica := storetest.NewRecord(0, blobstore.KindReplica, 100)
+	h, disk := newLargeIndexHarness(t, 1, []blobstore.Record{replica})
+	resume := disk.stallDirectory(t, "/data/fast", false)
+	storetest.ExpectError(t, h.Put([]blobstore.Record{storetest.NewRecord(0, blobstore.KindTombstone, 0)})[0], blobstore.ErrStalled)
+	storetest.ExpectError(t, h.WriteCheckpoints(), blobstore.ErrStalled) // That of the capacity volume succeeds.
+	image := h.cloneCrashImage(0, 0)
+	resume()
+	h.restartFrom(image)
+	storetest.ExpectError(t, h.Verify(replica.Key), blobstore.ErrDeleted)
+}
