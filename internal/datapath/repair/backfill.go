@@ -134,12 +134,15 @@ func (repairer *Repairer) inspectTasks(ctx context.Context, view peer.View, task
 	for batch := range slices.Chunk(tasks, replicate.MaxBatchCount) {
 		inspections.Go(func() error {
 			ids, asked := make([]videoid.ID, len(batch)), make([]clustermap.SlotSet, len(batch))
+			// Of the holders that do not answer, only those that a breaker has skipped may still serve a rebuild.
+			skipped := make([]clustermap.SlotSet, len(batch))
 			for index, item := range batch {
 				slots := view.GetAllSlots()
 				if item.kind == blobstore.KindReplica {
 					slots = view.GetCandidateSlots()
 				}
 				ids[index], asked[index] = item.id, repairer.breakers.selectSlots(view, item.id.GetGroup(), slots)
+				skipped[index] = view.GetResponsiveSlots(item.id.GetGroup(), slots) &^ asked[index]
 			}
 			startedAt := time.Now()
 			censuses := peer.Survey(ctx, view, ids, func(index int) clustermap.SlotSet { return asked[index] }, false, options)
@@ -150,7 +153,7 @@ func (repairer *Repairer) inspectTasks(ctx context.Context, view peer.View, task
 					repairer.breakers.recordFailures(view, group, asked[index]&^census.Answered, duration)
 				}
 				ownSlot, _ := view.FindSlot(group, view.Self)
-				batch[index] = assessTask(view.Map, batch[index], ownSlot, view.GetResponsiveSlots(group, view.GetAllSlots()), census)
+				batch[index] = assessTask(view.Map, batch[index], ownSlot, census.Answered|skipped[index], census)
 			}
 			return nil
 		})

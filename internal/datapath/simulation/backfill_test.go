@@ -172,6 +172,19 @@ func TestBackfillPassesVideosThatCannotBeRepaired(t *testing.T) {
 	})
 }
 
+// If the holder counted as a possible source, each blocked video would look urgent, and cost a failed rebuild.
+func TestBackfillDoesNotCountOnHolderThatFailsInspection(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		repairable := cluster.storeLibraries([]int{0},
+			coldLibrary{videoCount: 2000, sizeBytes: 30, missingSlots: []int{1, 2, 3, 4, 5, 8}},
+			coldLibrary{videoCount: 100, sizeBytes: 30})[1]
+		failing := cluster.getHolder(4)
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Inspect, failing) })
+		cluster.startNodes(cluster.listNodes()...)
+		cluster.waitForFragments(cluster.getHolder(0), repairable, len(repairable), 5*time.Second)
+	})
+}
+
 func TestLeastRedundantVideosOfWholeBacklogComeFirst(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		hot := cluster.createHotVideo()
