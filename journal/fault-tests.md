@@ -90,7 +90,7 @@ build, so that short uploads went through a collector at any rate.
 
 ## A region wiped during a demotion wave
 
-`TestRegionWipedDuringDemotionWave` wipes a region and two more machines, and reads every video from the rest.
+`TestRegionWipedDuringBulkDemotion` wipes a region and two more machines, and reads every video from the rest.
 The first version released a backlog and wiped after a number of demotions; the backlog was gone before the command
 had started. A steady stream at 978 demotions/s was then hit between two scans, because all nodes scan together.
 The test now kills at chosen offsets from a scan.

@@ -60,7 +60,7 @@ A small hit now makes two receives (the second finds nothing) and one send, by `
 
 **Wrong guess:** that 2.9 was the kernel's limit, because it equalled bare sendfile and was 1.4 times nginx. Then `TCP_CORK` around a response, meant to remove the short packet after each chunk, lowered the gateway from 2.76 to 1.82 (cause not investigated). nginx's `tcp_nopush` is the same option, and without it nginx rose from 2.3 to 4.2. The remaining difference was presumably the large folios of its page cache. So the cache now packs large chunks into 2 MiB segments and collapses each into a huge page with `MADV_COLLAPSE`, which works under `shmem_enabled=never`. That change alone: 2.81 (2.62-2.86) to 4.50 (4.33-4.52), beside nginx at 4.42. Commit `96484ca` has the small pages. A cache under 64 MiB has smaller segments and keeps small pages, as does a kernel before 6.1.
 
-A socket references sent pages until they are acknowledged, long after sendfile returns. Reusing their slot would send another video's bytes. So a segment that was ever passed to sendfile is freed by punching a hole, which detaches its pages, and the next user gets new ones. `TestSocketKeepsPagesOfReusedSlot` fails without this. A hole always covers a whole huge page, because the kernel zeroes a partly covered one in place.
+A socket references sent pages until they are acknowledged, long after sendfile returns. Reusing their slot would send another video's bytes. So a segment that was ever passed to sendfile is freed by punching a hole, which detaches its pages, and the next user gets new ones. `TestSocketKeepsPagesOfReusedExtent` fails without this. A hole always covers a whole huge page, because the kernel zeroes a partly covered one in place.
 
 New pages are expensive, which could make sendfile a loss for chunks that are evicted after a few reads:
 

@@ -21,7 +21,7 @@ func (e *explorer) expandCoordinator(s state, index uint8) {
 		case current.phase == phaseEncode:
 			e.putFragment(s, index, slot)
 		case current.phase == phaseCommit && int(slot) < e.CandidateCount:
-			e.putMark(s, index, slot)
+			e.putMarker(s, index, slot)
 		case current.phase == phaseVerify:
 			e.verifyFragment(s, index, slot)
 		}
@@ -30,11 +30,11 @@ func (e *explorer) expandCoordinator(s state, index uint8) {
 	e.emitStep(s, "coordinator %d ends or crashes", index)
 }
 
-// startDemotion skips the encoding if a node reports the mark. Otherwise it encodes again.
+// startDemotion skips the encoding if a node reports the commit marker. Otherwise it encodes again.
 func (e *explorer) startDemotion(s state, index, version uint8) {
 	s.coordinators[index] = task{phase: phaseEncode, version: version}
 	e.emitStep(s, "coordinator %d starts to encode under version %d", index, version)
-	if e.passesGuard(CommitNeedsDurableStripe, s.marks != 0) {
+	if e.passesGuard(CommitNeedsDurableStripe, s.markers != 0) {
 		s.coordinators[index].phase = phaseCommit
 		e.emitStep(s, "coordinator %d starts to commit under version %d", index, version)
 	}
@@ -55,18 +55,18 @@ func (e *explorer) putFragment(s state, index, slot uint8) {
 	e.emitStep(s, "node %d stores fragment %d for coordinator %d", node, slot, index)
 }
 
-func (e *explorer) putMark(s state, index, slot uint8) {
+func (e *explorer) putMarker(s state, index, slot uint8) {
 	coordinator := &s.coordinators[index]
 	node := e.holders[coordinator.version][slot]
-	s.marks.add(node)
+	s.markers.add(node)
 	s.isCommitted = true
 	if e.deliverRequest(&s, node, coordinator.version) {
 		coordinator.acknowledged.add(slot)
 	}
-	if e.passesGuard(ReleaseNeedsDurableMark, e.areCopiesDurable(coordinator.acknowledged)) {
+	if e.passesGuard(ReleaseNeedsDurableMarker, e.areCopiesDurable(coordinator.acknowledged)) {
 		coordinator.advancePhase()
 	}
-	e.emitStep(s, "node %d stores the mark for coordinator %d", node, index)
+	e.emitStep(s, "node %d stores the commit marker for coordinator %d", node, index)
 }
 
 func (e *explorer) verifyFragment(s state, index, slot uint8) {
@@ -75,11 +75,11 @@ func (e *explorer) verifyFragment(s state, index, slot uint8) {
 	if e.deliverRequest(&s, node, coordinator.version) && e.inspectFragment(&s, node, slot) {
 		coordinator.acknowledged.add(slot)
 	}
-	// The holder evaluates this condition, on evidence that no longer changes.
+	// The holder evaluates this condition, on a verified fragment set that no longer changes.
 	if e.passesGuard(ReleaseNeedsDurableStripe, e.isStripeDurable(coordinator.acknowledged)) {
 		coordinator.advancePhase()
 	}
-	e.emitStep(s, "node %d answers the survey of coordinator %d", node, index)
+	e.emitStep(s, "node %d answers the inspection of coordinator %d", node, index)
 }
 
 // releaseReplica models holder.Release. Every node has a lease, and the policy needs no replica.
@@ -87,7 +87,7 @@ func (e *explorer) releaseReplica(s state, index, node uint8) {
 	coordinator := s.coordinators[index]
 	e.deliverRequest(&s, node, coordinator.version)
 	if s.replicas.has(node) &&
-		e.passesGuard(ReleaseNeedsOwnMark, s.marks.has(node)) &&
+		e.passesGuard(ReleaseNeedsOwnMarker, s.markers.has(node)) &&
 		e.passesGuard(ReleaseChecksVersion, s.views[node] <= coordinator.version) &&
 		e.passesGuard(ReleaseChecksLease, !coordinator.isExpired) {
 		s.replicas.remove(node)

@@ -17,9 +17,9 @@ func (e *explorer) writeRecords(s state, version, slot uint8) {
 		next.storeFragment(node, slot)
 		e.emitStep(next, "repair or a delayed write stores fragment %d on node %d", slot, node)
 	}
-	if next := s; int(slot) < e.CandidateCount && s.isCommitted && !s.marks.has(node) {
-		next.marks.add(node)
-		e.emitStep(next, "repair or a delayed write stores the mark on node %d", node)
+	if next := s; int(slot) < e.CandidateCount && s.isCommitted && !s.markers.has(node) {
+		next.markers.add(node)
+		e.emitStep(next, "repair or a delayed write stores the commit marker on node %d", node)
 	}
 	if s.replicas.has(node) {
 		return
@@ -29,15 +29,15 @@ func (e *explorer) writeRecords(s state, version, slot uint8) {
 		next.released.remove(node)
 		e.emitStep(next, "a promotion or a delayed write stores a replica on node %d", node)
 	}
-	// A cut link may hide every mark but the node's own.
-	if next := s; int(slot) < e.PrimaryCount && s.replicas&^s.marks != 0 && e.restoreReplica(&next, node) {
+	// A cut link may hide every commit marker but the node's own.
+	if next := s; int(slot) < e.PrimaryCount && s.replicas&^s.markers != 0 && e.restoreReplica(&next, node) {
 		e.emitStep(next, "repair restores the replica on node %d", node)
 	}
 }
 
 // restoreReplica models replicate.restoreVideo for repair and handoff.
 func (e *explorer) restoreReplica(s *state, node uint8) (isStored bool) {
-	if !e.passesGuard(RestoreChecksMark, !s.marks.has(node)) {
+	if !e.passesGuard(RestoreChecksMarker, !s.markers.has(node)) {
 		return false
 	}
 	s.replicas.add(node)
@@ -72,7 +72,7 @@ func (e *explorer) isEmptied(s *state, node uint8) bool {
 			return false
 		}
 	}
-	return !(s.replicas | s.marks).has(node)
+	return !(s.replicas | s.markers).has(node)
 }
 
 // startMove models placement's assignSlot and canReceive.
@@ -111,7 +111,7 @@ func (e *explorer) expandFaults(s state, node uint8) {
 		s.corrupt[slot].remove(node)
 	}
 	s.replicas.remove(node)
-	s.marks.remove(node)
+	s.markers.remove(node)
 	s.released.remove(node)
 	if e.RenewsBudget && s.views[node] > 0 {
 		s.replaced.add(node)
@@ -147,7 +147,7 @@ func (e *explorer) renewBudget(s state) {
 	}
 	s.replaced = 0
 	for index := range s.coordinators {
-		// Every lease is issued before the survey starts.
+		// Every lease is issued before the inspection starts.
 		coordinator := &s.coordinators[index]
 		coordinator.isExpired = coordinator.phase == phaseRelease || coordinator.phase == phaseVerify && coordinator.acknowledged != 0
 	}

@@ -26,11 +26,11 @@ func (e *explorer) startHandoffs(s state, node, version uint8) {
 		s.handoffs[node] = task{phase: selected, version: version}
 		e.emitStep(s, format, node, version)
 	}
-	if s.replicas.has(node) && !s.marks.has(node) && e.passesGuard(PrimaryKeepsReplica, !e.holdsSlotBelow(node, version, e.PrimaryCount)) {
+	if s.replicas.has(node) && !s.markers.has(node) && e.passesGuard(PrimaryKeepsReplica, !e.holdsSlotBelow(node, version, e.PrimaryCount)) {
 		startHandoff(phaseMoveReplica, "node %d starts to hand off its replica under version %d")
 	}
-	if s.marks.has(node) && !s.replicas.has(node) && !e.holdsSlotBelow(node, version, e.CandidateCount) {
-		startHandoff(phaseMoveMark, "node %d starts to hand off its mark under version %d")
+	if s.markers.has(node) && !s.replicas.has(node) && !e.holdsSlotBelow(node, version, e.CandidateCount) {
+		startHandoff(phaseMoveMarker, "node %d starts to hand off its commit marker under version %d")
 	}
 	for slot := range uint8(e.SlotCount) {
 		if s.listsFragment(node, slot) && e.holders[version][slot] != node {
@@ -47,8 +47,8 @@ func (e *explorer) pushRecord(s state, node, slot uint8) {
 	switch {
 	case handoff.phase == phaseMoveReplica && int(slot) < e.PrimaryCount:
 		isAcknowledged = e.restoreReplica(&s, receiver) && isAcknowledged
-	case handoff.phase == phaseMoveMark && int(slot) < e.CandidateCount:
-		s.marks.add(receiver)
+	case handoff.phase == phaseMoveMarker && int(slot) < e.CandidateCount:
+		s.markers.add(receiver)
 	case handoff.phase == phaseMoveFragment+phase(slot):
 		if !e.inspectFragment(&s, receiver, slot) && s.fragments[slot].has(node) {
 			s.storeFragment(receiver, slot)
@@ -74,9 +74,9 @@ func (e *explorer) dropRecord(s state, node uint8) {
 	case phaseMoveReplica:
 		isMoved = e.passesGuard(ReplicaHandoffNeedsDurablePrimaries, e.areCopiesDurable(handoff.acknowledged))
 		s.replicas.remove(node)
-	case phaseMoveMark:
-		isMoved = e.passesGuard(MarkHandoffNeedsDurableMark, e.areCopiesDurable(handoff.acknowledged))
-		s.marks.remove(node)
+	case phaseMoveMarker:
+		isMoved = e.passesGuard(MarkerHandoffNeedsDurableMarker, e.areCopiesDurable(handoff.acknowledged))
+		s.markers.remove(node)
 		s.released.remove(node)
 	default:
 		isMoved = e.passesGuard(FragmentHandoffNeedsAcknowledgement, handoff.acknowledged != 0)

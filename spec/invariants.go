@@ -7,11 +7,11 @@ type Invariant string
 const (
 	// Durability: a replica or enough fragments survive.
 	Durability Invariant = "durability"
-	// Repairability: a replica or a mark survives. Repair finds a video by these records only.
+	// Repairability: a replica or a commit marker survives. Repair finds a video by these records only.
 	Repairability Invariant = "repairability"
 	// StableRelease: repair does not restore a replica on a node that released it.
 	StableRelease Invariant = "stable release"
-	// CommitOrder: the stripe survives once a mark exists, and the mark once a replica is released.
+	// CommitOrder: the stripe survives once a commit marker exists, and the commit marker once a replica is released.
 	// It is checked until the first renewal of the budget, which may rest on replicas alone.
 	CommitOrder Invariant = "commit order"
 )
@@ -36,14 +36,14 @@ func (e *explorer) findViolation(s *state) (violated Invariant) {
 			continue
 		}
 		surviving := listed &^ lost
-		hasReplica, hasMark := s.replicas&surviving != 0, s.marks&surviving != 0
+		hasReplica, hasMarker := s.replicas&surviving != 0, s.markers&surviving != 0
 		hasStripe := e.countReadableFragments(s, surviving) >= e.DataFragmentCount
 		switch {
 		case !hasReplica && !hasStripe:
 			return Durability
-		case !hasReplica && !hasMark:
+		case !hasReplica && !hasMarker:
 			violated = Repairability
-		case violated == "" && !s.hasRenewed && (s.isCommitted && !hasStripe || hasReleased && !hasMark):
+		case violated == "" && !s.hasRenewed && (s.isCommitted && !hasStripe || hasReleased && !hasMarker):
 			violated = CommitOrder
 		}
 	}

@@ -1,6 +1,6 @@
 // Package spec is an exhaustive model of one video under demotion, promotion, repair and handoff.
 //
-// A step is one message handler or one atomic section of the production code, so surveys are not
+// A step is one message handler or one atomic section of the production code, so inspections are not
 // atomic and any task may pause for ever between two steps. Where the model is simpler than the
 // code, it permits more: README.md lists each abstraction, and the production function of each Guard.
 package spec
@@ -21,19 +21,19 @@ type Guard uint8
 const (
 	NoGuard Guard = iota
 	CommitNeedsDurableStripe
-	ReleaseNeedsDurableMark
-	ReleaseNeedsOwnMark
+	ReleaseNeedsDurableMarker
+	ReleaseNeedsOwnMarker
 	ReleaseNeedsDurableStripe
 	ReleaseChecksVersion
 	ReleaseChecksLease
-	SurveyVerifiesFragment
-	RestoreChecksMark
+	InspectionVerifiesFragment
+	RestoreChecksMarker
 	ReceiverCatchesUp
 	AcknowledgementChecksVersion
 	FragmentHandoffNeedsAcknowledgement
 	ReplicaHandoffNeedsDurablePrimaries
 	PrimaryKeepsReplica
-	MarkHandoffNeedsDurableMark
+	MarkerHandoffNeedsDurableMarker
 	HandoffChecksVersion
 	HandoffChecksLease
 	MoveEndNeedsEmptyHolder
@@ -58,7 +58,7 @@ type Model struct {
 	// Moves happen in this order, each at any time that the planner permits.
 	Moves            []Move
 	CoordinatorCount int
-	// StartsCold starts with a stripe and its marks, instead of replicas on the primaries.
+	// StartsCold starts with a stripe and its commit markers, instead of replicas on the primaries.
 	StartsCold   bool
 	HasPromotion bool
 	// HasDiskLoss and HasCorruption enable those faults. Each occurrence uses one unit of FaultBudget.
@@ -86,7 +86,7 @@ const (
 	phaseVerify
 	phaseRelease
 	phaseMoveReplica
-	phaseMoveMark
+	phaseMoveMarker
 	phaseMoveFragment // Plus the index of the fragment.
 )
 
@@ -101,9 +101,9 @@ type task struct {
 // state is comparable, so that it can be a map key.
 type state struct {
 	// The nodes that have each record on disk.
-	replicas, marks bitSet
-	fragments       [maxSlotCount]bitSet
-	corrupt         [maxSlotCount]bitSet // Fragments that the index lists, but that fail verification.
+	replicas, markers bitSet
+	fragments         [maxSlotCount]bitSet
+	corrupt           [maxSlotCount]bitSet // Fragments that the index lists, but that fail verification.
 
 	version  uint8                // The controllers' version of the group.
 	previous [maxSlotCount]bitSet // The previous holder of each moving slot.
@@ -115,9 +115,9 @@ type state struct {
 
 	// History, which the protocol cannot read.
 	lossCount   uint8
-	isCommitted bool   // A mark has been written.
+	isCommitted bool   // A commit marker has been written.
 	hasRenewed  bool   // The fault budget has been restored.
-	released    bitSet // Nodes that released their replica, and kept their disk and their mark's slot since.
+	released    bitSet // Nodes that released their replica, and kept their disk and their commit marker's slot since.
 	replaced    bitSet // Nodes whose map has gone back, since the last renewal of the budget.
 	isUndone    bool   // Repair has restored a replica on a node in released.
 }
@@ -154,7 +154,7 @@ func (e *explorer) buildInitialState() (s state) {
 		s.replicas = 1<<e.PrimaryCount - 1
 		return s
 	}
-	s.marks, s.isCommitted = 1<<e.CandidateCount-1, true
+	s.markers, s.isCommitted = 1<<e.CandidateCount-1, true
 	for slot := range uint8(e.SlotCount) {
 		s.fragments[slot].add(slot)
 	}
@@ -232,7 +232,7 @@ func (s *state) listsFragment(node, slot uint8) bool {
 	return (s.fragments[slot] | s.corrupt[slot]).has(node)
 }
 
-// inspectFragment is the answer of node to a survey that asks for verification.
+// inspectFragment is the answer of node to an inspection that asks for verification.
 func (e *explorer) inspectFragment(s *state, node, slot uint8) bool {
-	return s.listsFragment(node, slot) && e.passesGuard(SurveyVerifiesFragment, s.fragments[slot].has(node))
+	return s.listsFragment(node, slot) && e.passesGuard(InspectionVerifiesFragment, s.fragments[slot].has(node))
 }

@@ -16,9 +16,9 @@ const (
 	// firstProbeDelay is how long Connect waits for the first endpoint before it probes others.
 	firstProbeDelay = 100 * time.Millisecond
 	probeTimeout    = 4 * time.Second
-	// maxProbeWave bounds the probes that start together. The waves double up to it.
-	maxProbeWave   = 64
-	requestTimeout = 2 * time.Minute
+	// maxProbeBatchCount bounds the probes that start together. Their number doubles up to it.
+	maxProbeBatchCount = 64
+	requestTimeout     = 2 * time.Minute
 )
 
 // Client calls the admin API of one node. An error response is a *client.StatusError.
@@ -37,8 +37,8 @@ func Connect(ctx context.Context, endpoints []string, token string) (*Client, er
 	ticker := time.NewTicker(firstProbeDelay)
 	defer ticker.Stop()
 	startedCount := 0
-	startWave := func() {
-		for end := min(startedCount+min(startedCount+1, maxProbeWave), len(endpoints)); startedCount < end; startedCount++ {
+	startProbes := func() {
+		for end := min(startedCount+min(startedCount+1, maxProbeBatchCount), len(endpoints)); startedCount < end; startedCount++ {
 			candidate := &Client{endpoint: endpoints[startedCount], token: token}
 			go func() {
 				probes <- probe{candidate, candidate.callJSON(ctx, probeTimeout, http.MethodGet, "/v1/node", nil, &DiscoveredNode{})}
@@ -48,11 +48,11 @@ func Connect(ctx context.Context, endpoints []string, token string) (*Client, er
 	lastErr := errors.New("no admin endpoint is known")
 	for failedCount := 0; failedCount < len(endpoints); {
 		if failedCount == startedCount {
-			startWave()
+			startProbes()
 		}
 		select {
 		case <-ticker.C:
-			startWave()
+			startProbes()
 		case result := <-probes:
 			if result.err == nil {
 				return result.client, nil

@@ -46,7 +46,7 @@ func TestClusterScenarios(t *testing.T) {
 	running.Wait()
 }
 
-func connect(t *testing.T, cluster *controltest.Cluster) *membership.Client {
+func connectClient(t *testing.T, cluster *controltest.Cluster) *membership.Client {
 	t.Helper()
 	client, err := membership.Connect(t.Context(), []string{cluster.Nodes["east-0"].AdminURL}, "")
 	if err != nil {
@@ -59,7 +59,7 @@ func connect(t *testing.T, cluster *controltest.Cluster) *membership.Client {
 func applyChange(t *testing.T, cluster *controltest.Cluster, request protocol.ChangeRequest) protocol.ChangePlan {
 	t.Helper()
 	request.Apply = true
-	plan, err := connect(t, cluster).SubmitChange(t.Context(), request)
+	plan, err := connectClient(t, cluster).SubmitChange(t.Context(), request)
 	if err != nil || !plan.IsApplied || plan.NextEpoch <= plan.Epoch {
 		t.Fatalf("plan=%+v err=%v", plan, err)
 	}
@@ -76,7 +76,7 @@ func toggleDemotion(t *testing.T, cluster *controltest.Cluster) protocol.ChangeP
 func recoverQuorum(t *testing.T, cluster *controltest.Cluster) {
 	t.Helper()
 	before := cluster.Nodes["east-0"].GetMap()
-	plan, err := connect(t, cluster).SubmitRecovery(t.Context(), membership.RecoveryRequest{Apply: true})
+	plan, err := connectClient(t, cluster).SubmitRecovery(t.Context(), membership.RecoveryRequest{Apply: true})
 	if err != nil || plan.Epoch != before.Epoch || plan.NextEpoch.GetGeneration() <= before.Epoch.GetGeneration() {
 		t.Fatalf("epochBefore=%d plan=%+v err=%v", before.Epoch, plan, err)
 	}
@@ -124,7 +124,7 @@ func waitForProblem(cluster *controltest.Cluster, name, expectedText string) {
 }
 
 func testDrainEndsMoves(t *testing.T, cluster *controltest.Cluster) {
-	client := connect(t, cluster)
+	client := connectClient(t, cluster)
 	plan, err := client.SubmitChange(t.Context(), protocol.ChangeRequest{Drain: []string{" WEST-1 "}})
 	if err != nil || plan.IsApplied || plan.MoveCount == 0 || plan.MovedShare <= 0 {
 		t.Fatalf("plan=%+v err=%v", plan, err)
@@ -286,7 +286,7 @@ func testAllInitializedAgain(t *testing.T, cluster *controltest.Cluster) {
 		cluster.StartController(name, controller.RunOptions{Initialize: true})
 	}
 	waitForProblem(cluster, "", "the nodes hold a newer map")
-	_, err := connect(t, cluster).SubmitChange(t.Context(), protocol.ChangeRequest{Drain: []string{"west-1"}, Apply: true})
+	_, err := connectClient(t, cluster).SubmitChange(t.Context(), protocol.ChangeRequest{Drain: []string{"west-1"}, Apply: true})
 	if err == nil || !strings.Contains(err.Error(), "coralreel cluster recover") || !bytes.Equal(cluster.Nodes["east-0"].GetMap().Encode(), expected) {
 		t.Fatalf("a change on outdated controllers returned err=%v", err)
 	}
@@ -316,7 +316,7 @@ func testOldGenerationIsSuperseded(t *testing.T, cluster *controltest.Cluster, s
 
 // Ten changes also pass the compaction interval.
 func testConcurrentChangesAllCommit(t *testing.T, cluster *controltest.Cluster) {
-	client, nodeCount := connect(t, cluster), len(cluster.Nodes)
+	client, nodeCount := connectClient(t, cluster), len(cluster.Nodes)
 	var requests sync.WaitGroup
 	for _, suffix := range "abcdefghij" {
 		request := protocol.ChangeRequest{Add: []protocol.NewNode{cluster.DescribeNode("east-"+string(suffix), "east")}, Apply: true}

@@ -21,7 +21,7 @@ func TestRecoveryWhileOnlyLearnerKeepsItsLog(t *testing.T) {
 	cluster.WaitUntil("the replaced controller has joined", func() bool {
 		report := cluster.GetStatus().Controllers[learnerIndex]
 		if report.Role == protocol.RoleLearner && report.Leader != "" {
-			t.Errorf("a learner counts as evidence of a quorum: report=%+v", report)
+			t.Errorf("a learner counts toward a quorum: report=%+v", report)
 		}
 		return report.Role == protocol.RoleLearner && report.Problem == "catching up" || report.Role == protocol.RoleFollower
 	})

@@ -103,7 +103,7 @@ func TestRecoveryNeedsAMajorityOrTheFaultBudget(t *testing.T) {
 		current := membershiptest.CreateMap(t, testCase.nodesPerRegion)
 		epochs := slices.Repeat([]clustermap.Epoch{current.Epoch}, len(current.Nodes))
 		clear(epochs[:testCase.missingCount])
-		if _, err := evaluateSurvey(current, epochs, "founder"); (err == nil) != testCase.isAllowed {
+		if _, err := planRecoveryFromEpochs(current, epochs, "founder"); (err == nil) != testCase.isAllowed {
 			t.Errorf("%+v: err=%v", testCase, err)
 		}
 	}

@@ -17,12 +17,13 @@ import (
 )
 
 const (
-	surveyTimeout     = 4 * time.Second
-	surveyConcurrency = 512
-	// maxSurveyCount bounds the surveys of one recovery. A newer map can list more nodes, which must be asked too.
-	maxSurveyCount  = 4
-	maxStatusCount  = 5
-	recoveryTimeout = 90 * time.Second
+	queryTimeout     = 4 * time.Second
+	queryConcurrency = 512
+	// maxQueryRoundCount bounds the rounds of epoch queries in one recovery. A newer map can list more nodes, which
+	// must be asked too.
+	maxQueryRoundCount = 4
+	maxStatusCount     = 5
+	recoveryTimeout    = 90 * time.Second
 	// electionPeriod is the time within which a majority elects a leader, and a leader without one steps down.
 	// Each takes up to twice Raft's election timeout.
 	electionPeriod = 2*protocol.RaftElectionTimeout + 500*time.Millisecond
@@ -91,19 +92,19 @@ func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller) (RecoveryPl
 	if err := a.CatchUp(ctx, founder.Name, founder.Epoch); err != nil {
 		return RecoveryPlan{}, err
 	}
-	for range maxSurveyCount {
+	for range maxQueryRoundCount {
 		current := a.GetMap()
-		epochs := a.surveyNodes(ctx, caller, current)
+		epochs := a.queryNodeEpochs(ctx, caller, current)
 		for index, epoch := range epochs {
 			if err := a.CatchUp(ctx, current.Nodes[index].Name, epoch); err != nil {
 				return RecoveryPlan{}, err
 			}
 		}
 		if a.GetMap() == current {
-			return evaluateSurvey(current, epochs, founder.Name)
+			return planRecoveryFromEpochs(current, epochs, founder.Name)
 		}
 	}
-	return RecoveryPlan{}, fmt.Errorf("the map changed during each of surveyCount=%d surveys, so a controller quorum is still at work", maxSurveyCount)
+	return RecoveryPlan{}, fmt.Errorf("the map changed during each of roundCount=%d rounds of queries, so a controller quorum is still at work", maxQueryRoundCount)
 }
 
 // waitForStableStatus returns the controllers' status once an election in progress has had time to end.
@@ -132,18 +133,18 @@ func isMajorityRunning(status ControllerStatus) bool {
 	return count*2 > len(status.Controllers)
 }
 
-// surveyNodes returns the map epoch of each node of current; 0 for a removed or unreachable node.
-func (a *Agent) surveyNodes(ctx context.Context, caller rpc.Caller, current *clustermap.Map) []clustermap.Epoch {
+// queryNodeEpochs returns the map epoch of each node of current; 0 for a removed or unreachable node.
+func (a *Agent) queryNodeEpochs(ctx context.Context, caller rpc.Caller, current *clustermap.Map) []clustermap.Epoch {
 	epochs := make([]clustermap.Epoch, len(current.Nodes))
 	epochs[a.index] = current.Epoch
 	var requests errgroup.Group
-	requests.SetLimit(surveyConcurrency)
+	requests.SetLimit(queryConcurrency)
 	for index, node := range current.Nodes {
 		if node.State == clustermap.StateRemoved || node.Name == a.name {
 			continue
 		}
 		requests.Go(func() error {
-			if reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, node.Name, protocol.MethodGetEpoch, surveyTimeout, struct{}{}); err == nil {
+			if reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, node.Name, protocol.MethodGetEpoch, queryTimeout, struct{}{}); err == nil {
 				epochs[index] = reply.Epoch
 			}
 			return nil
@@ -153,8 +154,8 @@ func (a *Agent) surveyNodes(ctx context.Context, caller rpc.Caller, current *clu
 	return epochs
 }
 
-// evaluateSurvey refuses a recovery that too few nodes answered: the others may hold a newer map.
-func evaluateSurvey(current *clustermap.Map, epochs []clustermap.Epoch, founder string) (RecoveryPlan, error) {
+// planRecoveryFromEpochs refuses a recovery that too few nodes answered: the others may hold a newer map.
+func planRecoveryFromEpochs(current *clustermap.Map, epochs []clustermap.Epoch, founder string) (RecoveryPlan, error) {
 	plan := RecoveryPlan{Epoch: current.Epoch, Founder: founder, UnreachableNodes: []string{}}
 	var missing []durability.Holder
 	for index, node := range current.Nodes {

@@ -26,7 +26,7 @@ const (
 type Holder struct {
 	// Machine is unique across regions: it always appears with the same Region.
 	Region, Machine int
-	// Fragment is the fragment index, and 0 for replicas and marks. A holder
+	// Fragment is the fragment index, and 0 for replicas and commit markers. A holder
 	// with an index outside [0, MaxFragmentCount) is not counted.
 	Fragment int
 }

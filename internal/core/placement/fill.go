@@ -50,7 +50,7 @@ func (p *pool) computeQuotas(groupCount int) {
 // every remaining group is always drawn, which preserves the invariant. Every
 // quota is met exactly, with no backtracking.
 func (p *pool) sampleHolders(holders []*member, groupCount int) []*member {
-	shuffle(p, p.machines)
+	shuffleItems(p, p.machines)
 	distance := p.random.IntN(groupCount)
 	for _, members := range p.machines {
 		for _, member := range members {
@@ -67,7 +67,7 @@ func (p *pool) sampleHolders(holders []*member, groupCount int) []*member {
 // the one whose deficit in the positions up to that one is largest relative to
 // its remaining quota. That balances owners, primaries and candidates.
 func (p *pool) orderHolders(holders []*member) {
-	shuffle(p, holders)
+	shuffleItems(p, holders)
 	for position := range clustermap.CandidateCount {
 		best, bestNeed := position, math.Inf(-1)
 		for index := position; index < len(holders); index++ {
@@ -83,6 +83,6 @@ func (p *pool) orderHolders(holders []*member) {
 	}
 }
 
-func shuffle[T any](p *pool, values []T) {
+func shuffleItems[T any](p *pool, values []T) {
 	p.random.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
 }

@@ -55,12 +55,12 @@ func (p *pool) hasMoveInProgress() bool {
 }
 
 func (p *pool) estimateRemainingMoves() int {
-	var surplusCount, deficitCount int
+	var excessCount, deficitCount int
 	for _, member := range p.members {
-		surplusCount += max(0, int(-member.getDeficit()))
+		excessCount += max(0, int(-member.getDeficit()))
 		deficitCount += max(0, int(member.getDeficit()))
 	}
-	return min(surplusCount, deficitCount)
+	return min(excessCount, deficitCount)
 }
 
 func (p *pool) listMemberSlots() map[*member]*[roleCount][]slotAddress {
@@ -102,7 +102,7 @@ func findExtremeDeficit(members []*member, sign float64) int {
 	return best
 }
 
-// moveSlotTo tries sources in descending order of surplus. It modifies sources.
+// moveSlotTo tries sources in descending order of their excess slots. It modifies sources.
 func (r *rebalancer) moveSlotTo(receiver *member, sources []*member) bool {
 	for len(sources) > 0 {
 		index := findExtremeDeficit(sources, -1)

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 )
 
 // Paths locates the PEM files of a process, for libraries that read them themselves.
@@ -81,11 +80,6 @@ func (loaded *snapshot) getName() string { return loaded.certificate.Leaf.Subjec
 
 // GetName returns the process name in the certificate.
 func (credentials *Credentials) GetName() string { return credentials.current.Load().getName() }
-
-// GetExpiry returns the end of the certificate's validity.
-func (credentials *Credentials) GetExpiry() time.Time {
-	return credentials.current.Load().certificate.Leaf.NotAfter
-}
 
 // GetClusterKey returns a copy of the key that authenticates video IDs.
 func (credentials *Credentials) GetClusterKey() []byte {

@@ -179,7 +179,7 @@ func TestExistingConfigurationUsesRenewedCertificate(t *testing.T) {
 	testsupport.RequireSuccess(t, credentials.Reload())
 	state, err := runHandshake(t, client, server)
 	testsupport.RequireSuccess(t, err)
-	if actual := state.PeerCertificates[0]; actual.Equal(previous) || !actual.NotAfter.Equal(credentials.GetExpiry()) {
+	if actual := state.PeerCertificates[0]; actual.Equal(previous) || !actual.Equal(credentials.current.Load().certificate.Leaf) {
 		t.Error("the handshake did not use the renewed certificate")
 	}
 }

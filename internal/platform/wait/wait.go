@@ -65,6 +65,15 @@ func (trigger Trigger) Wait(ctx context.Context, timeout time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// WaitForRequest is Wait without a timeout.
+func (trigger Trigger) WaitForRequest(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+	case <-trigger:
+	}
+	return ctx.Err() == nil
+}
+
 // SleepUntilTick waits for the next multiple of period on the wall clock, and reports whether ctx is
 // still active. Processes that send on the same tick wake their receiver once.
 func SleepUntilTick(ctx context.Context, period time.Duration) bool {

@@ -8,37 +8,37 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// slotBytes is the address space of one slot: one huge page. Only the pages in use are committed.
-const slotBytes = 2 << 20
+// extentBytes is the address space of one extent: one huge page. Only the pages in use are committed.
+const extentBytes = 2 << 20
 
-// slot is a page-aligned region of the arena.
-type slot struct {
+// extent is a page-aligned region of the arena.
+type extent struct {
 	offset int64
 	data   []byte
-	isHuge bool // the slot was collapsed since the pages were last dropped
+	isHuge bool // the extent was collapsed since the pages were last dropped
 }
 
-// arena allocates slots in a sparse, memory-mapped memfd, outside the Go heap.
+// arena allocates extents in a sparse, memory-mapped memfd, outside the Go heap.
 // The caller serializes access.
 type arena struct {
 	descriptor  int
 	reservation []byte // address space that contains memory
-	memory      []byte // aligned to slotBytes
+	memory      []byte // aligned to extentBytes
 	nextOffset  int64
-	freeOffsets []int64 // slots with no committed page
-	spare       slot    // at most one free slot that keeps its pages, so that churn needs no system call
+	freeOffsets []int64 // extents with no committed page
+	spare       extent  // at most one free extent that keeps its pages, so that churn needs no system call
 	usedCount   int
 }
 
-func newArena(slotCount int64) (*arena, error) {
+func newArena(extentCount int64) (*arena, error) {
 	descriptor, err := unix.MemfdCreate("coralreel-cache", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create cache memfd: %w", err)
 	}
 	created := &arena{descriptor: descriptor}
-	if err := created.mapFile(int(slotCount * slotBytes)); err != nil {
+	if err := created.mapFile(int(extentCount * extentBytes)); err != nil {
 		created.close()
-		return nil, fmt.Errorf("map cache memfd: sizeBytes=%d: %w", slotCount*slotBytes, err)
+		return nil, fmt.Errorf("map cache memfd: sizeBytes=%d: %w", extentCount*extentBytes, err)
 	}
 	return created, nil
 }
@@ -47,25 +47,25 @@ func (arena *arena) mapFile(sizeBytes int) (err error) {
 	if err := unix.Ftruncate(arena.descriptor, int64(sizeBytes)); err != nil {
 		return err
 	}
-	if arena.reservation, err = unix.Mmap(-1, 0, sizeBytes+slotBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+	if arena.reservation, err = unix.Mmap(-1, 0, sizeBytes+extentBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
 		return err
 	}
-	arena.memory = arena.reservation[slotBytes-uintptr(unsafe.Pointer(&arena.reservation[0]))%slotBytes:][:sizeBytes]
+	arena.memory = arena.reservation[extentBytes-uintptr(unsafe.Pointer(&arena.reservation[0]))%extentBytes:][:sizeBytes]
 	if _, err := unix.MmapPtr(arena.descriptor, 0, unsafe.Pointer(&arena.memory[0]), uintptr(sizeBytes),
 		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
 		return err
 	}
-	// Only commitPages creates huge pages. One that spanned slots would be zeroed in place by a hole,
+	// Only commitPages creates huge pages. One that spanned extents would be zeroed in place by a hole,
 	// under the sockets that reference it. The call fails only on a kernel that has no huge pages.
 	_ = unix.Madvise(arena.memory, unix.MADV_NOHUGEPAGE)
 	return nil
 }
 
-// commitPages backs an unwritten slot with memory at once, which is cheaper than a fault per page.
-// A full-size slot gets a huge page, from which sendfile is 1.6 times as fast. The calls are only
+// commitPages backs an unwritten extent with memory at once, which is cheaper than a fault per page.
+// A full-size extent gets a huge page, from which sendfile is 1.6 times as fast. The calls are only
 // advice: if one fails, the first write to each small page commits it.
-func (target *slot) commitPages() {
-	if len(target.data) == slotBytes && !target.isHuge {
+func (target *extent) commitPages() {
+	if len(target.data) == extentBytes && !target.isHuge {
 		target.isHuge, target.data[0] = true, 0 // The kernel collapses only a range that has a page.
 		_ = unix.Madvise(target.data, unix.MADV_HUGEPAGE)
 		_ = unix.Madvise(target.data, unix.MADV_COLLAPSE)
@@ -74,37 +74,37 @@ func (target *slot) commitPages() {
 	_ = unix.Madvise(target.data, unix.MADV_POPULATE_WRITE)
 }
 
-// allocate returns a slot of sizeBytes, a multiple of the page size. The capacity check of the
+// allocate returns an extent of sizeBytes, a multiple of the page size. The capacity check of the
 // caller guarantees that one is free.
-func (arena *arena) allocate(sizeBytes int64) slot {
+func (arena *arena) allocate(sizeBytes int64) extent {
 	var offset int64
 	isHuge := false
 	switch {
 	case arena.spare.data != nil:
-		offset, isHuge = arena.spare.offset, arena.spare.isHuge && sizeBytes == slotBytes
+		offset, isHuge = arena.spare.offset, arena.spare.isHuge && sizeBytes == extentBytes
 		if excessBytes := int64(len(arena.spare.data)) - sizeBytes; excessBytes > 0 {
 			arena.dropPages(offset+sizeBytes, excessBytes)
 		}
-		arena.spare = slot{}
+		arena.spare = extent{}
 	case len(arena.freeOffsets) > 0:
 		offset = arena.freeOffsets[len(arena.freeOffsets)-1]
 		arena.freeOffsets = arena.freeOffsets[:len(arena.freeOffsets)-1]
 	default:
 		offset = arena.nextOffset
-		arena.nextOffset += slotBytes
+		arena.nextOffset += extentBytes
 	}
 	arena.usedCount++
-	return slot{offset: offset, data: arena.memory[offset : offset+sizeBytes], isHuge: isHuge}
+	return extent{offset: offset, data: arena.memory[offset : offset+sizeBytes], isHuge: isHuge}
 }
 
-// free returns a slot. Unless canKeepPages is set, its next user gets new pages.
-func (arena *arena) free(freed slot, canKeepPages bool) {
+// free returns an extent. Unless canKeepPages is set, its next user gets new pages.
+func (arena *arena) free(freed extent, canKeepPages bool) {
 	arena.usedCount--
 	if canKeepPages && arena.spare.data == nil {
 		arena.spare = freed
 		return
 	}
-	arena.dropPages(freed.offset, slotBytes)
+	arena.dropPages(freed.offset, extentBytes)
 	arena.freeOffsets = append(arena.freeOffsets, freed.offset)
 }
 

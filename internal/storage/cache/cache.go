@@ -36,7 +36,7 @@ type Cache struct {
 
 	packedSegmentBytes int64
 	limitBytes         int64 // bounds usedBytes after Add
-	reserveLimitBytes  int64 // one segment more, for relocation during eviction or the arena's spare slot
+	reserveLimitBytes  int64 // one segment more, for relocation during eviction or the arena's spare extent
 	usedBytes          atomic.Int64
 
 	mutex     sync.Mutex // serializes every change; ordered before the shards' locks
@@ -56,7 +56,7 @@ func New(capacityBytes int64) (*Cache, error) {
 	for shardIndex := range cache.shards {
 		cache.shards[shardIndex].entries = map[uint64]*entry{}
 	}
-	cache.packedSegmentBytes = min(slotBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
+	cache.packedSegmentBytes = min(extentBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
 	cache.reserveLimitBytes = capacityBytes - cache.ghosts.getGhostCount()*ghostOverheadBytes
 	cache.limitBytes = cache.reserveLimitBytes - cache.packedSegmentBytes
 	if cache.limitBytes <= 0 {
@@ -98,7 +98,7 @@ func (cache *Cache) Contains(id videoid.ID, index int) bool {
 // Add copies a verified chunk into the cache. It does nothing if the chunk is present, is empty,
 // or cannot fit beside the pinned chunks.
 func (cache *Cache) Add(id videoid.ID, index int, data []byte) {
-	if len(data) == 0 || len(data) > slotBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes {
+	if len(data) == 0 || len(data) > extentBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes {
 		return
 	}
 	cache.mutex.Lock()

@@ -171,13 +171,13 @@ func shareFile(t *testing.T, chunk Chunk) (int, int64) {
 	}
 }
 
-func TestSocketKeepsPagesOfReusedSlot(t *testing.T) {
+func TestSocketKeepsPagesOfReusedExtent(t *testing.T) {
 	for name, capacityBytes := range map[string]int64{"one chunk": 4 << 20, "packed": 48 << 20, "huge page": 256 << 20} {
-		t.Run(name, func(t *testing.T) { testSlotReuse(t, newCache(t, capacityBytes)) })
+		t.Run(name, func(t *testing.T) { testExtentReuse(t, newCache(t, capacityBytes)) })
 	}
 }
 
-func testSlotReuse(t *testing.T, cache *Cache) {
+func testExtentReuse(t *testing.T, cache *Cache) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -196,11 +196,11 @@ func testSlotReuse(t *testing.T, cache *Cache) {
 
 	cache.Add(newID(0), 0, newData(0, videoid.ChunkBytes))
 	chunk, _ := cache.Get(newID(0), 0)
-	descriptor, slotOffset := shareFile(t, chunk)
+	descriptor, extentOffset := shareFile(t, chunk)
 	rawSender, _ := sender.(*net.TCPConn).SyscallConn()
 	sentBytes := 0
 	_ = rawSender.Control(func(socket uintptr) {
-		sentBytes, err = unix.Sendfile(int(socket), descriptor, new(slotOffset), len(chunk.Data))
+		sentBytes, err = unix.Sendfile(int(socket), descriptor, new(extentOffset), len(chunk.Data))
 	})
 	if err != nil || sentBytes == 0 {
 		t.Fatalf("sentBytes=%d err=%v", sentBytes, err)
@@ -211,8 +211,8 @@ func testSlotReuse(t *testing.T, cache *Cache) {
 	cache.Add(newID(1), 0, newData(1, videoid.ChunkBytes))
 	chunk, _ = cache.Get(newID(1), 0)
 	defer chunk.Release()
-	if _, reusedOffset := shareFile(t, chunk); reusedOffset != slotOffset {
-		t.Fatalf("slot was not reused: reusedOffset=%d slotOffset=%d", reusedOffset, slotOffset)
+	if _, reusedOffset := shareFile(t, chunk); reusedOffset != extentOffset {
+		t.Fatalf("extent was not reused: reusedOffset=%d extentOffset=%d", reusedOffset, extentOffset)
 	}
 	received := make([]byte, sentBytes)
 	if _, err := io.ReadFull(receiver, received); err != nil || !bytes.Equal(received, newData(0, sentBytes)) {
@@ -240,7 +240,7 @@ func TestMemoryIsCommittedAsUsedAndOffHeap(t *testing.T) {
 	if entryBytes := (getHeapBytes() - initialBytes) / chunkCount; 2*entryBytes > entryOverheadBytes {
 		t.Errorf("entryBytes=%d entryOverheadBytes=%d", entryBytes, entryOverheadBytes)
 	}
-	if cache.Clear(); getCommittedBytes(cache) > slotBytes {
+	if cache.Clear(); getCommittedBytes(cache) > extentBytes {
 		t.Errorf("after Clear: committedBytes=%d", getCommittedBytes(cache))
 	}
 }

@@ -70,7 +70,7 @@ func isMostlyRead(candidate *segment) bool {
 	if !candidate.isPacked {
 		return readBytes > 0
 	}
-	return readBytes >= len(candidate.slot.data)*3/4
+	return readBytes >= len(candidate.extent.data)*3/4
 }
 
 // decayHitCount decrements a positive hit count and reports whether it did.

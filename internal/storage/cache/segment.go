@@ -13,7 +13,7 @@ type segment struct {
 	sendCount      atomic.Int32 // calls of ShareFile, counted until isShared
 	isPacked       bool
 	cache          *Cache
-	slot           slot
+	extent         extent
 
 	writtenBytes int
 	entries      []*entry // includes removed entries
@@ -31,12 +31,12 @@ type queue struct {
 
 func (queue *queue) push(segment *segment) {
 	segment.queue, segment.element = queue, queue.segments.PushBack(segment)
-	queue.sizeBytes += int64(len(segment.slot.data))
+	queue.sizeBytes += int64(len(segment.extent.data))
 }
 
 func (queue *queue) remove(segment *segment) {
 	queue.segments.Remove(segment.element)
-	queue.sizeBytes -= int64(len(segment.slot.data))
+	queue.sizeBytes -= int64(len(segment.extent.data))
 	segment.queue, segment.element = nil, nil
 	if queue.open == segment {
 		queue.open = nil
@@ -44,7 +44,7 @@ func (queue *queue) remove(segment *segment) {
 }
 
 func (queue *queue) canAppend(sizeBytes int) bool {
-	return queue.open != nil && queue.open.writtenBytes+sizeBytes <= len(queue.open.slot.data)
+	return queue.open != nil && queue.open.writtenBytes+sizeBytes <= len(queue.open.extent.data)
 }
 
 // isShared reports whether a socket may reference the segment's pages.
@@ -53,8 +53,8 @@ func (segment *segment) isShared() bool { return segment.sendCount.Load() > copi
 // appendData copies data to the unwritten part of the segment and returns the copy.
 func (segment *segment) appendData(data []byte) []byte {
 	start := segment.writtenBytes
-	segment.writtenBytes += copy(segment.slot.data[start:], data)
-	return segment.slot.data[start:segment.writtenBytes:segment.writtenBytes]
+	segment.writtenBytes += copy(segment.extent.data[start:], data)
+	return segment.extent.data[start:segment.writtenBytes:segment.writtenBytes]
 }
 
 // release drops a reference. The caller does not hold Cache.mutex.
@@ -70,8 +70,8 @@ func (segment *segment) release() {
 }
 
 func (cache *Cache) allocateSegment(sizeBytes int64, isPacked bool) *segment {
-	created := &segment{cache: cache, slot: cache.arena.allocate(sizeBytes), isPacked: isPacked}
-	created.slot.commitPages()
+	created := &segment{cache: cache, extent: cache.arena.allocate(sizeBytes), isPacked: isPacked}
+	created.extent.commitPages()
 	created.referenceCount.Store(1)
 	cache.usedBytes.Add(sizeBytes)
 	return created
@@ -106,8 +106,8 @@ func (cache *Cache) takeEntries(source *segment) []*entry {
 }
 
 func (cache *Cache) freeSegment(freed *segment) {
-	sizeBytes := int64(len(freed.slot.data))
-	cache.arena.free(freed.slot, !freed.isShared() && sizeBytes <= cache.packedSegmentBytes)
+	sizeBytes := int64(len(freed.extent.data))
+	cache.arena.free(freed.extent, !freed.isShared() && sizeBytes <= cache.packedSegmentBytes)
 	cache.usedBytes.Add(-sizeBytes)
 	if cache.isClosed && cache.arena.usedCount == 0 {
 		cache.arena.close()

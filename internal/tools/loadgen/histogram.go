@@ -31,7 +31,7 @@ func getBucketIndex(latency time.Duration) int {
 	return min(shift<<subBucketBits+int(microseconds>>shift), maxBucketCount-1)
 }
 
-// getBucketLimit returns the exclusive upper bound of a bucket, so quantiles never flatter.
+// getBucketLimit returns the exclusive upper bound of a bucket, so a reported quantile is never too low.
 func getBucketLimit(bucketIndex int) Milliseconds {
 	shift := max(0, bucketIndex>>subBucketBits-1)
 	return Milliseconds(uint64(bucketIndex-shift<<subBucketBits+1)<<shift) / 1000

@@ -8,24 +8,24 @@ import (
 // hotSet maps Zipf ranks to videos as a pure function of time, so all instances of a run agree on it
 // without communicating.
 //
-// It drifts in steps. Each step gives one rank to the next reserve video; the ranks take turns in a
-// fixed random order, so a cold video can enter at any popularity.
+// It drifts in steps. Each step gives one rank to the next reserve video; the ranks are replaced in a fixed
+// random order, so a cold video can enter at any popularity.
 type hotSet struct {
-	initial, reserve []Video
-	cumulativeShares []float64 // by rank; the last is 1
-	turns            []int     // by rank: its position in the replacement order
-	reserveOffset    int
-	regionRate       float64 // reads per second of the whole set in one region
-	stepRate         float64 // drift steps per second
+	initial, reserve   []Video
+	cumulativeShares   []float64 // by rank; the last is 1
+	replacementIndexes []int     // by rank: its position in the replacement order
+	reserveOffset      int
+	regionRate         float64 // reads per second of the whole set in one region
+	stepRate           float64 // drift steps per second
 }
 
 func newHotSet(initial, reserve []Video, regionRate, stepRate float64, runSeed uint64) *hotSet {
 	random := rand.New(rand.NewPCG(runSeed, 0))
 	set := &hotSet{
 		initial: initial, reserve: reserve, regionRate: regionRate, stepRate: stepRate,
-		cumulativeShares: make([]float64, len(initial)),
-		turns:            random.Perm(len(initial)),
-		reserveOffset:    random.IntN(max(1, len(reserve))),
+		cumulativeShares:   make([]float64, len(initial)),
+		replacementIndexes: random.Perm(len(initial)),
+		reserveOffset:      random.IntN(max(1, len(reserve))),
 	}
 	var weightSum float64
 	for rank := range initial {
@@ -46,8 +46,8 @@ func (set *hotSet) drawRank(random *rand.Rand) int {
 // and whether it is hot by the measurement rules in a region that has sustained that share of regionRate.
 func (set *hotSet) getVideo(rank int, seconds, sustainedShare float64) (video *Video, isHot bool) {
 	video, entrySeconds := &set.initial[rank], 0.0
-	if laterStepCount := int(seconds*set.stepRate) - set.turns[rank] - 1; laterStepCount >= 0 {
-		step := set.turns[rank] + laterStepCount/len(set.initial)*len(set.initial)
+	if laterStepCount := int(seconds*set.stepRate) - set.replacementIndexes[rank] - 1; laterStepCount >= 0 {
+		step := set.replacementIndexes[rank] + laterStepCount/len(set.initial)*len(set.initial)
 		video = &set.reserve[(set.reserveOffset+step)%len(set.reserve)]
 		entrySeconds = float64(step+1) / set.stepRate
 	}

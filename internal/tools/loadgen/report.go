@@ -97,7 +97,7 @@ func formatBreakdownRows(summary *Summary) []string {
 	for _, name := range slices.Sorted(maps.Keys(regionNames)) {
 		row := name
 		for _, kind := range kinds {
-			row += formatP99Cell(kind.Regions[name])
+			row += formatP99Column(kind.Regions[name])
 		}
 		rows = append(rows, row)
 	}
@@ -108,14 +108,14 @@ func formatBreakdownRows(summary *Summary) []string {
 			if index := slices.IndexFunc(kind.Windows, func(window WindowSummary) bool { return window.WindowIndex == windowIndex }); index >= 0 {
 				distribution = kind.Windows[index].Distribution
 			}
-			row += formatP99Cell(distribution)
+			row += formatP99Column(distribution)
 		}
 		rows = append(rows, row)
 	}
 	return rows
 }
 
-func formatP99Cell(distribution Distribution) string {
+func formatP99Column(distribution Distribution) string {
 	if distribution.RequestCount == 0 {
 		return "\t-"
 	}

@@ -121,7 +121,7 @@ func (s *schedule) drawArrival() (arrival, bool) {
 		}
 		regionIndex := s.random.IntN(len(s.profiles))
 		profile := s.profiles[regionIndex]
-		isKept := s.random.Float64() < profile.getMinShare(seconds, seconds)
+		isAccepted := s.random.Float64() < profile.getMinShare(seconds, seconds)
 		var next arrival
 		switch seconds {
 		case s.readSeconds:
@@ -132,10 +132,10 @@ func (s *schedule) drawArrival() (arrival, bool) {
 			next = arrival{kind: KindUpload, subset: KindUpload}
 			s.uploadSeconds += s.drawGap(s.workload.getUploadRate())
 		default:
-			next, isKept = s.drawViralRead(seconds-s.getViralStartSeconds()), true
+			next, isAccepted = s.drawViralRead(seconds-s.getViralStartSeconds()), true
 			s.advanceViral()
 		}
-		if isKept {
+		if isAccepted {
 			next.offset, next.regionIndex = time.Duration(seconds*float64(time.Second)), regionIndex
 			return next, true
 		}

@@ -36,7 +36,7 @@ func TestTransientRatesByRegion(t *testing.T) {
 	}
 }
 
-func TestInstanceOfOneRegionKeepsItsTurnOfThePeak(t *testing.T) {
+func TestInstanceOfOneRegionKeepsItsPhaseOfThePeak(t *testing.T) {
 	requests := newSchedule(newTransientWorkload(PatternMove), NewLibrary(1, SizeSmall, standardShape, wholeJob), clientRegions{[]int{1}, 3}, 1, 42, 1)
 	for seconds, expectedShare := range map[float64]float64{39: 0.1, 41: 1, 59: 1, 61: 0.1} {
 		if share := requests.profiles[0].getMinShare(seconds, seconds); share != expectedShare {

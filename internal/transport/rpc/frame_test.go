@@ -59,8 +59,8 @@ func TestDecoderRejectsProtocolViolations(t *testing.T) {
 		"oversized message":    {{frameType: frameRequest, payloadBytes: maxPayloadBytes, messageBytes: MaxMessageBytes + 1}},
 		"short first payload":  {{frameType: frameRequest, payloadBytes: 1, messageBytes: 2}},
 		"ping with payload":    {{frameType: framePing, payloadBytes: 1, messageBytes: 1}},
-		"stray continuation":   {{frameType: frameContinuation}},
-		"stray abort":          {{frameType: frameAbort}},
+		"orphan continuation":  {{frameType: frameContinuation}},
+		"orphan abort":         {{frameType: frameAbort}},
 		"duplicate call ID":    {start, start},
 		"payload past the end": {start, {frameType: frameContinuation, payloadBytes: 2}},
 	} {

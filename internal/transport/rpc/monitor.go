@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,15 +19,15 @@ const (
 	// keepAliveInterval is the time without input after which a persistent connection without calls is pinged. It exceeds
 	// the usual gap between two rounds of repair, whose calls make the ping unnecessary.
 	keepAliveInterval = time.Minute
-	// idleTimeout closes an unused connection that is not persistent. It is long, because a gateway calls
-	// each of hundreds of owners only now and then, and a handshake costs as much as a dozen calls.
+	// idleTimeout closes an unused connection that is not persistent. It is long, because a gateway calls each of
+	// hundreds of candidates only now and then, and a handshake costs as much as a dozen calls.
 	idleTimeout = 10 * time.Minute
 	// unusedPeerTimeout ends the probes of a peer that is down and not persistent.
 	unusedPeerTimeout = time.Minute
 )
 
 var (
-	errIdle            = errors.New("connection was idle")
+	errIdle            = fmt.Errorf("connection was idle for idleTimeout=%v", idleTimeout)
 	errResponseTimeout = fmt.Errorf("no answer for %v", health.DownTimeout)
 )
 

@@ -105,7 +105,7 @@ func TestIdleConnectionsCloseUnlessPersistentAndRestartIsStillNoticed(t *testing
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	testsupport.RequireSuccess(t, Call(t.Context(), client, Request{Peer: "server", Class: ClassBulk, Timeout: testTimeout}).Err)
 	makeIdle(client)
-	testsupport.WaitUntil(t, testTimeout, "only the kept connection is open", func() bool { return readMetric(t, server.metrics.connections) == 1 })
+	testsupport.WaitUntil(t, testTimeout, "only the persistent connection is open", func() bool { return readMetric(t, server.metrics.connections) == 1 })
 	client.KeepConnected(nil)
 	makeIdle(client)
 	testsupport.WaitUntil(t, testTimeout, "no connection is open", func() bool { return readMetric(t, server.metrics.connections) == 0 })
@@ -138,7 +138,7 @@ func TestKeepAliveFindsSilentPersistentPeerWithoutCalls(t *testing.T) {
 	})
 }
 
-func TestCrossRegionHandshakeIsNotSilence(t *testing.T) {
+func TestCrossRegionHandshakeIsNoResponseTimeout(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})
 	cluster.insertLink("server", 40*time.Millisecond)
@@ -149,7 +149,7 @@ func TestCrossRegionHandshakeIsNotSilence(t *testing.T) {
 	}
 }
 
-func TestOwnPauseIsNotSilence(t *testing.T) {
+func TestOwnPauseIsNoResponseTimeout(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})
@@ -169,7 +169,7 @@ func TestOwnPauseIsNotSilence(t *testing.T) {
 	}
 }
 
-func TestUnreadAnswerIsNotSilence(t *testing.T) {
+func TestUnreadAnswerIsNoResponseTimeout(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})

@@ -61,7 +61,7 @@ func TestSlowHandshakeIsNotCancelled(t *testing.T) {
 	}
 }
 
-func TestOverdueConnectionClosesOnceItsPeerIsUnused(t *testing.T) {
+func TestTimedOutConnectionClosesOnceItsPeerIsUnused(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})
@@ -70,13 +70,13 @@ func TestOverdueConnectionClosesOnceItsPeerIsUnused(t *testing.T) {
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	link.setCut(true)
 	if err := callServer(client, nil).Err; !errors.Is(err, ErrPeerDown) || getInteractiveConnection(client) == nil {
-		t.Fatalf("err=%v, expected ErrPeerDown and an overdue connection", err)
+		t.Fatalf("err=%v, expected ErrPeerDown and a timed-out connection", err)
 	}
 	known := client.findPeer("server")
 	known.neededAt.Add(-int64(unusedPeerTimeout))
 	known.checkHealth(true)
-	if health := client.GetHealth("server"); health != HealthResponsive || getInteractiveConnection(client) != nil {
-		t.Errorf("health=%v, expected a responsive peer without a connection", health)
+	if peerHealth := client.GetHealth("server"); peerHealth != HealthResponsive || getInteractiveConnection(client) != nil {
+		t.Errorf("health=%v, expected a responsive peer without a connection", peerHealth)
 	}
 }
 
@@ -84,9 +84,9 @@ func TestProbesAreLimitedWhileManyAreInProgress(t *testing.T) {
 	t.Parallel()
 	client := newTestCluster(t).startTransport("client", Options{})
 	for _, testCase := range []struct {
-		totalCount                         int32
-		peerCount                          int
-		isKept, isCrossRegion, expectsSkip bool
+		totalCount                               int32
+		peerCount                                int
+		isPersistent, isCrossRegion, expectsSkip bool
 	}{
 		{maxOverlappingProbeCount - 1, 1, true, true, false},
 		{maxOverlappingProbeCount, 1, true, false, true},
@@ -96,7 +96,7 @@ func TestProbesAreLimitedWhileManyAreInProgress(t *testing.T) {
 		{maxTotalProbeCount, 0, true, false, false},
 	} {
 		client.probeCount.Store(testCase.totalCount)
-		probed := &peer{transport: client, probeCount: testCase.peerCount, isPersistent: testCase.isKept}
+		probed := &peer{transport: client, probeCount: testCase.peerCount, isPersistent: testCase.isPersistent}
 		if isSkipped := probed.exceedsProbeLimitLocked(Route{IsCrossRegion: testCase.isCrossRegion}); isSkipped != testCase.expectsSkip {
 			t.Errorf("%+v: isSkipped=%t", testCase, isSkipped)
 		}

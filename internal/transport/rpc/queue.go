@@ -28,8 +28,8 @@ type sendQueue struct {
 	smallFrames []byte           // encoded
 	large       []partialMessage // oldest first; the bodies still belong to the senders
 	largeBytes  int              // sum of the body lengths in large
-	// Turns alternate between the oldest message, so that none starves, and the shortest one, so
-	// that 64 KiB does not wait for 512 MiB.
+	// Frames alternate between the oldest message, so that none starves, and the shortest one, so that 64 KiB does
+	// not wait for 512 MiB.
 	isShortestNext bool
 }
 

@@ -106,11 +106,11 @@ func (transport *Transport) GetHealth(peerName string) Health {
 	if known == nil {
 		return HealthResponsive
 	}
-	health := known.getHealth()
-	if health == HealthDown {
+	peerHealth := known.getHealth()
+	if peerHealth == HealthDown {
 		known.neededAt.Store(int64(transport.readClock()))
 	}
-	return health
+	return peerHealth
 }
 
 // GetRoundTrip implements Caller.

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const dialTimeout = 10 * time.Second
@@ -50,7 +52,7 @@ func (s *Simulator) serveConnection(client *net.TCPConn, route Route) {
 	var writers sync.WaitGroup
 	writers.Go(func() { backward.deliver(ctx, client) })
 	// Bytes that the client wrote during the handshake depart only now.
-	if sleepFor(ctx, forward.link.delay) {
+	if wait.Sleep(ctx, forward.link.delay) {
 		forward.deliver(ctx, server)
 	}
 	writers.Wait()
@@ -58,7 +60,7 @@ func (s *Simulator) serveConnection(client *net.TCPConn, route Route) {
 
 // simulateHandshake waits for a SYN and its acknowledgement to cross the link.
 func simulateHandshake(ctx context.Context, link *link, clientEnded <-chan struct{}) bool {
-	return link.waitUntilHealed(ctx, clientEnded) && sleepFor(ctx, 2*link.delay) && link.waitUntilHealed(ctx, clientEnded)
+	return link.waitUntilHealed(ctx, clientEnded) && wait.Sleep(ctx, 2*link.delay) && link.waitUntilHealed(ctx, clientEnded)
 }
 
 func findRegion(sourceAddress netip.Addr) (region int, isFound bool) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
@@ -41,8 +43,8 @@ type segment struct {
 type delayLine struct {
 	link        *link
 	buffers     *sync.Pool
-	hasSegments signal
-	hasSpace    signal
+	hasSegments wait.Trigger
+	hasSpace    wait.Trigger
 
 	mutex       sync.Mutex
 	segments    []segment // only the last may have an error
@@ -50,7 +52,7 @@ type delayLine struct {
 }
 
 func (s *Simulator) newDelayLine(link *link) *delayLine {
-	return &delayLine{link: link, buffers: &s.buffers, hasSegments: newSignal(), hasSpace: newSignal()}
+	return &delayLine{link: link, buffers: &s.buffers, hasSegments: wait.NewTrigger(), hasSpace: wait.NewTrigger()}
 }
 
 // receive queues what source sends, until its stream or ctx ends.
@@ -66,7 +68,7 @@ func (line *delayLine) receive(ctx context.Context, source *net.TCPConn) {
 			hasLimitedBuffer = true
 		}
 		for line.isFull() {
-			if !line.hasSpace.wait(ctx) {
+			if !line.hasSpace.WaitForRequest(ctx) {
 				return
 			}
 		}
@@ -74,7 +76,7 @@ func (line *delayLine) receive(ctx context.Context, source *net.TCPConn) {
 		departureTime := line.link.reserveDeparture(len(next.data))
 		next.dueTime = departureTime.Add(line.link.delay)
 		line.enqueue(next)
-		if next.err != nil || !sleepFor(ctx, time.Until(departureTime)-maxQueueDelay) {
+		if next.err != nil || !wait.Sleep(ctx, time.Until(departureTime)-maxQueueDelay) {
 			return
 		}
 	}
@@ -119,7 +121,7 @@ func (line *delayLine) enqueue(next segment) {
 	line.segments = append(line.segments, next)
 	line.queuedBytes += len(next.data)
 	line.mutex.Unlock()
-	line.hasSegments.notify()
+	line.hasSegments.Fire()
 }
 
 // deliver writes due segments to destination, until the stream ends, a write fails or ctx ends.
@@ -146,9 +148,9 @@ func (line *delayLine) deliver(ctx context.Context, destination *net.TCPConn) {
 func (line *delayLine) waitUntilDue(ctx context.Context) bool {
 	for {
 		if dueTime, hasSegment := line.getFirstDueTime(); hasSegment {
-			return sleepFor(ctx, time.Until(dueTime))
+			return wait.Sleep(ctx, time.Until(dueTime))
 		}
-		if !line.hasSegments.wait(ctx) {
+		if !line.hasSegments.WaitForRequest(ctx) {
 			return false
 		}
 	}
@@ -174,7 +176,7 @@ func (line *delayLine) takeDueSegments(batch []segment) []segment {
 		line.segments = line.segments[1:]
 	}
 	line.queuedBytes -= batchBytes
-	line.hasSpace.notify()
+	line.hasSpace.Fire()
 	return batch
 }
 

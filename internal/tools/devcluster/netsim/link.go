@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A connection queues more bytes only while its last ones are within maxQueueDelay of their departure,
-	// and at most quantumDuration's worth at a time. The connections of a full link therefore take turns.
+	// A connection queues more bytes only while its last ones are within maxQueueDelay of their departure, and at
+	// most quantumDuration's worth at a time. The connections of a full link are therefore served round-robin.
 	maxQueueDelay   = 20 * time.Millisecond
 	quantumDuration = 250 * time.Microsecond
 	minQuantumBytes = 1500

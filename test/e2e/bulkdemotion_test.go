@@ -39,15 +39,15 @@ func getSlowdownFactor() int { return (requiredCoreCount + runtime.NumCPU() - 1)
 // The steps at which a demotion can end.
 const stepNotStarted, stepEncoded, stepCommitted, stepReleased = "not started", "encoded", "committed", "released"
 
-// TestRegionWipedDuringDemotionWave releases a backlog of due videos while uploads and reads continue, and
+// TestRegionWipedDuringBulkDemotion releases a backlog of due videos while uploads and reads continue, and
 // then loses a region and two machines at once. The policy's batches are too few to occupy every step at
 // that moment, so each node also coordinates forced demotions without a gap, which run the same steps.
-func TestRegionWipedDuringDemotionWave(t *testing.T) {
+func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 	c := startExclusiveCluster(t, 10, 9, "heat.half_life=1s", "cache.memory_bytes=0", "repair.bytes_per_second=1GiB")
 	totals := map[string]int{}
 	var interrupted []video
 	for _, targets := range [][]string{{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}} {
-		load := killDuringWave(c, targets)
+		load := killDuringBulkDemotion(c, targets)
 		c.runDev("wipe", targets...)
 		verifyAndFetchPlacements(c, interrupted) // The previous wipe interrupted these, so they now depend on repair.
 		counts := map[string]int{}
@@ -65,24 +65,24 @@ func TestRegionWipedDuringDemotionWave(t *testing.T) {
 		t.Logf("wiped %v with videoCount=%d; those never read: %v", targets, len(load.videos), counts)
 		c.runDev("restart", targets...)
 		c.waitWithTimeout(waitTimeout*time.Duration(getSlowdownFactor()), c.checkRepaired)
-		c.waitUntil(func() error { return checkCondition(c.getStatus().HotVideos == 0, "the wave has not ended") })
+		c.waitUntil(func() error { return checkCondition(c.getStatus().HotVideos == 0, "the bulk demotion has not ended") })
 	}
 	c.expect(len(totals) == 4, "totals=%v, expected a wipe at each of the four steps", totals)
 }
 
-// killDuringWave kills the nodes of targets, and returns the load once it has stopped.
-func killDuringWave(c cluster, targets []string) *waveLoad {
+// killDuringBulkDemotion kills the nodes of targets, and returns the load once it has stopped.
+func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
 	const metric, backlogCount, measuredDuration = "coralreel_demotions_total", 2000, 3 * time.Second
 	c.waitForControllers()
 	c.changeCluster(nil, "pause-demotion")
 	victims := c.getNodes(targets...)
-	load := startWaveLoad(c, victims)
+	load := startDemotionLoad(c, victims)
 	defer load.stop()
 	c.waitUntil(func() error { return checkCondition(load.countVideos() > backlogCount, "the backlog is incomplete") })
 	firstCount := c.sumMetric(metric)
 	c.changeCluster(nil, "resume-demotion")
 	c.waitUntil(func() error {
-		return checkCondition(c.sumMetric(metric) > firstCount+backlogCount/2, "the wave has not started")
+		return checkCondition(c.sumMetric(metric) > firstCount+backlogCount/2, "the bulk demotion has not started")
 	})
 	startedAt := time.Now()
 	demotionCount := c.measureMetric(metric, func() {
@@ -102,8 +102,8 @@ func killDuringWave(c cluster, targets []string) *waveLoad {
 	return load
 }
 
-// waveLoad uploads and reads through nodes that survive. Any failure but 503 fails the test.
-type waveLoad struct {
+// demotionLoad uploads and reads through nodes that survive. Any failure but 503 fails the test.
+type demotionLoad struct {
 	cluster  cluster
 	gateways []devcluster.NodeState
 	ctx      context.Context
@@ -118,8 +118,8 @@ type waveLoad struct {
 	isRead      map[string]bool // By ID.
 }
 
-func startWaveLoad(c cluster, victims []devcluster.NodeState) *waveLoad {
-	load := &waveLoad{cluster: c, gateways: slices.DeleteFunc(c.getNodes(), func(node devcluster.NodeState) bool { return slices.Contains(victims, node) })}
+func startDemotionLoad(c cluster, victims []devcluster.NodeState) *demotionLoad {
+	load := &demotionLoad{cluster: c, gateways: slices.DeleteFunc(c.getNodes(), func(node devcluster.NodeState) bool { return slices.Contains(victims, node) })}
 	load.isRead = map[string]bool{}
 	load.ctx, load.cancel = context.WithCancel(c.Context())
 	for range requestsInFlight {
@@ -129,7 +129,7 @@ func startWaveLoad(c cluster, victims []devcluster.NodeState) *waveLoad {
 }
 
 // startWorker repeats action until the load stops.
-func (load *waveLoad) startWorker(action func() error) {
+func (load *demotionLoad) startWorker(action func() error) {
 	load.workers.Go(func() {
 		for load.ctx.Err() == nil {
 			if err := action(); err != nil && !errors.Is(err, errUnavailable) {
@@ -141,18 +141,18 @@ func (load *waveLoad) startWorker(action func() error) {
 }
 
 // stop lets the requests in flight finish.
-func (load *waveLoad) stop() {
+func (load *demotionLoad) stop() {
 	load.cancel()
 	load.workers.Wait()
 }
 
-func (load *waveLoad) countVideos() int {
+func (load *demotionLoad) countVideos() int {
 	load.videosMutex.Lock()
 	defer load.videosMutex.Unlock()
 	return len(load.videos)
 }
 
-func (load *waveLoad) selectVideoToRead() video {
+func (load *demotionLoad) selectVideoToRead() video {
 	load.videosMutex.Lock()
 	defer load.videosMutex.Unlock()
 	selected := load.videos[rand.IntN(len(load.videos))]
@@ -160,11 +160,11 @@ func (load *waveLoad) selectVideoToRead() video {
 	return selected
 }
 
-func (load *waveLoad) selectGateway() devcluster.NodeState {
+func (load *demotionLoad) selectGateway() devcluster.NodeState {
 	return load.gateways[rand.IntN(len(load.gateways))]
 }
 
-func (load *waveLoad) uploadVideo() (video, error) {
+func (load *demotionLoad) uploadVideo() (video, error) {
 	added, err := load.cluster.tryUpload(load.selectGateway(), generateContent(smallBytes))
 	if err == nil {
 		load.videosMutex.Lock()
@@ -175,7 +175,7 @@ func (load *waveLoad) uploadVideo() (video, error) {
 }
 
 // uploadAndRead accepts a read that overload sheds. Every video is read again after the wipe.
-func (load *waveLoad) uploadAndRead() error {
+func (load *demotionLoad) uploadAndRead() error {
 	if _, err := load.uploadVideo(); err != nil || rand.IntN(uploadsPerRead) > 0 {
 		return err
 	}
@@ -186,7 +186,7 @@ func (load *waveLoad) uploadAndRead() error {
 	return err
 }
 
-func (load *waveLoad) uploadAndDemote(coordinator devcluster.NodeState) error {
+func (load *demotionLoad) uploadAndDemote(coordinator devcluster.NodeState) error {
 	added, err := load.uploadVideo()
 	if err != nil {
 		return err
