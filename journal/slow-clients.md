@@ -21,7 +21,8 @@ A connection becomes evictable exactly when 0.1.0 would have closed it: after 30
 So no client fares worse than before, and a client that stalls on purpose holds a slot against others for no longer.
 Pressure is `http.max_connections`, or 1 GiB in the stalled send buffers: one can hold 4 MiB, so the count alone would allow 40 GiB.
 
-nginx and HAProxy cannot evict, so their files allow a pause of one hour.
+nginx and HAProxy cannot evict a stalled connection, so their files allow a pause of one hour. Their send timeouts were not enough: in a pause of 6 minutes
+both reset a 300 KB video after 113 KB, because they had closed the connection as idle. Their keep-alive timeouts are now one hour too.
 
 ## The local cluster's bandwidth limit
 Each direction of a link is one word in a mapped file, the time at which it becomes idle, so several simulator processes share it.
