@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,10 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
+
+// ballastBytes is never written, so it takes no memory, but it lets that much more garbage accumulate between
+// collections. A node's own heap is a few MiB, and one range is 4 MiB. See journal/one-data-path.md.
+const ballastBytes = 32 << 20
 
 // mapDirectoryName is the directory of each volume that holds a copy of the cluster map.
 const mapDirectoryName = "map"
@@ -64,6 +69,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		"http.listen_address", "admin.listen_address", "storage.fast_directories", "storage.capacity_directories"); err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	process := &process{configuration: configuration, logger: logger, metrics: prometheus.NewRegistry()}
 	// Until this call, SIGHUP would end the process. One that arrives while the store opens is handled afterwards.
 	process.hangups = make(chan os.Signal, 1)

@@ -49,8 +49,9 @@ type Batcher interface {
 	IsBatched(view peer.View, id videoid.ID) bool
 	// AssignResolver returns the node that rebuilds a video for this region.
 	AssignResolver(view peer.View, id videoid.ID) clustermap.NodeIndex
-	// ReadShards adds a read to the next message to node.
-	ReadShards(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver ShardReceiver)
+	// AddRead adds a read to the next message to node, and returns when that message leaves. It does not
+	// call receiver before it returns.
+	AddRead(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver ShardReceiver) (sendAt time.Time)
 }
 
 // ShardReceiver takes the outcome of one read of shards. It must not block.

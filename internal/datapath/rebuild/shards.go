@@ -104,7 +104,7 @@ func (fetch *shardFetch) run(ctx context.Context) error {
 		if err != nil || checkDelay == 0 {
 			return err
 		}
-		for index := range reads {
+		for index := 0; index < len(reads) && !fetch.isBatched; index++ {
 			fetch.sendRead(&reads[index])
 		}
 		timer.Reset(checkDelay)
@@ -149,6 +149,9 @@ func (fetch *shardFetch) planReads(spareCount int) (reads []shardRead, checkDela
 	}
 	for index := range reads {
 		fetch.pending = append(slices.Grow(fetch.pending, len(reads)-index), &reads[index])
+		if fetch.isBatched {
+			fetch.addToBatchLocked(&reads[index])
+		}
 	}
 	if len(fetch.pending) == 0 {
 		return nil, 0, fmt.Errorf("fragmentCount=%d requiredCount=%d: %w", receivedCount, fetch.requiredCount, erasure.ErrTooFewFragments)
@@ -185,12 +188,14 @@ func (fetch *shardFetch) appendReadsLocked(reads []shardRead, plan *shardPlan, s
 	return reads
 }
 
+// addToBatchLocked does not count the wait for the batch as the holder's latency.
+func (fetch *shardFetch) addToBatchLocked(read *shardRead) {
+	sendAt := fetch.Batcher.AddRead(fetch.view, read.node, wire.CellRange{Range: fetch.chunkRange, Fragment: read.slot}, read)
+	read.sentAt, read.lateAt = sendAt, sendAt.Add(read.lateAt.Sub(read.sentAt))
+}
+
 func (fetch *shardFetch) sendRead(read *shardRead) {
 	part := wire.CellRange{Range: fetch.chunkRange, Fragment: read.slot}
-	if fetch.isBatched {
-		fetch.Batcher.ReadShards(fetch.view, read.node, part, read)
-		return
-	}
 	request := &wire.ReadCellsRequest{Ranges: []wire.CellRange{part}}
 	if read.includesManifest && fetch.chunkRange.Count > 0 {
 		request.Ranges = append(request.Ranges, wire.CellRange{Range: wire.ChunkRange{ID: part.Range.ID}, Fragment: read.slot})

@@ -28,7 +28,6 @@ const (
 	intervalShare = 0.45
 	// minBusyReadCount is the reads of about three rebuilds.
 	minBusyReadCount = 40
-	maxBatchLength   = 256
 )
 
 // Batcher implements rebuild.Batcher. It is safe for concurrent use.
@@ -40,6 +39,7 @@ type Batcher struct {
 	// batches is nil while the batcher is idle. Otherwise a timer will call flush.
 	batches   map[clustermap.NodeIndex]*batch
 	interval  time.Duration
+	flushAt   time.Time
 	readCount int // Since the batcher was last idle.
 }
 
@@ -58,9 +58,10 @@ func (batcher *Batcher) IsBatched(view peer.View, id videoid.ID) bool {
 		len(view.GetCellNodes(view.Groups[id.GetGroup()].Cell, view.Region)) <= maxCellNodeCount
 }
 
-// ReadShards implements rebuild.Batcher.
-func (batcher *Batcher) ReadShards(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver rebuild.ShardReceiver) {
+// AddRead implements rebuild.Batcher. The resolver's window bounds the length of a batch.
+func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver rebuild.ShardReceiver) (sendAt time.Time) {
 	batcher.mutex.Lock()
+	defer batcher.mutex.Unlock()
 	if batcher.batches == nil {
 		batcher.startLocked(view.GetCrossRegionRoundTrip(part.Range.ID.GetGroup()))
 	}
@@ -71,14 +72,7 @@ func (batcher *Batcher) ReadShards(view peer.View, node clustermap.NodeIndex, pa
 		batcher.batches[node] = next
 	}
 	next.request.Ranges, next.receivers = append(next.request.Ranges, part), append(next.receivers, receiver)
-	isFull := len(next.receivers) == maxBatchLength
-	if isFull {
-		delete(batcher.batches, node)
-	}
-	batcher.mutex.Unlock()
-	if isFull {
-		next.send(view, node)
-	}
+	return batcher.flushAt
 }
 
 // startLocked ends an idle period. Unless the period before it was busy, the first batch waits only for
@@ -90,6 +84,11 @@ func (batcher *Batcher) startLocked(roundTrip time.Duration) {
 		delay /= 32
 	}
 	batcher.batches, batcher.readCount = map[clustermap.NodeIndex]*batch{}, 0
+	batcher.scheduleFlushLocked(delay)
+}
+
+func (batcher *Batcher) scheduleFlushLocked(delay time.Duration) {
+	batcher.flushAt = time.Now().Add(delay)
 	time.AfterFunc(delay, batcher.flush)
 }
 
@@ -98,7 +97,7 @@ func (batcher *Batcher) flush() {
 	batches := batcher.batches
 	if batcher.batches = nil; len(batches) > 0 {
 		batcher.batches = make(map[clustermap.NodeIndex]*batch, len(batches))
-		time.AfterFunc(batcher.interval, batcher.flush)
+		batcher.scheduleFlushLocked(batcher.interval)
 	}
 	batcher.mutex.Unlock()
 	view := batcher.network.GetView()
