@@ -30,13 +30,15 @@ type step struct {
 	view     peer.View
 	group    uint32
 	request  wire.WriteReplicaRequest
+	body     []byte // The encoded request, of which request.Data is a part.
 	outcomes chan outcome
 }
 
 func newStep(view peer.View, group uint32, request wire.WriteReplicaRequest) *step {
 	request.Version = wire.UploadVersion
+	shared, body := peer.EncodeShared(&request)
 	// A slot has at most one call outstanding, so a callback never blocks.
-	return &step{view: view, group: group, request: request, outcomes: make(chan outcome, view.GetCandidateSlots().Count())}
+	return &step{view: view, group: group, request: *shared, body: body, outcomes: make(chan outcome, view.GetCandidateSlots().Count())}
 }
 
 // sendToRegions sends the step to targets, with one copy per remote region.
@@ -52,7 +54,7 @@ func (step *step) sendToRegions(targets clustermap.SlotSet) {
 }
 
 func (step *step) sendToSlot(slot int) {
-	startWrite(step.view, step.getNode(slot), &step.request, func(status wire.Status) { step.outcomes <- outcome{slot, status} })
+	startWrite(step.view, step.getNode(slot), &step.request, step.body, func(status wire.Status) { step.outcomes <- outcome{slot, status} })
 }
 
 // sendThroughForwarder sends the step directly to each forwarded slot that the forwarder fails to reach.
@@ -120,9 +122,11 @@ func (step *step) trackLag(pending clustermap.SlotSet) {
 func (step *step) getNode(slot int) clustermap.NodeIndex { return step.view.GetNode(step.group, slot) }
 
 // startWrite performs a step on one node. It does not give up on a node that is only unresponsive,
-// which any node behind a busy link or processor is at times.
-func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, done func(wire.Status)) {
-	peer.Start(view, node, wire.WriteReplica, request, getStepOptions(request.Step), func(response *wire.WriteResponse, err error) {
+// which any node behind a busy link or processor is at times. body is the encoded request, or nil.
+func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, body []byte, done func(wire.Status)) {
+	options := getStepOptions(request.Step)
+	options.Body = body
+	peer.Start(view, node, wire.WriteReplica, request, options, func(response *wire.WriteResponse, err error) {
 		done(getWriteStatus(node, response, err))
 	})
 }

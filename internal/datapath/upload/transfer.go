@@ -192,7 +192,7 @@ func (transfer *transfer) sealTarget(sealStep *step, slot int) {
 		sealStep.outcomes <- outcome{slot, transfer.getFailures()[node]}
 		return
 	}
-	startWrite(transfer.view, node, &sealStep.request, func(status wire.Status) {
+	startWrite(transfer.view, node, &sealStep.request, sealStep.body, func(status wire.Status) {
 		go transfer.removeTarget(outcome{slot, status}) // It may log, and a callback must not block.
 		sealStep.outcomes <- outcome{slot, status}
 	})

@@ -20,6 +20,8 @@ type Options struct {
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
+	// Body, unless it is nil, is the request as EncodeShared has encoded it.
+	Body []byte
 }
 
 // Origin describes the caller to a handler.
@@ -87,9 +89,12 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 		return startLocally(view, method, request, options, done)
 	}
 	network, name := view.network, view.Nodes[node].Name
+	if options.Body == nil {
+		options.Body = encodeMessage(request)
+	}
 	return network.caller.Send(rpc.Request{
 		Peer: name, Method: uint8(method), Class: options.Class, Epoch: uint64(view.Epoch),
-		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Body: encodeMessage(request),
+		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Body: options.Body,
 	}, func(response rpc.Response) {
 		if response.Err != nil {
 			done(nil, fmt.Errorf("call node=%s: %w", name, response.Err))
@@ -101,6 +106,17 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 		}
 		done(decodeMessage[Response](response.Body))
 	})
+}
+
+// EncodeShared returns a body that several calls can send, and an equal request whose zero-copy fields
+// refer to that body. So the payload is in memory once, however many calls wait to be sent.
+func EncodeShared[Request any](request *Request) (shared *Request, body []byte) {
+	body = encodeMessage(request)
+	shared, err := decodeMessage[Request](body)
+	if err != nil {
+		panic(err) // The body has just been encoded.
+	}
+	return shared, body
 }
 
 // startLocally runs the handler without encoding, under the same timeout and cancellation as a remote one.
