@@ -28,12 +28,14 @@ func TestThirtyNodes(t *testing.T) {
 // It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
 	const videoCount, sizeBytes = 24, 8_300_000
+	// 24 of the 27 holders also keep a start shard, which is one of the 15 parts of a chunk.
+	const maxRatio = 1.83 + 24.0/15*chunkBytes/sizeBytes
 	videos := c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
 	var ratio float64
 	c.waitUntil(func() error {
 		ratio = float64(c.getAllocatedBytes()) / (videoCount * sizeBytes)
-		return checkCondition(ratio <= 1.83, "allocated bytes per uploaded byte: %.4f, expected at most 1.83", ratio)
+		return checkCondition(ratio <= maxRatio, "allocated bytes per uploaded byte: %.4f, expected at most %.4f", ratio, maxRatio)
 	})
 	c.Logf("allocated bytes per uploaded byte: %.4f", ratio)
 	return videos
