@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -106,11 +107,13 @@ func startSlowClients(t *testing.T, clients *sync.WaitGroup, cluster *testcluste
 		}
 	}
 	// The first chunk is staged on its holders while the second takes 190 s.
-	upload := cluster.NewCommand("upload", "-")
-	upload.Stdin = io.MultiReader(bytes.NewReader(content[:256<<10]), slowReader{bytes.NewReader(content[:256<<10]), chunkBytesPerSecond})
+	videoClient, err := client.New(client.Options{Endpoints: []string{cluster.Nodes[0].URL}, Token: token, RootCAs: config.RootCAs})
+	testcluster.Require(t, err)
+	source := io.MultiReader(bytes.NewReader(content[:256<<10]), slowReader{bytes.NewReader(content[:256<<10]), chunkBytesPerSecond})
 	clients.Go(func() {
-		if output, err := upload.CombinedOutput(); err != nil {
-			t.Errorf("coralreel upload: err=%v output=%q", err, output)
+		defer videoClient.Close()
+		if _, err := videoClient.Upload(t.Context(), source, client.UploadOptions{}); err != nil {
+			t.Errorf("Go client: %v", err)
 		}
 	})
 	time.Sleep(time.Second) // The players have paused on replicas, and resume from fragments.
