@@ -61,6 +61,7 @@ func Open(options Options) (*DiskStore, error) {
 		blockCache: pebble.NewCache(blockCacheBytes),
 	}
 	s.metrics = newMetrics(s.GetUsage, s.ListDisks)
+	s.metrics.addGauge("erasure_overdue_volumes", "Volumes that may keep deleted bytes beyond delete.erase_within.", nil, s.countOverdueVolumes)
 	err = s.openVolumes()
 	if err == nil && options.Registerer != nil {
 		err = options.Registerer.Register(s.metrics)
@@ -110,10 +111,19 @@ func (s *DiskStore) openVolumes() error {
 	return nil
 }
 
+func (s *DiskStore) newVolume(slot int) *volume {
+	return &volume{volumeSpec: s.specs[slot], blockCache: s.blockCache, metrics: s.metrics, onFailure: s.startFailureHandler}
+}
+
 // openVolume returns a failed volume if it cannot be opened.
 func (s *DiskStore) openVolume(slot int, indexErr error) (*volume, recovery) {
-	v := &volume{volumeSpec: s.specs[slot], blockCache: s.blockCache, metrics: s.metrics, onFailure: s.startFailureHandler}
+	v := s.newVolume(slot)
 	result, err := v.open(indexErr)
+	// A second fsync leaves no dirty page, and the eviction that follows it drops those that the first one lost.
+	if isOutOfSpace(err) && v.lock != nil && errors.Join(v.removeFile(ballastFileName), v.close()) == nil {
+		v = s.newVolume(slot)
+		result, err = v.open(indexErr)
+	}
 	if err != nil {
 		_ = errors.Join(v.markFailed(err), v.close()) // The failure is logged and stays in the volume.
 		return v, recovery{}

@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,6 +24,22 @@ func (options *Options) getErasureDelay() time.Duration {
 		return maxErasureDelay
 	}
 	return min(options.EraseWithin/2, maxErasureDelay)
+}
+
+func (v *volume) markErasureDue() {
+	if v.erasureDueSince.Load() == nil {
+		v.erasureDueSince.CompareAndSwap(nil, new(time.Now()))
+	}
+}
+
+// countOverdueVolumes returns the number of volumes that have been unable to erase for longer than EraseWithin.
+func (s *DiskStore) countOverdueVolumes() (overdueCount int64) {
+	for _, v := range s.volumes.Load().volumes {
+		if since := v.erasureDueSince.Load(); since != nil && time.Since(*since) > cmp.Or(s.options.EraseWithin, 2*maxErasureDelay) {
+			overdueCount++
+		}
+	}
+	return overdueCount
 }
 
 // byteRange is the interval [start, end) of a file.

@@ -71,3 +71,6 @@ func (s *DiskStore) EvictIndexBlocks() { s.blockCache.Reserve(blockCacheBytes)()
 func (s *DiskStore) AreReadsStalled() bool {
 	return slices.ContainsFunc(s.volumes.Load().volumes, func(v *volume) bool { return v.checkReadable() != nil })
 }
+
+// CountOverdueVolumes returns the value of coralreel_storage_erasure_overdue_volumes.
+func (s *DiskStore) CountOverdueVolumes() int64 { return s.countOverdueVolumes() }

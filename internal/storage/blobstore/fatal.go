@@ -2,6 +2,8 @@ package blobstore
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -23,7 +25,8 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 }
 
 // indexFileSystem routes a failed directory fsync to Fatalf. Pebble would panic, possibly on one of
-// its own goroutines. It also gives tables the reads of checkedFile.
+// its own goroutines. It also gives tables the reads of checkedFile, and repeats a write that lacked
+// space after the ballast is released, because Pebble cannot survive a failed write of its MANIFEST.
 type indexFileSystem struct {
 	vfs.FS
 	logger     pebbleLogger
@@ -42,6 +45,35 @@ func (f indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File,
 		return nil, err
 	}
 	return &checkedFile{file, name, f.badSectors}, nil
+}
+
+// Create implements vfs.FS.
+func (f indexFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if isOutOfSpace(err) {
+		f.logger.database.onError(err)
+		file, err = f.FS.Create(name, category)
+	}
+	if err != nil || !strings.HasPrefix(f.PathBase(name), manifestPrefix) {
+		return file, err
+	}
+	return manifestFile{file, f.logger.database}, nil
+}
+
+type manifestFile struct {
+	vfs.File
+	database *database
+}
+
+// Write implements vfs.File.
+func (f manifestFile) Write(data []byte) (int, error) {
+	writtenBytes, err := f.File.Write(slices.Clone(data)) // vfs.File may modify its argument.
+	if !isOutOfSpace(err) {
+		return writtenBytes, err
+	}
+	f.database.onError(err)
+	remainingBytes, err := f.File.Write(data[writtenBytes:])
+	return writtenBytes + remainingBytes, err
 }
 
 // OpenDir implements vfs.FS.

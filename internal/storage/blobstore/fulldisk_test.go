@@ -179,3 +179,53 @@ func TestSyncWithoutSpaceFailsNoVolume(t *testing.T) {
 	storetest.ExpectRecords(t, h, records[:3]...)
 	h.expectMissing(records[3])
 }
+
+func TestBallastCoversManifestWriteAndStartupSync(t *testing.T) {
+	for name, needsSpace := range map[string]func(errorfs.Op) bool{
+		"manifest write": func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/MANIFEST")
+		},
+		"manifest creation":  func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "manifest") },
+		"fsync at the start": func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSyncData },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const ballastPath = "/data/capacity/BALLAST"
+			var isFull, wasRefused atomic.Bool
+			injectFullDisk := withInjector(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpRemove && op.Path == ballastPath {
+					isFull.Store(false)
+				} else if isFull.Load() && strings.HasPrefix(op.Path, "/data/capacity") && needsSpace(op) {
+					wasRefused.Store(true)
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			h, records := newMemoryHarness(t), storetest.NewRecords(0, 3, blobstore.KindFragment, 100)
+			storetest.PutRecords(t, h, records...)
+			image := h.cloneCrashImage(0, 0)
+			h.restartWith(func() {
+				h.options.FileSystem = image
+				ballast, err := image.Create(ballastPath, vfs.WriteCategoryUnspecified)
+				h.expectSuccess(errors.Join(err, ballast.Close()))
+				injectFullDisk(&h.options)
+				isFull.Store(true)
+			})
+			h.expectSuccess(h.WriteCheckpoints())
+			storetest.ExpectRecords(t, h, records...)
+			if !wasRefused.Load() {
+				t.Fatal("no operation lacked space")
+			}
+		})
+	}
+}
+
+func TestFailedVolumeIsOverdueForErasure(t *testing.T) {
+	t.Parallel()
+	h := newMemoryHarness(t, func(options *blobstore.Options) { options.EraseWithin = time.Millisecond })
+	if overdueCount := h.CountOverdueVolumes(); overdueCount != 0 {
+		t.Fatalf("overdueCount=%d expectedCount=0", overdueCount)
+	}
+	h.restartWith(func() { h.expectSuccess(h.memory.Remove("/data/fast/IDENTITY")) })
+	testsupport.WaitUntil(t, time.Minute, "the failed volume is overdue", func() bool { return h.CountOverdueVolumes() == 1 })
+}

@@ -92,7 +92,11 @@ func (usage *volumeUsage) isTailLong(factor int64) bool {
 }
 
 func (v *volume) scheduleMaintenance() {
-	switch usage := v.index.getUsage(); {
+	usage := v.index.getUsage()
+	if usage.hasGarbage {
+		v.markErasureDue()
+	}
+	switch {
 	case usage.isTailLong(1):
 		v.maintenance.requestRun(0)
 	case usage.hasGarbage || usage.needsLocators || !v.space.ballast.hasSize(v.getBallastBytes(usage.allocatedBytes)):

@@ -49,7 +49,11 @@ func (s *DiskStore) reclaimSpace(v *volume, isIdle bool) error {
 	}
 	now := time.Now()
 	err := s.eraseDeadRecords(v, now.Add(-s.options.getErasureDelay()))
+	if err == nil {
+		v.erasureDueSince.Store(nil)
+	}
 	if !v.isHealthy() {
+		v.markErasureDue()
 		return err
 	}
 	selected := v.index.selectSegments(func(segment *segmentState) bool { return isIdle || v.space.shouldCompactWhenBusy(segment, now) })

@@ -84,7 +84,7 @@ func (v *volume) discardIndex() error {
 
 func (v *volume) recoverIndex() (result recovery, err error) {
 	if err := v.index.database.openReadOnly(); err != nil {
-		if isOutOfResources(err) || errors.Is(err, errIndexFatal) {
+		if isOutOfResources(err) || isOutOfSpace(err) || errors.Is(err, errIndexFatal) {
 			return result, err
 		}
 		return result, fmt.Errorf("%w: %w", errIndexCorrupt, err)

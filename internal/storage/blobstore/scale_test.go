@@ -25,8 +25,9 @@ import (
 
 const (
 	// nodeGroupCount is the number of placement groups in which a node of a 3x10 cluster has a slot.
-	nodeGroupCount    = 108
-	scalePayloadBytes = 16
+	nodeGroupCount     = 108
+	scalePayloadBytes  = 16
+	scaleCapacityCount = 7
 	// scaleTailCount records follow the last checkpoint when the filling process exits.
 	scaleTailCount   = 60_000
 	scaleReadCount   = 500_000
@@ -42,6 +43,15 @@ func newSyntheticKey(number int, kind blobstore.Kind) blobstore.Key {
 		binary.BigEndian.PutUint64(key.ID[offset:], generator.Uint64())
 	}
 	return key
+}
+
+// newScaleOptions describes one fast volume and scaleCapacityCount capacity volumes.
+func newScaleOptions(root string) blobstore.Options {
+	options := newOptions(vfs.Default, root)
+	for number := 2; number <= scaleCapacityCount; number++ {
+		options.CapacityDirectories = append(options.CapacityDirectories, fmt.Sprintf("%s/capacity-%d", root, number))
+	}
+	return options
 }
 
 // BenchmarkScale fills a node in one process, which exits without Close, and restarts it in another.
@@ -103,22 +113,24 @@ func putSyntheticFragments(b testing.TB, store blobstore.Store, first, end int) 
 
 func fillNode(b *testing.B, root string, recordCount int) {
 	start := time.Now()
-	h := startHarness(b, &harness{options: newOptions(vfs.Default, root)}, nil)
+	h := startHarness(b, &harness{options: newScaleOptions(root)}, nil)
 	putSyntheticFragments(b, h, 0, recordCount-scaleTailCount)
 	h.expectSuccess(h.WriteCheckpoints())
 	putSyntheticFragments(b, h, recordCount-scaleTailCount, recordCount)
 	fmt.Printf("result seconds=%.0f peakRSS=%s indexBytesPerRecord=%d", time.Since(start).Seconds(), readPeakRSS(b),
-		measureAllocatedBytes(b, root+"/capacity/index")/int64(recordCount))
+		scaleCapacityCount*measureAllocatedBytes(b, root+"/capacity/index")/int64(recordCount))
 }
 
 func measureRestart(b *testing.B, root string, recordCount int) {
 	start := time.Now()
-	store, err := blobstore.Open(newOptions(vfs.Default, root))
+	store, err := blobstore.Open(newScaleOptions(root))
 	storetest.ExpectError(b, err, nil)
 	fmt.Printf("result openSeconds=%.2f openReads=%d openRSS=%s", time.Since(start).Seconds(), countReadCalls(b), readPeakRSS(b))
 	if actualCount := store.GetUsage().FragmentCount; actualCount != int64(recordCount) {
 		b.Fatalf("actualCount=%d expectedCount=%d", actualCount, recordCount)
 	}
+	storetest.ExpectError(b, store.LoadLocators(), nil)
+	fmt.Printf(" loadedSeconds=%.1f loadedReads=%d", time.Since(start).Seconds(), countReadCalls(b))
 	for _, phase := range []string{"first", "second"} {
 		start, startCount := time.Now(), countReadCalls(b)
 		for range scaleReadCount {
@@ -130,6 +142,12 @@ func measureRestart(b *testing.B, root string, recordCount int) {
 		fmt.Printf(" %s(readsPerFragment=%.3f timePerFragment=%v)", phase,
 			float64(countReadCalls(b)-startCount)/scaleReadCount, time.Since(start)/scaleReadCount)
 	}
+	start, startCount := time.Now(), countReadCalls(b)
+	for range scaleReadCount {
+		_, err := store.Read(newSyntheticKey(rand.IntN(recordCount), blobstore.KindReplica), 0, 0, -1)
+		storetest.ExpectError(b, err, blobstore.ErrNotFound)
+	}
+	fmt.Printf(" readsPerReplicaLookup=%.3f timePerReplicaLookup=%v", float64(countReadCalls(b)-startCount)/scaleReadCount, time.Since(start)/scaleReadCount)
 	start = time.Now()
 	for group := range uint32(nodeGroupCount) {
 		store.GetDigests(group, blobstore.KindFragment)

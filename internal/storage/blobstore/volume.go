@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,9 @@ type volume struct {
 	log        segmentLog
 	space      spaceBudget
 
+	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
+	erasureDueSince atomic.Pointer[time.Time]
+
 	stateWriter     workers.Latest
 	checkpointMutex sync.Mutex
 	maintenance     maintenanceTimer
@@ -48,6 +52,7 @@ func (v *volume) checkHealthy() error {
 func (v *volume) markFailed(cause error) error {
 	failure := fmt.Errorf("volume failed: directory=%q: %w: %w", v.path, ErrUnavailable, cause)
 	if v.failure.CompareAndSwap(nil, &failure) {
+		v.markErasureDue() // Later deletes cannot reach its bytes.
 		v.onFailure(v, cause)
 	}
 	return v.checkHealthy()
