@@ -27,6 +27,7 @@ failed nodes. Reads, uploads and deletes work without them.`,
 		if err != nil {
 			return err
 		}
+		defer flags.logOutput.Flush()
 		return controller.Run(command.Context(), configuration, controller.RunOptions(flags.format), logger)
 	}
 	return command

@@ -28,6 +28,7 @@ one may be an unmounted disk.`,
 		if err != nil {
 			return err
 		}
+		defer flags.logOutput.Flush()
 		return node.Run(command.Context(), configuration, node.RunOptions(flags.format), logger)
 	}
 	return command

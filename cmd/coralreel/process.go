@@ -7,10 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // processFlags are the flags of the commands that run a node or a controller.
 type processFlags struct {
+	logOutput  fsutil.LogWriter
 	command    *cobra.Command
 	configPath string
 	overrides  []string
@@ -31,6 +33,7 @@ func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage strin
 }
 
 // load returns the configuration and a logger that writes structured lines to stderr.
+// The caller ends with logOutput.Flush.
 func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
 	if err := flags.format.validate(); err != nil {
 		return config.Config{}, nil, err
@@ -45,7 +48,8 @@ func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
 	if role := detectRole(configuration); role != "" && role != flags.command.Name() {
 		return config.Config{}, nil, fmt.Errorf("--config=%q belongs to a %s: run 'coralreel %[2]s'", flags.configPath, role)
 	}
-	handler := slog.NewTextHandler(flags.command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.Log.Level})
+	flags.logOutput.Output = flags.command.ErrOrStderr()
+	handler := slog.NewTextHandler(&flags.logOutput, &slog.HandlerOptions{Level: configuration.Log.Level})
 	return configuration, slog.New(handler).With("process", configuration.Name), nil
 }
 
