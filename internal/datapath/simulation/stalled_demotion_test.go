@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -12,6 +13,15 @@ import (
 func TestDemotionProceedsWithoutStalledHolder(t *testing.T) {
 	stalls := map[string]func(*cluster, *node) (resume func()){
 		"disk": func(cluster *cluster, target *node) func() { return cluster.stallDisks(target) },
+		"disk that refuses writes": func(cluster *cluster, target *node) func() {
+			cluster.setInterceptor(func(current step) error {
+				if current.write != nil && current.process.node == target {
+					return blobstore.ErrStalled
+				}
+				return nil
+			})
+			return func() { cluster.setInterceptor(nil) }
+		},
 		"handlers": func(cluster *cluster, target *node) func() {
 			cluster.delaySteps(30*time.Second, func(current step) bool {
 				return isRequest(current, wire.Encode, target) || isRequest(current, wire.PutFragments, target) ||
@@ -34,7 +44,7 @@ func TestDemotionProceedsWithoutStalledHolder(t *testing.T) {
 					healthyDuration := time.Since(startedAt)
 
 					resume := stall(cluster, cluster.getHolder(slot))
-					cluster.requireSuccessWithin(8*peer.LagTimeout, demoteVideo(videos[1]))
+					cluster.requireSuccessWithin(healthyDuration+4*peer.LagTimeout, demoteVideo(videos[1]))
 					// The coordinator and each encoder wait out one grace period, and then skip the holder.
 					cluster.requireSuccessWithin(healthyDuration*5/4+peer.LagTimeout, demoteVideo(videos[2]))
 					cluster.requireSuccessWithin(healthyDuration*5/4, demoteVideo(videos[3]))

@@ -33,19 +33,19 @@ type demotion struct {
 	encoding         wire.Encoding      // The regions' encodings, merged.
 	excludedEncoders clustermap.SlotSet // Encoders that failed, and all slots of the regions that are encoded.
 
-	stalled  clustermap.SlotSet // Candidates without which a step went on.
-	marks    clustermap.SlotSet // Candidates that acknowledged the committed mark.
-	replicas clustermap.SlotSet // Candidates that had a replica then.
-	kept     clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
+	stalled     clustermap.SlotSet // Candidates without which a step went on.
+	diskStalled clustermap.SlotSet // Candidates that refused a step, because their disk is stalled.
+	marks       clustermap.SlotSet // Candidates that acknowledged the committed mark.
+	replicas    clustermap.SlotSet // Candidates that had a replica then.
+	kept        clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
 }
 
 // coordinator runs one batch under one view.
 type coordinator struct {
 	*Demoter
-	view             peer.View
-	isForced         bool          // Release whatever the heat, and reset it.
-	extraGracePeriod time.Duration // For the replica holders, whose release a forced demotion awaits.
-	leases           map[clustermap.NodeIndex]uint64
+	view     peer.View
+	isForced bool // Release whatever the heat, and reset it.
+	leases   map[clustermap.NodeIndex]uint64
 }
 
 // recordFailure counts and logs the reason for which a video kept its replicas, if there is one.
@@ -59,9 +59,6 @@ func (demoter *Demoter) recordFailure(video *demotion) {
 func (demoter *Demoter) demoteBatch(ctx context.Context, videos []*demotion, isForced bool) {
 	view := demoter.Network.GetView()
 	coordinator := &coordinator{Demoter: demoter, view: view, isForced: isForced, leases: map[clustermap.NodeIndex]uint64{}}
-	if isForced {
-		coordinator.extraGracePeriod = peer.LagTimeout
-	}
 	for _, video := range videos {
 		if group := video.id.GetGroup(); !canHoldStripe(view, group) {
 			video.err = describeUnreachableHolders(view, group)
@@ -92,6 +89,9 @@ func (coordinator *coordinator) recordStatus(video *demotion, slot int, status w
 	video.failures.SetStatus(coordinator.view.GetNode(video.id.GetGroup(), slot), status)
 	if status == wire.StatusStalled {
 		video.stalled = video.stalled.With(slot)
+	}
+	if status == wire.StatusDiskStalled {
+		video.diskStalled = video.diskStalled.With(slot)
 	}
 }
 
@@ -125,7 +125,6 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		GetSlots: func(index int) clustermap.SlotSet {
 			return view.GetResponsiveSlots(videos[index].id.GetGroup(), view.GetCandidateSlots())
 		},
-		ExtraGracePeriod: coordinator.extraGracePeriod,
 		IsSufficient: func(index int, acknowledged, _ clustermap.SlotSet) bool {
 			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
 		},

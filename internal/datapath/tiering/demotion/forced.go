@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -151,19 +152,18 @@ func (demoter *Demoter) demoteForced(ids []videoid.ID) []error {
 // selectRetries returns the videos that need another attempt, and leaves the result in the others.
 func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (retried []*demotion) {
 	view := demoter.Network.GetView()
+	if attemptCount > 0 {
+		waitForBusyCandidates(demoter.ctx, view, videos)
+	}
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
 	}
 	censuses := peer.SurveyUntilSufficient(demoter.ctx, view, listIDs(videos), peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
-	var retryDelay time.Duration
 	for index, video := range videos {
 		census, isLastAttempt := censuses[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
 		// The survey skips a lagging candidate, which may have a replica and is usually only busy.
 		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, video.id.GetGroup(), census)
-		if isCandidateBusy {
-			retryDelay = time.Duration(attemptCount) * peer.LagTimeout
-		}
-		if isLastAttempt {
+		if census.Replicas &^= video.diskStalled; isLastAttempt {
 			census.Replicas &^= video.stalled
 		}
 		switch {
@@ -178,8 +178,21 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 			retried = append(retried, video)
 		}
 	}
-	wait.Sleep(demoter.ctx, retryDelay)
 	return retried
+}
+
+// waitForBusyCandidates returns once no candidate of videos is lagging, or after stalledDuration of its lag.
+func waitForBusyCandidates(ctx context.Context, view peer.View, videos []*demotion) {
+	const pollInterval = stalledDuration / 32
+	isBusy := func(video *demotion) bool {
+		group, candidates := video.id.GetGroup(), view.GetCandidateSlots()
+		return view.HasGroup(group) && view.GetLaggingSlots(group, candidates) != view.GetSlotsLaggingFor(group, candidates, stalledDuration)
+	}
+	for startedAt := time.Now(); time.Since(startedAt) < stalledDuration && slices.ContainsFunc(videos, isBusy); {
+		if !wait.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 // hasBusyCandidate reports whether census lacks a candidate that has lagged for less than stalledDuration.

@@ -19,7 +19,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, ownLease ui
 	censuses := coordinator.verifyStripes(ctx, ids)
 	batch := peer.Batch[wire.ReleaseRequest, wire.StatusList, wire.Status]{
 		Method: wire.Release, IDs: ids, GetResults: peer.GetStatuses,
-		IsSufficient: hasOnePendingAtMost, ExtraGracePeriod: coordinator.extraGracePeriod,
+		IsSufficient: hasOnePendingAtMost,
 		GetSlots: func(index int) clustermap.SlotSet {
 			if coordinator.isForced {
 				return videos[index].marks
