@@ -8,9 +8,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,7 +19,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
-	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -29,12 +26,7 @@ const (
 	uploadsPerRead   = 4
 	// coordinatorOffset is below the round trip of 80 ms, which every step of a demotion waits for.
 	coordinatorOffset = 25 * time.Millisecond
-	// requiredCoreCount cores run 30 nodes under requestsInFlight without overload.
-	requiredCoreCount = 8
 )
-
-// getSlowdownFactor returns requiredCoreCount divided by the available cores, rounded up.
-func getSlowdownFactor() int { return (requiredCoreCount + runtime.NumCPU() - 1) / runtime.NumCPU() }
 
 // The steps at which a demotion can end.
 const stepNotStarted, stepEncoded, stepCommitted, stepReleased = "not started", "encoded", "committed", "released"
@@ -46,7 +38,7 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 	c := startExclusiveCluster(t, 10, 9, "heat.half_life=1s", "cache.memory_bytes=0", "repair.bytes_per_second=1GiB")
 	totals := map[string]int{}
 	var interrupted []video
-	for _, targets := range [][]string{{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}} {
+	for _, targets := range [][]string{{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}, {"west", "central-4", "central-5"}, {"central", "west-0", "west-1"}} {
 		load := killDuringBulkDemotion(c, targets)
 		c.runDev("wipe", targets...)
 		verifyAndFetchPlacements(c, interrupted) // The previous wipe interrupted these, so they now depend on repair.
@@ -64,7 +56,7 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 		}
 		t.Logf("wiped %v with videoCount=%d; those never read: %v", targets, len(load.videos), counts)
 		c.runDev("restart", targets...)
-		c.waitWithTimeout(waitTimeout*time.Duration(getSlowdownFactor()), c.checkRepaired)
+		c.waitUntil(c.checkRepaired)
 		c.waitUntil(func() error { return checkCondition(c.getStatus().HotVideos == 0, "the bulk demotion has not ended") })
 	}
 	c.expect(len(totals) == 4, "totals=%v, expected a wipe at each of the four steps", totals)
@@ -207,23 +199,11 @@ func verifyAndFetchPlacements(c cluster, videos []video) []status.Placement {
 		requests.Go(func() error {
 			node := nodes[index%len(nodes)]
 			received, err := c.tryRequest(http.StatusOK, http.MethodGet, node.AdminURL+"/v1/videos/"+target.id+"/placement", nil)
-			return errors.Join(err, json.Unmarshal(received.body, &placements[index]), readUntilAdmitted(node, target))
+			return errors.Join(err, json.Unmarshal(received.body, &placements[index]), readVideo(node, target))
 		})
 	}
 	c.requireSuccess(requests.Wait())
 	return placements
-}
-
-// readUntilAdmitted repeats a read that was shed, but only with fewer than requiredCoreCount cores, because
-// a fetch that times out has the same error. A 503 for missing fragments or holders is always final.
-func readUntilAdmitted(node devcluster.NodeState, target video) error {
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		err := readVideo(node, target)
-		isShed := errors.Is(err, errUnavailable) && strings.Contains(err.Error(), wire.ErrOverloaded.Error())
-		if !isShed || getSlowdownFactor() == 1 || time.Now().After(deadline) {
-			return err
-		}
-	}
 }
 
 func getLastStep(placement status.Placement) string {

@@ -33,7 +33,8 @@ const (
 )
 
 var (
-	httpClient     = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: concurrency}}
+	// A node closes a connection without a first request after 10 s, and net/http does not repeat a POST that meets that.
+	httpClient     = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, IdleConnTimeout: 5 * time.Second}}
 	errUnavailable = errors.New("status=503")
 )
 

@@ -154,15 +154,10 @@ func (c cluster) getNode(name string) devcluster.NodeState {
 // waitUntil repeats check until it succeeds.
 func (c cluster) waitUntil(check func() error) {
 	c.Helper()
-	c.waitWithTimeout(waitTimeout, check)
-}
-
-func (c cluster) waitWithTimeout(timeout time.Duration, check func() error) {
-	c.Helper()
-	deadline := time.Now().Add(timeout)
+	deadline := time.Now().Add(waitTimeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			c.Fatalf("timeout after %v: %v", timeout, err)
+			c.Fatalf("timeout after %v: %v", waitTimeout, err)
 		}
 		time.Sleep(pollInterval)
 	}

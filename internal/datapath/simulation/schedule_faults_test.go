@@ -82,7 +82,13 @@ func isProtocolStep(current step) bool {
 func (schedule *schedule) injectFaults(current step) error {
 	var triggers []*trigger
 	var stepFaults []*stepFault
-	schedule.withLock(func() { triggers, stepFaults = schedule.triggers, schedule.stepFaults })
+	var diskFaults []*diskFault
+	schedule.withLock(func() { triggers, stepFaults, diskFaults = schedule.triggers, schedule.stepFaults, schedule.diskFaults })
+	for _, fault := range diskFaults {
+		if err := fault.injectAtStep(current); err != nil {
+			return err
+		}
+	}
 	for _, armed := range triggers {
 		if isProtocolStep(current) && armed.remainingCount.Add(-1) == 0 {
 			armed.inject(current.process)

@@ -35,6 +35,7 @@ type schedule struct {
 	// Guarded by the cluster's mutex.
 	triggers        []*trigger
 	stepFaults      []*stepFault
+	diskFaults      []*diskFault
 	damagedRegion   int // -1 until a region is destroyed.
 	damagedMachines []int
 	addedNodeCount  int
@@ -58,7 +59,7 @@ func (schedule *schedule) listActions(random *rand.Rand) []weightedAction {
 		optionalActions = append(optionalActions, []weightedAction{
 			{3, schedule.crashMachine}, {1, schedule.powerOffRegions}, {3, schedule.pause}, {3, schedule.cut}, {2, schedule.injectMessageFaults},
 			{3, schedule.failStepsOfRandomKind}, {6, schedule.injectAtStep}, {3, schedule.markDown}, {1, schedule.stopController},
-			{2, schedule.damageMachine}, {1, schedule.destroyRegion},
+			{2, schedule.damageMachine}, {1, schedule.destroyRegion}, {2, schedule.slowDownDisk}, {2, schedule.stallDisk}, {2, schedule.limitBandwidth},
 		}...)
 	}
 	for _, action := range optionalActions {

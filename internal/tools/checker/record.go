@@ -54,8 +54,10 @@ const (
 	OperationResume  Operation = "resume"
 	OperationCut     Operation = "cut"
 	OperationHeal    Operation = "heal"
-	OperationDisk    Operation = "disk" // Sets Event.DiskFault.
-	OperationAdd     Operation = "add"  // Adds Event.Node to a region.
+	OperationDisk    Operation = "disk"  // Sets Event.DiskFault.
+	OperationLimit   Operation = "limit" // Limits the bandwidth of every link between regions.
+	OperationUnlimit Operation = "unlimit"
+	OperationAdd     Operation = "add" // Adds Event.Node to a region.
 	OperationRemove  Operation = "remove"
 	// OperationRepair is the wait for degraded_videos to reach 0. It has an Error if that timed out.
 	OperationRepair Operation = "repair"

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
 )
 
 const (
@@ -23,7 +25,15 @@ const (
 	diskHealthy    = "healthy"
 	diskFull       = "full"
 	diskBadSectors = "bad-sectors"
+	diskSlow       = "slow"
+	diskStalled    = "stalled"
+
+	// slowDiskDelay is ten times the access time of a hard disk.
+	slowDiskDelay = 80 * time.Millisecond
 )
+
+// limitedBandwidth is the limit of OperationLimit.
+const limitedBandwidth netsim.Bandwidth = 200e6
 
 // step is one `coralreel dev` command, which runs delay after the previous one.
 type step struct {
@@ -80,6 +90,9 @@ func drawRound(random *rand.Rand, regionsByNode map[string]string) round {
 		result.addMachineFault(random, node)
 	}
 	result.connected = nodes[failedCount:]
+	if random.IntN(3) == 0 { // A limit uses no fault budget.
+		result.inject, result.undo = append(result.inject, drawStep(random, OperationLimit)), append(result.undo, drawStep(random, OperationUnlimit))
+	}
 	random.Shuffle(len(result.undo), func(left, right int) { result.undo[left], result.undo[right] = result.undo[right], result.undo[left] })
 	for _, target := range result.failedDiskTargets {
 		result.undo = append(result.undo, drawStep(random, OperationRestart, target))
@@ -95,19 +108,23 @@ func (r *round) addMachineFault(random *rand.Rand, target string) {
 	}
 }
 
-// addDiskFault impairs one disk of target or both. A node must outlast a full disk and bad sectors
-// without help, and in one of three rounds it must also start with them.
+// addDiskFault impairs one disk of target or both. A node must outlast a slow, stalled or full disk and bad
+// sectors without help, and in one of three rounds it must also start with the last two.
 func (r *round) addDiskFault(random *rand.Rand, target string) {
 	inject := drawStep(random, OperationDisk, target)
-	inject.diskFault = drawElement(random, []string{diskFull, diskFull, diskBadSectors, diskBadSectors, "write-errors", "sync-errors", "dead"})
+	inject.diskFault = drawElement(random, []string{diskFull, diskFull, diskBadSectors, diskBadSectors, diskSlow, diskStalled, diskStalled, "write-errors", "sync-errors", "dead"})
 	inject.diskClass = drawElement(random, []string{"", "", "fast", "capacity"})
 	undo := drawStep(random, OperationDisk, target)
 	undo.diskFault = diskHealthy
 	r.inject, r.undo = append(r.inject, inject), append(r.undo, undo)
-	if inject.diskFault != diskFull && inject.diskFault != diskBadSectors {
+	switch inject.diskFault {
+	case diskSlow, diskStalled:
+	case diskFull, diskBadSectors:
+		if random.IntN(3) == 0 {
+			r.inject = append(r.inject, drawStep(random, OperationRestart, target))
+		}
+	default:
 		r.failedDiskTargets = append(r.failedDiskTargets, target)
-	} else if random.IntN(3) == 0 {
-		r.inject = append(r.inject, drawStep(random, OperationRestart, target))
 	}
 }
 

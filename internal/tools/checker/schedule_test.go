@@ -19,7 +19,7 @@ func TestRoundStaysWithinFaultBudgetAndUndoesEveryFault(t *testing.T) {
 				switch previous := diskFaults[node]; {
 				case current.operation == OperationDisk:
 					diskFaults[node] = current.diskFault
-					isRecovered[node] = current.diskFault == diskHealthy && (previous == diskFull || previous == diskBadSectors)
+					isRecovered[node] = current.diskFault == diskHealthy && slices.Contains([]string{diskFull, diskBadSectors, diskSlow, diskStalled}, previous)
 				case current.operation == OperationRestart && previous == diskHealthy:
 					isRecovered[node] = true
 				}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
 )
 
 func (r *runner) runSteps(ctx context.Context, steps []step) error {
@@ -31,7 +32,11 @@ func (r *runner) runSteps(ctx context.Context, steps []step) error {
 func (r *runner) runCommand(ctx context.Context, event *Event) (err error) {
 	switch event.Operation {
 	case OperationDisk:
-		return r.Cluster.SetDiskFault(ctx, devcluster.DiskFault{Name: event.DiskFault, Class: event.DiskClass}, event.Targets...)
+		return r.Cluster.SetDiskFault(ctx, devcluster.DiskFault{Name: event.DiskFault, Class: event.DiskClass, Delay: slowDiskDelay}, event.Targets...)
+	case OperationLimit:
+		return r.Cluster.SetBandwidth(ctx, limitedBandwidth)
+	case OperationUnlimit:
+		return r.Cluster.SetBandwidth(ctx, netsim.Unlimited)
 	case OperationAdd:
 		event.Node, err = r.addNode(ctx, event.Targets[0])
 		return err

@@ -44,7 +44,7 @@ func buildTimeline(record Record) timeline {
 			for _, node := range expandTargets(result.regions, event.Targets) {
 				result.disconnected[node] = openInterval(result.disconnected[node], event.Start)
 			}
-		case OperationDisk: // The node stays connected.
+		case OperationDisk, OperationLimit: // Every node stays connected.
 			result.impaired = openInterval(result.impaired, event.Start)
 		case OperationAdd:
 			for _, region := range event.Targets {

@@ -81,6 +81,11 @@ func listGuards() []guard {
 			"TestFragmentSurvivesSlotMovingBack",
 		},
 		{
+			"a node acknowledges nothing that a drop in progress removes", "internal/datapath/localstore/drop.go",
+			"local.drops.beginDrop(view, keys)", "local.drops.beginDrop(view, nil)",
+			"TestBlockedDropDelaysNoMapAndLosesNoFragment",
+		},
+		{
 			"a handoff needs a fresh lease", "internal/datapath/localstore/drop.go",
 			"if !local.leases.isValid(handoffLease) {", "if false {",
 			"TestHandoffWithOldAcknowledgementDropsNothing",
