@@ -528,6 +528,17 @@ components:
         capacity_available_bytes: *available
         max_replica_bytes: {type: integer, format: int64, description: The largest replica that a node admits. Absent in a sum or if unknown}
         failed_volumes: *count
+        disks:
+          type: array
+          description: The healthy volumes of a node. Absent in a sum
+          items:
+            type: object
+            properties:
+              directory: {type: string}
+              class: {type: string, enum: [fast, capacity]}
+              stalled: {type: boolean}
+              read_latency_seconds: {type: number, description: 'A recent median, or 0 if idle'}
+              sync_latency_seconds: {type: number, description: 'A recent median, or 0 if idle'}
         replicas: *count
         replica_bytes: *count
         hot_replica_bytes: *count
@@ -599,6 +610,7 @@ components:
                   admin_url: {type: string}
                   reachable: {type: boolean}
                   safe_to_stop: {type: boolean, description: No video is at risk without this machine}
+                  slow: {type: boolean, description: Most nodes of its region and cell get late answers from it}
     Health:
       type: object
       required: [verdict, summary, safe_to_stop, findings]

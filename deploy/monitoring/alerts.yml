@@ -87,6 +87,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Node {{ $labels.instance }} has {{ $value }} failed {{ $labels.class }} volumes.
+      - alert: CoralreelDiskStalled
+        expr: coralreel_storage_stalled_volumes > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} has {{ $value }} {{ $labels.class }} volumes whose disk does not answer.
+      - alert: CoralreelSlowHardware
+        expr: max(coralreel_cluster_finding{kind="slow_disks"}) == 1 or max(coralreel_cluster_finding{kind="slow_nodes"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A disk or a node is much slower than its peers; 'coralreel status' names it.
+      - alert: CoralreelErasureOverdue
+        expr: coralreel_storage_erasure_overdue_volumes > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.instance }} has {{ $value }} volumes that may keep the bytes of deleted videos beyond delete.erase_within.
       - alert: CoralreelCorruptRecords
         expr: increase(coralreel_storage_corrupt_records_total[1h]) > 0
         labels: { severity: warning }

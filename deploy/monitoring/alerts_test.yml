@@ -97,6 +97,9 @@ tests:
       - { series: 'coralreel_demotions_total{instance="a"}', values: 4x400 }
       - { series: 'coralreel_shed_rebuilds_total{region="east"}', values: 0+1x400 }
       - { series: 'coralreel_storage_failed_volumes{instance="a", class="fast"}', values: 1x400 }
+      - { series: 'coralreel_storage_stalled_volumes{instance="a", class="fast"}', values: 1x400 }
+      - { series: 'coralreel_storage_erasure_overdue_volumes{instance="a"}', values: 1x400 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="slow_disks"}', values: 1x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
       - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 5x400 }
       - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x400 }
@@ -113,6 +116,8 @@ tests:
           - { labels: '{alertname="CoralreelDemotionPaused"}', value: 1 }
           - { labels: '{alertname="CoralreelDemotionStalled"}', value: 1 }
           - { labels: '{alertname="CoralreelDiskNearlyFull"}', value: 1 }
+          - { labels: '{alertname="CoralreelDiskStalled"}', value: 1 }
+          - { labels: '{alertname="CoralreelErasureOverdue"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeDown"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeWithoutController"}', value: 1 }
@@ -121,6 +126,7 @@ tests:
           - { labels: '{alertname="CoralreelRebuildsShed"}', value: 1 }
           - { labels: '{alertname="CoralreelRepairStalled"}', value: 1 }
           - { labels: '{alertname="CoralreelRequestsFailing"}', value: 1 }
+          - { labels: '{alertname="CoralreelSlowHardware"}', value: 1 }
           - { labels: '{alertname="CoralreelUploadsRefused"}', value: 1 }
           - { labels: '{alertname="CoralreelVideosUnreadable"}', value: 1 }
           - { labels: '{alertname="CoralreelVolumeFailed"}', value: 1 }

@@ -58,7 +58,9 @@ type check struct {
 
 // listChecks returns every check. Among findings of one verdict, this order decides the summary and the first step.
 func listChecks() []check {
-	return slices.Concat(listClusterChecks(), listNodeChecks())
+	return slices.Concat(listClusterChecks(), listNodeChecks(), []check{
+		{"stalled_disks", "Stalled disks", detectStalledDisks}, {"slow_disks", "Slow disks", detectSlowDisks},
+	})
 }
 
 // ListFindingKinds returns every value of Finding.Kind.

@@ -61,6 +61,17 @@ func TestDiagnose(t *testing.T) {
 		expectedKinds, expectedSummary, expectedFirstStep string
 	}{
 		{"healthy", func(*Cluster) {}, VerdictHealthy, "", "No video is degraded", ""},
+		{"stalled disk", func(cluster *Cluster) {
+			cluster.Nodes[4].Disks = []Disk{{Directory: "/a"}, {Directory: "/b", IsStalled: true}}
+		}, VerdictDegraded, "stalled_disks", "central-1:/b", "kernel log"},
+		{"disk ten times slower than its class", func(cluster *Cluster) {
+			for index := range cluster.Nodes {
+				cluster.Nodes[index].Disks = []Disk{{"/a", "fast", false, 1e-4, 1e-3}, {"/b", "capacity", false, 0.008, 0.03}}
+			}
+			cluster.Nodes[1].Disks[0].SyncLatencySeconds *= 10 // It stays below minSlowLatency.
+			cluster.Nodes[4].Disks[1].ReadLatencySeconds *= 10
+		}, VerdictDegraded, "slow_disks", "class: central-1:/b.", "replace it"},
+		{"slow node", func(cluster *Cluster) { cluster.Nodes[4].IsSlow = true }, VerdictHealthy, "slow_nodes", "No video is degraded", "each slow node"},
 		{"node down", func(cluster *Cluster) {
 			cluster.disconnectNode(4)
 			cluster.DegradedVideos = 90
@@ -177,6 +188,19 @@ func TestCountUploadGroups(t *testing.T) {
 		}
 		if groupCount, unwritableCount := countUploadGroups(clusterMap, reports); groupCount != len(clusterMap.Groups) || unwritableCount != expectedCount {
 			t.Errorf("fullRegionCount=%d: groupCount=%d unwritableCount=%d expectedCount=%d", fullRegionCount, groupCount, unwritableCount, expectedCount)
+		}
+	}
+}
+
+func TestNodeIsSlowOnlyForMostOfItsNeighbors(t *testing.T) {
+	clusterMap := &clustermap.Map{Nodes: []clustermap.Node{{}, {}, {}, {}, {Region: 1}, {Cell: 1}}}
+	reports := nodeReports{
+		0: {SlowNeighbors: []clustermap.NodeIndex{1, 2, 3}}, 1: {SlowNeighbors: []clustermap.NodeIndex{0}}, 2: {SlowNeighbors: []clustermap.NodeIndex{0}},
+		3: {}, 4: {}, 5: {},
+	}
+	for node := range reports {
+		if isSlow := reports.isSlow(clusterMap, node); isSlow != (node == 0) {
+			t.Errorf("node=%d isSlow=%t", node, isSlow)
 		}
 	}
 }

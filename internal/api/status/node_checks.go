@@ -39,6 +39,11 @@ func listNodeChecks() (checks []check) {
 			func(node *Node) bool { return !node.IsReachable && node.State == clustermap.StateDown.String() },
 		},
 		{
+			"slow_nodes", "Slow", VerdictHealthy, "Reads from %s are late, and other nodes answer in their place.",
+			"Check the processors, the disks and the network of each slow node.",
+			func(node *Node) bool { return node.IsSlow },
+		},
+		{
 			"repairing_nodes", "Repairing", VerdictHealthy, "Repair or catch-up is in progress on %s.", "",
 			func(node *Node) bool { return node.RepairQueue+node.UnreadyGroups > 0 },
 		},

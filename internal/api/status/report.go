@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
@@ -55,6 +56,7 @@ type Report struct {
 	// ReadLatency is the time from a request until its first chunk is in the gateway's memory.
 	ReadLatency Histogram `json:"read_latency,omitzero"`
 
+	Disks         []Disk                 `json:"disks,omitempty"` // Absent in a sum.
 	HottestVideos []heattracker.HotVideo `json:"hottest_videos,omitempty"`
 
 	addedCount int // The reports in a sum.
@@ -65,7 +67,8 @@ type nodeReport struct {
 	Report
 	CanProbe bool `json:"can_probe"` // The node serves wire.ProbeNodes.
 	// PromotedCounts has the number of replicas of committed videos, by group.
-	PromotedCounts map[uint32]int `json:"promoted_counts"`
+	PromotedCounts map[uint32]int         `json:"promoted_counts"`
+	SlowNeighbors  []clustermap.NodeIndex `json:"slow_neighbors,omitempty"`
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.
@@ -163,7 +166,7 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer) {
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := nodeReport{CanProbe: true, PromotedCounts: map[uint32]int{}}
+	report := nodeReport{CanProbe: true, PromotedCounts: map[uint32]int{}, SlowNeighbors: listSlowNeighbors(node.Network.GetView())}
 	report.Report = Report{
 		FastAvailableBytes: &usage.Fast.AvailableBytes, CapacityAvailableBytes: &usage.Capacity.AvailableBytes,
 		MaxReplicaBytes: new(max(usage.Fast.MaxReplicaBytes, usage.Capacity.MaxReplicaBytes)),
@@ -171,7 +174,7 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
 		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),
 		Replicas:      usage.ReplicaCount, ReplicaBytes: usage.ReplicaBytes, Fragments: usage.FragmentCount, FragmentBytes: usage.FragmentBytes,
-		HottestVideos: node.Heat.ListHottestVideos(hottestVideoCount),
+		HottestVideos: node.Heat.ListHottestVideos(hottestVideoCount), Disks: convertDisks(node.Local.Blobs.ListDisks()),
 	}
 	for _, group := range node.Local.ListReplicaGroups() {
 		node.Local.VisitReplicas(group, func(replica localstore.Replica) {

@@ -62,6 +62,8 @@ type Node struct {
 	IsReachable bool   `json:"reachable"`
 	// IsSafeToStop means that every video still satisfies the durability rule without this machine.
 	IsSafeToStop bool `json:"safe_to_stop"`
+	// IsSlow means that most of its neighbors get late answers to their reads.
+	IsSlow bool `json:"slow,omitempty"`
 	Report
 }
 
@@ -124,6 +126,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
 			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report.Report,
+			IsSlow: isReachable && reports.isSlow(clusterMap, member),
 		})
 	}
 	cluster.Totals.HottestVideos = selectHottest(viewRates)
