@@ -117,7 +117,7 @@ A FAULT replaces the disk's previous one, and outlasts restarts:
   slow          every read, write and fsync takes --delay longer
   stalled       every read, write and fsync blocks
   healthy       ends the fault; a volume that has failed returns when its node restarts`
-	command.Flags().StringVar(&fault.Class, "class", "", "only the `DISK` fast or capacity (default both)")
+	command.Flags().StringVar(&fault.Class, "class", "", "only the `DISK` fast, capacity, or capacity-N for one of several (default all)")
 	command.Flags().DurationVar(&fault.Delay, "delay", 100*time.Millisecond, "added to each operation of a slow disk")
 	return command
 }

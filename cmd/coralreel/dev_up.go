@@ -41,6 +41,7 @@ every region. An existing DIR is reopened with its stored data, shape and settin
 	flagSet := command.Flags()
 	flagSet.IntVar(&options.NodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "nodes in each region; at least stripe.width")
 	flagSet.IntVar(&options.ControllersPerRegion, "controllers-per-region", devcluster.DefaultControllersPerRegion, "controllers in each region")
+	flagSet.IntVar(&options.CapacityDiskCount, "capacity-disks", 1, "capacity volumes of each node")
 	flagSet.DurationVar(&options.RegionRoundTrip, "region-rtt", devcluster.DefaultRegionRoundTrip, "round trip between regions")
 	flagSet.Var(&options.RegionBandwidth, "region-bandwidth", "limit of each direction of each link between regions, such as 200Mbit")
 	flagSet.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each process uses 4 (0 picks a free range)")
@@ -92,7 +93,7 @@ func warnAboutStoredShape(command *cobra.Command, directory string) {
 	if _, err := devcluster.Open(directory); err != nil {
 		return
 	}
-	for _, name := range []string{"nodes-per-region", "controllers-per-region", "region-rtt", "base-port", "authority"} {
+	for _, name := range []string{"nodes-per-region", "controllers-per-region", "capacity-disks", "region-rtt", "base-port", "authority"} {
 		if command.Flags().Changed(name) {
 			command.PrintErrf("--%s is ignored: the cluster in %s keeps the value that it was created with.\n", name, directory)
 		}

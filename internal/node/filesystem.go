@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,5 +23,5 @@ func (process *process) openFileSystem() (vfs.FS, error) {
 	}
 	process.logger.Info("disk faults can be injected", "control_file", controlPath)
 	storage := process.configuration.Storage
-	return control.WrapFileSystem(fileSystem, [diskfault.DiskCount][]string{storage.FastDirectories, storage.CapacityDirectories}), nil
+	return control.WrapFileSystem(fileSystem, slices.Concat(storage.FastDirectories, storage.CapacityDirectories)), nil
 }

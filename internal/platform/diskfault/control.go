@@ -22,8 +22,8 @@ import (
 const (
 	// ControlFileVariable is the environment variable with the path of a node's control file.
 	ControlFileVariable = "DEVCLUSTER_DISK_FAULT_FILE"
-	// DiskCount is the number of disks of a node: the fast one, then the capacity one.
-	DiskCount = 2
+	// MaxDiskCount bounds the disks of a node, one per volume: the fast ones, then the capacity ones.
+	MaxDiskCount = 16
 	// MaxBadSectorCount bounds Fault.BadSectors.
 	MaxBadSectorCount = 16
 	// SectorBytes is the size and the alignment of a bad sector.
@@ -89,12 +89,12 @@ func (disk *sharedDisk) getKind() Kind { return Kind(disk.kind.Load()) }
 // Control is a mapped control file. It is safe for concurrent use.
 type Control struct {
 	mapping []byte
-	disks   *[DiskCount]sharedDisk
+	disks   *[MaxDiskCount]sharedDisk
 }
 
 // OpenControl maps the file at path. An empty file is extended, and describes healthy disks.
 func OpenControl(path string) (*Control, error) {
-	const sizeBytes = unsafe.Sizeof([DiskCount]sharedDisk{})
+	const sizeBytes = unsafe.Sizeof([MaxDiskCount]sharedDisk{})
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open the control file of disk faults: %w", err)
@@ -105,7 +105,7 @@ func OpenControl(path string) (*Control, error) {
 	if err := errors.Join(truncateErr, err); err != nil {
 		return nil, fmt.Errorf("map the control file of disk faults: path=%q: %w", path, err)
 	}
-	return &Control{mapping, (*[DiskCount]sharedDisk)(unsafe.Pointer(&mapping[0]))}, nil
+	return &Control{mapping, (*[MaxDiskCount]sharedDisk)(unsafe.Pointer(&mapping[0]))}, nil
 }
 
 // SetFault replaces the fault of a disk.

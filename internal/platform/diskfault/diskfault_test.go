@@ -20,8 +20,8 @@ const fileBytes = 2 * diskfault.SectorBytes
 type fixture struct {
 	control     *diskfault.Control
 	fileSystem  vfs.FS
-	directories [diskfault.DiskCount]string
-	files       [diskfault.DiskCount]vfs.File
+	directories [2]string
+	files       [2]vfs.File
 }
 
 func requireValue[Value any](value Value, err error) Value {
@@ -38,7 +38,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f := &fixture{control: requireValue(diskfault.OpenControl(path)), directories: [2]string{t.TempDir(), t.TempDir()}}
 	nodeControl := requireValue(diskfault.OpenControl(path))
-	f.fileSystem = nodeControl.WrapFileSystem(vfs.Default, [2][]string{f.directories[:1], f.directories[1:]})
+	f.fileSystem = nodeControl.WrapFileSystem(vfs.Default, f.directories[:])
 	for index, directory := range f.directories {
 		f.files[index] = requireValue(f.fileSystem.Create(directory+"/file", vfs.WriteCategoryUnspecified))
 		requireValue(f.files[index].Write(make([]byte, fileBytes)))

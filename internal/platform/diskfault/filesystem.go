@@ -47,13 +47,11 @@ type faultyFileSystem struct {
 	otherDisk     sharedDisk             // stays healthy
 }
 
-// WrapFileSystem returns fileSystem with the faults of disk i under each of directories[i].
-func (c *Control) WrapFileSystem(fileSystem vfs.FS, directories [DiskCount][]string) vfs.FS {
+// WrapFileSystem returns fileSystem with the faults of disk i under directories[i], for i below MaxDiskCount.
+func (c *Control) WrapFileSystem(fileSystem vfs.FS, directories []string) vfs.FS {
 	wrapped := &faultyFileSystem{FS: fileSystem, disksByPrefix: map[string]*sharedDisk{}}
-	for diskIndex := range directories {
-		for _, directory := range directories[diskIndex] {
-			wrapped.disksByPrefix[filepath.Clean(directory)+"/"] = &c.disks[diskIndex]
-		}
+	for diskIndex, directory := range directories[:min(len(directories), MaxDiskCount)] {
+		wrapped.disksByPrefix[filepath.Clean(directory)+"/"] = &c.disks[diskIndex]
 	}
 	return wrapped
 }

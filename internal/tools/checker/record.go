@@ -70,7 +70,7 @@ type Event struct {
 	End       time.Duration `json:"end_ns"`
 	Targets   []string      `json:"targets,omitempty"`
 	DiskFault string        `json:"disk_fault,omitempty"`
-	DiskClass string        `json:"disk_class,omitempty"` // Empty: both disks.
+	DiskClass string        `json:"disk_class,omitempty"` // Empty: all disks.
 
 	Node  string `json:"node,omitempty"`
 	Video int    `json:"video,omitempty"` // From 1. With the seed, it determines the content.

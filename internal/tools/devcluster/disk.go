@@ -6,19 +6,24 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
+	"strconv"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/diskfault"
 )
 
-// diskClasses names the disks of a node, in the order of layout.getDataDirectories.
-var diskClasses = [diskfault.DiskCount]string{"fast", "capacity"}
+// isDiskSelected reports whether DiskFault.Class selects the disk with that index in layout.getDataDirectories.
+func isDiskSelected(class string, diskIndex int) bool {
+	if diskIndex == 0 {
+		return class == "" || class == "fast"
+	}
+	return class == "" || class == "capacity" || class == "capacity-"+strconv.Itoa(diskIndex)
+}
 
 // DiskFault describes what SetDiskFault injects.
 type DiskFault struct {
 	Name  string        // one of diskfault.ListKindNames
-	Class string        // "fast" or "capacity"; empty: both disks
+	Class string        // "fast", "capacity", or one disk from "capacity-1" on; empty: all disks
 	Delay time.Duration // of each operation of a slow disk
 }
 
@@ -31,8 +36,6 @@ func (c *Cluster) SetDiskFault(ctx context.Context, fault DiskFault, targets ...
 	switch {
 	case err != nil:
 		return err
-	case fault.Class != "" && !slices.Contains(diskClasses[:], fault.Class):
-		return fmt.Errorf("class=%q: expected one of %q", fault.Class, diskClasses)
 	case kind == diskfault.KindSlow && fault.Delay <= 0:
 		return fmt.Errorf("delay=%v: expected a positive duration", fault.Delay)
 	}
@@ -40,6 +43,13 @@ func (c *Cluster) SetDiskFault(ctx context.Context, fault DiskFault, targets ...
 		nodes := selectKind(processes, kindNode)
 		if len(nodes) == 0 {
 			return fmt.Errorf("targets=%q include no node: the disks of controllers take no faults", targets)
+		}
+		lastIndex, isKnownClass := max(nodes[0].CapacityDiskCount, 1), false
+		for diskIndex := range lastIndex + 1 {
+			isKnownClass = isKnownClass || isDiskSelected(fault.Class, diskIndex)
+		}
+		if !isKnownClass {
+			return fmt.Errorf("class=%q: expected fast, capacity, or capacity-N with N from 1 to %d", fault.Class, lastIndex)
 		}
 		for _, node := range nodes {
 			if err := c.setNodeDiskFault(node, fault.Class, diskfault.Fault{Kind: kind, Delay: fault.Delay}); err != nil {
@@ -57,7 +67,7 @@ func (c *Cluster) setNodeDiskFault(node *process, class string, fault diskfault.
 	}
 	defer control.Close()
 	for diskIndex, directory := range c.layout.getDataDirectories(node) {
-		if class != "" && class != diskClasses[diskIndex] {
+		if !isDiskSelected(class, diskIndex) {
 			continue
 		}
 		if fault.Kind == diskfault.KindBadSectors {

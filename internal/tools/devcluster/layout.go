@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"path/filepath"
+	"strconv"
 
 	"github.com/coralreel/coralreel/internal/control/provision"
 	"github.com/coralreel/coralreel/internal/platform/config"
@@ -37,7 +38,11 @@ func (l layout) getDataDirectories(p *process) []string {
 	if p.Kind == kindController {
 		return []string{l.getPath("data", p.Name)}
 	}
-	return []string{l.getPath("data", p.Name, "fast"), l.getPath("data", p.Name, "capacity")}
+	directories := []string{l.getPath("data", p.Name, "fast"), l.getPath("data", p.Name, "capacity")}
+	for number := 2; number <= p.CapacityDiskCount; number++ {
+		directories = append(directories, l.getPath("data", p.Name, "capacity-"+strconv.Itoa(number)))
+	}
+	return directories
 }
 
 func (m *manifest) buildTopology() provision.Topology {

@@ -46,22 +46,24 @@ const (
 
 // manifest is the stored definition of a cluster.
 type manifest struct {
-	Version    int              `json:"version"`
-	Executable string           `json:"executable"`
-	BasePort   int              `json:"base_port"`
-	RoundTrip  time.Duration    `json:"round_trip_nanoseconds"`
-	Bandwidth  netsim.Bandwidth `json:"bits_per_second,omitempty"`
-	Settings   config.Values    `json:"settings"` // every value is a string
-	Cuts       netsim.Cuts      `json:"cuts"`
-	Processes  []*process       `json:"processes"`
+	Version           int              `json:"version"`
+	Executable        string           `json:"executable"`
+	BasePort          int              `json:"base_port"`
+	RoundTrip         time.Duration    `json:"round_trip_nanoseconds"`
+	Bandwidth         netsim.Bandwidth `json:"bits_per_second,omitempty"`
+	Settings          config.Values    `json:"settings"` // every value is a string
+	Cuts              netsim.Cuts      `json:"cuts"`
+	CapacityDiskCount int              `json:"capacity_disk_count,omitempty"` // of a new node
+	Processes         []*process       `json:"processes"`
 }
 
 // process is one member of the cluster, running or not.
 type process struct {
-	Name   string      `json:"name"`
-	Kind   processKind `json:"kind"`
-	Region int         `json:"region"` // unused for the simulator
-	Port   int         `json:"port"`   // the first of portsPerProcess
+	Name              string      `json:"name"`
+	Kind              processKind `json:"kind"`
+	Region            int         `json:"region"`                        // unused for the simulator
+	Port              int         `json:"port"`                          // the first of portsPerProcess
+	CapacityDiskCount int         `json:"capacity_disk_count,omitempty"` // of a node; 0: one
 	// FormatFlag permits the process to format its empty directories. It is set only
 	// by creation and by Wipe, and is cleared once the directories have content.
 	FormatFlag string `json:"format_flag,omitempty"`
@@ -71,6 +73,7 @@ type process struct {
 // newManifest numbers the nodes first, so that the first node has the base port.
 func newManifest(options Options, basePort, simulatorCount int) *manifest {
 	m := &manifest{Version: manifestVersion, BasePort: basePort, RoundTrip: options.RegionRoundTrip, Bandwidth: options.RegionBandwidth}
+	m.CapacityDiskCount = options.CapacityDiskCount
 	for region := range regionNames {
 		m.addProcesses(kindNode, region, options.NodesPerRegion)
 	}
@@ -93,7 +96,7 @@ func (m *manifest) addProcesses(kind processKind, region, count int) []*process 
 	firstIndex := len(selectRegion(selectKind(m.Processes, kind), region))
 	for index := firstIndex; index < firstIndex+count; index++ {
 		name := fmt.Sprintf("%s-%d", prefix, index)
-		m.Processes = append(m.Processes, &process{Name: name, Kind: kind, Region: region, Port: m.getNextPort(), FormatFlag: initializeFlag})
+		m.Processes = append(m.Processes, &process{Name: name, Kind: kind, CapacityDiskCount: m.CapacityDiskCount, Region: region, Port: m.getNextPort(), FormatFlag: initializeFlag})
 	}
 	return m.Processes[len(m.Processes)-count:]
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/provision"
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/diskfault"
 	"github.com/coralreel/coralreel/internal/tools/devcluster/netsim"
 )
 
@@ -39,6 +40,7 @@ type Options struct {
 	Executable           string           // the coralreel binary; empty: this process's
 	NodesPerRegion       int              // 0: DefaultNodesPerRegion
 	ControllersPerRegion int              // 0: DefaultControllersPerRegion
+	CapacityDiskCount    int              // per node; 0: one
 	BasePort             int              // 0: any free range
 	RegionRoundTrip      time.Duration    // 0: no delay
 	RegionBandwidth      netsim.Bandwidth // 0: unlimited
@@ -158,6 +160,8 @@ func validateShape(options Options, stripeWidth int) error {
 			options.NodesPerRegion, stripeWidth)
 	case options.ControllersPerRegion < 1:
 		return fmt.Errorf("--controllers-per-region=%d: expected at least 1", options.ControllersPerRegion)
+	case options.CapacityDiskCount < 0 || options.CapacityDiskCount >= diskfault.MaxDiskCount:
+		return fmt.Errorf("--capacity-disks=%d: expected 1 to %d", options.CapacityDiskCount, diskfault.MaxDiskCount-1)
 	case options.RegionRoundTrip < 0:
 		return fmt.Errorf("--region-rtt=%s: expected at least 0s", options.RegionRoundTrip)
 	default:
