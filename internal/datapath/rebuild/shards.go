@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -176,7 +177,9 @@ func (fetch *shardFetch) appendReadsLocked(reads []shardRead, plan *shardPlan, s
 		if source, exists := fetch.Codec.FindStartShard(id, slot); exists && fetch.usesStartShards && !read.isRemote() {
 			read.shards = read.shards.With(source)
 		}
-		read.lateAt = now.Add(read.getLink().GetLatencyLimit(fetch.shardBytes))
+		// The limit follows the median, but this read's connection may be new or idle, and so in slow start.
+		slowStartTime := read.getLink().RoundTrip * time.Duration(bits.Len64(uint64(fetch.shardBytes/initialCongestionWindowBytes))-1)
+		read.lateAt = now.Add(max(read.getLink().GetLatencyLimit(fetch.shardBytes), slowStartTime))
 		if read.isRemote() && fetch.bareCount < fetch.requiredCount-1 {
 			fetch.bareCount++
 		} else {
