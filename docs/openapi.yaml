@@ -581,7 +581,7 @@ components:
         at_risk_videos: {type: integer, description: Videos that would not survive the further loss of a region plus two machines}
         unreadable_videos: {type: integer, description: Videos with no replica and too few fragments on the reachable holders}
         upload_groups: *count
-        unwritable_groups: {type: integer, description: Upload groups with too few reachable candidates that have free space}
+        unwritable_groups: {type: integer, description: Upload groups with too few reachable candidates that have a working disk with free space}
         age_seconds: {type: number, description: The time from collected_at to the response}
         health: {$ref: "#/components/schemas/Health"}
         links: {type: array, items: {type: object, properties: {regions: *names, state: {type: string, enum: [connected, cut, unknown]}}}}

@@ -112,6 +112,9 @@ func detectRefusedUploads(cluster *Cluster) Finding {
 	if fullCount := len(cluster.selectNodeNames(isFull)); fullCount > 0 {
 		causes, finding.FirstStep = append(causes, "no free space on "+formatQuantity(fullCount, "node")), freeSpaceStep
 	}
+	if disklessCount := len(cluster.selectNodeNames(func(node *Node) bool { return node.IsReachable && !node.hasWorkingDisk() })); disklessCount > 0 {
+		causes = append(causes, "no working disk on "+formatQuantity(disklessCount, "node"))
+	}
 	if unreachableCount := len(cluster.selectNodeNames(func(node *Node) bool { return !node.IsReachable })); unreachableCount > 0 {
 		causes = append(causes, "no answer from "+formatQuantity(unreachableCount, "node"))
 	}

@@ -16,6 +16,11 @@ func buildReport(fastAvailableBytes, capacityAvailableBytes int64) Report {
 	return Report{FastLimitBytes: 1e9, CapacityLimitBytes: 1e10, FastAvailableBytes: &fastAvailableBytes, CapacityAvailableBytes: &capacityAvailableBytes}
 }
 
+// buildFailedReport returns the report of a node whose volumes have all failed.
+func buildFailedReport() Report {
+	return Report{FailedVolumes: 2, FastAvailableBytes: new(int64), CapacityAvailableBytes: new(int64), MaxReplicaBytes: new(int64)}
+}
+
 // buildHealthyCluster returns the status that east-0 reports of 3 regions of nodesPerRegion nodes.
 func buildHealthyCluster(nodesPerRegion int) *Cluster {
 	cluster := &Cluster{
@@ -110,6 +115,12 @@ func TestDiagnose(t *testing.T) {
 			}
 			cluster.UnwritableGroups = 36
 		}, VerdictUnavailable, "uploads_refused full_nodes", "Uploads fail: no free space on 6 nodes.", "Remove other programs' files"},
+		{"every disk of two regions has failed", func(cluster *Cluster) {
+			for index := 3; index < 9; index++ {
+				cluster.Nodes[index].Report = buildFailedReport()
+			}
+			cluster.UnwritableGroups = 36
+		}, VerdictUnavailable, "uploads_refused failed_volumes", "Uploads fail: no working disk on 6 nodes.", "replace that disk"},
 		{"the free space is kept for demotion", func(cluster *Cluster) {
 			cluster.Nodes[0].Report = buildReport(0, 3e9)
 			cluster.Nodes[0].MaxReplicaBytes = new(int64(4096))
@@ -177,17 +188,21 @@ func TestSumOfFreeSpaceIsUnknownWithOldReport(t *testing.T) {
 
 func TestCountUploadGroups(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 9, 10)
-	for fullRegionCount, expectedCount := range []int{0, 0, len(clusterMap.Groups)} {
-		reports := nodeReports{}
-		for index, node := range clusterMap.Nodes {
-			report := buildReport(0, 9e9) // Replicas overflow to the capacity tier.
-			if node.Region < fullRegionCount {
-				report = buildReport(0, 4096)
+	stalledReport := buildReport(9e8, 9e9)
+	stalledReport.Disks = []Disk{{IsStalled: true}, {IsStalled: true}}
+	for fault, faultyReport := range map[string]Report{"full": buildReport(0, 4096), "failed": buildFailedReport(), "stalled": stalledReport} {
+		for faultyRegionCount, expectedCount := range []int{0, 0, len(clusterMap.Groups)} {
+			reports := nodeReports{}
+			for index, node := range clusterMap.Nodes {
+				report := buildReport(0, 9e9) // Replicas overflow to the capacity tier.
+				if node.Region < faultyRegionCount {
+					report = faultyReport
+				}
+				reports[clustermap.NodeIndex(index)] = nodeReport{Report: report}
 			}
-			reports[clustermap.NodeIndex(index)] = nodeReport{Report: report}
-		}
-		if groupCount, unwritableCount := countUploadGroups(clusterMap, reports); groupCount != len(clusterMap.Groups) || unwritableCount != expectedCount {
-			t.Errorf("fullRegionCount=%d: groupCount=%d unwritableCount=%d expectedCount=%d", fullRegionCount, groupCount, unwritableCount, expectedCount)
+			if groupCount, unwritableCount := countUploadGroups(clusterMap, reports); groupCount != len(clusterMap.Groups) || unwritableCount != expectedCount {
+				t.Errorf("fault=%s faultyRegionCount=%d: groupCount=%d unwritableCount=%d expectedCount=%d", fault, faultyRegionCount, groupCount, unwritableCount, expectedCount)
+			}
 		}
 	}
 }

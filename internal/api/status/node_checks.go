@@ -52,7 +52,7 @@ func listNodeChecks() (checks []check) {
 			func(node *Node) bool { return node.State == clustermap.StateDraining.String() },
 		},
 		{
-			"unknown_free_space", "Free space unknown", VerdictHealthy, "Release 0.1.0, which reports no free space, runs on %s.", "",
+			"unknown_free_space", "Free space unknown", VerdictHealthy, "Release 0.1.0 neither reports nor collects free space, so it is unknown for %s.", "",
 			func(node *Node) bool { return node.IsReachable && node.FastAvailableBytes == nil },
 		},
 	} {

@@ -1,6 +1,10 @@
 package status
 
-import "github.com/coralreel/coralreel/internal/core/clustermap"
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
 
 const (
 	// nearlyFullFraction is the threshold of the alert CoralreelDiskNearlyFull too.
@@ -32,8 +36,20 @@ func (space tierSpace) isNearlyFull() bool {
 	return float64(space.limitBytes-space.getMaxAvailableBytes()) > nearlyFullFraction*float64(space.limitBytes)
 }
 
-// isFull reports whether the node refuses the replica of a typical video, or a smaller one if its disks are tiny.
+// hasWorkingDisk reports whether some volume has neither failed nor stalled. A failed volume is absent
+// from Disks and from the limits, and a node of release 0.1.0 reports no Disks.
+func (report *Report) hasWorkingDisk() bool {
+	if len(report.Disks) == 0 {
+		return report.FastLimitBytes+report.CapacityLimitBytes > 0
+	}
+	return slices.ContainsFunc(report.Disks, func(disk Disk) bool { return !disk.IsStalled })
+}
+
+// isFull reports whether a node with a working disk refuses the replica of a typical video, or a smaller one if its disks are tiny.
 func (report *Report) isFull() bool {
+	if !report.hasWorkingDisk() {
+		return false
+	}
 	fast, capacity := report.getTiers()
 	maxReplicaBytes := max(fast.getMaxAvailableBytes(), capacity.getMaxAvailableBytes())
 	if report.MaxReplicaBytes != nil {
@@ -43,7 +59,7 @@ func (report *Report) isFull() bool {
 }
 
 // countUploadGroups returns the number of groups that take uploads, and of those in which the reachable
-// candidates that have space would not make an upload durable.
+// candidates that have a working disk with space would not make an upload durable.
 func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports) (groupCount, unwritableCount int) {
 	for index, group := range clusterMap.Groups {
 		if group.UploadWeight == 0 {
@@ -51,7 +67,7 @@ func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports) (groupCo
 		}
 		var writable clustermap.SlotSet
 		for slot := range clusterMap.GetCandidateSlots().All() {
-			if report, isReachable := reports[group.Slots[slot].Node]; isReachable && !report.isFull() {
+			if report, isReachable := reports[group.Slots[slot].Node]; isReachable && report.hasWorkingDisk() && !report.isFull() {
 				writable = writable.With(slot)
 			}
 		}

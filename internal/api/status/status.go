@@ -37,7 +37,7 @@ type Cluster struct {
 	// UnassessedGroups have more than a region plus two machines of their candidates unreachable.
 	// They may hold videos that no count includes.
 	UnassessedGroups int `json:"unassessed_groups"`
-	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have free space.
+	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have a working disk with free space.
 	UploadGroups     int `json:"upload_groups,omitempty"`
 	UnwritableGroups int `json:"unwritable_groups"`
 
