@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -72,10 +75,30 @@ func HasLiveRecord(entry blobstore.Entry) bool {
 	return entry.HasReplica || entry.IsCommitted || entry.Fragments != 0
 }
 
+// putFlags returns even if a stalled disk blocks its write, which then ends in the background. So a node's
+// single loop for tombstones goes on to store them on the other volumes.
 func (local *Store) putFlags(ids []videoid.ID, kind blobstore.Kind) []error {
 	if len(ids) == 0 {
 		return nil
 	}
+	var errs []error
+	ownIDs, done, startedAt := slices.Clone(ids), make(chan struct{}), time.Now()
+	go func() {
+		defer close(done)
+		errs = local.writeMarkers(ownIDs, kind)
+	}()
+	if err := diskmonitor.WaitUnlessStalled(done, func() error {
+		if time.Since(startedAt) >= diskmonitor.StallTimeout && slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.IsStalled }) {
+			return wire.ErrDiskStalled
+		}
+		return nil
+	}); err != nil {
+		return slices.Repeat([]error{err}, len(ids))
+	}
+	return errs
+}
+
+func (local *Store) writeMarkers(ids []videoid.ID, kind blobstore.Kind) []error {
 	records, fenceErrs := make([]blobstore.Record, len(ids)), make([]error, len(ids))
 	for index, id := range ids {
 		records[index].Key, fenceErrs[index] = blobstore.Key{ID: id, Kind: kind}, local.checkDropFence(id.GetGroup())

@@ -16,6 +16,8 @@ import (
 const (
 	// StallTimeout is the age from which an operation in progress makes its disk stalled.
 	StallTimeout = 3 * time.Second
+	// PollInterval is how often an operation that waits for another one checks for a stall.
+	PollInterval = StallTimeout / 8
 	// MaxPendingCount is the number of reads, or of writes, in progress from which a disk counts as stalled.
 	// Each occupies a thread, and Go ends a process that has 10,000.
 	MaxPendingCount = 512
@@ -97,4 +99,20 @@ func (monitor *Monitor) CheckWrites() error {
 // GetLatencies returns the recent median durations of a read and of an fsync. Each is 0 if there were too few.
 func (monitor *Monitor) GetLatencies() (readLatency, syncLatency time.Duration) {
 	return monitor.reads.getLatency(), monitor.syncs.getLatency()
+}
+
+// WaitUnlessStalled waits for done, unless checkStall fails first.
+func WaitUnlessStalled(done <-chan struct{}, checkStall func() error) error {
+	ticker := time.NewTicker(PollInterval)
+	defer ticker.Stop()
+	for {
+		if err := checkStall(); err != nil {
+			return err
+		}
+		select {
+		case <-done:
+			return nil
+		case <-ticker.C:
+		}
+	}
 }

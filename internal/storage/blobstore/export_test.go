@@ -31,7 +31,9 @@ func (s *DiskStore) WriteCheckpoints() (err error) {
 // LoadLocators loads, without waiting, the tables that maintenance loads.
 func (s *DiskStore) LoadLocators() (err error) {
 	for _, v := range s.volumes.Load().listHealthy() {
+		v.maintenance.runMutex.Lock()
 		err = errors.Join(err, s.loadLocators(v))
+		v.maintenance.runMutex.Unlock()
 	}
 	return err
 }

@@ -11,9 +11,6 @@ import (
 // A system call on a stalled disk cannot be interrupted, so the operations that have begun one stay
 // blocked. Every other operation on that volume returns ErrStalled until they have ended.
 
-// stallPollInterval is how often an operation that waits for another one checks for a stall.
-const stallPollInterval = diskmonitor.StallTimeout / 8
-
 func (v *volume) wrapStall(err error) error {
 	if err == nil {
 		return nil
@@ -37,27 +34,11 @@ func (set *volumeSet) checkNoStall() error {
 	return nil
 }
 
-// waitForBroadcast is condition.Wait, but returns after stallPollInterval at the latest.
+// waitForBroadcast is condition.Wait, but returns after diskmonitor.PollInterval at the latest.
 func waitForBroadcast(condition *sync.Cond) {
-	timer := time.AfterFunc(stallPollInterval, condition.Broadcast)
+	timer := time.AfterFunc(diskmonitor.PollInterval, condition.Broadcast)
 	defer timer.Stop()
 	condition.Wait()
-}
-
-// waitUntilStalled waits for done, unless checkStall fails first.
-func waitUntilStalled(done <-chan struct{}, checkStall func() error) error {
-	ticker := time.NewTicker(stallPollInterval)
-	defer ticker.Stop()
-	for {
-		if err := checkStall(); err != nil {
-			return err
-		}
-		select {
-		case <-done:
-			return nil
-		case <-ticker.C:
-		}
-	}
 }
 
 // checkBlockedSince returns the error of a stalled volume if an operation that began at start may be blocked on it.

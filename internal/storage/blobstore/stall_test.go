@@ -123,8 +123,11 @@ func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
 			digests := h.GetDigests(0, blobstore.KindFragment)
 			resume := disk.stallDirectory(t, stalledDirectory, blocksReads)
 
-			// The calls that meet the stall first return, although their writes do not.
-			storetest.ExpectError(t, errors.Join(h.Put(storetest.NewRecords(300, 20, blobstore.KindTombstone, 0))...), blobstore.ErrStalled)
+			// The Put meets the stall, and the next one the locks that it holds.
+			blocked, blockedErrs := storetest.NewRecords(300, 20, blobstore.KindTombstone, 0), make(chan error, 1)
+			go func() { blockedErrs <- errors.Join(h.Put(blocked)...) }()
+			h.waitUntilStalledCount(1)
+			storetest.ExpectError(t, h.Put(blocked)[0], blobstore.ErrStalled)
 			h.expectSuccess(h.SetValue("name", []byte("first")))
 			h.expectSuccess(h.SetValue("name", []byte("last")))
 			if blocksReads {
@@ -157,7 +160,7 @@ func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
 
 			resume()
 			h.waitUntilStalledCount(0)
-			storetest.PutRecords(t, h, storetest.NewRecords(300, 20, blobstore.KindTombstone, 0)...)
+			h.expectSuccess(<-blockedErrs)
 			storetest.ExpectRecords(t, h, slices.Concat(fragments, added)...)
 		})
 	}
@@ -169,7 +172,8 @@ func TestCheckpointDuringBlockedDropKeepsDeletion(t *testing.T) {
 	replica := storetest.NewRecord(0, blobstore.KindReplica, 100)
 	h, disk := newLargeIndexHarness(t, 1, []blobstore.Record{replica})
 	resume := disk.stallDirectory(t, "/data/fast", false)
-	storetest.ExpectError(t, h.Put([]blobstore.Record{storetest.NewRecord(0, blobstore.KindTombstone, 0)})[0], blobstore.ErrStalled)
+	go h.Put(storetest.NewRecords(0, 1, blobstore.KindTombstone, 0))
+	h.waitUntilStalledCount(1)
 	storetest.ExpectError(t, h.WriteCheckpoints(), blobstore.ErrStalled) // That of the capacity volume succeeds.
 	image := h.cloneCrashImage(0, 0)
 	resume()

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unicode/utf8"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 const (
@@ -127,7 +129,7 @@ func writeCopies(volumes []*volume, write func(*volume) error) (stallErr error) 
 	for _, v := range volumes {
 		var err error
 		done := v.stateWriter.Submit(func() { err = write(v) })
-		if stallErr = waitUntilStalled(done, v.checkWritable); stallErr != nil {
+		if stallErr = diskmonitor.WaitUnlessStalled(done, v.checkWritable); stallErr != nil {
 			continue
 		}
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -13,25 +12,8 @@ import (
 
 var errNoVolume = fmt.Errorf("no healthy volume of the required class: %w", ErrUnavailable)
 
-// Put implements Store. Without payloads, which a blocked write would retain, it returns even if it is
-// the call that a stall blocks. So a node's single loop for tombstones keeps storing them on the other volumes.
+// Put implements Store.
 func (s *DiskStore) Put(records []Record) []error {
-	if slices.ContainsFunc(records, func(record Record) bool { return len(record.Payload) > 0 }) {
-		return s.putRecords(records)
-	}
-	var errs []error
-	owned, done, start := slices.Clone(records), make(chan struct{}), time.Now()
-	go func() {
-		defer close(done)
-		errs = s.putRecords(owned)
-	}()
-	if err := waitUntilStalled(done, func() error { return s.volumes.Load().checkBlockedSince(start) }); err != nil {
-		return slices.Repeat([]error{err}, len(records))
-	}
-	return errs
-}
-
-func (s *DiskStore) putRecords(records []Record) []error {
 	errs := make([]error, len(records))
 	remaining := make([]int, 0, len(records))
 	for index := range records {
