@@ -40,6 +40,8 @@ func (limit *byteLimit) addSample(operation Operation, latency time.Duration, ac
 	if limit.slowShare += weight; limit.slowShare > maxSlowShare && now.Sub(limit.decreasedAt) > latency {
 		// The throughput is activeBytes per latency, so by Little's law this limit meets the target.
 		factor := max(float64(operation.TargetLatency)/float64(latency), 0.5) * 0.9
-		limit.bytes, limit.decreasedAt = max(int64(factor*float64(min(limit.bytes, activeBytes))), 1), now
+		// The last operations of a burst end in a nearly empty window, so activeBytes alone could be far too low.
+		usedBytes := max(min(limit.bytes, activeBytes), limit.bytes/2)
+		limit.bytes, limit.decreasedAt = max(int64(factor*float64(usedBytes)), 1), now
 	}
 }

@@ -62,3 +62,13 @@ func TestBurstsOfSlowOperationsDoNotDecreaseTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowEndOfBurstDoesNotCollapseTheLimit(t *testing.T) {
+	limit, operation := byteLimit{bytes: initialLimitBytes}, Operation{SizeBytes: 8 << 10, TargetLatency: testTarget}
+	for activeCount := int64(3); activeCount > 0; activeCount-- {
+		limit.addSample(operation, 2*testTarget, activeCount*operation.getCost(), time.Unix(1000, 0))
+	}
+	if limit.bytes < initialLimitBytes/5 || limit.bytes >= initialLimitBytes {
+		t.Errorf("limitBytes=%d initialLimitBytes=%d", limit.bytes, initialLimitBytes)
+	}
+}
