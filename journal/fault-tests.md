@@ -267,6 +267,43 @@ The controller scenarios wait up to 90 s for each condition, so they check no la
 faults failed its scenario: resuming an outdated log, ignoring a newer map on the nodes, ignoring a mass failure, never promoting a learner,
 keeping a superseded generation, and never ending a move.
 
+## Review of the tests changed since 0.1.0
+
+A model that wrote none of the changes read the diff of every existing test that was changed or deleted.
+
+| Test of 0.1.0 | Change | Verdict |
+| --- | --- | --- |
+| `TestQuorumUnderOldSlotListIsRejected` | Also fails `PullDeletions` | **Weaker**: it passed without its guard, because an announcement delivered the tombstone first. It now fails `Announce` too, as does the new `TestRestartedCandidatesLearnOfNewerMapFromTheirCell`. |
+| `TestLimitOverflowsThenRefuses` | The capacity volume must be 25% full instead of 90% | **Weaker**: the reserve for demotion is intended, but the upper bound and the reported limits were no longer checked. Replicas plus that reserve must now be 90 to 100% of the limit. |
+| `TestAdmissionQueuesBurstAndShedsFlood`, `TestConcurrencyLimitFollowsCongestion`, `TestSlowTailDoesNotDecreaseLimit` | Replaced by the window's tests | **Weaker**: nothing checked the immediate refusal of a full queue, its timeout, one decrease per congested round trip, or bursts of slow operations. Restored in `overload_test.go`. |
+| `TestSlowAnswersSpaceRequestedRounds`, `TestOnlyCongestionDelaysTheNextRound` | `TestRequestedRoundsAreCoalesced` | The delay after slow summaries is gone. The replacement has 20 times the requests, and bounds the rounds on both sides. No test shows that a large congested cell does without the delay. |
+| `TestPeriodicRoundsKeepAConstantCallRate` | An exact table | As strict. The interval no longer ends at 2 minutes. |
+| The three tests of batched uploads | Deleted | Gateways no longer batch. `TestUploadOnFourReplicasIsRefused` covers the refusal, and `TestTargetServesGatewayOfPreviousRelease` an old gateway's batch. |
+| `TestLargeColdReadUsesNoRelay`, `TestOnlySmallCellSharesALocalRelay` | Deleted; replaced | No read uses a relay. The handler for 0.1.0 has `TestRelayServesTheShardsOfItsRegion`. `TestColdReadLeavesIsolatedRegionPromptly` is only renamed. |
+| The padding tests | One deleted, two adapted | Nothing pads. The zeros of 0.1.0 are planted, and the torn commit has the same 50 images and assertions. |
+| The wake-up tests | `platform/scheduling` | The bound on wake-ups is tighter (3 per interval instead of 8), and that on starvation looser (one in all). Accepted: it depends on the machine's speed. |
+| The tests of delayed frames, shared timeouts and reservations | Deleted | Those mechanisms are gone. `TestLastReferenceCancelsTheFetchAndReleasesItsMemory` checks the single release. |
+| `TestClassifySilence` and the other health tests, `TestReadErrorFailsVolumeAndDeletesNothing`, `TestFanOutTreeBoundsChildCountAndDepth` | Moved or renamed | As strict. |
+| `TestSeeds`, `TestHistoryUnderRandomFaults`, `TestThirtyNodes`, the bulk demotion, the waits for space | More faults, larger videos, 45 s instead of 30, four wipes instead of two, no allowance for few cores or staged chunks | Stricter. The seeds draw other schedules than before. The simulation reports no scheduling delay, so it never runs the pacer. |
+| `TestRotationUnderLoad` | The admin listener has the cluster's certificate | Its reload is checked under the new CA. A supplied admin certificate is no longer renewed in any process test. |
+
+The reviewer changed one limit itself. The storage ratio of `TestThirtyNodes` was 1.8675 against 1.83, because start shards add 0.0505 to a video of
+8.3 MB by design. The limit now adds exactly their bytes, which gives 1.8805.
+
+Running the tests repeatedly, on 32 cores at load averages of 45 to 100, found these faults. No limit was changed for them.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| `TestBackfillPassesVideosThatCannotBeRepaired`, 2 of 84 runs | A holder that had not answered the inspection counted as a possible source. So 1,687 blocked videos looked the most urgent, and their rebuilds failed for 9 s. | Only a holder that a breaker has skipped counts. Such a holder can still cause this order. |
+| A controller exited with `a peer assigned memberID` | By reading: etcd asks for the members again, and a lagging peer can have begun to answer. | The join is retried. The server is stopped without having sent under the old ID. |
+| `TestMemoryStaysBounded`, 987 and 993 MiB against 924 | A heap profile had 109 MB of encoded copies beside 140 MB of upload chunks. | One encoding serves all direct targets and replaces the chunk: 681 and 753 MiB. |
+| `TestCrossRegionTraffic` on 2 busy cores, 6 of 12 runs | A remote read of 820 KB was hedged after 273 ms, of which a new connection's handshake probably took 160. | No hedge precedes the time of slow start: 0 of 20. One more round trip for all read-ahead also gave 0 of 20, but failed `TestStalledHolderCostsReadsLittle`; for local reads only, 12 of 20. |
+| The bulk demotion's verification was shed, 3 of 3 runs | First blamed on the shared machine. A log showed one decrease of the rebuild limit from 16 MiB to 26 KB, because the burst's last operation ended in an empty window. | A decrease starts from at least half of the limit. |
+| `TestCutHoldsBytesEndOfStreamAndResets`, once | By reading: the simulator passed on the reset of a failed dial during a cut. | It waits for the link. |
+| None; found by reading | A fetch that spanned a purge of the cache was cached afterwards, although its video's deletion may have been missed. | `TestFetchThatSpansPurgeIsNotCached` |
+
+After the fix of the backfill, the simulation's directed tests except `TestFaultAtEveryStep` passed 40 runs of 40.
+
 ## Also seen
 
 - `coralreel_demotions_total` reached 41,611 for 40,000 videos that were all due after a restart. Probably two coordinators
