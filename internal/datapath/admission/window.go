@@ -123,7 +123,6 @@ func (window *Window) acquire(ctx context.Context, operation Operation) error {
 	default:
 		class.queue.Remove(element)
 		class.queuedBytes -= operation.getCost()
-		window.dispatchLocked()
 		return context.Cause(ctx)
 	}
 }
@@ -133,12 +132,8 @@ func (window *Window) getClientBytesLocked() int64 {
 }
 
 // hasRoomLocked admits one operation under any limit. Background work never holds up a client, because
-// it may wait far longer for a stalled peer. A new read starts beside a full window unless streams are
-// queueing: its first chunk needs little or nothing of a link, and its next range then keeps the link busy.
+// it may wait far longer for a stalled peer.
 func (window *Window) hasRoomLocked(class *priorityClass) bool {
-	if class == &window.classes[wire.PriorityNew] && window.classes[wire.PriorityStarted].queue.Len() == 0 {
-		return class.activeBytes < window.limit.bytes
-	}
 	return max(window.getClientBytesLocked(), class.activeBytes) < window.limit.bytes
 }
 
