@@ -11,6 +11,9 @@ import (
 const (
 	// ChunkBytes is the unit of verification, caching and erasure coding. The last chunk may be shorter.
 	ChunkBytes = 256 << 10
+	// SmallBytes is the one definition of "small": up to this size a read costs its system calls and
+	// messages, and above it, its bytes.
+	SmallBytes = ChunkBytes / 4
 	// DigestBytes is the length of a Digest.
 	DigestBytes = 32
 

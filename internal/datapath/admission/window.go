@@ -8,12 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
 	// messageCostBytes is what the messages of a rebuild cost, in video bytes that take as much CPU time.
-	messageCostBytes = 32 << 10
+	messageCostBytes = videoid.SmallBytes / 2
 	// maxQueueDelay leaves a new read half of its time for the rebuild itself.
 	maxQueueDelay = 2 * time.Second
 	// The queue of new reads holds twice the limit, and at least minQueueLength. Waiting requests hold their

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -14,10 +15,8 @@ const (
 	// maxChildCount is how many gateways get a range from its source, and from each parent. A region of
 	// 800 nodes is a tree of depth six.
 	maxChildCount = 3
-	// minRedirectedBytes leaves small ranges with their source: a redirect would cost about as much.
-	minRedirectedBytes = 128 << 10
-	maxTreeCount       = 16384
-	maxTreeSize        = 4096
+	maxTreeCount  = 16384
+	maxTreeSize   = 4096
 )
 
 // fanOutTable arranges the gateways that ask this node for the same range into a tree, in order of
@@ -70,9 +69,10 @@ func (table *fanOutTable) expire(usedAt time.Time) {
 	}
 }
 
-// chooseParent returns the gateway that should serve the request instead of this node, or NoNode.
+// chooseParent returns the gateway that should serve the request instead of this node, or NoNode. A small
+// range costs no more than its redirect would.
 func (resolver *Resolver) chooseParent(origin peer.Origin, request *wire.ReadChunksRequest) clustermap.NodeIndex {
-	if !request.CanJoinTree || request.Range.GetSizeBytes() < minRedirectedBytes ||
+	if !request.CanJoinTree || request.Range.GetSizeBytes() <= videoid.SmallBytes ||
 		request.Mode == wire.ReadModeReplica && !resolver.Local.HasReplica(request.Range.ID) {
 		return clustermap.NoNode
 	}

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// maxVideoBytes is the largest video whose shards cost less than the messages that carry them.
-	maxVideoBytes = 64 << 10
 	// maxCellNodeCount is the largest cell, in nodes per region, in which rebuilds have enough holders in
 	// common (journal/scale.md).
 	maxCellNodeCount = 24
@@ -54,7 +52,7 @@ func NewBatcher(network *peer.Network) *Batcher { return &Batcher{network: netwo
 
 // IsBatched implements rebuild.Batcher.
 func (batcher *Batcher) IsBatched(view peer.View, id videoid.ID) bool {
-	return id.GetSizeBytes() <= maxVideoBytes && view.HasGroup(id.GetGroup()) &&
+	return id.GetSizeBytes() <= videoid.SmallBytes && view.HasGroup(id.GetGroup()) &&
 		len(view.GetCellNodes(view.Groups[id.GetGroup()].Cell, view.Region)) <= maxCellNodeCount
 }
 

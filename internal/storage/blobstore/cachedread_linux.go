@@ -5,16 +5,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-)
 
-// maxCachedReadBytes bounds the copy that a raw system call makes, during which the scheduler cannot
-// run another goroutine on that thread's processor.
-const maxCachedReadBytes = 64 << 10
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
 
 // readFromPageCache fills a short buffer with a call that cannot block, and so may bypass the
 // scheduler. An ordinary call wakes the runtime's monitor thread, which costs more than the read.
 func readFromPageCache(descriptor uintptr, buffer []byte, offset int64) (isComplete bool) {
-	if descriptor == vfs.InvalidFd || len(buffer) > maxCachedReadBytes {
+	if descriptor == vfs.InvalidFd || len(buffer) > videoid.SmallBytes {
 		return false
 	}
 	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}

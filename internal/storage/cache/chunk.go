@@ -3,6 +3,8 @@ package cache
 import (
 	"context"
 	"unsafe"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // Chunk is a verified chunk or manifest. Chunk{Data: data} is a valid chunk that pins nothing.
@@ -20,9 +22,6 @@ func (chunk Chunk) Release() {
 	}
 }
 
-// MinSharedBytes is the size below which a copy is cheaper than sendfile.
-const MinSharedBytes = 64 << 10
-
 // copiedSendCount is the number of sends that copy from a segment before sendfile is used: the later
 // replacement of its pages costs as much as sendfile saves in about that many sends.
 // See journal/hot-serving.md.
@@ -34,7 +33,7 @@ const copiedSendCount = 32
 // The result is false for a small, rarely sent or unpinned chunk, which the caller writes from Data.
 func (chunk Chunk) ShareFile() (descriptor int, offset int64, ok bool) {
 	segment := chunk.segment
-	if segment == nil || len(chunk.Data) < MinSharedBytes {
+	if segment == nil || len(chunk.Data) < videoid.SmallBytes {
 		return 0, 0, false
 	}
 	if !segment.isShared() && segment.sendCount.Add(1) <= copiedSendCount {

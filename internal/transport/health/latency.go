@@ -3,13 +3,13 @@ package health
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 const (
 	// A response is late once it has taken toleranceFactor times the median, beyond the round trip.
 	toleranceFactor = 3
-	// maxDelaySampleBytes is the largest response whose latency counts as delay, and not as transfer time.
-	maxDelaySampleBytes = 64 << 10
 	// The estimates start here, and reach any real value within about fifty responses.
 	initialDelay      = 10 * time.Millisecond
 	initialTimePerMiB = 64 * time.Millisecond
@@ -29,7 +29,7 @@ type Latency struct {
 
 // AddSample takes the latency of a response of sizeBytes, beyond the round trip.
 func (latency *Latency) AddSample(sizeBytes int64, excess time.Duration) {
-	if sizeBytes <= maxDelaySampleBytes {
+	if sizeBytes <= videoid.SmallBytes {
 		latency.delay.addSample(excess, initialDelay)
 		return
 	}
@@ -40,7 +40,7 @@ func (latency *Latency) AddSample(sizeBytes int64, excess time.Duration) {
 // Predict returns the usual latency of a response of sizeBytes, beyond the round trip.
 func (latency *Latency) Predict(sizeBytes int64) time.Duration {
 	delay := latency.delay.getValue(initialDelay)
-	if sizeBytes <= maxDelaySampleBytes {
+	if sizeBytes <= videoid.SmallBytes {
 		return delay
 	}
 	return delay + latency.timePerMiB.getValue(initialTimePerMiB)*time.Duration(sizeBytes>>10)/(1<<10)

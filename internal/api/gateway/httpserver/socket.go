@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -104,7 +105,7 @@ func (socket *tcpSocket) continueReception(descriptor uintptr) bool {
 func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (textBytes, chunkBytes int, err error) {
 	pending := &socket.transfer
 	pending.text, pending.data = text, chunk.Data[start:end]
-	if end-start >= cache.MinSharedBytes {
+	if end-start >= videoid.SmallBytes {
 		pending.fileDescriptor, pending.fileOffset, pending.isFile = chunk.ShareFile()
 		pending.fileOffset += int64(start)
 	}
