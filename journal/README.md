@@ -49,6 +49,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 
 - [The local store](local-store.md)
 - [Small writes](small-writes.md)
+- [Lookups without the capacity disks](index-lookups.md)
+- [Stalled and slow disks](stalled-disks.md)
 - [Full disks](full-disks.md)
 - [Bad sectors, failed fsyncs and duplicates](disk-errors.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
