@@ -17,9 +17,10 @@ const (
 	messageCostBytes = videoid.SmallBytes / 2
 	// maxQueueDelay leaves a new read half of its time for the rebuild itself.
 	maxQueueDelay = 2 * time.Second
-	// The queue of new reads holds twice the limit, and at least minQueueLength. Waiting requests hold their
-	// clients' connections, so a flood is refused at once.
+	// The queue of new reads holds twice the limit, and at least minQueueLength and minQueueBytes, which is
+	// about 200 small videos. Waiting requests hold their clients' connections, so a flood is refused at once.
 	minQueueLength = 32
+	minQueueBytes  = 8 << 20
 	// maxQueueLength bounds the other queues, which the budgets of their callers normally keep far shorter.
 	maxQueueLength = 8192
 )
@@ -96,7 +97,7 @@ func (window *Window) acquire(ctx context.Context, operation Operation) error {
 		return nil
 	}
 	if length := class.queue.Len(); length >= maxQueueLength ||
-		operation.Priority == wire.PriorityNew && length >= minQueueLength && class.queuedBytes >= 2*window.limit.bytes {
+		operation.Priority == wire.PriorityNew && length >= minQueueLength && class.queuedBytes >= max(2*window.limit.bytes, minQueueBytes) {
 		window.mutex.Unlock()
 		return wire.ErrOverloaded
 	}

@@ -21,7 +21,7 @@ import (
 const (
 	// maxBatchTaskCount keeps each burst of rebuilds short beside client reads.
 	maxBatchTaskCount    = 64
-	maxConcurrentBatches = 2
+	maxConcurrentBatches = 3
 )
 
 // writeResult is the outcome of writing the records of one task.
