@@ -276,6 +276,7 @@ A model that wrote none of the changes read the diff of every existing test that
 | `TestQuorumUnderOldSlotListIsRejected` | Also fails `PullDeletions` | **Weaker**: it passed without its guard, because an announcement delivered the tombstone first. It now fails `Announce` too, as does the new `TestRestartedCandidatesLearnOfNewerMapFromTheirCell`. |
 | `TestLimitOverflowsThenRefuses` | The capacity volume must be 25% full instead of 90% | **Weaker**: the reserve for demotion is intended, but the upper bound and the reported limits were no longer checked. Replicas plus that reserve must now be 90 to 100% of the limit. |
 | `TestAdmissionQueuesBurstAndShedsFlood`, `TestConcurrencyLimitFollowsCongestion`, `TestSlowTailDoesNotDecreaseLimit` | Replaced by the window's tests | **Weaker**: nothing checked the immediate refusal of a full queue, its timeout, one decrease per congested round trip, or bursts of slow operations. Restored in `overload_test.go`. |
+| `TestPacerSpacesBatchesOnlyWhileClientsRead` | `TestPacerSpacesBatchesByTheSchedulingDelay` | **A property is gone**: repair is now paced without any client, when other programs use the cores. The bulk demotion test missed its 90 s for the second repair at a load average above 110. Without the pacer it took 48 s, at about 100. One run each; not fixed. |
 | `TestSlowAnswersSpaceRequestedRounds`, `TestOnlyCongestionDelaysTheNextRound` | `TestRequestedRoundsAreCoalesced` | The delay after slow summaries is gone. The replacement has 20 times the requests, and bounds the rounds on both sides. No test shows that a large congested cell does without the delay. |
 | `TestPeriodicRoundsKeepAConstantCallRate` | An exact table | As strict. The interval no longer ends at 2 minutes. |
 | The three tests of batched uploads | Deleted | Gateways no longer batch. `TestUploadOnFourReplicasIsRefused` covers the refusal, and `TestTargetServesGatewayOfPreviousRelease` an old gateway's batch. |
