@@ -95,9 +95,9 @@ func (search *search) fetchShards(ctx context.Context, slots clustermap.SlotSet,
 func (fetch *shardFetch) run(ctx context.Context) error {
 	timer := time.NewTimer(chunkfetch.DiskTimeout)
 	defer timer.Stop()
-	// A client waits for a single chunk, so one spare shard is worth hiding a lost packet or a slow disk.
+	// A client waits for its first chunk, so one spare shard is worth hiding a lost packet or a slow disk.
 	spareCount := 0
-	if fetch.chunkRange.Count == 1 && fetch.requiredCount > fetch.view.Width && fetch.priority != wire.PriorityBackground && !fetch.isBatched && !fetch.usesStartShards {
+	if fetch.chunkRange.Count == 1 && fetch.requiredCount > fetch.view.Width && fetch.priority == wire.PriorityNew && !fetch.isBatched && !fetch.usesStartShards {
 		spareCount = 1
 	}
 	for ; ; spareCount = 0 {
