@@ -55,4 +55,12 @@ its views start without a round trip.
 - It holds a whole video in memory per full view, where a stream now holds at most 12 MiB.
 
 The price is 3.4 times the disk operations. That does not need a new format: a fragment's cells are
-already contiguous on disk, and a holder could read ahead once for the rest of a view. That was not built.
+already contiguous on disk, and a holder could read ahead once for the rest of a view. That is now built: see
+[first-chunk.md](first-chunk.md#one-disk-read-per-holder). It took a view from 50.6 device reads to about 19.
+
+## Considered later, and not chosen: packing many videos into one stripe
+A stripe of many videos, with a code that needs only two holders per read, would by calculation cost 7 disk
+reads per view. Its other promise was fewer messages. A stand-in with that message count (`stripe.width=3`, no
+relay) made the standard mix only 11% cheaper: 60 to 61 µs per read against 65 to 71. And a delete could
+no longer erase its own records: by calculation, deletes would rewrite 0.6 to 3.2 times the ingest. These figures
+are from the analysis that proposed it, and were not measured again.

@@ -161,6 +161,11 @@ func listGuards() []guard {
 			"TestRemovedNodeStopsServing",
 		},
 		{
+			"a wrong start shard costs no fragment", "internal/datapath/localstore/read.go",
+			"local.ReplaceStartShards([]videoid.ID{report.ID}, holder, [][]byte{nil})[0]", "local.Blobs.Discard(GetFragmentKey(report.ID, holder))",
+			"TestWrongStartShardIsReplacedAndCostsNoFragment",
+		},
+		{
 			"repair refuses to restore a replica of a committed video", "internal/datapath/replicate/restore.go",
 			"case entry.IsCommitted && !request.IsPromotion:", "case false:",
 			"TestReleasedReplicaIsNotRestored",
