@@ -146,10 +146,14 @@ func TestWrongStartShardIsReplacedAndCostsNoFragment(t *testing.T) {
 		cluster.requireSuccess(err)
 		startShard[0]++
 		cluster.overwriteStartShard(1, cold, startShard)
-		cluster.crashNodes(cluster.getHolder(2)) // Every remaining local shard is needed.
+		// Every remaining local shard is needed, and no repair can hide the loss of a fragment.
+		cluster.crashNodes(cluster.getHolder(2))
+		cluster.failSteps(func(current step) bool { return current.write != nil })
 		cluster.measureStart(0, cold)
 		time.Sleep(time.Second)
 		cluster.requireRecords(cluster.getHolder(1), cold, 1<<1|markRecord)
+		cluster.setInterceptor(nil)
+		cluster.measureStart(0, cold)
 		cluster.finishScenario()
 		time.Sleep(time.Minute)
 		cluster.requireStartShards(cold)
