@@ -31,10 +31,14 @@ type fetch struct {
 
 // CatchUp returns once the installed map is at epoch or later, fetching it from peer if necessary.
 // Concurrent calls share one fetch, but a stalled peer delays callers that name another by coalesceTimeout only.
+// It fails at once while no directory accepts a map.
 func (s *Store) CatchUp(ctx context.Context, caller rpc.Caller, peer string, epoch clustermap.Epoch) error {
 	for attempt := 0; s.GetMap().Epoch < epoch; attempt++ {
 		if attempt == maxAttemptCount {
 			return fmt.Errorf("fetch map: peer=%s epoch=%d: still behind after attemptCount=%d", peer, epoch, attempt)
+		}
+		if err := s.checkPersistable(); err != nil {
+			return fmt.Errorf("fetch map: peer=%s epoch=%d: %w", peer, epoch, err)
 		}
 		shared, isStarter := s.joinFetch(peer)
 		if isStarter {

@@ -40,6 +40,8 @@ type Store struct {
 	options Options
 	current atomic.Pointer[clustermap.Map]
 	writers []workers.Latest // per directory
+	// lastPersist is the write of a map that is in progress or has failed. It is nil after a successful one.
+	lastPersist atomic.Pointer[persistAttempt]
 
 	installMutex sync.Mutex   // serializes Install; guards subscribers
 	useMutex     sync.RWMutex // held for reading by WithMap, for writing while current is replaced
@@ -102,7 +104,7 @@ func (s *Store) Install(next *clustermap.Map) error {
 		}
 	}
 	encodedMap := next.Encode()
-	if err := s.persistMap(encodedMap, s.options.IsRemovedBy != nil && s.options.IsRemovedBy(next)); err != nil {
+	if err := s.attemptPersist(encodedMap, s.options.IsRemovedBy != nil && s.options.IsRemovedBy(next)); err != nil {
 		return fmt.Errorf("install map: epoch=%d: %w", next.Epoch, err)
 	}
 	// The history advances first, so a peer that has seen the new epoch can always fetch it.

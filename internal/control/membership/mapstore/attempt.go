@@ -1,0 +1,43 @@
+package mapstore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+)
+
+// A node whose disks have all failed or stalled installs no map, so every request with a newer epoch
+// calls CatchUp. Those requests must fail at once, so that their callers turn to other holders.
+
+// persistAttempt is one call of persistMap.
+type persistAttempt struct {
+	changedAt time.Time // When it began or, if err is set, when it failed.
+	err       error
+}
+
+// attemptPersist is persistMap, and records its progress for checkPersistable. The caller holds installMutex.
+func (s *Store) attemptPersist(encodedMap []byte, isOptional bool) error {
+	s.lastPersist.Store(&persistAttempt{changedAt: time.Now()})
+	if err := s.persistMap(encodedMap, isOptional); err != nil {
+		s.lastPersist.Store(&persistAttempt{changedAt: time.Now(), err: err})
+		return err
+	}
+	s.lastPersist.Store(nil)
+	return nil
+}
+
+// checkPersistable returns an error while the write of a map is stalled, and for coalesceTimeout after one has failed.
+func (s *Store) checkPersistable() error {
+	attempt := s.lastPersist.Load()
+	if attempt == nil {
+		return nil
+	}
+	switch age := time.Since(attempt.changedAt); {
+	case attempt.err != nil && age < coalesceTimeout:
+		return fmt.Errorf("persist the previous map: %w", attempt.err)
+	case attempt.err == nil && age >= diskmonitor.StallTimeout:
+		return fmt.Errorf("persist the previous map: every directory is stalled: age=%v", age.Round(time.Millisecond))
+	}
+	return nil
+}
