@@ -71,6 +71,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [An exhaustive model of the protocols](model.md)
 - [Simulating the data path](simulation.md)
 - [Checking the promises on real processes](fault-tests.md)
+- [An independent check of the fixes and the promises](independent-check.md)
 - [Power loss on every machine at once](power-loss.md)
 - [Simulating regions on one machine](network-simulator.md)
 - [The load generator](load-generator.md)
