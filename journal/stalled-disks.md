@@ -50,3 +50,12 @@ The two bold figures miss 50 ms. Whether the load or the hedge delay caused them
 On 18 nodes at a load average over 100, 60 forced demotions ran at 13 a second past a stalled node, against 10 before and 15 after. A node that was stopped for
 100 of every 110 ms failed no cold read, and `status` named it after 7 s, but in only two of eleven calls.
 In the simulation, the first forced demotion past a stalled holder takes at most 4 s longer than a healthy one, and the third at most a quarter longer.
+
+## The bulk demotion test
+
+With four wipes and one set of limits it first failed in two ways. A rotating resolver shed 128 concurrent readers of small videos, so the queue of new reads
+now holds at least 8 MiB. And the fourth repair, of about 48,000 videos, missed its 90 s, so repair now runs three batches instead of two.
+It then passed in 260 s on 32 cores at a load average of 45 to 90 (one run).
+
+**On 2 cores it fails**, as last run with two batches and with other programs on those cores: the second repair, of 12,000 videos, missed its 90 s. Such a repair took 114 s of CPU time
+on the loaded machine, and each rebuild sends 15 messages. Sending them through the batcher of small reads was about four times slower at a load average of 119, and was not kept.
