@@ -139,11 +139,11 @@ func (window *Window) hasRoomLocked(class *priorityClass) bool {
 	return max(window.getClientBytesLocked(), class.activeBytes) < window.limit.bytes
 }
 
-// isUncongestedLocked reports whether the limit only paces read-ahead, of which two fast streams have enough
-// to fill it. A local operation then has no reason to wait for a round trip of theirs.
+// isUncongestedLocked reports whether the window only paces read-ahead, of which one fast stream can have
+// initialLimitBytes outstanding. A local operation then has no reason to wait for a round trip of theirs.
 func (window *Window) isUncongestedLocked() bool {
-	queuedBytes := window.classes[wire.PriorityStarted].queuedBytes + window.classes[wire.PriorityNew].queuedBytes
-	return window.limit.bytes >= initialLimitBytes && window.getClientBytesLocked()+queuedBytes < maxLimitBytes
+	backlogBytes := window.getClientBytesLocked() + window.classes[wire.PriorityStarted].queuedBytes
+	return window.classes[wire.PriorityNew].queue.Len() == 0 && backlogBytes < initialLimitBytes+3*window.limit.bytes
 }
 
 // dispatchLocked admits the queued operations that fit, earliest virtual time first.

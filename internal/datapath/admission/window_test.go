@@ -119,7 +119,8 @@ func TestLocalOperationQueuesOnlyUnderCongestion(t *testing.T) {
 		expectedErr             error
 	}{
 		"read-ahead fills the limit": {initialLimitBytes, initialLimitBytes, nil},
-		"the limit has decreased":    {initialLimitBytes / 2, initialLimitBytes, wire.ErrOverloaded},
+		"one stream on a full link":  {1, initialLimitBytes, nil},
+		"two streams on a full link": {1, 2 * initialLimitBytes, wire.ErrOverloaded},
 		"a flood has begun":          {initialLimitBytes, maxLimitBytes, wire.ErrOverloaded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
