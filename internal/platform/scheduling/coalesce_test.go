@@ -91,7 +91,7 @@ func TestMonitorReportsGoroutinesThatWaitForAProcessor(t *testing.T) {
 	for range 3 {
 		goroutines.Go(func() {
 			for ctx.Err() == nil {
-				continue // Each waits for the time slices of the others.
+				monitor.CountRequest() // Each waits for the time slices of the others.
 			}
 		})
 	}

@@ -46,7 +46,8 @@ type Monitor struct {
 	requestCount atomic.Int64 // Since the latest sample.
 }
 
-// GetDelay returns the recent mean time for which runnable work has waited for a core.
+// GetDelay returns the recent mean time for which runnable work has waited for a core. It decays to 0
+// while no client makes requests, because nobody is harmed by the wait then.
 func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.delay.Load()) }
 
 // CountRequest counts one request of a client.
@@ -72,8 +73,12 @@ func (monitor *Monitor) Run(ctx context.Context) error {
 		var current usage
 		if current, err = readUsage(); err == nil {
 			growth := current.subtract(previous)
-			monitor.delay.Store(int64(monitor.GetDelay()+growth.getDelay()) / 2)
-			previous, interval = current, computePollInterval(interval, growth, monitor.requestCount.Swap(0), time.Since(startedAt))
+			requestCount, delay := monitor.requestCount.Swap(0), growth.getDelay()
+			if requestCount == 0 {
+				delay = 0
+			}
+			monitor.delay.Store(int64(monitor.GetDelay()+delay) / 2)
+			previous, interval = current, computePollInterval(interval, growth, requestCount, time.Since(startedAt))
 		}
 	}
 	monitor.delay.Store(0)
