@@ -29,7 +29,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The cost of a small read](read-path.md)
 - [Real-size videos: hot reads, misses, cold reads and uploads](real-size.md)
 - [Viral fan-out and overload, on real processes](viral-fan-out.md)
-- [Keeping the first chunk of lukewarm videos in the region](first-chunk.md)
+- [Starting a cold video without crossing regions](first-chunk.md)
 - [Transport between processes](transport.md)
 - [Partial bodies and ambiguous framing](request-framing.md)
 - [Slow clients](slow-clients.md)
@@ -48,11 +48,11 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 ## Storage and repair
 
 - [The local store](local-store.md)
-- [Small writes](small-writes.md)
 - [Lookups without the capacity disks](index-lookups.md)
-- [Stalled and slow disks](stalled-disks.md)
+- [Small writes](small-writes.md)
 - [Full disks](full-disks.md)
 - [Bad sectors, failed fsyncs and duplicates](disk-errors.md)
+- [Stalled and slow disks](stalled-disks.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
 
