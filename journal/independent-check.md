@@ -2,7 +2,7 @@
 
 A model that wrote none of the code ran this check from outside, with its own Python client instead of `coralreel check`.
 It used clusters of 9 to 27 local processes on one overloaded machine, so it says nothing about promise 4 (latency).
-The runs used five successive builds of main. The last fix below was measured with its own scenario only.
+The runs used successive builds of main. After the last fix, the first four rounds of seed 2 ran again: 13,414 requests, and no violation.
 
 ## Under faults
 
