@@ -75,7 +75,7 @@ func (reader *Reader) askCandidates(ctx context.Context, view peer.View, request
 		nodes = slices.Insert(slices.DeleteFunc(nodes, func(node clustermap.NodeIndex) bool { return node == view.Self }), 0, view.Self)
 		request.CanJoinTree = false
 	}
-	request.Mode = wire.ReadModeReplica
+	request.Mode, request.NeedsResolver = wire.ReadModeReplica, true
 	return reader.runCall(ctx, chunkfetch.Call{
 		View: view, Nodes: nodes, Request: request, Options: peer.Options{Timeout: chunkfetch.DiskTimeout},
 		IsDecisive: func(err error) bool { return chunkfetch.IsFinal(err) || errors.Is(err, wire.ErrCommitted) },

@@ -1,6 +1,6 @@
 // Package rebuild is the side of a read that gateways call. As a replica candidate, a node answers from
-// its own disks. As the resolver of a video that its region has no replica of, it gets the chunks for
-// the whole region:
+// its own disks, and names the resolver of a cold video (assign.go). As the resolver, it gets the chunks
+// for the whole region:
 //
 //	resolver.go -> sources.go -> rebuild.go -> shards.go
 //	coalesce       fragments or   admit,        read enough shards,
@@ -47,8 +47,8 @@ const (
 type Batcher interface {
 	// IsBatched reports whether the other methods apply to a video.
 	IsBatched(view peer.View, id videoid.ID) bool
-	// AssignResolver returns the node that rebuilds a video for this region.
-	AssignResolver(view peer.View, id videoid.ID) clustermap.NodeIndex
+	// SelectResolver returns the node whose batches a new rebuild should join.
+	SelectResolver(view peer.View, id videoid.ID) clustermap.NodeIndex
 	// AddRead adds a read to the next message to node, and returns when that message leaves. It does not
 	// call receiver before it returns.
 	AddRead(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver ShardReceiver) (sendAt time.Time)
@@ -77,10 +77,11 @@ type Options struct {
 // Resolver answers the read requests of gateways. It is safe for concurrent use.
 type Resolver struct {
 	Options
-	flights *chunkfetch.Table
-	trees   *fanOutTable
-	window  *admission.Window
-	hedges  health.HedgeBudget
+	flights     *chunkfetch.Table
+	trees       *fanOutTable
+	window      *admission.Window
+	assignments assignmentTable
+	hedges      health.HedgeBudget
 
 	rebuildCount, shedCount, redirectCount prometheus.Counter
 }
@@ -129,7 +130,11 @@ func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Orig
 	}
 	switch request.Mode {
 	case wire.ReadModeReplica:
-		return resolver.readReplica(chunkRange), nil
+		response := buildResponse(resolver.Local.ReadReplica(chunkRange))
+		if response.Status == wire.StatusCommitted && request.NeedsResolver {
+			response.Target, response.HasResolver = resolver.assignResolver(origin, chunkRange.ID), true
+		}
+		return response, nil
 	case wire.ReadModeStatus:
 		_, err := resolver.Local.GetServingEntry(chunkRange.ID)
 		return buildResponse(localstore.Span{}, err), nil
@@ -144,15 +149,6 @@ func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Orig
 
 func buildResponse(span localstore.Span, err error) *wire.ReadChunksResponse {
 	return &wire.ReadChunksResponse{Status: wire.GetStatus(err), Manifest: span.Manifest, Chunks: span.Chunks}
-}
-
-// readReplica names the resolver of a cold video, if that is not simply the region's first candidate.
-func (resolver *Resolver) readReplica(chunkRange wire.ChunkRange) *wire.ReadChunksResponse {
-	response := buildResponse(resolver.Local.ReadReplica(chunkRange))
-	if view := resolver.Network.GetView(); response.Status == wire.StatusCommitted && resolver.Batcher.IsBatched(view, chunkRange.ID) {
-		response.Target, response.HasResolver = resolver.Batcher.AssignResolver(view, chunkRange.ID), true
-	}
-	return response
 }
 
 // resolveRange coalesces the searches for a range, and retains their results.

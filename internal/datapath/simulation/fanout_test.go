@@ -47,10 +47,19 @@ func simulateViralRead(t *testing.T, isCold bool, inject func(cluster *cluster, 
 
 func TestLaterGatewaysReadFromTheirParent(t *testing.T) {
 	t.Parallel()
-	for isCold, expectedSourceCount := range map[bool]int{false: 3, true: 6} { // A cold read asks it as a candidate and as the resolver.
-		if sourceCount, parentCount := simulateViralRead(t, isCold, func(*cluster, *node) {}); sourceCount != expectedSourceCount || parentCount != 3 {
-			t.Errorf("isCold=%t: sourceCount=%d expectedSourceCount=%d parentCount=%d", isCold, sourceCount, expectedSourceCount, parentCount)
-		}
+	if sourceCount, parentCount := simulateViralRead(t, false, func(*cluster, *node) {}); sourceCount != 3 || parentCount != 3 {
+		t.Errorf("sourceCount=%d parentCount=%d, expected a redirect and a read for each of 3 gateways", sourceCount, parentCount)
+	}
+}
+
+func TestFirstGatewayResolvesForTheLaterOnes(t *testing.T) {
+	t.Parallel()
+	if sourceCount, resolverCount := simulateViralRead(t, true, func(*cluster, *node) {}); sourceCount != 3 || resolverCount != 3 {
+		t.Errorf("sourceCount=%d resolverCount=%d, expected one request to each from each of 3 gateways", sourceCount, resolverCount)
+	}
+	crash := func(cluster *cluster, resolver *node) { cluster.crashNodes(resolver) }
+	if sourceCount, _ := simulateViralRead(t, true, crash); sourceCount < 3 {
+		t.Errorf("after a crash of the resolver: sourceCount=%d", sourceCount)
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package smallobject makes the rebuilds of kilobyte videos share their messages. Such a rebuild costs
 // its 15 messages, and not its bytes. No video of real size comes here.
 //
-// One node of a cell at a time resolves all small videos of its region (assign.go), and it sends each
+// One node of a cell at a time resolves all small videos of its region (rotation.go), and it sends each
 // holder at most one message per interval (batcher.go). journal/one-data-path.md has the measurements.
 package smallobject
 
@@ -30,8 +30,7 @@ const (
 
 // Batcher implements rebuild.Batcher. It is safe for concurrent use.
 type Batcher struct {
-	network     *peer.Network
-	assignments assignmentTable
+	network *peer.Network
 
 	mutex sync.Mutex
 	// batches is nil while the batcher is idle. Otherwise a timer will call flush.

@@ -78,11 +78,12 @@ const (
 
 // ReadChunksRequest asks for verified chunks.
 type ReadChunksRequest struct {
-	Range       ChunkRange
-	Mode        ReadMode
-	CanJoinTree bool // The sender caches the chunks for others, and follows a redirect.
-	Priority    Priority
-	IsCommitted bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
+	Range         ChunkRange
+	Mode          ReadMode
+	CanJoinTree   bool // The sender caches the chunks for others, and follows a redirect.
+	Priority      Priority
+	IsCommitted   bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
+	NeedsResolver bool // The sender is a gateway, and asks a candidate to name the resolver of a cold video.
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.

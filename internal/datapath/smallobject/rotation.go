@@ -1,0 +1,27 @@
+package smallobject
+
+import (
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+)
+
+// rotationPeriod is how long one node of a cell is given all of its region's small rebuilds. It is short,
+// so that the work is even at the time scale of the kernel's scheduler. Nodes whose clocks disagree
+// only batch less.
+const rotationPeriod = 64 * time.Millisecond
+
+// SelectResolver implements rebuild.Batcher. It returns the first healthy node of the cell, starting from
+// the one whose period it is.
+func (batcher *Batcher) SelectResolver(view peer.View, id videoid.ID) clustermap.NodeIndex {
+	cell, period := view.Groups[id.GetGroup()].Cell, int(time.Now().UnixNano()/int64(rotationPeriod))
+	for offset := range view.GetCellNodes(cell, view.Region) {
+		if node := view.SelectCellNode(cell, view.Region, period+offset); view.GetHealth(node) == health.Responsive {
+			return node
+		}
+	}
+	return view.Self
+}
