@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
@@ -80,7 +82,8 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	}
 	failedIndex := f.index
 	f.index = f.set.findNext(failedIndex)
-	return sleep(ctx, f.computeDelay(retryAfter, f.index == failedIndex))
+	wait.Sleep(ctx, f.computeDelay(retryAfter, f.index == failedIndex))
+	return ctx.Err()
 }
 
 func (f *failover) wrapExhausted(failure error) error {
@@ -98,15 +101,6 @@ func (f *failover) computeDelay(retryAfter time.Duration, isSameEndpoint bool) t
 		delay = min(minBackoff<<min(repeatCount, 16), maxBackoff)
 	}
 	return delay + rand.N(delay/4+1)
-}
-
-func sleep(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-time.After(delay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // openResponse returns an attempt with a 2xx response, which the caller closes.

@@ -180,7 +180,7 @@ Those runs precede the rotating relay. These last 8 s, with no warm-up, and star
 | Cut | **778, 942** | 0.405, 0.403 | **348, 348** | 0.387, 0.400 |
 
 After a cut, an owner hedged to the next relay of the same silent region, one after another. A hedge now goes to the region that
-was asked least (`573ce72`, `TestColdReadLeavesIsolatedRegionPromptly`). The reads that are sent before the cut is noticed still
+was asked least (`573ce72`, `TestColdReadFailsOverFromIsolatedRegion`). The reads that are sent before the cut is noticed still
 pay one timeout, so a window that starts at a cut misses 1.25 times the healthy p99. Asking both regions every time would avoid that, and double the bytes.
 
 ## Refilling a wiped node
@@ -280,7 +280,7 @@ A model that wrote none of the changes read the diff of every existing test that
 | `TestSlowAnswersSpaceRequestedRounds`, `TestOnlyCongestionDelaysTheNextRound` | `TestRequestedRoundsAreCoalesced` | The delay after slow summaries is gone. The replacement has 20 times the requests, and bounds the rounds on both sides. No test shows that a large congested cell does without the delay. |
 | `TestPeriodicRoundsKeepAConstantCallRate` | An exact table | As strict. The interval no longer ends at 2 minutes. |
 | The three tests of batched uploads | Deleted | Gateways no longer batch. `TestUploadOnFourReplicasIsRefused` covers the refusal, and `TestTargetServesGatewayOfPreviousRelease` an old gateway's batch. |
-| `TestLargeColdReadUsesNoRelay`, `TestOnlySmallCellSharesALocalRelay` | Deleted; replaced | No read uses a relay. The handler for 0.1.0 has `TestRelayServesTheShardsOfItsRegion`. `TestColdReadLeavesIsolatedRegionPromptly` is only renamed. |
+| `TestLargeColdReadUsesNoRelay`, `TestOnlySmallCellSharesALocalRelay` | Deleted; replaced | No read uses a relay. The handler for 0.1.0 has `TestRelayServesTheShardsOfItsRegion`. `TestColdReadFailsOverFromIsolatedRegion` is only renamed. |
 | The padding tests | One deleted, two adapted | Nothing pads. The zeros of 0.1.0 are planted, and the torn commit has the same 50 images and assertions. |
 | The wake-up tests | `platform/scheduling` | The bound on wake-ups is tighter (3 per interval instead of 8), and that on starvation looser (one in all). Accepted: it depends on the machine's speed. |
 | The tests of delayed frames, shared timeouts and reservations | Deleted | Those mechanisms are gone. `TestLastReferenceCancelsTheFetchAndReleasesItsMemory` checks the single release. |

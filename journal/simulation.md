@@ -53,12 +53,12 @@ Seeds from 1, in batches of 50 on 10 cores, built from commit 65a53b5 with any u
 | an upload is aborted only after a refusal, not after a disconnect | `TestUploadOfDisconnectedClientIsKept` | assertion |
 | an acknowledgement needs the caller's slot version | `TestGatewayWithOldMapGetsNoAcknowledgement` | promise |
 | a commit needs a durable stripe | `TestIncompleteStripeIsNotCommitted` | promise |
-| a release needs a durable mark | `TestReplicasStayUntilMarkIsDurable` | assertion |
-| a release needs the holder's own mark | `TestHolderThatLostItsMarkKeepsReplica` | assertion |
+| a release needs a durable mark | `TestReplicasStayUntilCommitMarkerIsDurable` | assertion |
+| a release needs the holder's own mark | `TestHolderThatLostItsCommitMarkerKeepsReplica` | assertion |
 | a release needs a durable stripe | `TestReplicasStayWhileStripeIsCorrupt` | promise |
 | a release counts verified fragments only | `TestReplicasStayWhileStripeIsCorrupt` | promise |
 | a release needs an unchanged slot version | `TestReleaseUnderOldSlotListDropsNothing` | assertion |
-| a release needs a fresh lease | `TestReleaseWithOldEvidenceDropsNothing` | promise |
+| a release needs a fresh lease | `TestReleaseUnderExpiredLeaseDropsNothing` | promise |
 | a handoff drops a fragment only after its acknowledgement | `TestFragmentStaysUntilNewHolderAcknowledges` | promise |
 | a handoff waits while the new holder has another slot's fragment | `TestHandoffWaitsWhileNewHolderHasAnotherFragment` | promise |
 | a handoff waits until the new holder serves the group | `TestHandoffWaitsUntilNewHolderServes` | promise |

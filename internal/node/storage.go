@@ -63,7 +63,7 @@ func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOpti
 	isRecorded := bytes.Equal(birthTimes, recordedBirthTimes)
 	switch {
 	case options.Initialize:
-		err = localstore.Enroll(store)
+		err = localstore.MarkNew(store)
 	case options.Replace:
 		err = localstore.MarkUnsynced(store)
 	case recordedBirthTimes != nil && !isRecorded:

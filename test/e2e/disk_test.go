@@ -92,10 +92,10 @@ func TestDamagedDirectories(t *testing.T) {
 		c.runDev("restart", node.Name)
 		c.verifyVideos(videos, node.Name)
 		c.waitForRepair()
-		refilledCount, _, failedVolumeCount := c.getNodeStatus(node.Name)
+		backfilledCount, _, failedVolumeCount := c.getNodeStatus(node.Name)
 		entries, err := os.ReadDir(node.FastDirectory)
 		c.expect(err == nil && len(entries) == 0, "the mount point has entries=%v err=%v", entries, err)
-		c.expect(failedVolumeCount == 1 && refilledCount == replicaCount, "failedVolumeCount=%d refilledCount=%d, expected 1 and %d", failedVolumeCount, refilledCount, replicaCount)
+		c.expect(failedVolumeCount == 1 && backfilledCount == replicaCount, "failedVolumeCount=%d backfilledCount=%d, expected 1 and %d", failedVolumeCount, backfilledCount, replicaCount)
 	})
 	c.runStep("capacity disk of another node", func(c cluster) {
 		node, other := c.getNode("west-1"), c.getNode("west-2")

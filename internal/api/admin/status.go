@@ -63,10 +63,10 @@ func (options Options) collectStatus(ctx context.Context) (result Status) {
 	var calls sync.WaitGroup
 	var controlPlane membership.ControllerStatus
 	calls.Go(func() { controlPlane = options.Membership.GetControllerStatus(ctx) })
-	result.Cluster = status.Collect(ctx, options.Node.Network.GetView())
+	result.Cluster = status.CollectStatus(ctx, options.Node.Network.GetView())
 	calls.Wait()
 	result.ControlPlane = controlPlane
-	result.Health = status.Diagnose(&result.Cluster)
+	result.Health = status.DiagnoseHealth(&result.Cluster)
 	return result
 }
 

@@ -56,7 +56,7 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 		slices.Reverse(current.Totals.HottestVideos)
 	}
 	current.ControlPlane = membership.ControllerStatus{Controllers: slices.Repeat([]membership.ControllerReport{{IsReachable: true}}, 3), ReachableCount: 3, HasQuorum: true}
-	current.Health = status.Diagnose(&current.Cluster)
+	current.Health = status.DiagnoseHealth(&current.Cluster)
 	return current
 }
 

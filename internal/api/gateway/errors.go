@@ -20,7 +20,8 @@ func newRequestError(status int, format string, arguments ...any) error {
 	return &requestError{status: status, detail: fmt.Sprintf(format, arguments...)}
 }
 
-// getErrorStatus maps every error to its status. Only an invalid ID is evidence of absence.
+// getErrorStatus maps every error to its status. Only an invalid ID gets 404, because no other error proves
+// that the video does not exist.
 func getErrorStatus(err error) int {
 	if clientError, ok := errors.AsType[*requestError](err); ok {
 		return clientError.status

@@ -61,7 +61,7 @@ func (read *videoRead) serveHeader(ctx context.Context, status int, ranges []byt
 }
 
 func (read *videoRead) serveBody(ctx context.Context, status int, ranges []byteRange) error {
-	defer read.finish()
+	defer read.finishRead()
 	chunk, err := read.fetchFirstChunk(ctx, ranges)
 	read.server.metrics.readLatency.Observe(time.Since(read.request.ReceivedAt).Seconds())
 	if err != nil {
@@ -75,7 +75,7 @@ func (read *videoRead) serveBody(ctx context.Context, status int, ranges []byteR
 	return read.sendRange(ctx, chunk, ranges[0])
 }
 
-func (read *videoRead) finish() {
+func (read *videoRead) finishRead() {
 	read.closeStream()
 	if read.servedBytes > 0 {
 		read.server.metrics.servedBytes.Add(float64(read.servedBytes))

@@ -41,16 +41,16 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 		return int(largest.Count)
 	}
 	health.deletedCount = countExpected(candidates, getTombstones)
-	health.committedCount = countExpected(candidates, getMarks)
+	health.committedCount = countExpected(candidates, getCommitMarkers)
 	health.hotCount = countExpected(candidates, getLiveIncludingInFlight) - health.committedCount
 	acknowledgedHotCount := countExpected(candidates, getLive) - health.committedCount
 
-	markSlots, getCommitted := candidates, getMarks
+	markerSlots, getCommitted := candidates, getCommitMarkers
 	if health.silentCandidates == candidates {
-		markSlots, getCommitted = allSlots, getFragments
-		health.committedCount = countExpected(markSlots, getCommitted)
+		markerSlots, getCommitted = allSlots, getFragments
+		health.committedCount = countExpected(markerSlots, getCommitted)
 	}
-	stripes, stripeShortfalls := rounds.compare(markSlots, getCommitted, getFragments), map[int]shortfall{}
+	stripes, stripeShortfalls := rounds.compare(markerSlots, getCommitted, getFragments), map[int]shortfall{}
 	for slot := range allSlots.All() {
 		missingCount := health.committedCount
 		if !silent.Has(slot) {

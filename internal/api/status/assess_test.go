@@ -16,7 +16,7 @@ func buildSummaries(clusterMap *clustermap.Map, committed, hot wire.Digest) []*w
 	for slot := range summaries {
 		summaries[slot] = &wire.Summary{Fragments: committed}
 		if clusterMap.GetCandidateSlots().Has(slot) {
-			summaries[slot].Marks = committed
+			summaries[slot].CommitMarkers = committed
 		}
 		if clusterMap.GetPrimarySlots().Has(slot) {
 			summaries[slot].Hot, summaries[slot].HotCount = hot, hot.Count
@@ -36,7 +36,7 @@ func TestAssessGroup(t *testing.T) {
 		{"healthy", func([]*wire.Summary) {}, 0, 0, 0},
 		{"fragment holder down", func(summaries []*wire.Summary) { summaries[5] = nil }, 100, 0, 26},
 		{"primary down", func(summaries []*wire.Summary) { summaries[0] = nil }, 107, 0, 26},
-		{"refill in progress", func(summaries []*wire.Summary) { summaries[5].Fragments.Count = 60 }, 40, 0, 26},
+		{"backfill in progress", func(summaries []*wire.Summary) { summaries[5].Fragments.Count = 60 }, 40, 0, 26},
 		{"equal count of other videos", func(summaries []*wire.Summary) { summaries[5].Fragments.Sum++ }, 1, 0, 26},
 		{"two holders short", func(summaries []*wire.Summary) { summaries[5], summaries[6].Fragments.Count = nil, 90 }, 100, 10, 25},
 		{"region down", func(summaries []*wire.Summary) { clear(summaries[9:18]) }, 107, 107, 18},
@@ -58,7 +58,7 @@ func TestAssessGroup(t *testing.T) {
 	}
 }
 
-func TestSilenceIsNotEvidenceOfHealth(t *testing.T) {
+func TestUnreachableNodesAreNotHealthy(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 9, 10)
 	silent := make([]*wire.Summary, 27)
 	if health := assessGroup(clusterMap, 0, groupSummaries{current: summaryRounds{silent}}); clusterMap.IsWithinFaultBudget(0, health.silentCandidates) {
@@ -79,8 +79,9 @@ func digestRange(first, end int) (digest wire.Digest) {
 	return digest
 }
 
-// Each holder answers at its own point of a wave, and each candidate lags behind the fragments by its own count of marks.
-func TestDemotionWaveIsNotDamage(t *testing.T) {
+// Each holder answers at its own point of a bulk demotion, and each candidate lags behind the fragments by its
+// own count of commit markers.
+func TestBulkDemotionIsNotDamage(t *testing.T) {
 	const videoCount = 1000
 	clusterMap := placementtest.CreateMap(t, 9, 10)
 	rapid.Check(t, func(t *rapid.T) {
@@ -89,13 +90,13 @@ func TestDemotionWaveIsNotDamage(t *testing.T) {
 			summaries := buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
 			for slot, summary := range summaries {
 				encodedCount := rapid.IntRange(firstEncodedCount, firstEncodedCount+400).Draw(t, "encodedCount")
-				markCount := rapid.IntRange(0, encodedCount-1).Draw(t, "markCount")
+				markerCount := rapid.IntRange(0, encodedCount-1).Draw(t, "markerCount")
 				summary.Fragments = digestRange(0, encodedCount)
 				if clusterMap.GetCandidateSlots().Has(slot) {
-					summary.Marks = digestRange(0, markCount)
+					summary.CommitMarkers = digestRange(0, markerCount)
 				}
 				if clusterMap.GetPrimarySlots().Has(slot) {
-					summary.Hot = digestRange(markCount, videoCount)
+					summary.Hot = digestRange(markerCount, videoCount)
 					summary.HotCount = summary.Hot.Count
 				}
 			}

@@ -34,7 +34,7 @@ func (reports nodeReports) countPromoted(clusterMap *clustermap.Map, group uint3
 // connection, and among thousands of simultaneous handshakes one to a healthy node can fail.
 func collectReports(ctx context.Context, view peer.View, members []clustermap.NodeIndex) nodeReports {
 	reports := nodeReports{}
-	requests := peer.Address(members, &wire.Empty{})
+	requests := peer.BuildRequests(members, &wire.Empty{})
 	for range 2 {
 		for reply := range peer.Broadcast(ctx, view, wire.DescribeNode, maps.Clone(requests), getCollectOptions()) {
 			var report nodeReport
@@ -85,7 +85,7 @@ func collectRound(ctx context.Context, view peer.View, groups []uint32, reachabl
 		}
 		summaries[group] = groupSummaries{append(summaries[group].current, current), append(summaries[group].previous, previous)}
 	}
-	for node, answers := range peer.Summarize(ctx, view, groupsByNode, time.Now(), getCollectOptions()) {
+	for node, answers := range peer.FetchSummaries(ctx, view, groupsByNode, time.Now(), getCollectOptions()) {
 		for index, destination := range destinations[node] {
 			*destination = &answers[index]
 		}

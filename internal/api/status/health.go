@@ -71,8 +71,8 @@ func ListFindingKinds() (kinds []string) {
 	return kinds
 }
 
-// Diagnose derives the health of a cluster from the other fields of its status. It is pure.
-func Diagnose(cluster *Cluster) Health {
+// DiagnoseHealth derives the health of a cluster from the other fields of its status. It is pure.
+func DiagnoseHealth(cluster *Cluster) Health {
 	health := Health{
 		Verdict: VerdictHealthy, Summary: "No video is degraded or at risk.", Findings: []Finding{},
 		SafeToStop: describeSafeNodes(cluster), UnsafeToStopReason: explainUnsafeStop(cluster),

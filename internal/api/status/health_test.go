@@ -144,7 +144,7 @@ func TestDiagnose(t *testing.T) {
 	for _, testCase := range testCases {
 		cluster := buildHealthyCluster(3)
 		testCase.damage(cluster)
-		health := Diagnose(cluster)
+		health := DiagnoseHealth(cluster)
 		var kinds []string
 		for _, finding := range health.Findings {
 			kinds = append(kinds, finding.Kind)
@@ -165,7 +165,7 @@ func TestSummariesOfLargeClusterAreShort(t *testing.T) {
 	for index := range 700 {
 		cluster.disconnectNode(index)
 	}
-	health := Diagnose(cluster)
+	health := DiagnoseHealth(cluster)
 	if len(health.Summary) > 120 || !strings.Contains(health.Summary, "and 694 more") || len(health.Findings[0].Nodes) != 700 {
 		t.Errorf("summary=%q nodeCount=%d", health.Summary, len(health.Findings[0].Nodes))
 	}

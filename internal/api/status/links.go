@@ -32,7 +32,7 @@ type Link struct {
 	State   string    `json:"state"`
 }
 
-// reachability is the evidence on links, indexed by source region and then by target region.
+// reachability holds the results of the probes, indexed by source region and then by target region.
 type reachability struct {
 	wasProbed, wasReached [clustermap.RegionCount][clustermap.RegionCount]bool
 }
@@ -48,9 +48,9 @@ func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIn
 			})}
 		}
 	}
-	var evidence reachability
+	var probed reachability
 	for node := range reports {
-		evidence.wasReached[view.Region][view.Nodes[node].Region] = true
+		probed.wasReached[view.Region][view.Nodes[node].Region] = true
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.ProbeNodes, requests, getCollectOptions()) {
 		if reply.Err != nil {
@@ -59,11 +59,11 @@ func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIn
 		source := view.Nodes[reply.Node].Region
 		for _, target := range requests[reply.Node].Nodes {
 			region := view.Nodes[target].Region
-			evidence.wasProbed[source][region] = true
-			evidence.wasReached[source][region] = evidence.wasReached[source][region] || slices.Contains(reply.Response.Nodes, target)
+			probed.wasProbed[source][region] = true
+			probed.wasReached[source][region] = probed.wasReached[source][region] || slices.Contains(reply.Response.Nodes, target)
 		}
 	}
-	return evidence.classifyLinks(view.Regions)
+	return probed.classifyLinks(view.Regions)
 }
 
 // selectSample returns one node on each of sampleMachineCount machines per region. It prefers nodes that
@@ -83,16 +83,16 @@ func selectSample(clusterMap *clustermap.Map, members []clustermap.NodeIndex, re
 	return sample
 }
 
-func (evidence reachability) classifyLinks(regionNames [clustermap.RegionCount]string) (links []Link) {
+func (probed reachability) classifyLinks(regionNames [clustermap.RegionCount]string) (links []Link) {
 	isRunning := func(region int) bool {
-		return slices.ContainsFunc(evidence.wasReached[:], func(targets [clustermap.RegionCount]bool) bool { return targets[region] })
+		return slices.ContainsFunc(probed.wasReached[:], func(targets [clustermap.RegionCount]bool) bool { return targets[region] })
 	}
 	for first := range clustermap.RegionCount {
 		for second := first + 1; second < clustermap.RegionCount; second++ {
 			link := Link{Regions: [2]string{regionNames[first], regionNames[second]}, State: LinkUnknown}
-			if evidence.wasReached[first][second] || evidence.wasReached[second][first] {
+			if probed.wasReached[first][second] || probed.wasReached[second][first] {
 				link.State = LinkConnected
-			} else if (evidence.wasProbed[first][second] || evidence.wasProbed[second][first]) && isRunning(first) && isRunning(second) {
+			} else if (probed.wasProbed[first][second] || probed.wasProbed[second][first]) && isRunning(first) && isRunning(second) {
 				link.State = LinkCut
 			}
 			links = append(links, link)
@@ -107,7 +107,7 @@ func pingNodes(ctx context.Context, view peer.View, request *wire.NodeList) (*wi
 		return nil, fmt.Errorf("probe nodes: nodes=%v nodeCount=%d", request.Nodes, len(view.Nodes))
 	}
 	response := &wire.NodeList{}
-	for reply := range peer.Broadcast(ctx, view, wire.Ping, peer.Address(request.Nodes, &wire.PingRequest{}), peer.Options{Timeout: pingTimeout, WaitsUntilDown: true}) {
+	for reply := range peer.Broadcast(ctx, view, wire.Ping, peer.BuildRequests(request.Nodes, &wire.PingRequest{}), peer.Options{Timeout: pingTimeout, WaitsUntilDown: true}) {
 		if reply.Err == nil {
 			response.Nodes = append(response.Nodes, reply.Node)
 		}

@@ -13,7 +13,7 @@ func TestClassifyLinks(t *testing.T) {
 	all, fromFirst := matrix{{true, true, true}, {true, true, true}, {true, true, true}}, matrix{{true, true, true}}
 	testCases := []struct {
 		name           string
-		evidence       reachability
+		probed         reachability
 		expectedStates []string // Of the links 0-1, 0-2 and 1-2.
 	}{
 		{"connected", reachability{all, all}, []string{LinkConnected, LinkConnected, LinkConnected}},
@@ -24,7 +24,7 @@ func TestClassifyLinks(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		var states []string
-		for _, link := range testCase.evidence.classifyLinks([...]string{"east", "central", "west"}) {
+		for _, link := range testCase.probed.classifyLinks([...]string{"east", "central", "west"}) {
 			states = append(states, link.State)
 		}
 		if !slices.Equal(states, testCase.expectedStates) {

@@ -39,9 +39,10 @@ func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, 
 	var page Page
 	firstGroup := int(after.GetGroup())
 	endGroup := min(firstGroup+maxGroupsPerPage, len(view.Groups))
-	// The groups are listed in growing waves, so a dense library reads one and a sparse one takes few round trips.
-	for group, waveSize := firstGroup, 1; group < endGroup; group, waveSize = group+waveSize, 4*waveSize {
-		groupPages := make([]Page, min(waveSize, endGroup-group))
+	// The groups are listed in batches of growing batchCount, so a dense library reads one group and a sparse one
+	// takes few round trips.
+	for group, batchCount := firstGroup, 1; group < endGroup; group, batchCount = group+batchCount, 4*batchCount {
+		groupPages := make([]Page, min(batchCount, endGroup-group))
 		var calls errgroup.Group
 		for offset := range groupPages {
 			calls.Go(func() (err error) {
@@ -67,7 +68,7 @@ func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, 
 	return page, nil
 }
 
-// listGroup merges the lists of the group's candidates. An acknowledged video has a replica, a mark
+// listGroup merges the lists of the group's candidates. An acknowledged video has a replica, a commit marker
 // or a tombstone on at least one of them, if no more than a region plus two machines are missing.
 func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.ID, limit int, listsDeleted bool) (page Page, err error) {
 	request := &wire.ListVideosRequest{Group: group, Limit: limit}
@@ -107,7 +108,7 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 func queryCandidates(ctx context.Context, view peer.View, request *wire.ListVideosRequest) (replies []peer.Reply[wire.ListVideosResponse]) {
 	holders, currentCount := view.GetHolders(request.Group, view.GetCandidateSlots()), view.GetCandidateSlots().Count()
 	for _, nodes := range [][]clustermap.NodeIndex{holders[currentCount:], holders[:currentCount]} {
-		replies = slices.AppendSeq(replies, peer.Broadcast(ctx, view, wire.ListVideos, peer.Address(nodes, request), peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}))
+		replies = slices.AppendSeq(replies, peer.Broadcast(ctx, view, wire.ListVideos, peer.BuildRequests(nodes, request), peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}))
 	}
 	return replies
 }

@@ -57,7 +57,7 @@ func FindPlacement(ctx context.Context, view peer.View, id videoid.ID) (Placemen
 		Tier: TierHot, SizeBytes: id.GetSizeBytes(), DataFragments: view.GetDataFragmentCount(), TotalFragments: view.GetAllSlots().Count(),
 		Replicas: []Location{}, Fragments: []FragmentLocation{},
 	}
-	requests := peer.Address(view.GetHolders(id.GetGroup(), view.GetAllSlots()), &wire.InspectRequest{IDs: []videoid.ID{id}})
+	requests := peer.BuildRequests(view.GetHolders(id.GetGroup(), view.GetAllSlots()), &wire.InspectRequest{IDs: []videoid.ID{id}})
 	isCommitted, isSilent := false, map[clustermap.NodeIndex]bool{}
 	var found clustermap.SlotSet
 	for reply := range peer.Broadcast(ctx, view, wire.Inspect, requests, peer.Options{Timeout: callTimeout}) {

@@ -18,20 +18,20 @@ type summaryRounds [][]*wire.Summary
 // digestSelector returns the digest of one set of a holder's videos.
 type digestSelector func(*wire.Summary) wire.Digest
 
-func getTombstones(summary *wire.Summary) wire.Digest { return summary.Tombstones }
-func getMarks(summary *wire.Summary) wire.Digest      { return summary.Marks }
-func getFragments(summary *wire.Summary) wire.Digest  { return summary.Fragments }
-func getHot(summary *wire.Summary) wire.Digest        { return summary.Hot }
+func getTombstones(summary *wire.Summary) wire.Digest    { return summary.Tombstones }
+func getCommitMarkers(summary *wire.Summary) wire.Digest { return summary.CommitMarkers }
+func getFragments(summary *wire.Summary) wire.Digest     { return summary.Fragments }
+func getHot(summary *wire.Summary) wire.Digest           { return summary.Hot }
 
-// getLive selects the videos with a replica or a mark. Unlike the hot videos, that set does not
-// depend on which marks of a demotion have arrived.
+// getLive selects the videos with a replica or a commit marker. Unlike the hot videos, that set does not
+// depend on which commit markers of a demotion have arrived.
 func getLive(summary *wire.Summary) wire.Digest {
-	return wire.Digest{Count: summary.Marks.Count + summary.Hot.Count, Sum: summary.Marks.Sum + summary.Hot.Sum}
+	return wire.Digest{Count: summary.CommitMarkers.Count + summary.Hot.Count, Sum: summary.CommitMarkers.Sum + summary.Hot.Sum}
 }
 
 // getLiveIncludingInFlight has a count only.
 func getLiveIncludingInFlight(summary *wire.Summary) wire.Digest {
-	return wire.Digest{Count: summary.Marks.Count + summary.HotCount}
+	return wire.Digest{Count: summary.CommitMarkers.Count + summary.HotCount}
 }
 
 // findExtremes returns the smallest and the largest of a slot's digests.
@@ -76,12 +76,12 @@ func (rounds summaryRounds) findExpected(slots clustermap.SlotSet, getDigest dig
 }
 
 // countHotShortfall returns by how many the hot videos exceeded the slot's replicas of them in every round.
-// It keeps the marks that a candidate gains between rounds from counting as replicas.
+// It keeps the commit markers that a candidate gains between rounds from counting as replicas.
 func (rounds summaryRounds) countHotShortfall(candidates clustermap.SlotSet, slot int) int {
 	smallestCount := math.MaxInt
 	for round, summaries := range rounds {
 		if current := rounds[round : round+1]; summaries[slot] != nil {
-			hotCount := int(current.findExpected(candidates, getLive).Count) - int(current.findExpected(candidates, getMarks).Count)
+			hotCount := int(current.findExpected(candidates, getLive).Count) - int(current.findExpected(candidates, getCommitMarkers).Count)
 			smallestCount = min(smallestCount, hotCount-int(summaries[slot].HotCount))
 		}
 	}

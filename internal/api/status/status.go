@@ -75,8 +75,8 @@ type Region struct {
 	Report
 }
 
-// Collect asks every node for its report and its inventories.
-func Collect(ctx context.Context, view peer.View) Cluster {
+// CollectStatus asks every node for its report and its inventories.
+func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	cluster := Cluster{
 		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
 		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused,

@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -25,7 +26,7 @@ func (f functionCaller) Send(request rpc.Request, done func(rpc.Response)) (canc
 	done(f(request))
 	return func() {}
 }
-func (functionCaller) GetHealth(string) rpc.Health       { return rpc.HealthResponsive }
+func (functionCaller) GetHealth(string) health.State     { return health.Responsive }
 func (functionCaller) GetRoundTrip(string) time.Duration { return 0 }
 
 func openAgent(t *testing.T, bootstrap *clustermap.Map) *Agent {

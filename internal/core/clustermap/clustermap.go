@@ -49,9 +49,6 @@ func NewEpoch(generation, sequence uint64) Epoch {
 // GetGeneration returns the number of quorum recoveries that precede e.
 func (e Epoch) GetGeneration() uint64 { return uint64(e) >> epochSequenceBits }
 
-// GetSequence returns the position of e within its generation.
-func (e Epoch) GetSequence() uint64 { return uint64(e) & (1<<epochSequenceBits - 1) }
-
 // NodeState is the membership state of a node. It is not liveness: the data
 // path detects failures by itself.
 type NodeState uint8

@@ -64,7 +64,7 @@ func TestSlotSets(t *testing.T) {
 
 func TestEpochsOrderByGenerationFirst(t *testing.T) {
 	older, newer := clustermap.NewEpoch(1, 1<<40-1), clustermap.NewEpoch(2, 7)
-	if older >= newer || newer.GetGeneration() != 2 || newer.GetSequence() != 7 {
+	if older >= newer || newer.GetGeneration() != 2 || newer != 2<<40|7 {
 		t.Errorf("older=%x newer=%x", older, newer)
 	}
 }
@@ -115,29 +115,29 @@ func TestLookupsMatchAScan(t *testing.T) {
 	}
 }
 
-func TestUploadDrawFollowsWeightsAndPrefersTheOwnCell(t *testing.T) {
+func TestUploadGroupsFollowWeightsAndPreferTheOwnCell(t *testing.T) {
 	// Three equal cells with upload shares of 0, 1/4 and 3/4.
 	m := createMap(t, 9, 48).Clone()
 	for index := range m.Groups {
 		m.Groups[index].UploadWeight = uint32([]int{0, 1, 3}[m.Groups[index].Cell] * (1 + index%2))
 	}
-	const drawCount = 360_000
+	const sampleCount = 360_000
 	random := rand.New(rand.NewPCG(1, 2))
 	var cellShares [3]float64
 	var localShare, oddShare float64
-	for index := range drawCount {
+	for index := range sampleCount {
 		gateway := clustermap.NodeIndex(index % len(m.Nodes))
-		group := m.DrawUploadGroup(gateway, random)
-		cellShares[m.Groups[group].Cell] += 1.0 / drawCount
-		oddShare += float64(group%2) / drawCount
+		group := m.SampleUploadGroup(gateway, random)
+		cellShares[m.Groups[group].Cell] += 1.0 / sampleCount
+		oddShare += float64(group%2) / sampleCount
 		if m.Groups[group].Cell == m.Nodes[gateway].Cell {
-			localShare += 1.0 / drawCount
+			localShare += 1.0 / sampleCount
 		}
 	}
 	if cellShares[0] != 0 || math.Abs(cellShares[1]-0.25) > 0.005 || math.Abs(oddShare-2.0/3) > 0.005 || math.Abs(localShare-(0.25+1.0/3)) > 0.005 {
 		t.Errorf("cellShares=%v oddShare=%v localShare=%v", cellShares, oddShare, localShare)
 	}
-	if group := m.DrawUploadGroup(clustermap.NoNode, random); m.Groups[group].UploadWeight == 0 {
+	if group := m.SampleUploadGroup(clustermap.NoNode, random); m.Groups[group].UploadWeight == 0 {
 		t.Errorf("group=%d has no upload weight", group)
 	}
 }

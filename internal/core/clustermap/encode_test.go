@@ -104,7 +104,7 @@ func checkUsable(t *testing.T, m *clustermap.Map) {
 		t.Fatalf("accepted map does not round-trip: err=%v", err)
 	}
 	for node := range clustermap.NodeIndex(len(m.Nodes)) {
-		for _, group := range append(m.GetNodeGroups(node), m.DrawUploadGroup(node, rand.New(rand.NewPCG(1, 2)))) {
+		for _, group := range append(m.GetNodeGroups(node), m.SampleUploadGroup(node, rand.New(rand.NewPCG(1, 2)))) {
 			if !m.IsStripeDurable(group, m.GetAllSlots()) {
 				t.Fatalf("accepted map has a group that is not durable: group=%d", group)
 			}
@@ -154,9 +154,9 @@ func BenchmarkMapOf2400Nodes(b *testing.B) {
 	}
 	runDecoder("Decode", encoded, clustermap.Decode)
 	runDecoder("ApplyDelta", delta, m.ApplyDelta)
-	b.Run("DrawUploadGroup", func(b *testing.B) {
+	b.Run("SampleUploadGroup", func(b *testing.B) {
 		for random := rand.New(rand.NewPCG(1, 2)); b.Loop(); {
-			m.DrawUploadGroup(0, random)
+			m.SampleUploadGroup(0, random)
 		}
 	})
 	b.Run("IsStripeDurable", func(b *testing.B) {

@@ -76,7 +76,7 @@ func (m *Map) FindSlot(group uint32, node NodeIndex) (slot int, ok bool) {
 
 func (m *Map) hasNode(node NodeIndex) bool { return node >= 0 && int(node) < len(m.Nodes) }
 
-// AreReplicasDurable reports whether a replica or a mark on the current node of
+// AreReplicasDurable reports whether a replica or a commit marker on the current node of
 // each of slots satisfies the durability rule.
 func (m *Map) AreReplicasDurable(group uint32, slots SlotSet) bool {
 	var buffer [RegionCount * MaxWidth]durability.Holder

@@ -11,7 +11,7 @@ import (
 
 const (
 	// vectorBytes is the widest SIMD register. The library codes any remainder byte by byte, which
-	// costs more than the rest of a small cell, so cells are padded to a multiple while in memory.
+	// costs more than the rest of a small shard, so shards are padded to a multiple while in memory.
 	vectorBytes = 64
 	// maxPatternCount bounds the library's cache of inverted matrices, which never evicts.
 	maxPatternCount = 256
@@ -28,7 +28,7 @@ type Codec struct {
 	patterns map[uint64]struct{} // The sets of present fragments that encoder has decoded from.
 }
 
-// workspace holds one padded cell per fragment.
+// workspace holds one padded shard per fragment.
 type workspace struct {
 	buffer []byte
 	shards [][]byte
@@ -40,7 +40,7 @@ func NewCodec(width int) *Codec {
 	codec := &Codec{dataCount: 2*width - 3, fragmentCount: 3 * width}
 	codec.resetEncoder()
 	codec.workspaces.New = func() any {
-		maxShardBytes := padToVector(codec.getCellBytes(videoid.ChunkBytes))
+		maxShardBytes := padToVector(codec.getShardBytes(videoid.ChunkBytes))
 		return &workspace{buffer: make([]byte, codec.fragmentCount*maxShardBytes), shards: make([][]byte, codec.fragmentCount)}
 	}
 	return codec
@@ -66,49 +66,49 @@ func (codec *Codec) getEncoder(pattern uint64) reedsolomon.Encoder {
 	return codec.encoder
 }
 
-// acquireWorkspace returns shards of at least cellBytes with arbitrary content. The code works on
-// each byte position alone, so the padding never affects a cell.
-func (codec *Codec) acquireWorkspace(cellBytes int) *workspace {
+// acquireWorkspace returns shards of shardBytes plus padding, with arbitrary content. The code works on each
+// byte position alone, so the padding never affects the other bytes.
+func (codec *Codec) acquireWorkspace(shardBytes int) *workspace {
 	space := codec.workspaces.Get().(*workspace)
-	shardBytes := padToVector(cellBytes)
+	paddedBytes := padToVector(shardBytes)
 	for index := range space.shards {
-		space.shards[index] = space.buffer[index*shardBytes : (index+1)*shardBytes : (index+1)*shardBytes]
+		space.shards[index] = space.buffer[index*paddedBytes : (index+1)*paddedBytes : (index+1)*paddedBytes]
 	}
 	return space
 }
 
-// encodeChunk returns a workspace that holds every cell of chunk.
+// encodeChunk returns a workspace that holds every shard of chunk.
 func (codec *Codec) encodeChunk(chunk []byte) (*workspace, error) {
-	cellBytes := codec.getCellBytes(len(chunk))
-	space := codec.acquireWorkspace(cellBytes)
+	shardBytes := codec.getShardBytes(len(chunk))
+	space := codec.acquireWorkspace(shardBytes)
 	for _, shard := range space.shards[:codec.dataCount] {
-		copiedBytes := copy(shard[:cellBytes], chunk)
-		clear(shard[copiedBytes:cellBytes])
+		copiedBytes := copy(shard[:shardBytes], chunk)
+		clear(shard[copiedBytes:shardBytes])
 		chunk = chunk[copiedBytes:]
 	}
 	if err := codec.getEncoder(0).Encode(space.shards); err != nil {
-		return nil, fmt.Errorf("encode chunk: cellBytes=%d: %w", cellBytes, err)
+		return nil, fmt.Errorf("encode chunk: shardBytes=%d: %w", shardBytes, err)
 	}
 	return space, nil
 }
 
-// decodeChunk fills chunk from the cells in pattern. The cell of fragment i starts at cells[i][offset].
-func (codec *Codec) decodeChunk(chunk []byte, cells [][]byte, offset int, pattern uint64) error {
-	cellBytes := codec.getCellBytes(len(chunk))
-	space := codec.acquireWorkspace(cellBytes)
+// decodeChunk fills chunk from the shards in pattern. The shard of fragment i starts at shards[i][offset].
+func (codec *Codec) decodeChunk(chunk []byte, shards [][]byte, offset int, pattern uint64) error {
+	shardBytes := codec.getShardBytes(len(chunk))
+	space := codec.acquireWorkspace(shardBytes)
 	defer codec.workspaces.Put(space)
 	for index, shard := range space.shards {
 		if pattern&(1<<index) == 0 {
 			space.shards[index] = shard[:0]
 			continue
 		}
-		copy(shard, cells[index][offset:offset+cellBytes])
+		copy(shard, shards[index][offset:offset+shardBytes])
 	}
 	if err := codec.getEncoder(pattern).ReconstructData(space.shards); err != nil {
 		return fmt.Errorf("decode chunk: pattern=%b: %w", pattern, err)
 	}
 	for _, shard := range space.shards[:codec.dataCount] {
-		chunk = chunk[copy(chunk, shard[:cellBytes]):]
+		chunk = chunk[copy(chunk, shard[:shardBytes]):]
 	}
 	return nil
 }

@@ -16,28 +16,28 @@ const maxSubsetCount = 256
 // ErrTooFewFragments reports that fewer fragments are present than the stripe has data fragments.
 var ErrTooFewFragments = errors.New("too few fragments")
 
-// BadCell names a cell that differs from the encoding of the verified chunk.
-type BadCell struct {
+// BadShard names a shard that differs from the encoding of the verified chunk.
+type BadShard struct {
 	Fragment       int
 	Chunk          int
 	ExpectedDigest videoid.Digest
 }
 
-// Decode returns chunkCount verified chunks. cells[i] is the GetCellRange of fragment i, or nil.
-// If the first data-count fragments do not verify, it searches the others, and reports the bad cells.
-func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk, chunkCount int, cells [][]byte) ([][]byte, []BadCell, error) {
-	present := codec.listPresent(id, firstChunk, chunkCount, cells)
+// Decode returns chunkCount verified chunks. shards[i] is the GetShardRange of fragment i, or nil.
+// If the first data-count fragments do not verify, it searches the others, and reports the bad shards.
+func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk, chunkCount int, shards [][]byte) ([][]byte, []BadShard, error) {
+	present := codec.listPresent(id, firstChunk, chunkCount, shards)
 	if len(present) < codec.dataCount {
 		return nil, nil, fmt.Errorf("decode: fragmentCount=%d requiredCount=%d: %w", len(present), codec.dataCount, ErrTooFewFragments)
 	}
 	chunks := make([][]byte, chunkCount)
-	var badCells []BadCell
+	var badShards []BadShard
 	for position := range chunks {
 		chunkIndex := firstChunk + position
 		chunk := make([]byte, id.GetChunkBytes(chunkIndex))
-		offset := position * codec.getCellBytes(videoid.ChunkBytes)
+		offset := position * codec.getShardBytes(videoid.ChunkBytes)
 		attemptCount, err := codec.searchSubsets(present, func(pattern uint64) error {
-			if err := codec.decodeChunk(chunk, cells, offset, pattern); err != nil {
+			if err := codec.decodeChunk(chunk, shards, offset, pattern); err != nil {
 				return err
 			}
 			return id.VerifyChunk(manifest, chunkIndex, chunk)
@@ -46,29 +46,29 @@ func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk,
 			return nil, nil, err
 		}
 		if attemptCount > 1 {
-			badCells = append(badCells, codec.findBadCells(chunk, chunkIndex, cells, offset, present)...)
+			badShards = append(badShards, codec.findBadShards(chunk, chunkIndex, shards, offset, present)...)
 		}
 		chunks[position] = chunk
 	}
-	return chunks, badCells, nil
+	return chunks, badShards, nil
 }
 
-// FindBadCells compares cells, as passed to Decode, with the encoding of the verified chunks from firstChunk.
-func (codec *Codec) FindBadCells(id videoid.ID, firstChunk int, chunks, cells [][]byte) (badCells []BadCell) {
-	present := codec.listPresent(id, firstChunk, len(chunks), cells)
+// FindBadShards compares shards, as passed to Decode, with the encoding of the verified chunks from firstChunk.
+func (codec *Codec) FindBadShards(id videoid.ID, firstChunk int, chunks, shards [][]byte) (badShards []BadShard) {
+	present := codec.listPresent(id, firstChunk, len(chunks), shards)
 	for position, chunk := range chunks {
-		offset := position * codec.getCellBytes(videoid.ChunkBytes)
-		badCells = append(badCells, codec.findBadCells(chunk, firstChunk+position, cells, offset, present)...)
+		offset := position * codec.getShardBytes(videoid.ChunkBytes)
+		badShards = append(badShards, codec.findBadShards(chunk, firstChunk+position, shards, offset, present)...)
 	}
-	return badCells
+	return badShards
 }
 
-// listPresent returns the indexes of the cell ranges that have the length of chunkCount chunks.
-func (codec *Codec) listPresent(id videoid.ID, firstChunk, chunkCount int, cells [][]byte) []int {
-	_, rangeBytes := codec.GetCellRange(id, firstChunk, chunkCount)
+// listPresent returns the indexes of the shard ranges that have the length of chunkCount chunks.
+func (codec *Codec) listPresent(id videoid.ID, firstChunk, chunkCount int, shards [][]byte) []int {
+	_, rangeBytes := codec.GetShardRange(id, firstChunk, chunkCount)
 	present := make([]int, 0, codec.fragmentCount)
-	for index, cellRange := range cells {
-		if int64(len(cellRange)) == rangeBytes {
+	for index, shardRange := range shards {
+		if int64(len(shardRange)) == rangeBytes {
 			present = append(present, index)
 		}
 	}
@@ -91,18 +91,18 @@ func (codec *Codec) searchSubsets(present []int, decode func(pattern uint64) err
 	}
 }
 
-func (codec *Codec) findBadCells(chunk []byte, chunkIndex int, cells [][]byte, offset int, present []int) []BadCell {
+func (codec *Codec) findBadShards(chunk []byte, chunkIndex int, shards [][]byte, offset int, present []int) []BadShard {
 	space, err := codec.encodeChunk(chunk)
 	if err != nil {
 		return nil
 	}
 	defer codec.workspaces.Put(space)
-	cellBytes := codec.getCellBytes(len(chunk))
-	var badCells []BadCell
+	shardBytes := codec.getShardBytes(len(chunk))
+	var badShards []BadShard
 	for _, index := range present {
-		if expectedCell := space.shards[index][:cellBytes]; !bytes.Equal(expectedCell, cells[index][offset:offset+cellBytes]) {
-			badCells = append(badCells, BadCell{Fragment: index, Chunk: chunkIndex, ExpectedDigest: videoid.ComputeDigest(expectedCell)})
+		if expectedShard := space.shards[index][:shardBytes]; !bytes.Equal(expectedShard, shards[index][offset:offset+shardBytes]) {
+			badShards = append(badShards, BadShard{Fragment: index, Chunk: chunkIndex, ExpectedDigest: videoid.ComputeDigest(expectedShard)})
 		}
 	}
-	return badCells
+	return badShards
 }

@@ -60,30 +60,30 @@ func (stripe *Stripe) AppendChunk(chunk []byte) error {
 		return err
 	}
 	defer codec.workspaces.Put(space)
-	cellBytes := codec.getCellBytes(len(chunk))
+	shardBytes := codec.getShardBytes(len(chunk))
 	if stripe.chunkCount++; stripe.chunkCount == 1 {
 		stripe.keepStartShards(space.shards)
 	}
 	// The checksums precede the proof, so that no memory error can fall between the two unnoticed.
 	for index, shard := range space.shards {
-		stripe.Checksums[index] = updateChecksum(stripe.Checksums[index], shard[:cellBytes])
+		stripe.Checksums[index] = updateChecksum(stripe.Checksums[index], shard[:shardBytes])
 		if stripe.Fragments[index] != nil {
-			stripe.Fragments[index] = append(stripe.Fragments[index], shard[:cellBytes]...)
+			stripe.Fragments[index] = append(stripe.Fragments[index], shard[:shardBytes]...)
 		}
 	}
-	// A narrow stripe has more parity cells than one decode uses.
+	// A narrow stripe has more parity shards than one decode uses.
 	for end := codec.fragmentCount; end > codec.dataCount; end -= codec.dataCount {
-		if err := codec.proveCells(chunk, space, uint64(1)<<end-uint64(1)<<(end-codec.dataCount)); err != nil {
+		if err := codec.proveShards(chunk, space, uint64(1)<<end-uint64(1)<<(end-codec.dataCount)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// proveCells checks that the cells of encoded that are in pattern decode to chunk. It copies none of them.
-func (codec *Codec) proveCells(chunk []byte, encoded *workspace, pattern uint64) error {
-	cellBytes := codec.getCellBytes(len(chunk))
-	decoded := codec.acquireWorkspace(cellBytes)
+// proveShards checks that the shards of encoded that are in pattern decode to chunk. It copies none of them.
+func (codec *Codec) proveShards(chunk []byte, encoded *workspace, pattern uint64) error {
+	shardBytes := codec.getShardBytes(len(chunk))
+	decoded := codec.acquireWorkspace(shardBytes)
 	defer codec.workspaces.Put(decoded)
 	for index, shard := range decoded.shards {
 		if decoded.shards[index] = shard[:0]; pattern&(1<<index) != 0 {
@@ -94,7 +94,7 @@ func (codec *Codec) proveCells(chunk []byte, encoded *workspace, pattern uint64)
 		return fmt.Errorf("prove parity: pattern=%b: %w", pattern, err)
 	}
 	for _, shard := range decoded.shards[:codec.dataCount] {
-		length := min(cellBytes, len(chunk))
+		length := min(shardBytes, len(chunk))
 		if !bytes.Equal(shard[:length], chunk[:length]) {
 			return fmt.Errorf("prove parity: pattern=%b: %w", pattern, videoid.ErrDigestMismatch)
 		}

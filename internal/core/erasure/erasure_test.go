@@ -24,13 +24,13 @@ func encodeVideo(t interface{ Fatal(...any) }, codec *Codec, id videoid.ID, vide
 	return stripe, manifest
 }
 
-func selectCells(codec *Codec, stripe *Stripe, id videoid.ID, firstChunk, chunkCount int, fragments []int) [][]byte {
-	offset, length := codec.GetCellRange(id, firstChunk, chunkCount)
-	cells := make([][]byte, codec.fragmentCount)
+func selectShards(codec *Codec, stripe *Stripe, id videoid.ID, firstChunk, chunkCount int, fragments []int) [][]byte {
+	offset, length := codec.GetShardRange(id, firstChunk, chunkCount)
+	shards := make([][]byte, codec.fragmentCount)
 	for _, fragment := range fragments {
-		cells[fragment] = bytes.Clone(stripe.Fragments[fragment][offset : offset+length])
+		shards[fragment] = bytes.Clone(stripe.Fragments[fragment][offset : offset+length])
 	}
-	return cells
+	return shards
 }
 
 func listIndexes(first, end int) (indexes []int) {
@@ -54,12 +54,12 @@ func TestAnyDataCountFragmentsDecodeAnyRange(t *testing.T) {
 		firstChunk := rapid.IntRange(0, id.GetChunkCount()-1).Draw(t, "firstChunk")
 		chunkCount := rapid.IntRange(1, id.GetChunkCount()-firstChunk).Draw(t, "chunkCount")
 		fragments := rapid.Permutation(listIndexes(0, codec.fragmentCount)).Draw(t, "fragments")[:codec.dataCount]
-		chunks, badCells, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectCells(codec, stripe, id, firstChunk, chunkCount, fragments))
+		chunks, badShards, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectShards(codec, stripe, id, firstChunk, chunkCount, fragments))
 		expected := video[firstChunk*videoid.ChunkBytes : min(len(video), (firstChunk+chunkCount)*videoid.ChunkBytes)]
-		if err != nil || len(badCells) != 0 || !bytes.Equal(bytes.Join(chunks, nil), expected) {
-			t.Fatalf("decode: err=%v badCells=%v, or wrong bytes", err, badCells)
+		if err != nil || len(badShards) != 0 || !bytes.Equal(bytes.Join(chunks, nil), expected) {
+			t.Fatalf("decode: err=%v badShards=%v, or wrong bytes", err, badShards)
 		}
-		if _, _, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectCells(codec, stripe, id, firstChunk, chunkCount, fragments[1:])); !errors.Is(err, ErrTooFewFragments) {
+		if _, _, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectShards(codec, stripe, id, firstChunk, chunkCount, fragments[1:])); !errors.Is(err, ErrTooFewFragments) {
 			t.Fatalf("decode with one fragment too few: err=%v", err)
 		}
 	})
@@ -70,15 +70,15 @@ func TestDecodeIdentifiesWrongFragment(t *testing.T) {
 	id, video := videotest.GenerateVideo(1, 0, 8300)
 	stripe, _ := encodeVideo(t, codec, id, video)
 	for wrongFragment := 10; wrongFragment < 25; wrongFragment++ {
-		cells := selectCells(codec, stripe, id, 0, 1, listIndexes(10, 27))
-		cells[wrongFragment][3] ^= 1
-		chunks, badCells, err := codec.Decode(id, nil, 0, 1, cells)
-		expectedCells := []BadCell{{Fragment: wrongFragment, ExpectedDigest: videoid.ComputeDigest(stripe.Fragments[wrongFragment])}}
-		if err != nil || !bytes.Equal(chunks[0], video) || !slices.Equal(badCells, expectedCells) {
-			t.Fatalf("wrongFragment=%d: err=%v badCells=%v", wrongFragment, err, badCells)
+		shards := selectShards(codec, stripe, id, 0, 1, listIndexes(10, 27))
+		shards[wrongFragment][3] ^= 1
+		chunks, badShards, err := codec.Decode(id, nil, 0, 1, shards)
+		expectedShards := []BadShard{{Fragment: wrongFragment, ExpectedDigest: videoid.ComputeDigest(stripe.Fragments[wrongFragment])}}
+		if err != nil || !bytes.Equal(chunks[0], video) || !slices.Equal(badShards, expectedShards) {
+			t.Fatalf("wrongFragment=%d: err=%v badShards=%v", wrongFragment, err, badShards)
 		}
-		cells[25], cells[26] = nil, nil
-		if _, _, err := codec.Decode(id, nil, 0, 1, cells); !errors.Is(err, videoid.ErrDigestMismatch) {
+		shards[25], shards[26] = nil, nil
+		if _, _, err := codec.Decode(id, nil, 0, 1, shards); !errors.Is(err, videoid.ErrDigestMismatch) {
 			t.Fatalf("wrongFragment=%d with no spare fragment: err=%v", wrongFragment, err)
 		}
 	}
@@ -122,11 +122,11 @@ func BenchmarkCodec(b *testing.B) {
 				}
 			}
 		})
-		cells := selectCells(codec, stripe, id, 0, id.GetChunkCount(), listIndexes(9, 24))
+		shards := selectShards(codec, stripe, id, 0, id.GetChunkCount(), listIndexes(9, 24))
 		b.Run(fmt.Sprint("decode/", sizeBytes), func(b *testing.B) {
 			b.SetBytes(int64(sizeBytes))
 			for b.Loop() {
-				if _, _, err := codec.Decode(id, manifest, 0, id.GetChunkCount(), cells); err != nil {
+				if _, _, err := codec.Decode(id, manifest, 0, id.GetChunkCount(), shards); err != nil {
 					b.Fatal(err)
 				}
 			}

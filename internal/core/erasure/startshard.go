@@ -41,13 +41,13 @@ func (codec *Codec) FindStartShardHolder(id videoid.ID, source int) (fragment in
 
 // GetTrailerRange returns the location of the trailer in a fragment record that has one.
 func (codec *Codec) GetTrailerRange(id videoid.ID) (offset, length int64) {
-	return codec.GetFragmentBytes(id), 1 + int64(codec.getCellBytes(videoid.ChunkBytes))
+	return codec.GetFragmentBytes(id), 1 + int64(codec.getShardBytes(videoid.ChunkBytes))
 }
 
 // AppendTrailer returns a copy of a fragment's payload, followed by the trailer for startShard. It
 // returns payload itself unless the fragment has a start shard of that length.
 func (codec *Codec) AppendTrailer(id videoid.ID, fragment int, payload, startShard []byte) []byte {
-	if _, exists := codec.FindStartShard(id, fragment); !exists || len(startShard) != codec.getCellBytes(videoid.ChunkBytes) {
+	if _, exists := codec.FindStartShard(id, fragment); !exists || len(startShard) != codec.getShardBytes(videoid.ChunkBytes) {
 		return payload
 	}
 	return bytes.Join([][]byte{payload, startShard}, []byte{trailerVersion})
@@ -62,7 +62,7 @@ func ParseTrailer(trailer []byte) (startShard []byte, isValid bool) {
 func (stripe *Stripe) keepStartShards(shards [][]byte) {
 	for fragment, payload := range stripe.Fragments {
 		if source, exists := stripe.codec.FindStartShard(stripe.id, fragment); exists && payload != nil {
-			stripe.StartShards[fragment] = bytes.Clone(shards[source][:stripe.codec.getCellBytes(videoid.ChunkBytes)])
+			stripe.StartShards[fragment] = bytes.Clone(shards[source][:stripe.codec.getShardBytes(videoid.ChunkBytes)])
 		}
 	}
 }

@@ -18,7 +18,7 @@ func TestRegionDecodesFirstChunkWithoutAnyOneHolder(t *testing.T) {
 		for lostFragment := range codec.fragmentCount {
 			firstFragment := lostFragment / width * width
 			holders := slices.DeleteFunc(listIndexes(firstFragment, firstFragment+width), func(fragment int) bool { return fragment == lostFragment })
-			shards := selectCells(codec, stripe, id, 0, 1, holders)
+			shards := selectShards(codec, stripe, id, 0, 1, holders)
 			for _, fragment := range holders {
 				record := codec.AppendTrailer(id, fragment, stripe.Fragments[fragment], stripe.StartShards[fragment])
 				if source, exists := codec.FindStartShard(id, fragment); exists {

@@ -40,7 +40,7 @@ func TestWindowQueuesBurstAndShedsFlood(t *testing.T) {
 	})
 }
 
-func TestOneCongestedWaveDecreasesTheLimitOnce(t *testing.T) {
+func TestOneCongestedRoundTripDecreasesTheLimitOnce(t *testing.T) {
 	limit, now := byteLimit{bytes: initialLimitBytes}, time.Now()
 	for range 100 {
 		limit.addSample(Operation{SizeBytes: 8 << 10, TargetLatency: testTarget}, 10*testTarget, initialLimitBytes, now)

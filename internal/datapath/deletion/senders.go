@@ -55,7 +55,7 @@ func (feed *Feed) checkSenders(ctx context.Context, table *senderTable) {
 	table.addSenders(current)
 	table.checkedAt = time.Now()
 	var missing []durability.Holder
-	requests := peer.Address(slices.Collect(maps.Keys(table.pulledAt)), &wire.Empty{})
+	requests := peer.BuildRequests(slices.Collect(maps.Keys(table.pulledAt)), &wire.Empty{})
 	for reply := range peer.Broadcast(ctx, view, wire.PullDeletions, requests, peer.Options{Timeout: announceTimeout}) {
 		if reply.Err != nil || time.Duration(reply.Response.UptimeMillis)*time.Millisecond < time.Since(table.pulledAt[reply.Node]) {
 			missing = append(missing, durability.Holder{Region: view.Nodes[reply.Node].Region, Machine: view.Nodes[reply.Node].Machine})

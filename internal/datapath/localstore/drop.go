@@ -13,16 +13,17 @@ import (
 
 var errLeaseExpired = fmt.Errorf("the acknowledgements are older than leaseDuration=%v: %w", leaseDuration, wire.ErrLeaseExpired)
 
-// Release drops the replicas whose evidence, gathered under the map of epoch, proves a durable
-// stripe. Any failed check keeps the replica. wire.ErrMissing means that there was none to drop.
-func (local *Store) Release(lease uint64, evidence []wire.Evidence, epoch clustermap.Epoch) []error {
-	errs := make([]error, len(evidence))
-	entries := make([]blobstore.Entry, len(evidence))
-	for index, item := range evidence {
+// ReleaseReplicas drops each replica whose verified fragments satisfy the durability rule, if this node has
+// the commit marker, the group's slot list is unchanged since epoch, and lease has not expired. Any failed
+// check keeps the replica. wire.ErrMissing means that there was none to drop.
+func (local *Store) ReleaseReplicas(lease uint64, verified []wire.VerifiedFragments, epoch clustermap.Epoch) []error {
+	errs := make([]error, len(verified))
+	entries := make([]blobstore.Entry, len(verified))
+	for index, item := range verified {
 		entries[index], errs[index] = local.getReplicaEntry(item.ID)
 	}
 	ids, dropErr := local.dropRecords("release", func(view peer.View) (keys []blobstore.Key, err error) {
-		for index, item := range evidence {
+		for index, item := range verified {
 			if errs[index] = cmp.Or(errs[index], checkRelease(view, entries[index], item, epoch)); errs[index] == nil {
 				keys = append(keys, GetReplicaKey(item.ID))
 			}
@@ -43,8 +44,8 @@ func (local *Store) Release(lease uint64, evidence []wire.Evidence, epoch cluste
 	return errs
 }
 
-func checkRelease(view peer.View, entry blobstore.Entry, evidence wire.Evidence, epoch clustermap.Epoch) error {
-	group := evidence.ID.GetGroup()
+func checkRelease(view peer.View, entry blobstore.Entry, verified wire.VerifiedFragments, epoch clustermap.Epoch) error {
+	group := verified.ID.GetGroup()
 	switch {
 	case !entry.HasReplica:
 		return wire.ErrMissing
@@ -52,8 +53,8 @@ func checkRelease(view peer.View, entry blobstore.Entry, evidence wire.Evidence,
 		return wire.ErrNotCommitted
 	case !view.IsUnchangedSince(group, epoch):
 		return wire.ErrStale
-	case !view.IsStripeDurable(group, evidence.Slots&view.GetAllSlots()):
-		return fmt.Errorf("verifiedCount=%d: %w", evidence.Slots.Count(), wire.ErrStripeNotDurable)
+	case !view.IsStripeDurable(group, verified.Slots&view.GetAllSlots()):
+		return fmt.Errorf("verifiedCount=%d: %w", verified.Slots.Count(), wire.ErrStripeNotDurable)
 	}
 	return nil
 }

@@ -47,16 +47,16 @@ type GroupTable struct {
 	drops *dropFence
 	ready atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
 
-	mutex      sync.Mutex
-	stored     storedGroups
-	isRemoved  bool   // The node is no longer told of deletions, so no group is ready again.
-	generation uint64 // Counts resets, to reject conclusions drawn before one.
-	strayCount uint64 // Counts calls of markUnclean, to reject scans that started before one.
+	mutex        sync.Mutex
+	stored       storedGroups
+	isRemoved    bool   // The node is no longer told of deletions, so no group is ready again.
+	generation   uint64 // Counts resets, to reject conclusions drawn before one.
+	uncleanCount uint64 // Counts calls of markUnclean, to reject scans that started before one.
 }
 
-// Enroll records that store belongs to a node that has never held a record, so that a new cluster
+// MarkNew records that store belongs to a node that has never held a record, so that a new cluster
 // starts without waiting for all of its nodes. The SequenceTable of any peer can refute the claim.
-func Enroll(store blobstore.Store) error {
+func MarkNew(store blobstore.Store) error {
 	return saveGroups(store, storedGroups{Version: groupStateVersion, IsOriginal: true})
 }
 
@@ -124,7 +124,8 @@ func (table *GroupTable) FollowMap(view peer.View) {
 		if view.Groups[group].Slots[slot].Previous == clustermap.NoNode {
 			state.MoveVersion = 0
 		} else if version := view.Groups[group].Version; version != state.MoveVersion {
-			// In maps that this node never saw, the slot may have moved away and taken tombstones there.
+			// Under a map that this node never installed, another node may have held the slot and acknowledged tombstones
+			// for it.
 			state.IsSynced, state.MoveVersion = false, version
 			delete(ready, group)
 		}
@@ -181,7 +182,7 @@ func (table *GroupTable) reset() error {
 func (table *GroupTable) markUnclean(group uint32) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.strayCount++
+	table.uncleanCount++
 	if state := table.stored.Slots[group]; state.IsClean {
 		slots := maps.Clone(table.stored.Slots)
 		state.IsClean = false
@@ -208,15 +209,15 @@ type Observation struct {
 	table        *GroupTable
 	view         peer.View
 	generation   uint64
-	strayCount   uint64
+	uncleanCount uint64
 	fencedGroups []uint32
 }
 
-// Observe starts an Observation under view.
-func (table *GroupTable) Observe(view peer.View) Observation {
+// StartObservation starts an Observation under view.
+func (table *GroupTable) StartObservation(view peer.View) Observation {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	return Observation{table: table, view: view, generation: table.generation, strayCount: table.strayCount, fencedGroups: table.drops.listGroups(view)}
+	return Observation{table: table, view: view, generation: table.generation, uncleanCount: table.uncleanCount, fencedGroups: table.drops.listGroups(view)}
 }
 
 // MarkReady records that this node has pulled the groups' tombstones from a quorum of candidates.
@@ -227,7 +228,7 @@ func (observation Observation) MarkReady(groups []uint32) {
 // MarkClean records that this node has no record left from other slots of the groups.
 func (observation Observation) MarkClean(groups []uint32) {
 	observation.updateGroups(groups, false, func(state *SlotState) {
-		state.IsClean = state.IsClean || observation.strayCount == observation.table.strayCount
+		state.IsClean = state.IsClean || observation.uncleanCount == observation.table.uncleanCount
 	})
 }
 

@@ -19,15 +19,15 @@ const (
 	maxListedRecords = 100_000
 )
 
-// Summarize describes this node's inventories of a group, without I/O.
-func (local *Store) Summarize(group uint32, now time.Time) wire.Summary {
+// SummarizeGroup describes this node's inventories of a group, without I/O.
+func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 	summary := wire.Summary{
 		// A reset clears IsSynced before it raises DiskSequence, so they are read in the other order.
-		DiskSequence: local.Sequences.GetOwn(),
-		IsSynced:     local.Groups.IsSynced(group),
-		Tombstones:   local.GetDigest(group, blobstore.KindTombstone),
-		Marks:        local.GetDigest(group, blobstore.KindMark),
-		Fragments:    local.GetDigest(group, blobstore.KindFragment),
+		DiskSequence:  local.Sequences.GetOwn(),
+		IsSynced:      local.Groups.IsSynced(group),
+		Tombstones:    local.GetDigest(group, blobstore.KindTombstone),
+		CommitMarkers: local.GetDigest(group, blobstore.KindCommitMarker),
+		Fragments:     local.GetDigest(group, blobstore.KindFragment),
 	}
 	local.VisitReplicas(group, func(replica Replica) {
 		if replica.IsCommitted {
@@ -68,8 +68,8 @@ func (local *Store) DigestBuckets(group uint32, inventory wire.Inventory) []wire
 			digests[id.GetBucket()].Sum += id.GetHash()
 		})
 		return digests
-	case wire.InventoryMarks:
-		kind = blobstore.KindMark
+	case wire.InventoryCommitMarkers:
+		kind = blobstore.KindCommitMarker
 	case wire.InventoryFragments:
 		kind = blobstore.KindFragment
 	case wire.InventoryTombstones:
@@ -93,7 +93,7 @@ func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
 	switch inventory {
 	case wire.InventoryTombstones:
 		return entry.IsDeleted
-	case wire.InventoryMarks:
+	case wire.InventoryCommitMarkers:
 		return entry.IsCommitted
 	case wire.InventoryFragments:
 		return entry.Fragments != 0
@@ -106,7 +106,7 @@ func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, reque
 	summaries := make([]wire.Summary, len(request.Groups))
 	for index, group := range request.Groups {
 		isFenced := local.checkDropFence(group) != nil
-		summaries[index] = local.Summarize(group, time.UnixMilli(request.UnixMillis))
+		summaries[index] = local.SummarizeGroup(group, time.UnixMilli(request.UnixMillis))
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{Summaries: summaries}, nil

@@ -7,8 +7,8 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/clock"
 )
 
-// leaseDuration bounds the age of the evidence for a release or a handoff, on the dropping node's own
-// clock. A node that was paused or suspended for longer deletes nothing.
+// leaseDuration bounds the age of the verifications and acknowledgements that justify a release or a handoff,
+// on the dropping node's own clock. A node that was paused or suspended for longer deletes nothing.
 const leaseDuration = 10 * time.Second
 
 // leaseTable holds the issue times of unexpired leases.
@@ -24,7 +24,8 @@ func newLeaseTable(leaseClock clock.Clock) *leaseTable {
 	return &leaseTable{clock: leaseClock, lastLease: uint64(time.Now().UnixNano()), issuedAt: map[uint64]clock.Instant{}}
 }
 
-// IssueLease returns a lease for one Release or DropHandedOff, whose evidence must be gathered afterwards.
+// IssueLease returns a lease for one ReleaseReplicas or DropHandedOff. The verifications or acknowledgements
+// that justify the drop must be requested after this call.
 func (local *Store) IssueLease() uint64 {
 	table := local.leases
 	table.mutex.Lock()

@@ -43,7 +43,7 @@ func (local *Store) GetServingEntry(id videoid.ID) (blobstore.Entry, error) {
 }
 
 // ReadReplica returns verified chunks from this node's replica. Without one, it returns
-// wire.ErrCommitted if the node has the committed mark, and otherwise wire.ErrMissing.
+// wire.ErrCommitted if the node has the commit marker, and otherwise wire.ErrMissing.
 func (local *Store) ReadReplica(chunkRange wire.ChunkRange) (Span, error) {
 	entry, err := local.GetServingEntry(chunkRange.ID)
 	if err != nil {
@@ -95,8 +95,8 @@ func (local *Store) VerifyReplica(id videoid.ID) error {
 	return nil
 }
 
-// ReadCells returns the part of one of this node's fragments that encodes chunkRange.
-func (local *Store) ReadCells(chunkRange wire.ChunkRange, fragment int) ([]byte, error) {
+// ReadShards returns the part of one of this node's fragments that encodes chunkRange.
+func (local *Store) ReadShards(chunkRange wire.ChunkRange, fragment int) ([]byte, error) {
 	if !local.Groups.IsReady(chunkRange.ID.GetGroup()) {
 		return nil, wire.ErrNotReady
 	}
@@ -107,15 +107,15 @@ func (local *Store) readFragmentRecord(chunkRange wire.ChunkRange, fragment int)
 	if err := chunkRange.Validate(); err != nil {
 		return nil, err
 	}
-	if holder, exists := local.findStartShardHolder(wire.CellRange{Range: chunkRange, Fragment: fragment}); exists {
+	if holder, exists := local.findStartShardHolder(wire.ShardRange{Range: chunkRange, Fragment: fragment}); exists {
 		return local.ReadStartShard(chunkRange.ID, holder)
 	}
 	offset, length := int64(0), int64(chunkRange.ID.GetManifestBytes())
 	if chunkRange.Count > 0 {
-		offset, length = local.Codec.GetCellRange(chunkRange.ID, chunkRange.First, chunkRange.Count)
+		offset, length = local.Codec.GetShardRange(chunkRange.ID, chunkRange.First, chunkRange.Count)
 	}
-	cells, err := local.Blobs.Read(GetFragmentKey(chunkRange.ID, fragment), uint32(local.Codec.GetProfile()), offset, length)
-	return cells, translateError(err)
+	shards, err := local.Blobs.Read(GetFragmentKey(chunkRange.ID, fragment), uint32(local.Codec.GetProfile()), offset, length)
+	return shards, translateError(err)
 }
 
 // ReadFragment returns the whole payload of one of this node's fragments, without its start shard.
@@ -124,24 +124,24 @@ func (local *Store) ReadFragment(id videoid.ID, fragment int) ([]byte, error) {
 	return payload, translateError(err)
 }
 
-func (local *Store) handleReadCells(_ context.Context, _ peer.Origin, request *wire.ReadCellsRequest) (*wire.ReadCellsResponse, error) {
-	results := make([]wire.CellResult, len(request.Ranges))
+func (local *Store) handleReadShards(_ context.Context, _ peer.Origin, request *wire.ReadShardsRequest) (*wire.ReadShardsResponse, error) {
+	results := make([]wire.ShardResult, len(request.Ranges))
 	for index, part := range request.Ranges {
-		cells, err := local.ReadCells(part.Range, part.Fragment)
-		if err == nil && part.Range.Count == 0 && part.Range.ID.VerifyManifest(cells) != nil {
+		shards, err := local.ReadShards(part.Range, part.Fragment)
+		if err == nil && part.Range.Count == 0 && part.Range.ID.VerifyManifest(shards) != nil {
 			local.discardRecord(GetFragmentKey(part.Range.ID, part.Fragment))
-			cells, err = nil, wire.ErrMissing
+			shards, err = nil, wire.ErrMissing
 		}
-		results[index] = wire.CellResult{Status: wire.GetStatus(err), Cells: cells}
+		results[index] = wire.ShardResult{Status: wire.GetStatus(err), Shards: shards}
 	}
-	return &wire.ReadCellsResponse{Results: results}, nil
+	return &wire.ReadShardsResponse{Results: results}, nil
 }
 
-// handleBadCellReport discards a fragment or a start shard only if its own read confirms the report, because the
-// cell may have been damaged on its way to the reporter.
-func (local *Store) handleBadCellReport(_ context.Context, _ peer.Origin, report *wire.BadCellReport) (*wire.Empty, error) {
-	part := wire.CellRange{Range: wire.ChunkRange{ID: report.ID, First: report.Chunk, Count: 1}, Fragment: report.Fragment}
-	if cell, err := local.readFragmentRecord(part.Range, part.Fragment); err != nil || videoid.ComputeDigest(cell) == report.ExpectedDigest {
+// handleBadShardReport discards a fragment or a start shard only if its own read confirms the report, because the
+// shard may have been damaged on its way to the reporter.
+func (local *Store) handleBadShardReport(_ context.Context, _ peer.Origin, report *wire.BadShardReport) (*wire.Empty, error) {
+	part := wire.ShardRange{Range: wire.ChunkRange{ID: report.ID, First: report.Chunk, Count: 1}, Fragment: report.Fragment}
+	if shard, err := local.readFragmentRecord(part.Range, part.Fragment); err != nil || videoid.ComputeDigest(shard) == report.ExpectedDigest {
 		return &wire.Empty{}, nil
 	}
 	if holder, exists := local.findStartShardHolder(part); exists {

@@ -27,9 +27,9 @@ type storedSequences struct {
 	Highest map[clustermap.NodeIndex]uint64 `json:"highest"`
 }
 
-// SequenceTable detects disks that were restored from an old copy, or wiped and initialized again.
-// Their content is consistent, so the evidence must come from other nodes: each node keeps raising a
-// sequence number on its disks, and its peers persist the highest value that they have seen.
+// SequenceTable detects disks that were restored from an old copy, or wiped and initialized again. Their
+// content is consistent, so only other nodes can detect them: each node keeps raising a sequence number on its
+// disks, and its peers persist the highest value that they have seen.
 //
 // Invariants:
 //   - own is fsynced before a peer sees it, so a node whose own is below any peer's value has lost writes.
@@ -65,9 +65,9 @@ func openSequenceTable(store blobstore.Store) (*SequenceTable, error) {
 // GetOwn returns the sequence number of this node's disks.
 func (table *SequenceTable) GetOwn() uint64 { return table.own.Load() }
 
-// Observe records that the disks of node have reached sequence, and reports whether that is below
+// ObserveSequence records that the disks of node have reached sequence, and reports whether that is below
 // an earlier observation.
-func (table *SequenceTable) Observe(node clustermap.NodeIndex, sequence uint64) (isOutdated bool) {
+func (table *SequenceTable) ObserveSequence(node clustermap.NodeIndex, sequence uint64) (isOutdated bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if sequence > table.highest[node] {
@@ -119,7 +119,7 @@ func (local *Store) AdvanceSequence() {
 func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 	table, self := local.Sequences, local.Network.GetView().Self
 	for _, observed := range sequences {
-		table.Observe(observed.Node, observed.Sequence)
+		table.ObserveSequence(observed.Node, observed.Sequence)
 		if own := table.GetOwn(); observed.Node == self && observed.Sequence > own {
 			local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
 			if local.Groups.reset() == nil {
@@ -132,7 +132,7 @@ func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 func (local *Store) handleCrossCheck(_ context.Context, origin peer.Origin, request *wire.CrossCheckRequest) (*wire.CrossCheckResponse, error) {
 	view, table, response := local.Network.GetView(), local.Sequences, &wire.CrossCheckResponse{}
 	if caller, isNode := view.FindNode(origin.Name); isNode {
-		table.Observe(caller, request.DiskSequence)
+		table.ObserveSequence(caller, request.DiskSequence)
 		// The caller needs the answer, not the save, which AdvanceSequence repeats.
 		go func() { _ = table.save(0) }()
 	}

@@ -79,7 +79,7 @@ func (local *Store) ReplaceStartShards(ids []videoid.ID, fragment int, startShar
 }
 
 // findStartShardHolder returns the fragment of this node's region whose start shard answers a read of part.
-func (local *Store) findStartShardHolder(part wire.CellRange) (fragment int, exists bool) {
+func (local *Store) findStartShardHolder(part wire.ShardRange) (fragment int, exists bool) {
 	if part.Range.First != 0 || part.Range.Count != 1 {
 		return 0, false
 	}

@@ -4,7 +4,7 @@
 //   - A write is acknowledged only once it is fsynced, and only if the group's slot list is the one
 //     that the caller planned with, so that the caller's durability count has one version.
 //   - No video bytes are served for a group until its tombstones are synchronized.
-//   - A record is deleted for four reasons only: a release (Release), a tombstone or an aborted
+//   - A record is deleted for four reasons only: a release (ReleaseReplicas), a tombstone or an aborted
 //     upload (PutTombstones), and a handoff (DropHandedOff). A record proved corrupt counts as missing.
 package localstore
 
@@ -66,10 +66,10 @@ func Open(options Options) (*Store, error) {
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
 	}
-	peer.Handle(options.Network, wire.ReadCells, local.handleReadCells)
-	peer.Handle(options.Network, wire.ReportBadCell, local.handleBadCellReport)
+	peer.Handle(options.Network, wire.ReadShards, local.handleReadShards)
+	peer.Handle(options.Network, wire.ReportBadShard, local.handleBadShardReport)
 	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)
-	peer.Handle(options.Network, wire.PutMarks, local.handlePutMarks)
+	peer.Handle(options.Network, wire.PutCommitMarkers, local.handlePutCommitMarkers)
 	peer.Handle(options.Network, wire.PutTombstones, local.handlePutTombstones)
 	peer.Handle(options.Network, wire.FindBytes, local.handleFindBytes)
 	peer.Handle(options.Network, wire.Inspect, local.handleInspect)
@@ -118,7 +118,8 @@ func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
 	return translateEntry(local.Blobs.GetEntry(id))
 }
 
-// getReplicaEntry is GetEntry without Entry.Fragments, and without I/O. Its result is no evidence for another node's drop.
+// getReplicaEntry is GetEntry without Entry.Fragments, and without I/O. Its result must not justify another
+// node's drop.
 func (local *Store) getReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	return translateEntry(local.Blobs.GetReplicaEntry(id))
 }

@@ -28,18 +28,18 @@ func (local *Store) PutReplica(id videoid.ID, video []byte) error {
 	return translateError(local.Blobs.Put([]blobstore.Record{{Key: GetReplicaKey(id), Payload: video}})[0])
 }
 
-// PutMarks stores committed marks. Only a stripe that has satisfied the durability rule gets one.
-func (local *Store) PutMarks(ids []videoid.ID) []error {
-	errs := local.putFlags(ids, blobstore.KindMark)
+// PutCommitMarkers stores commit markers. Only a stripe that has satisfied the durability rule gets one.
+func (local *Store) PutCommitMarkers(ids []videoid.ID) []error {
+	errs := local.putFlags(ids, blobstore.KindCommitMarker)
 	for _, id := range ids {
-		local.DetectStrayRecords(blobstore.Entry{ID: id, IsCommitted: true})
+		local.DetectMisplacedRecords(blobstore.Entry{ID: id, IsCommitted: true})
 	}
 	return errs
 }
 
-// DetectStrayRecords has the handoff scan the group if entry has a mark or a fragment that does not
+// DetectMisplacedRecords has the handoff scan the group if entry has a commit marker or a fragment that does not
 // belong in this node's slot. A delayed write can leave one after the scan that followed a move.
-func (local *Store) DetectStrayRecords(entry blobstore.Entry) {
+func (local *Store) DetectMisplacedRecords(entry blobstore.Entry) {
 	view, group := local.Network.GetView(), entry.ID.GetGroup()
 	slot, isHolder := view.FindSlot(group, view.Self)
 	if isHolder && (clustermap.SlotSet(entry.Fragments).Without(slot) != 0 || entry.IsCommitted && !view.GetCandidateSlots().Has(slot)) {
@@ -55,7 +55,8 @@ func (local *Store) PutTombstones(ids []videoid.ID) []error {
 		wasLive[index] = err != nil || HasLiveRecord(entry)
 	}
 	errs := local.putFlags(ids, blobstore.KindTombstone)
-	// Announcing a tombstone that no disk has would hide the video only until the next restarts.
+	// affectedIDs omits the tombstones whose write failed. Announcing one would make other nodes answer 410 from
+	// memory, and serve the video again after they restart.
 	var affectedIDs []videoid.ID
 	for index, id := range ids {
 		if wasLive[index] && errs[index] == nil {
@@ -113,8 +114,8 @@ func (local *Store) writeMarkers(ids []videoid.ID, kind blobstore.Kind) []error 
 	return errs
 }
 
-// Acknowledge turns the outcomes of writes into statuses for a caller whose map had epoch.
-func (local *Store) Acknowledge(ids []videoid.ID, errs []error, epoch clustermap.Epoch) *wire.StatusList {
+// AcknowledgeWrites turns the outcomes of writes into statuses for a caller whose map had epoch.
+func (local *Store) AcknowledgeWrites(ids []videoid.ID, errs []error, epoch clustermap.Epoch) *wire.StatusList {
 	statuses := make([]wire.Status, len(ids))
 	for index, err := range errs {
 		if err == nil {
@@ -125,13 +126,13 @@ func (local *Store) Acknowledge(ids []videoid.ID, errs []error, epoch clustermap
 	return &wire.StatusList{Statuses: statuses}
 }
 
-func (local *Store) handlePutMarks(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
-	return local.Acknowledge(request.IDs, local.PutMarks(request.IDs), origin.Epoch), nil
+func (local *Store) handlePutCommitMarkers(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
+	return local.AcknowledgeWrites(request.IDs, local.PutCommitMarkers(request.IDs), origin.Epoch), nil
 }
 
 func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
 	errs := local.PutTombstones(request.IDs)
-	return local.Acknowledge(request.IDs, errs, origin.Epoch), nil
+	return local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }
 
 func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, request *wire.PutFragmentsRequest) (*wire.StatusList, error) {
@@ -143,7 +144,7 @@ func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, re
 		ids[index], errs[index] = fragment.ID, local.checkFragment(fragment, origin.Epoch)
 	}
 	local.putFragments(request.Fragments, errs)
-	return local.Acknowledge(ids, errs, origin.Epoch), nil
+	return local.AcknowledgeWrites(ids, errs, origin.Epoch), nil
 }
 
 // putFragments stores each of fragments whose element of errs is nil, and sets that element to the outcome.
@@ -159,7 +160,7 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 	for position, err := range local.Blobs.Put(records) {
 		record := &records[position]
 		errs[recordIndexes[position]] = translateError(err)
-		local.DetectStrayRecords(blobstore.Entry{ID: record.ID, Fragments: 1 << record.Fragment})
+		local.DetectMisplacedRecords(blobstore.Entry{ID: record.ID, Fragments: 1 << record.Fragment})
 		local.DetectMissingStartShard(record.ID, int(record.Fragment))
 	}
 }

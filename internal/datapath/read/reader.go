@@ -119,8 +119,8 @@ func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.M
 	return span.Manifest, err
 }
 
-// Fetch reads a range as a stream in progress does, so that a promotion shares its readers' rebuild.
-func (reader *Reader) Fetch(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
+// FetchSharedRange reads a range as a stream in progress does, so that a promotion shares its readers' rebuild.
+func (reader *Reader) FetchSharedRange(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
 	return reader.fetchRange(ctx, chunkRange, wire.PriorityStarted)
 }
 

@@ -90,7 +90,7 @@ func (search *search) fetchAndDecode(ctx context.Context) (localstore.Span, erro
 			chunks, _, err = search.Codec.Decode(id, manifest, chunkRange.First, chunkRange.Count, refetched.shards)
 		}
 		if err == nil { // The second decode may have avoided the wrong shard, and has no start shards.
-			badShards = search.Codec.FindBadCells(id, chunkRange.First, chunks, fetched.shards)
+			badShards = search.Codec.FindBadShards(id, chunkRange.First, chunks, fetched.shards)
 		}
 	}
 	if err != nil {
@@ -100,17 +100,17 @@ func (search *search) fetchAndDecode(ctx context.Context) (localstore.Span, erro
 	return localstore.Span{Manifest: manifest, Chunks: chunks}, nil
 }
 
-func (search *search) reportBadShards(badShards []erasure.BadCell) {
+func (search *search) reportBadShards(badShards []erasure.BadShard) {
 	id := search.chunkRange.ID
 	for _, bad := range badShards {
 		search.Logger.Warn("fragment differs from its stripe", "video", id.GetLabel(), "fragment", bad.Fragment)
-		report := &wire.BadCellReport{ID: id, Fragment: bad.Fragment, Chunk: bad.Chunk, ExpectedDigest: bad.ExpectedDigest}
+		report := &wire.BadShardReport{ID: id, Fragment: bad.Fragment, Chunk: bad.Chunk, ExpectedDigest: bad.ExpectedDigest}
 		slots := clustermap.SlotSet(0).With(bad.Fragment)
 		if holder, exists := search.Codec.FindStartShardHolder(id, bad.Fragment); exists && bad.Chunk == 0 {
 			slots = slots.With(holder)
 		}
 		for _, node := range search.view.GetHolders(id.GetGroup(), slots) {
-			peer.Notify(search.view, node, wire.ReportBadCell, report, peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout})
+			peer.Notify(search.view, node, wire.ReportBadShard, report, peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout})
 		}
 	}
 }

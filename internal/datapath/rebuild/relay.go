@@ -11,7 +11,7 @@ import (
 
 // handleRelayRequest returns the shards of up to request.Count slots of this region. Nodes of release 0.1.0
 // get the remote shards of small ranges only in this way, so a rolling upgrade needs it.
-func (resolver *Resolver) handleRelayRequest(ctx context.Context, _ peer.Origin, request *wire.GatherCellsRequest) (*wire.GatherResponse, error) {
+func (resolver *Resolver) handleRelayRequest(ctx context.Context, _ peer.Origin, request *wire.RelayShardsRequest) (*wire.RelayShardsResponse, error) {
 	view := resolver.Network.GetView()
 	if err := request.Range.Validate(); err != nil {
 		return nil, err
@@ -24,9 +24,9 @@ func (resolver *Resolver) handleRelayRequest(ctx context.Context, _ peer.Origin,
 	if errors.Is(err, erasure.ErrTooFewFragments) {
 		err = nil // The caller has other sources for the rest.
 	}
-	response := &wire.GatherResponse{Status: wire.GetStatus(err), Found: fetched.slots}
+	response := &wire.RelayShardsResponse{Status: wire.GetStatus(err), Found: fetched.slots}
 	for slot := range fetched.slots.All() {
-		response.Cells = append(response.Cells, fetched.shards[slot])
+		response.Shards = append(response.Shards, fetched.shards[slot])
 	}
 	return response, nil
 }

@@ -51,12 +51,12 @@ type Batcher interface {
 	SelectResolver(view peer.View, id videoid.ID) clustermap.NodeIndex
 	// AddRead adds a read to the next message to node, and returns when that message leaves. It does not
 	// call receiver before it returns.
-	AddRead(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver ShardReceiver) (sendAt time.Time)
+	AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver ShardReceiver) (sendAt time.Time)
 }
 
 // ShardReceiver takes the outcome of one read of shards. It must not block.
 type ShardReceiver interface {
-	ReceiveShards(results []wire.CellResult)
+	ReceiveShards(results []wire.ShardResult)
 }
 
 // Options are the dependencies of a Resolver.
@@ -98,7 +98,7 @@ func NewResolver(options Options) *Resolver {
 		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
 	}
 	peer.Handle(options.Network, wire.ReadChunks, resolver.handleReadChunks)
-	peer.Handle(options.Network, wire.GatherCells, resolver.handleRelayRequest)
+	peer.Handle(options.Network, wire.RelayShards, resolver.handleRelayRequest)
 	return resolver
 }
 

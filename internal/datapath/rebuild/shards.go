@@ -25,9 +25,9 @@ type fetchedShards struct {
 	manifest videoid.Manifest
 }
 
-func (fetched *fetchedShards) addShard(slot int, result wire.CellResult) {
+func (fetched *fetchedShards) addShard(slot int, result wire.ShardResult) {
 	if result.Status == wire.StatusOK {
-		fetched.slots, fetched.shards[slot] = fetched.slots.With(slot), result.Cells
+		fetched.slots, fetched.shards[slot] = fetched.slots.With(slot), result.Shards
 	}
 }
 
@@ -133,7 +133,7 @@ func (fetch *shardFetch) planReads(spareCount int) (reads []shardRead, checkDela
 	plan := shardPlan{requiredCount: fetch.requiredCount + spareCount, reliable: fetch.fetched.slots}
 	regions := fetch.regions
 	for _, read := range fetch.pending {
-		outlook := read.judge(now)
+		outlook := read.classifyOutlook(now)
 		plan.addRead(read.slot, read.shards, outlook)
 		if outlook != outlookOnTime && read.slot/fetch.view.Width == fetch.regions[1] {
 			regions[1], regions[2] = fetch.regions[2], fetch.regions[1] // The cause may be that region's link.
@@ -185,7 +185,7 @@ func (fetch *shardFetch) appendReadsLocked(reads []shardRead, plan *shardPlan, s
 		} else {
 			read.includesManifest = id.GetManifestBytes() > 0
 		}
-		plan.addRead(slot, read.shards, read.judge(now))
+		plan.addRead(slot, read.shards, read.classifyOutlook(now))
 		reads = append(reads, read)
 	}
 	return reads
@@ -193,22 +193,22 @@ func (fetch *shardFetch) appendReadsLocked(reads []shardRead, plan *shardPlan, s
 
 // addToBatchLocked does not count the wait for the batch as the holder's latency.
 func (fetch *shardFetch) addToBatchLocked(read *shardRead) {
-	sendAt := fetch.Batcher.AddRead(fetch.view, read.node, wire.CellRange{Range: fetch.chunkRange, Fragment: read.slot}, read)
+	sendAt := fetch.Batcher.AddRead(fetch.view, read.node, wire.ShardRange{Range: fetch.chunkRange, Fragment: read.slot}, read)
 	read.sentAt, read.lateAt = sendAt, sendAt.Add(read.lateAt.Sub(read.sentAt))
 }
 
 func (fetch *shardFetch) sendRead(read *shardRead) {
-	part := wire.CellRange{Range: fetch.chunkRange, Fragment: read.slot}
-	request := &wire.ReadCellsRequest{Ranges: []wire.CellRange{part}}
+	part := wire.ShardRange{Range: fetch.chunkRange, Fragment: read.slot}
+	request := &wire.ReadShardsRequest{Ranges: []wire.ShardRange{part}}
 	if read.includesManifest && fetch.chunkRange.Count > 0 {
-		request.Ranges = append(request.Ranges, wire.CellRange{Range: wire.ChunkRange{ID: part.Range.ID}, Fragment: read.slot})
+		request.Ranges = append(request.Ranges, wire.ShardRange{Range: wire.ChunkRange{ID: part.Range.ID}, Fragment: read.slot})
 	}
 	for source := range read.shards.Without(read.slot).All() {
-		request.Ranges = append(request.Ranges, wire.CellRange{Range: part.Range, Fragment: source})
+		request.Ranges = append(request.Ranges, wire.ShardRange{Range: part.Range, Fragment: source})
 	}
-	read.cancel = peer.Start(fetch.view, read.node, wire.ReadCells, request, fetch.getCallOptions(read.isRemote()), func(response *wire.ReadCellsResponse, err error) {
+	read.cancel = peer.Start(fetch.view, read.node, wire.ReadShards, request, fetch.getCallOptions(read.isRemote()), func(response *wire.ReadShardsResponse, err error) {
 		if err != nil || len(response.Results) != len(request.Ranges) {
-			response = &wire.ReadCellsResponse{}
+			response = &wire.ReadShardsResponse{}
 		}
 		read.ReceiveShards(response.Results)
 	})
@@ -237,7 +237,7 @@ func (read *shardRead) isRemote() bool {
 
 func (read *shardRead) getLink() peer.Link { return read.fetch.links[read.slot/read.fetch.view.Width] }
 
-func (read *shardRead) judge(now time.Time) outlook {
+func (read *shardRead) classifyOutlook(now time.Time) outlook {
 	view := read.fetch.view
 	switch {
 	case view.GetHealth(read.node) != health.Responsive:
@@ -250,13 +250,13 @@ func (read *shardRead) judge(now time.Time) outlook {
 
 // ReceiveShards takes the shards and then, as far as the read includes them, the manifest and the start
 // shard. A failed call has no results.
-func (read *shardRead) ReceiveShards(results []wire.CellResult) {
+func (read *shardRead) ReceiveShards(results []wire.ShardResult) {
 	fetch := read.fetch
-	var startShard wire.CellResult
+	var startShard wire.ShardResult
 	if last := len(results) - 1; read.shards.Count() > 1 && last > 0 {
 		results, startShard = results[:last], results[last]
 	}
-	isValid := len(results) > 0 && !slices.ContainsFunc(results, func(result wire.CellResult) bool { return result.Status != wire.StatusOK })
+	isValid := len(results) > 0 && !slices.ContainsFunc(results, func(result wire.ShardResult) bool { return result.Status != wire.StatusOK })
 	fetch.mutex.Lock()
 	defer fetch.mutex.Unlock()
 	if isValid {
@@ -269,7 +269,7 @@ func (read *shardRead) ReceiveShards(results []wire.CellResult) {
 	fetch.pending = slices.Delete(fetch.pending, index, index+1)
 	fetch.isDeleted = fetch.isDeleted || len(results) > 0 && results[0].Status == wire.StatusDeleted
 	if isValid && read.includesManifest && fetch.fetched.manifest == nil {
-		manifest := results[len(results)-1].Cells
+		manifest := results[len(results)-1].Shards
 		if isValid = fetch.chunkRange.ID.VerifyManifest(manifest) == nil; isValid {
 			fetch.fetched.manifest = manifest
 		}

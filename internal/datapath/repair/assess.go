@@ -25,7 +25,7 @@ type redundancy struct {
 func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot int, summaries map[int]wire.Summary) (result redundancy) {
 	recordCounts := map[int]int{}
 	for slot, summary := range summaries {
-		recordCount, videoCount := summary.Fragments.Count, summary.Marks.Count
+		recordCount, videoCount := summary.Fragments.Count, summary.CommitMarkers.Count
 		if kind == blobstore.KindReplica {
 			recordCount, videoCount = summary.Hot.Count, summary.Hot.Count
 		}
@@ -90,17 +90,17 @@ const (
 
 // assessTask completes a task of the holder of ownSlot from an inspection of the video's holders.
 // responsive are the slots whose holders could serve a rebuild, whether or not they were inspected.
-func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsive clustermap.SlotSet, census peer.Census) task {
+func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsive clustermap.SlotSet, locations peer.RecordLocations) task {
 	assessed.slots = clustermap.SlotSet(0).With(ownSlot)
-	if census.IsDeleted || assessed.kind == blobstore.KindReplica && census.Marks != 0 {
+	if locations.IsDeleted || assessed.kind == blobstore.KindReplica && locations.CommitMarkers != 0 {
 		assessed.state = taskSuperseded
 		return assessed
 	}
 	if assessed.kind == blobstore.KindReplica {
-		assessed.margin = census.Replicas.Count() - 1
+		assessed.margin = locations.Replicas.Count() - 1
 		return assessed
 	}
-	assessed.margin = census.Fragments.Count() - clusterMap.GetDataFragmentCount()
+	assessed.margin = locations.Fragments.Count() - clusterMap.GetDataFragmentCount()
 	// An inspection leaves out the previous holders of moving slots, which may have records too.
 	var moving clustermap.SlotSet
 	for slot, holders := range clusterMap.Groups[assessed.id.GetGroup()].Slots {
@@ -108,12 +108,12 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 			moving = moving.With(slot)
 		}
 	}
-	if uninspected := responsive &^ census.Answered; census.Replicas == 0 && moving == 0 && assessed.margin+uninspected.Count() < 0 {
+	if uninspected := responsive &^ locations.Answered; locations.Replicas == 0 && moving == 0 && assessed.margin+uninspected.Count() < 0 {
 		assessed.state = taskFailed
 		return assessed
 	}
 	// The holder of a moving slot decides for itself between the handoff and a rebuild.
-	assessed.slots |= census.Answered & clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) &^ census.Fragments &^ moving
+	assessed.slots |= locations.Answered & clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) &^ locations.Fragments &^ moving
 	lacking := slices.Collect(assessed.slots.All())
 	assessed.rank = (slices.Index(lacking, ownSlot) + int(assessed.id.GetHash()%uint64(len(lacking)))) % len(lacking)
 	return assessed

@@ -44,31 +44,31 @@ func TestAssessTask(t *testing.T) {
 	fourFragments := newSlotSet(4, 5, 6, 7)
 	testCases := map[string]struct {
 		kind           blobstore.Kind
-		census         peer.Census
+		locations      peer.RecordLocations
 		silent, moving clustermap.SlotSet
 		expectedState  taskState
 		expectedMargin int
 		expectedSlots  clustermap.SlotSet
 	}{
-		"replica":              {kind: replicaKind, census: peer.Census{Replicas: newSlotSet(1, 4, 5, 8, 9)}, expectedMargin: 4, expectedSlots: 1},
-		"replica, committed":   {kind: replicaKind, census: peer.Census{Replicas: newSlotSet(1), Marks: newSlotSet(4)}, expectedState: taskSuperseded, expectedSlots: 1},
-		"deleted":              {kind: fragmentKind, census: peer.Census{IsDeleted: true}, expectedState: taskSuperseded, expectedSlots: 1},
-		"own fragment":         {kind: fragmentKind, census: peer.Census{Answered: allSlots, Fragments: allSlots &^ 1}, expectedMargin: 6, expectedSlots: 1},
-		"region's slots only":  {kind: fragmentKind, census: peer.Census{Answered: allSlots, Fragments: allSlots &^ newSlotSet(0, 2, 5)}, expectedMargin: 4, expectedSlots: newSlotSet(0, 2)},
-		"no uninspected slot":  {kind: fragmentKind, census: peer.Census{Answered: allSlots &^ 2, Fragments: allSlots &^ 3}, expectedMargin: 5, expectedSlots: 1},
-		"no moving slot":       {kind: fragmentKind, census: peer.Census{Answered: allSlots, Fragments: allSlots &^ 3}, moving: 3, expectedMargin: 5, expectedSlots: 1},
-		"too few fragments":    {kind: fragmentKind, census: peer.Census{Answered: allSlots, Fragments: fourFragments}, expectedState: taskFailed, expectedMargin: -1, expectedSlots: 1},
-		"too few, one silent":  {kind: fragmentKind, census: peer.Census{Answered: allSlots &^ 2, Fragments: fourFragments}, silent: 2, expectedState: taskFailed, expectedMargin: -1, expectedSlots: 1},
-		"too few, uninspected": {kind: fragmentKind, census: peer.Census{Answered: allSlots &^ 2, Fragments: fourFragments}, expectedMargin: -1, expectedSlots: newSlotSet(0, 2, 3)},
-		"too few, replica":     {kind: fragmentKind, census: peer.Census{Answered: allSlots, Fragments: fourFragments, Replicas: newSlotSet(4)}, expectedMargin: -1, expectedSlots: 15},
-		"too few, moving":      {kind: fragmentKind, census: peer.Census{Answered: allSlots, Fragments: fourFragments}, moving: newSlotSet(9), expectedMargin: -1, expectedSlots: 15},
+		"replica":              {kind: replicaKind, locations: peer.RecordLocations{Replicas: newSlotSet(1, 4, 5, 8, 9)}, expectedMargin: 4, expectedSlots: 1},
+		"replica, committed":   {kind: replicaKind, locations: peer.RecordLocations{Replicas: newSlotSet(1), CommitMarkers: newSlotSet(4)}, expectedState: taskSuperseded, expectedSlots: 1},
+		"deleted":              {kind: fragmentKind, locations: peer.RecordLocations{IsDeleted: true}, expectedState: taskSuperseded, expectedSlots: 1},
+		"own fragment":         {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots, Fragments: allSlots &^ 1}, expectedMargin: 6, expectedSlots: 1},
+		"region's slots only":  {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots, Fragments: allSlots &^ newSlotSet(0, 2, 5)}, expectedMargin: 4, expectedSlots: newSlotSet(0, 2)},
+		"no uninspected slot":  {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots &^ 2, Fragments: allSlots &^ 3}, expectedMargin: 5, expectedSlots: 1},
+		"no moving slot":       {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots, Fragments: allSlots &^ 3}, moving: 3, expectedMargin: 5, expectedSlots: 1},
+		"too few fragments":    {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots, Fragments: fourFragments}, expectedState: taskFailed, expectedMargin: -1, expectedSlots: 1},
+		"too few, one silent":  {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots &^ 2, Fragments: fourFragments}, silent: 2, expectedState: taskFailed, expectedMargin: -1, expectedSlots: 1},
+		"too few, uninspected": {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots &^ 2, Fragments: fourFragments}, expectedMargin: -1, expectedSlots: newSlotSet(0, 2, 3)},
+		"too few, replica":     {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots, Fragments: fourFragments, Replicas: newSlotSet(4)}, expectedMargin: -1, expectedSlots: 15},
+		"too few, moving":      {kind: fragmentKind, locations: peer.RecordLocations{Answered: allSlots, Fragments: fourFragments}, moving: newSlotSet(9), expectedMargin: -1, expectedSlots: 15},
 	}
 	for name, testCase := range testCases {
 		clusterMap := createMap(t)
 		for slot := range testCase.moving.All() {
 			clusterMap.Groups[0].Slots[slot].Previous = 0
 		}
-		actual := assessTask(clusterMap, task{id: generateID(1, 1), kind: testCase.kind}, 0, allSlots&^testCase.silent, testCase.census)
+		actual := assessTask(clusterMap, task{id: generateID(1, 1), kind: testCase.kind}, 0, allSlots&^testCase.silent, testCase.locations)
 		if actual.state != testCase.expectedState || actual.margin != testCase.expectedMargin || actual.slots != testCase.expectedSlots {
 			t.Errorf("%s: state=%d margin=%d slots=%b, expected %+v", name, actual.state, actual.margin, actual.slots, testCase)
 		}
@@ -77,11 +77,11 @@ func TestAssessTask(t *testing.T) {
 
 func TestHoldersOfOneRegionGetDistinctRanks(t *testing.T) {
 	clusterMap, lacking, firstCounts := createMap(t), []int{0, 1, 3}, map[int]int{}
-	census := peer.Census{Answered: allSlots, Fragments: allSlots &^ newSlotSet(lacking...)}
+	locations := peer.RecordLocations{Answered: allSlots, Fragments: allSlots &^ newSlotSet(lacking...)}
 	for seed := range uint64(300) {
 		var ranks []int
 		for _, slot := range lacking {
-			ranks = append(ranks, assessTask(clusterMap, task{id: generateID(seed, 1), kind: fragmentKind}, slot, allSlots, census).rank)
+			ranks = append(ranks, assessTask(clusterMap, task{id: generateID(seed, 1), kind: fragmentKind}, slot, allSlots, locations).rank)
 		}
 		if !slices.Equal(slices.Sorted(slices.Values(ranks)), []int{0, 1, 2}) {
 			t.Fatalf("seed=%d: ranks=%v", seed, ranks)
@@ -117,7 +117,7 @@ func TestAssessRedundancy(t *testing.T) {
 				recordCount = 100
 			}
 			if records := (wire.Digest{Count: uint32(recordCount)}); recordCount != silent {
-				summaries[slot] = wire.Summary{Marks: wire.Digest{Count: 100}, Fragments: records, Hot: records}
+				summaries[slot] = wire.Summary{CommitMarkers: wire.Digest{Count: 100}, Fragments: records, Hot: records}
 			}
 		}
 		actual := assessRedundancy(createMap(t), testCase.kind, 0, summaries)
@@ -192,9 +192,9 @@ func TestCutTaskBatch(t *testing.T) {
 func TestGroupByDigest(t *testing.T) {
 	var answers []answer
 	for node, count := range []uint32{2, 0, 3, 1, 2} {
-		answers = append(answers, answer{node: clustermap.NodeIndex(node), summary: wire.Summary{Marks: wire.Digest{Count: count}}})
+		answers = append(answers, answer{node: clustermap.NodeIndex(node), summary: wire.Summary{CommitMarkers: wire.Digest{Count: count}}})
 	}
-	actual, expected := groupByDigest(answers, wire.InventoryMarks, wire.Digest{Count: 1}), [][]clustermap.NodeIndex{{0, 4}, {2}}
+	actual, expected := groupByDigest(answers, wire.InventoryCommitMarkers, wire.Digest{Count: 1}), [][]clustermap.NodeIndex{{0, 4}, {2}}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("nodeLists=%v, expected %v", actual, expected)
 	}

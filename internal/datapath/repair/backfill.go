@@ -145,15 +145,15 @@ func (repairer *Repairer) inspectTasks(ctx context.Context, view peer.View, task
 				skipped[index] = view.GetResponsiveSlots(item.id.GetGroup(), slots) &^ asked[index]
 			}
 			startedAt := time.Now()
-			censuses := peer.Survey(ctx, view, ids, func(index int) clustermap.SlotSet { return asked[index] }, false, options)
+			locationsByVideo := peer.InspectRecords(ctx, view, ids, func(index int) clustermap.SlotSet { return asked[index] }, false, options)
 			duration := time.Since(startedAt)
-			for index, census := range censuses {
+			for index, locations := range locationsByVideo {
 				group := ids[index].GetGroup()
-				if !census.IsDeleted && repairer.Local.CheckVersion(ids[index], view.Epoch) == nil {
-					repairer.breakers.recordFailures(view, group, asked[index]&^census.Answered, duration)
+				if !locations.IsDeleted && repairer.Local.CheckVersion(ids[index], view.Epoch) == nil {
+					repairer.breakers.recordFailures(view, group, asked[index]&^locations.Answered, duration)
 				}
 				ownSlot, _ := view.FindSlot(group, view.Self)
-				batch[index] = assessTask(view.Map, batch[index], ownSlot, census.Answered|skipped[index], census)
+				batch[index] = assessTask(view.Map, batch[index], ownSlot, locations.Answered|skipped[index], locations)
 			}
 			return nil
 		})

@@ -19,7 +19,7 @@ const (
 	listTimeout = 20 * time.Second
 	// maxConcurrentGroups hides the round trips of comparisons.
 	maxConcurrentGroups = 32
-	// maxFlagBatch bounds one write of marks or tombstones.
+	// maxFlagBatch bounds one write of commit markers or tombstones.
 	maxFlagBatch = 4096
 )
 
@@ -39,7 +39,7 @@ func newRecordComparison(group uint32, kind blobstore.Kind, ownSlot int) compari
 	if kind == blobstore.KindReplica {
 		return comparison{group: group, inventory: wire.InventoryHot, own: wire.InventoryHot, isMissing: isMissing}
 	}
-	return comparison{group: group, inventory: wire.InventoryMarks, own: wire.InventoryFragments, isMissing: isMissing}
+	return comparison{group: group, inventory: wire.InventoryCommitMarkers, own: wire.InventoryFragments, isMissing: isMissing}
 }
 
 func isRecordMissing(entry blobstore.Entry, kind blobstore.Kind, ownSlot int) bool {

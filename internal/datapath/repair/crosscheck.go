@@ -13,17 +13,18 @@ import (
 // crossCheck is what the whole cell has told a starting node. Its groups' candidates alone may all
 // have an outdated map, or may not know that one of them has an old disk.
 type crossCheck struct {
-	isSilent map[clustermap.NodeIndex]bool // The nodes whose evidence is missing.
+	isSilent map[clustermap.NodeIndex]bool // The nodes that did not answer.
 	isStale  map[uint32]bool               // The groups whose slot list has changed since the view.
 }
 
-// crossCheckCell collects the cell's evidence, and merges its disk sequences into the local table.
+// crossCheckCell asks every node of the cell for stale groups and disk sequences, and merges the sequences
+// into the local table.
 func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) crossCheck {
 	result := crossCheck{isSilent: map[clustermap.NodeIndex]bool{}, isStale: map[uint32]bool{}}
 	request := &wire.CrossCheckRequest{Groups: repairer.listGroups(view), DiskSequence: repairer.Local.Sequences.GetOwn()}
-	for reply := range peer.Broadcast(ctx, view, wire.CrossCheck, peer.Address(listCellMembers(view), request), peer.Options{Timeout: callTimeout}) {
+	for reply := range peer.Broadcast(ctx, view, wire.CrossCheck, peer.BuildRequests(listCellMembers(view), request), peer.Options{Timeout: callTimeout}) {
 		if reply.Err != nil {
-			// Release 0.1.0 has no evidence to give, and answers with an error.
+			// Release 0.1.0 lacks the method. Its error counts as an empty answer.
 			_, hasAnswered := errors.AsType[*rpc.RemoteError](reply.Err)
 			result.isSilent[reply.Node] = !hasAnswered
 			continue

@@ -45,8 +45,8 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 	for rank, margin := 0, 0; len(pending) > 0 && ctx.Err() == nil; {
 		var batch []*task
 		batch, pending = cutTaskBatch(pending, repairer.Local.Codec, int64(repairer.limiter.Burst()))
-		// While this node finishes one rank, its neighbors write what it has under the next.
-		// A video with less margin may take longer to rebuild, and must not be overtaken.
+		// The running batches finish before the rank or the margin changes. Meanwhile the neighbors write this node's
+		// fragments of the next rank, and no video overtakes one with a lower margin.
 		if batch[0].rank != rank || batch[0].margin != margin {
 			_, rank, margin = batches.Wait(), batch[0].rank, batch[0].margin
 		}
@@ -134,7 +134,8 @@ func (repairer *Repairer) restoreReplicas(ctx context.Context, _ peer.View, batc
 			case err == nil:
 				results[index].stored = item.slots
 			case errors.Is(err, videoid.ErrDeleted):
-				// A source refuses a video whose deletion was announced, even if every tombstone has been lost since.
+				// A source answers ErrDeleted for a deletion that was announced to it, even if every tombstone has been lost
+				// since. Storing the tombstone here ends the retries.
 				repairer.Local.PutTombstones(ids)
 			default:
 				results[index].isRejected = errors.Is(err, blobstore.ErrFull) || errors.Is(err, blobstore.ErrUnavailable)

@@ -41,7 +41,7 @@ func (repairer *Repairer) runHandoff(ctx context.Context) {
 // handOffAll runs one round, and reports whether every move that this node takes part in is finished.
 func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 	view := repairer.Network.GetView()
-	observation := repairer.Local.Groups.Observe(view)
+	observation := repairer.Local.Groups.StartObservation(view)
 	groups := repairer.listGroups(view)
 	isEmptied := make([]bool, len(groups))
 	var handoffs errgroup.Group
@@ -116,7 +116,7 @@ func (handoff *handoff) moveOtherRecords(ctx context.Context) (isEmptied bool) {
 func (handoff *handoff) moveEntries(ctx context.Context, entries []blobstore.Entry) (isEmptied bool) {
 	misplaced := findMisplacedRecords(handoff.view.Map, handoff.ownSlot, entries)
 	areFragmentsMoved := handoff.moveFragments(ctx, misplaced.fragments)
-	areMarkersMoved := handoff.moveFlags(ctx, wire.PutMarks, blobstore.KindMark, misplaced.markerIDs)
+	areMarkersMoved := handoff.moveFlags(ctx, wire.PutCommitMarkers, blobstore.KindCommitMarker, misplaced.markerIDs)
 	areTombstonesMoved := handoff.moveFlags(ctx, wire.PutTombstones, blobstore.KindTombstone, misplaced.tombstoneIDs)
 	return areFragmentsMoved && areMarkersMoved && areTombstonesMoved && !misplaced.hasReplica
 }

@@ -35,7 +35,7 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 	getSlot := func(index int) clustermap.SlotSet { return clustermap.SlotSet(0).With(int(keys[index].Fragment)) }
 	lease, startedAt := handoff.Local.IssueLease(), time.Now()
 	// The new holder may have rebuilt the fragment already, or know that the video is deleted.
-	targets := peer.Survey(ctx, handoff.view, ids, getSlot, true, replicate.GetBulkOptions())
+	targets := peer.InspectRecords(ctx, handoff.view, ids, getSlot, true, replicate.GetBulkOptions())
 	var deletedIDs []videoid.ID
 	var failed, succeeded clustermap.SlotSet
 	for index, target := range targets {

@@ -67,7 +67,7 @@ func (handoff *handoff) restoreOnPrimaries(ctx context.Context, primaries cluste
 		failed = failed.Without(target.Slot)
 	}
 	handoff.recordFailures(failed, startedAt)
-	handoff.Local.PutMarks(committedIDs)
+	handoff.Local.PutCommitMarkers(committedIDs)
 	handoff.Local.PutTombstones(deletedIDs)
 	return stored
 }

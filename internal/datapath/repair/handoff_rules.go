@@ -31,7 +31,7 @@ func findMisplacedRecords(clusterMap *clustermap.Map, ownSlot int, entries []blo
 		case entry.IsDeleted && ownSlot == noSlot:
 			misplaced.tombstoneIDs = append(misplaced.tombstoneIDs, entry.ID)
 		case entry.HasReplica && !isCandidate:
-			// The commit marker stays with the replica, because localstore.Release requires it.
+			// The commit marker stays with the replica, because localstore.Store.ReleaseReplicas requires it.
 			misplaced.hasReplica = true
 		case entry.IsCommitted && !isCandidate:
 			misplaced.markerIDs = append(misplaced.markerIDs, entry.ID)
@@ -55,7 +55,7 @@ func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, localPrima
 // waits for the target's own handoff, unless hasOwnFragment: then this node's machine has two fragments
 // too, and the drop only moves that risk. The exception also ends a cycle of nodes that each have the
 // next one's fragment, because each receives its own fragment before any of them drops.
-func canDropFragment(target peer.Census, isAcknowledged, hasOwnFragment bool) bool {
+func canDropFragment(target peer.RecordLocations, isAcknowledged, hasOwnFragment bool) bool {
 	isOnTarget := isAcknowledged || target.Fragments != 0
-	return isOnTarget && (target.StrayFragments == 0 || hasOwnFragment)
+	return isOnTarget && (target.MisplacedFragments == 0 || hasOwnFragment)
 }

@@ -55,15 +55,15 @@ func TestCanDropReplica(t *testing.T) {
 
 func TestCanDropFragment(t *testing.T) {
 	testCases := map[string]struct {
-		target                                   peer.Census
+		target                                   peer.RecordLocations
 		isAcknowledged, hasOwnFragment, expected bool
 	}{
 		"acknowledged":                      {isAcknowledged: true, expected: true},
-		"already on target":                 {target: peer.Census{Fragments: 1}, expected: true},
+		"already on target":                 {target: peer.RecordLocations{Fragments: 1}, expected: true},
 		"not on target":                     {hasOwnFragment: true},
-		"target has a misplaced fragment":   {target: peer.Census{StrayFragments: 1}, isAcknowledged: true},
-		"both machines have two fragments":  {target: peer.Census{StrayFragments: 1}, isAcknowledged: true, hasOwnFragment: true, expected: true},
-		"target has only the misplaced one": {target: peer.Census{StrayFragments: 1}, hasOwnFragment: true},
+		"target has a misplaced fragment":   {target: peer.RecordLocations{MisplacedFragments: 1}, isAcknowledged: true},
+		"both machines have two fragments":  {target: peer.RecordLocations{MisplacedFragments: 1}, isAcknowledged: true, hasOwnFragment: true, expected: true},
+		"target has only the misplaced one": {target: peer.RecordLocations{MisplacedFragments: 1}, hasOwnFragment: true},
 	}
 	for name, testCase := range testCases {
 		if actual := canDropFragment(testCase.target, testCase.isAcknowledged, testCase.hasOwnFragment); actual != testCase.expected {

@@ -11,7 +11,7 @@
 // While it is idle, startshards.go adds the start shards that older fragments lack.
 //
 // Invariants: repair never restores a deleted video or a released replica, and deletes nothing on
-// the evidence of an inventory.
+// the basis of an inventory comparison.
 package repair
 
 import (

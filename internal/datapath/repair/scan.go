@@ -66,7 +66,7 @@ func assessBuckets(ctx context.Context, view peer.View, buckets []*bucket) {
 			}
 		}
 	}
-	for node, summaries := range peer.Summarize(ctx, view, groupsByNode, time.Now(), peer.Options{Timeout: callTimeout}) {
+	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, time.Now(), peer.Options{Timeout: callTimeout}) {
 		for index, group := range groupsByNode[node] {
 			slot, _ := view.FindSlot(group, node)
 			summariesByGroup[group][slot] = summaries[index]
@@ -101,7 +101,7 @@ func (scan *groupScan) run(ctx context.Context) (err error) {
 		err = scan.pullCommitMarkers(ctx)
 	}
 	if view.GetPrimarySlots().Has(scan.slot) {
-		err = errors.Join(err, scan.findBuckets(ctx, blobstore.KindReplica, local.Summarize(scan.group, scan.round.takenAt).Hot))
+		err = errors.Join(err, scan.findBuckets(ctx, blobstore.KindReplica, local.SummarizeGroup(scan.group, scan.round.takenAt).Hot))
 	}
 	switch answers := scan.round.answers[scan.group]; {
 	case len(answers) == 0:
@@ -115,13 +115,13 @@ func (scan *groupScan) run(ctx context.Context) (err error) {
 func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {
 	repairer := scan.repairer
 	markers := comparison{
-		group: scan.group, inventory: wire.InventoryMarks, own: wire.InventoryMarks,
+		group: scan.group, inventory: wire.InventoryCommitMarkers, own: wire.InventoryCommitMarkers,
 		isMissing: func(entry blobstore.Entry) bool { return !entry.IsCommitted },
 	}
-	for _, nodes := range groupByDigest(scan.round.answers[scan.group], wire.InventoryMarks, repairer.Local.GetDigest(scan.group, blobstore.KindMark)) {
+	for _, nodes := range groupByDigest(scan.round.answers[scan.group], wire.InventoryCommitMarkers, repairer.Local.GetDigest(scan.group, blobstore.KindCommitMarker)) {
 		err = errors.Join(err, repairer.breakers.callAny(nodes, func(node clustermap.NodeIndex) error {
 			markers.node = node
-			_, err := repairer.compareInventories(ctx, scan.round.view, markers, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutMarks(ids)...) })
+			_, err := repairer.compareInventories(ctx, scan.round.view, markers, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutCommitMarkers(ids)...) })
 			return err
 		}))
 	}
@@ -167,7 +167,7 @@ func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, own
 func groupByDigest(answers []answer, inventory wire.Inventory, ownDigest wire.Digest) (nodeLists [][]clustermap.NodeIndex) {
 	var digests []wire.Digest
 	for _, answer := range answers {
-		digest := answer.summary.Marks
+		digest := answer.summary.CommitMarkers
 		if inventory == wire.InventoryHot {
 			digest = answer.summary.Hot
 		}

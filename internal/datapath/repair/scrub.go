@@ -66,7 +66,7 @@ func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.
 		}
 		for _, entry := range entries {
 			repairer.verifyEntry(entry)
-			repairer.Local.DetectStrayRecords(entry) // A crash may have followed their write.
+			repairer.Local.DetectMisplacedRecords(entry) // A crash may have followed their write.
 		}
 		if len(entries) > 0 {
 			return entries[len(entries)-1].ID, len(entries)
@@ -82,7 +82,7 @@ func (repairer *Repairer) verifyEntry(entry blobstore.Entry) {
 		repairer.Local.DetectMissingStartShard(entry.ID, fragment)
 	}
 	if entry.IsCommitted {
-		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindMark})
+		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindCommitMarker})
 	}
 	if entry.IsDeleted {
 		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindTombstone})

@@ -120,21 +120,21 @@ func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, s
 // fetchStartShards returns those of ids, which are in one group, whose start shards the source has.
 func (repairer *Repairer) fetchStartShards(ctx context.Context, view peer.View, slot int, ids []videoid.ID) (foundIDs []videoid.ID, startShards [][]byte, err error) {
 	source, _ := repairer.Local.Codec.FindStartShard(ids[0], slot)
-	request := &wire.ReadCellsRequest{}
+	request := &wire.ReadShardsRequest{}
 	for _, id := range ids {
-		request.Ranges = append(request.Ranges, wire.CellRange{Range: wire.ChunkRange{ID: id, Count: 1}, Fragment: source})
+		request.Ranges = append(request.Ranges, wire.ShardRange{Range: wire.ChunkRange{ID: id, Count: 1}, Fragment: source})
 	}
 	node := view.GetNode(ids[0].GetGroup(), source)
 	if !view.IsResponsive(node) {
 		return nil, nil, wire.ErrFailed
 	}
-	response, err := peer.Call(ctx, view, node, wire.ReadCells, request, peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout})
+	response, err := peer.Call(ctx, view, node, wire.ReadShards, request, peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout})
 	if err != nil {
 		return nil, nil, err
 	}
 	for index, result := range response.Results[:min(len(ids), len(response.Results))] {
 		if result.Status == wire.StatusOK {
-			foundIDs, startShards = append(foundIDs, ids[index]), append(startShards, result.Cells)
+			foundIDs, startShards = append(foundIDs, ids[index]), append(startShards, result.Shards)
 		}
 	}
 	return foundIDs, startShards, nil

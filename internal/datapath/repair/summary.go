@@ -41,7 +41,7 @@ func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View) 
 			groupsByNode[node] = append(groupsByNode[node], group)
 		}
 	}
-	for node, summaries := range peer.Summarize(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
+	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
 		for index, group := range groupsByNode[node] {
 			// The candidates of an outdated map may have handed their tombstones off.
 			if summaries[index].IsStale {
@@ -77,6 +77,6 @@ func (repairer *Repairer) chooseSlotsToAsk(view peer.View, group uint32) cluster
 
 // hasLiveRecords reports whether a tombstone could delete anything of the group on this node.
 func (repairer *Repairer) hasLiveRecords(group uint32) bool {
-	summary := repairer.Local.Summarize(group, time.Now())
-	return summary.Fragments.Count+summary.Marks.Count+summary.HotCount > 0
+	summary := repairer.Local.SummarizeGroup(group, time.Now())
+	return summary.Fragments.Count+summary.CommitMarkers.Count+summary.HotCount > 0
 }

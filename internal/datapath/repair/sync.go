@@ -27,11 +27,11 @@ func (repairer *Repairer) countUnreadyGroups() int {
 // syncTombstones runs one round, and returns the number of groups that this node may still not serve.
 func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	view := repairer.Network.GetView()
-	var evidence crossCheck
+	var checked crossCheck
 	if !repairer.hasCaughtUp {
-		evidence = repairer.crossCheckCell(ctx, view)
+		checked = repairer.crossCheckCell(ctx, view)
 	}
-	observation := repairer.Local.Groups.Observe(view)
+	observation := repairer.Local.Groups.StartObservation(view)
 	current := repairer.collectSummaries(ctx, view)
 	hasQuorum := make([]bool, len(current.groups))
 	var pulls errgroup.Group
@@ -39,7 +39,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	for index, group := range current.groups {
 		pulls.Go(func() error {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
-			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ bool) bool { return evidence.isSilent[node] })
+			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ bool) bool { return checked.isSilent[node] })
 			hasQuorum[index] = hasTombstoneQuorum(view.Map, group, pulled)
 			return nil
 		})
@@ -47,8 +47,9 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	_ = pulls.Wait() // Each outcome is in hasQuorum.
 	var readyGroups []uint32
 	for index, group := range current.groups {
-		// A quorum of an outdated slot list need not meet the one that acknowledged a tombstone.
-		if hasQuorum[index] && !current.isStale[group] && !evidence.isStale[group] && !repairer.Local.Groups.IsReady(group) {
+		// A quorum counts only if no peer reported the slot list as stale. A quorum of former candidates may share no
+		// node with the candidates that acknowledged a tombstone.
+		if hasQuorum[index] && !current.isStale[group] && !checked.isStale[group] && !repairer.Local.Groups.IsReady(group) {
 			readyGroups = append(readyGroups, group)
 		}
 	}
@@ -69,7 +70,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, group uint32, answers []answer) map[clustermap.NodeIndex]bool {
 	isHolder := view.HoldsSlotIn(group, view.GetAllSlots())
 	isMissing := func(entry blobstore.Entry) bool {
-		// A node without a slot keeps only the tombstones that delete something.
+		// A node without a slot pulls a tombstone only if it still has a live record of that video.
 		return isHolder || localstore.HasLiveRecord(entry)
 	}
 	pulled := map[clustermap.NodeIndex]bool{}
@@ -78,13 +79,14 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 		if !slices.Contains(pulledDigests, answer.summary.Tombstones) {
 			comparison := comparison{group: group, node: answer.node, inventory: wire.InventoryTombstones, own: wire.InventoryTombstones, isMissing: isMissing}
 			compared, err := repairer.compareInventories(ctx, view, comparison, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutTombstones(ids)...) })
-			// Since its summary, a current holder has only gained tombstones. A previous one may have handed them off.
+			// A current holder's tombstones are a superset of those in answer.summary. A previous holder may have handed
+			// some off since, so it counts only if compared equals that summary.
 			if _, isCurrentHolder := view.FindSlot(group, answer.node); err != nil || !isCurrentHolder && compared != answer.summary.Tombstones {
 				continue
 			}
 			pulledDigests = append(pulledDigests, compared)
 		}
-		hasOldDisk := repairer.Local.Sequences.Observe(answer.node, answer.summary.DiskSequence)
+		hasOldDisk := repairer.Local.Sequences.ObserveSequence(answer.node, answer.summary.DiskSequence)
 		pulled[answer.node] = answer.summary.IsSynced && !hasOldDisk
 	}
 	return pulled
@@ -106,6 +108,7 @@ func hasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clu
 			missing = missing.With(slot)
 		}
 	}
-	// If every candidate has answered, waiting would bring no more, whatever has been lost.
+	// If silent is empty, every tombstone that still exists has been pulled, so the quorum holds even if missing
+	// exceeds the fault budget.
 	return silent == 0 || clusterMap.IsWithinFaultBudget(group, missing)
 }

@@ -120,7 +120,7 @@ func (replicator *Replicator) EncodeVideo(ctx context.Context, task EncodeTask) 
 	for chunkRange := range wire.SplitVideo(task.ID) {
 		span, err := replicator.Resolver.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
 		if err != nil {
-			// Only this node's own mark may tell a coordinator that the video is committed.
+			// Only this node's own commit marker may tell a coordinator that the video is committed.
 			if errors.Is(err, wire.ErrCommitted) {
 				err = wire.ErrMissing
 			}

@@ -15,7 +15,7 @@ import (
 const maxConcurrentRestores = 32
 
 func (replicator *Replicator) handleRestore(ctx context.Context, origin peer.Origin, request *wire.RestoreRequest) (*wire.StatusList, error) {
-	return replicator.Local.Acknowledge(request.IDs, replicator.RestoreReplicas(ctx, request), origin.Epoch), nil
+	return replicator.Local.AcknowledgeWrites(request.IDs, replicator.RestoreReplicas(ctx, request), origin.Epoch), nil
 }
 
 // RestoreReplicas makes this node hold a verified replica of each video, and returns one error per video.
@@ -49,8 +49,8 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 	}
 	fetch := func(chunkRange wire.ChunkRange) (localstore.Span, error) {
 		if request.IsPromotion {
-			// Through the owner, so that the promotion shares the readers' rebuild.
-			return replicator.Reader.Fetch(ctx, chunkRange)
+			// Through the resolver, so that the promotion shares the readers' rebuild.
+			return replicator.Reader.FetchSharedRange(ctx, chunkRange)
 		}
 		return replicator.Resolver.FetchInBackground(ctx, chunkRange, request.Source)
 	}

@@ -73,7 +73,7 @@ func TestSurvivorsRestartWithoutRegionAndTwoMachines(t *testing.T) {
 				lostNodes := slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(slots...))
 				cluster.powerOffNodes(cluster.listNodes()...)
 				cluster.startNodes(cluster.selectNodes(func(candidate *node) bool { return !slices.Contains(lostNodes, candidate) })...)
-				time.Sleep(2 * downSilence)
+				time.Sleep(2 * downTimeout)
 				cluster.checkReads(cluster.getSpareNode(0))
 			})
 		})

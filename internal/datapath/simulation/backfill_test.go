@@ -47,7 +47,7 @@ func (cluster *cluster) storeLibraries(wipedSlots []int, libraries ...coldLibrar
 					recordsBySlot[slot] = append(recordsBySlot[slot], record)
 				}
 				if slot%cluster.width < clustermap.CandidateCount {
-					recordsBySlot[slot] = append(recordsBySlot[slot], blobstore.Record{Key: blobstore.Key{ID: id, Kind: blobstore.KindMark}})
+					recordsBySlot[slot] = append(recordsBySlot[slot], blobstore.Record{Key: blobstore.Key{ID: id, Kind: blobstore.KindCommitMarker}})
 				}
 			}
 			ids = append(ids, id)
@@ -94,7 +94,7 @@ func (cluster *cluster) waitForFragments(member *node, ids []videoid.ID, expecte
 func (cluster *cluster) requireRepairQueue(member *node, minCount, maxCount int) {
 	cluster.t.Helper()
 	running := cluster.getProcess(cluster.getSpareNode(1))
-	for _, reported := range status.Collect(running.ctx, running.dataPath.Network.GetView()).Nodes {
+	for _, reported := range status.CollectStatus(running.ctx, running.dataPath.Network.GetView()).Nodes {
 		if queueCount := int(reported.RepairQueue); reported.Name == member.name && (queueCount < minCount || queueCount > maxCount) {
 			cluster.t.Errorf("node=%s reports queueCount=%d, expected %d to %d", member.name, queueCount, minCount, maxCount)
 		}

@@ -16,7 +16,7 @@ func simulateWideStripe(t *testing.T, action func(*cluster)) {
 	t.Helper()
 	settings := getScenarioSettings()
 	settings.width, settings.machinesPerRegion = 5, 7
-	simulate(t, settings, action)
+	runSimulation(t, settings, action)
 }
 
 func (cluster *cluster) createColdVideoOfSize(sizeBytes int) *video {

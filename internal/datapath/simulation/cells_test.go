@@ -19,7 +19,7 @@ func simulateCell(t *testing.T, nodesPerRegion int, scenario func(*cluster)) {
 	t.Helper()
 	settings := getScenarioSettings()
 	settings.width, settings.machinesPerRegion = 5, 8 // At width 3 the local fragments suffice.
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		for first := settings.machinesPerRegion; first < nodesPerRegion; first += settings.machinesPerRegion {
 			var change placement.Change
 			for _, region := range cluster.getMap().Regions {
@@ -72,7 +72,7 @@ func TestSmallRebuildsShareMessagesOnlyInSmallCell(t *testing.T) {
 			for range videoCount {
 				colds = append(colds, cluster.createColdVideo())
 			}
-			isRemoteRead := func(current step) bool { return isRequest(current, wire.ReadCells) && current.process.region != 0 }
+			isRemoteRead := func(current step) bool { return isRequest(current, wire.ReadShards) && current.process.region != 0 }
 			requests := cluster.recordSteps(isRemoteRead, func() {
 				var clients sync.WaitGroup
 				for _, cold := range colds {
@@ -93,11 +93,11 @@ func TestRelayServesTheShardsOfItsRegion(t *testing.T) {
 		cold, running := cluster.createColdVideo(), cluster.getProcess(cluster.getSpareNode(0))
 		cluster.crashNodes(cluster.getHolder(6))
 		view := running.dataPath.Network.GetView()
-		request := &wire.GatherCellsRequest{Range: wire.ChunkRange{ID: cold.id, Count: 1}, Slots: view.GetRegionSlots(1), Count: 3}
-		response, err := peer.Call(running.ctx, view, view.GetNode(0, 5), wire.GatherCells, request, peer.Options{Timeout: time.Second})
+		request := &wire.RelayShardsRequest{Range: wire.ChunkRange{ID: cold.id, Count: 1}, Slots: view.GetRegionSlots(1), Count: 3}
+		response, err := peer.Call(running.ctx, view, view.GetNode(0, 5), wire.RelayShards, request, peer.Options{Timeout: time.Second})
 		cluster.requireSuccess(err)
-		if expected := clustermap.SlotSet(0).With(5).With(7).With(8); response.Found != expected || len(response.Cells) != 3 {
-			cluster.t.Errorf("found=%b expected=%b shardCount=%d", response.Found, expected, len(response.Cells))
+		if expected := clustermap.SlotSet(0).With(5).With(7).With(8); response.Found != expected || len(response.Shards) != 3 {
+			cluster.t.Errorf("found=%b expected=%b shardCount=%d", response.Found, expected, len(response.Shards))
 		}
 	})
 }
@@ -115,18 +115,18 @@ func TestRequestedRoundsAreSpreadOnlyInLargeCell(t *testing.T) {
 				}
 				time.Sleep(7 * time.Second)
 			})
-			promptCount := 0
+			immediateCount := 0
 			for _, member := range holders {
 				index := slices.IndexFunc(answers, func(answer stepRecord) bool { return answer.node == member })
 				if index < 0 {
 					t.Fatalf("nodesPerRegion=%d: node=%s ran no round", nodesPerRegion, member.name)
 				}
 				if answers[index].elapsed < 1200*time.Millisecond {
-					promptCount++
+					immediateCount++
 				}
 			}
-			if isSpread := promptCount < len(holders); isSpread != expectsSpread {
-				t.Errorf("nodesPerRegion=%d: promptCount=%d holderCount=%d", nodesPerRegion, promptCount, len(holders))
+			if isSpread := immediateCount < len(holders); isSpread != expectsSpread {
+				t.Errorf("nodesPerRegion=%d: immediateCount=%d holderCount=%d", nodesPerRegion, immediateCount, len(holders))
 			}
 		})
 	}

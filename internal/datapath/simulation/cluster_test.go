@@ -96,8 +96,8 @@ type process struct {
 	moveEnds      []placement.MoveEnd
 }
 
-// simulate runs scenario on a started cluster, in its own bubble.
-func simulate(t *testing.T, settings settings, scenario func(*cluster)) {
+// runSimulation runs scenario on a started cluster, in its own bubble.
+func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -201,7 +201,7 @@ func (process *process) isRunningLocked() bool {
 func (cluster *cluster) addNodeLocked(index clustermap.NodeIndex) {
 	member := cluster.currentMap.Nodes[index]
 	disk := memorystore.New(memorystore.Options{})
-	if err := localstore.Enroll(disk); err != nil {
+	if err := localstore.MarkNew(disk); err != nil {
 		cluster.failLocked(nil, "enroll node=%s: %v", member.Name, err)
 	}
 	cluster.nodes = append(cluster.nodes, &node{

@@ -105,18 +105,18 @@ func (cluster *cluster) compareWithTargetLocked(subject *video) (deviation strin
 
 // getTargetRecords returns what the holder of a slot, at position in its region, must and may hold.
 func getTargetRecords(allRecords recordSet, slot, position int) (required, optional recordSet) {
-	var replica, mark recordSet
+	var replica, marker recordSet
 	if position < clustermap.PrimaryCount {
 		replica = replicaRecord
 	}
 	if position < clustermap.CandidateCount {
-		mark = markRecord
+		marker = markerRecord
 	}
 	switch {
 	case allRecords&tombstoneRecord != 0:
 		return tombstoneRecord, 0
-	case allRecords&markRecord != 0:
-		return 1<<slot | mark, replica
+	case allRecords&markerRecord != 0:
+		return 1<<slot | marker, replica
 	default:
 		// The fragments of an interrupted demotion stay for the next attempt.
 		return allRecords & replica, 1 << slot
@@ -126,7 +126,7 @@ func getTargetRecords(allRecords recordSet, slot, position int) (required, optio
 // checkStatus compares the operator's view of a converged cluster with the disks.
 func (cluster *cluster) checkStatus(gateway *node) {
 	running := cluster.getProcess(gateway)
-	actual := status.Collect(running.ctx, running.dataPath.Network.GetView())
+	actual := status.CollectStatus(running.ctx, running.dataPath.Network.GetView())
 	listedIDs, err := cluster.listVideos(gateway, 100)
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
@@ -136,12 +136,12 @@ func (cluster *cluster) checkStatus(gateway *node) {
 		switch {
 		case records&tombstoneRecord != 0:
 			deletedCount++
-		case records&markRecord != 0:
+		case records&markerRecord != 0:
 			committedCount++
 		case records&replicaRecord != 0:
 			hotCount++
 		}
-		if isListed := slices.Contains(listedIDs, subject.id); records&(markRecord|replicaRecord) != 0 && !isListed || records&tombstoneRecord != 0 && isListed {
+		if isListed := slices.Contains(listedIDs, subject.id); records&(markerRecord|replicaRecord) != 0 && !isListed || records&tombstoneRecord != 0 && isListed {
 			cluster.failLocked(subject, "the list disagrees with the disks: isListed=%t err=%v", isListed, err)
 		}
 	}

@@ -20,7 +20,7 @@ func simulateCachedVideo(t *testing.T, scenario func(cluster *cluster, gateway *
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.cacheBytes = 2 << 20
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		time.Sleep(5 * time.Second)
 		cluster.requireSuccess(cluster.readVideo(gateway, subject))
@@ -184,7 +184,7 @@ func TestOutdatedDisksDoNotCountTowardTombstoneQuorum(t *testing.T) {
 		"initialized again": func(cluster *cluster, target *node) func() {
 			return func() {
 				cluster.wipeNodes(target)
-				cluster.requireSuccess(localstore.Enroll(target.disk))
+				cluster.requireSuccess(localstore.MarkNew(target.disk))
 			}
 		},
 	} {
@@ -225,7 +225,7 @@ func TestRestoredNodeCountsAfterCatchingUp(t *testing.T) {
 		lostNodes := slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(1, 3))
 		cluster.powerOffNodes(cluster.listNodes()...)
 		cluster.startNodes(cluster.selectNodes(func(candidate *node) bool { return !slices.Contains(lostNodes, candidate) })...)
-		time.Sleep(2 * downSilence)
+		time.Sleep(2 * downTimeout)
 		cluster.checkReads(cluster.getSpareNode(0))
 	})
 }
@@ -234,13 +234,13 @@ func TestRestoredNodeCountsAfterCatchingUp(t *testing.T) {
 func TestLeaseExpiresDuringSuspend(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, holder, current := cluster.createPromotedVideo(), cluster.getHolder(0), cluster.getMap()
-		running, evidence := cluster.getProcess(holder), []wire.Evidence{{ID: subject.id, Slots: current.GetAllSlots()}}
+		running, verified := cluster.getProcess(holder), []wire.VerifiedFragments{{ID: subject.id, Slots: current.GetAllSlots()}}
 		local := running.dataPath.Local
 		lease := local.IssueLease()
 		running.suspendedTime.Add(int64(time.Hour))
-		local.Release(lease, evidence, current.Epoch)
-		cluster.requireRecords(holder, subject, replicaRecord|markRecord|1<<0)
-		local.Release(local.IssueLease(), evidence, current.Epoch)
-		cluster.requireRecords(holder, subject, markRecord|1<<0)
+		local.ReleaseReplicas(lease, verified, current.Epoch)
+		cluster.requireRecords(holder, subject, replicaRecord|markerRecord|1<<0)
+		local.ReleaseReplicas(local.IssueLease(), verified, current.Epoch)
+		cluster.requireRecords(holder, subject, markerRecord|1<<0)
 	})
 }

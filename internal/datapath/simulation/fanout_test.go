@@ -16,7 +16,7 @@ import (
 func simulateViralRead(t *testing.T, isCold bool, inject func(cluster *cluster, parent *node)) (sourceCount, parentCount int) {
 	settings := getScenarioSettings()
 	settings.machinesPerRegion, settings.cacheBytes = 9, 16<<20
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		viral, err := cluster.uploadVideo(cluster.getSpareNode(1), 1, videoid.ChunkBytes)
 		cluster.requireSuccess(err)
 		if isCold {

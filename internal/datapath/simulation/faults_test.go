@@ -152,7 +152,7 @@ func (cluster *cluster) corruptRecords(target *node, subject *video, selected re
 	for fragment := range clustermap.SlotSet(records & fragmentRecords).All() {
 		target.disk.Corrupt(blobstore.Key{ID: subject.id, Kind: blobstore.KindFragment, Fragment: uint8(fragment)})
 	}
-	for record, kind := range map[recordSet]blobstore.Kind{replicaRecord: blobstore.KindReplica, markRecord: blobstore.KindMark, tombstoneRecord: blobstore.KindTombstone} {
+	for record, kind := range map[recordSet]blobstore.Kind{replicaRecord: blobstore.KindReplica, markerRecord: blobstore.KindCommitMarker, tombstoneRecord: blobstore.KindTombstone} {
 		if records&record != 0 {
 			target.disk.Corrupt(blobstore.Key{ID: subject.id, Kind: kind})
 		}

@@ -111,7 +111,7 @@ func TestStalledHolderCostsReadsLittle(t *testing.T) {
 				cluster.requireSuccess(errors.Join(cluster.readVideo(gateway, cold), cluster.readVideo(gateway, hot)))
 			}
 			stalled := cluster.getHolder(slot)
-			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadCells, stalled) })
+			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
 			if slot == 0 {
 				cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadChunks, stalled) })
 				requireReadWithin(cluster, gateway, hot, 50*time.Millisecond)

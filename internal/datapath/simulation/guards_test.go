@@ -61,7 +61,7 @@ func TestIncompleteStripeIsNotCommitted(t *testing.T) {
 	})
 }
 
-func TestReplicasStayUntilMarkIsDurable(t *testing.T) {
+func TestReplicasStayUntilCommitMarkerIsDurable(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, failing := cluster.createHotVideo(), cluster.getHolders(0, 1, 2, 5, 8)
 		cluster.failSteps(func(current step) bool {
@@ -70,20 +70,20 @@ func TestReplicasStayUntilMarkIsDurable(t *testing.T) {
 		if cluster.demoteVideo(cluster.getSpareNode(0), subject) == nil {
 			cluster.fail(subject, "the demotion succeeded")
 		}
-		cluster.requireRecords(cluster.getHolder(3), subject, replicaRecord|markRecord|1<<3)
+		cluster.requireRecords(cluster.getHolder(3), subject, replicaRecord|markerRecord|1<<3)
 		cluster.finishScenario()
 	})
 }
 
-func TestHolderThatLostItsMarkKeepsReplica(t *testing.T) {
+func TestHolderThatLostItsCommitMarkerKeepsReplica(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, target := cluster.createPromotedVideo(), cluster.getHolder(0)
 		running := cluster.getProcess(target)
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ListRecords) })
-		cluster.corruptRecords(target, subject, markRecord)
+		cluster.corruptRecords(target, subject, markerRecord)
 		time.Sleep(2 * scrubInterval)
 		current := cluster.getMap()
-		running.dataPath.Local.Release(running.dataPath.Local.IssueLease(), []wire.Evidence{{ID: subject.id, Slots: current.GetAllSlots()}}, current.Epoch)
+		running.dataPath.Local.ReleaseReplicas(running.dataPath.Local.IssueLease(), []wire.VerifiedFragments{{ID: subject.id, Slots: current.GetAllSlots()}}, current.Epoch)
 		cluster.requireRecords(target, subject, replicaRecord|1<<0)
 		cluster.finishScenario()
 	})
@@ -102,7 +102,7 @@ func TestReplicasStayWhileStripeIsCorrupt(t *testing.T) {
 	})
 }
 
-func TestReleaseWithOldEvidenceDropsNothing(t *testing.T) {
+func TestReleaseUnderExpiredLeaseDropsNothing(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, coordinator := cluster.createPromotedVideo(), cluster.getSpareNode(0)
 		cluster.delaySteps(20*time.Second, func(current step) bool { return isRequest(current, wire.Release) })
@@ -126,7 +126,7 @@ func TestReleaseUnderOldSlotListDropsNothing(t *testing.T) {
 		cluster.crashNodes(coordinator)
 		cluster.drainNodes(cluster.getHolder(8))
 		time.Sleep(10 * time.Second)
-		cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord|markRecord|1<<0)
+		cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord|markerRecord|1<<0)
 		cluster.finishScenario()
 	})
 }
@@ -248,7 +248,7 @@ func TestReleasedReplicaIsNotRestored(t *testing.T) {
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ListRecords) })
 		cluster.startNodes(absent)
 		time.Sleep(10 * time.Second)
-		cluster.requireRecords(cluster.getHolder(0), subject, markRecord|1<<0)
+		cluster.requireRecords(cluster.getHolder(0), subject, markerRecord|1<<0)
 		cluster.finishScenario()
 	})
 }

@@ -29,7 +29,7 @@ func TestStatusSeesEveryLink(t *testing.T) {
 		healNearLink := cluster.cutLinks(0, 2)
 		requireStates(status.LinkConnected, status.LinkUnknown, status.LinkUnknown)
 		healFarLink()
-		time.Sleep(2 * downSilence)
+		time.Sleep(2 * downTimeout)
 		requireStates(status.LinkConnected, status.LinkCut, status.LinkConnected)
 		healNearLink()
 		cluster.finishScenario()

@@ -21,17 +21,17 @@ func TestColdReadDoesNotWaitForPausedHolder(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		cold := cluster.createColdVideo()
 		defer cluster.pauseNode(cluster.getHolder(2))()
-		requireReadWithin(cluster, cluster.getHolder(0), cold, unresponsiveSilence)
+		requireReadWithin(cluster, cluster.getHolder(0), cold, unresponsiveTimeout)
 	})
 }
 
-func TestColdReadLeavesIsolatedRegionPromptly(t *testing.T) {
+func TestColdReadFailsOverFromIsolatedRegion(t *testing.T) {
 	for _, region := range []int{1, 2} {
 		t.Run(fmt.Sprint(region), func(t *testing.T) {
 			t.Parallel()
 			settings := getScenarioSettings()
 			settings.width, settings.machinesPerRegion = 5, 7 // At width 3 the local fragments suffice.
-			simulate(t, settings, func(cluster *cluster) {
+			runSimulation(t, settings, func(cluster *cluster) {
 				cold := cluster.createColdVideo()
 				defer cluster.isolateRegion(region)()
 				requireReadWithin(cluster, cluster.getHolder(0), cold, 500*time.Millisecond)

@@ -34,7 +34,7 @@ type video struct {
 	content           []byte // Nil unless the upload was acknowledged.
 	isDeleteRequested bool
 	deletedAt         time.Time // When a delete was first acknowledged.
-	isCommitted       bool      // A committed mark has been written.
+	isCommitted       bool      // A commit marker has been written.
 	// lostRecords holds what injected faults have destroyed on each node, until it is written again.
 	lostRecords map[*node]recordSet
 }
@@ -79,7 +79,7 @@ func (cluster *cluster) observeWriteLocked(writer *node, write memorystore.Write
 
 func getKindName(kind blobstore.Kind) string {
 	return [...]string{
-		blobstore.KindReplica: "replica", blobstore.KindFragment: "fragment", blobstore.KindMark: "mark", blobstore.KindTombstone: "tombstone",
+		blobstore.KindReplica: "replica", blobstore.KindFragment: "fragment", blobstore.KindCommitMarker: "marker", blobstore.KindTombstone: "tombstone",
 	}[kind]
 }
 

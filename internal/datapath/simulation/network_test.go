@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -19,10 +20,10 @@ const (
 	// frameBytes is the unit in which concurrent messages share a limited link.
 	frameBytes = 64 << 10
 	maxStall   = 15 * time.Second
-	// The silences after which package rpc changes a peer's health, beyond the round trip.
-	suspectSilence      = 30 * time.Millisecond
-	unresponsiveSilence = 300 * time.Millisecond
-	downSilence         = 3 * time.Second
+	// The response timeouts after which package rpc changes a peer's health, beyond the round trip.
+	suspectTimeout      = 30 * time.Millisecond
+	unresponsiveTimeout = 300 * time.Millisecond
+	downTimeout         = 3 * time.Second
 	maxProbeDelay       = 500 * time.Millisecond
 )
 
@@ -57,7 +58,7 @@ type step struct {
 
 // peerState is one process's failure detector for one peer.
 type peerState struct {
-	health      rpc.Health
+	health      health.State
 	isMonitored bool
 	calls       []*call
 }
@@ -157,7 +158,7 @@ func (process *process) findNodeLocked(name string) *node {
 }
 
 // GetHealth implements rpc.Caller.
-func (process *process) GetHealth(name string) rpc.Health {
+func (process *process) GetHealth(name string) health.State {
 	process.cluster.mutex.Lock()
 	defer process.cluster.mutex.Unlock()
 	return process.getPeerLocked(process.findNodeLocked(name)).health
@@ -175,7 +176,7 @@ func (process *process) Send(request rpc.Request, done func(rpc.Response)) (canc
 	process.cluster.mutex.Lock()
 	target := process.findNodeLocked(request.Peer)
 	state := process.getPeerLocked(target)
-	if process.ctx.Err() != nil || state.health == rpc.HealthDown {
+	if process.ctx.Err() != nil || state.health == health.Down {
 		process.cluster.mutex.Unlock()
 		done(rpc.Response{Err: rpc.ErrPeerDown})
 		return func() {}
@@ -306,35 +307,35 @@ func (process *process) startMonitorLocked(target *node) {
 // end of the connection.
 func (process *process) monitorPeer(target *node, server *process, state *peerState) {
 	cluster, roundTrip := process.cluster, getRoundTrip(process.node, target)
-	silences := [...]time.Duration{rpc.HealthResponsive: suspectSilence, rpc.HealthSuspect: unresponsiveSilence, rpc.HealthUnresponsive: downSilence}
-	var health rpc.Health
-	for silence, isAnswered := time.Duration(0), false; !isAnswered && health < rpc.HealthDown; {
-		interval := min(roundTrip/2+silence/2+10*time.Millisecond, 250*time.Millisecond)
+	timeouts := [...]time.Duration{health.Responsive: suspectTimeout, health.Suspect: unresponsiveTimeout, health.Unresponsive: downTimeout}
+	var peerHealth health.State
+	for unresponsiveTime, isAnswered := time.Duration(0), false; !isAnswered && peerHealth < health.Down; {
+		interval := min(roundTrip/2+unresponsiveTime/2+10*time.Millisecond, 250*time.Millisecond)
 		if time.Sleep(interval); !cluster.waitUntilRunning(process) {
 			return
 		}
-		silence += interval
+		unresponsiveTime += interval
 		cluster.withLock(func() {
 			isReset := (server == nil || server.ctx.Err() != nil) && !target.isPoweredOff && !cluster.isCutLocked(process.node, target)
 			switch {
 			case isReset:
-				health = rpc.HealthDown
+				peerHealth = health.Down
 			case cluster.isReachableLocked(process.node, target):
 				isAnswered = true
-			case silence > roundTrip+silences[health]:
-				health++
+			case unresponsiveTime > roundTrip+timeouts[peerHealth]:
+				peerHealth++
 			}
-			if state.health = health; health == rpc.HealthDown {
+			if state.health = peerHealth; peerHealth == health.Down {
 				process.failCallsLocked(state)
 			}
 		})
 	}
-	process.awaitRecovery(target, state, health)
+	process.awaitRecovery(target, state, peerHealth)
 }
 
-func (process *process) awaitRecovery(target *node, state *peerState, health rpc.Health) {
+func (process *process) awaitRecovery(target *node, state *peerState, peerHealth health.State) {
 	cluster := process.cluster
-	if health == rpc.HealthDown {
+	if peerHealth == health.Down {
 		var probeDelay time.Duration
 		cluster.waitUntil(func() bool {
 			return process.ctx.Err() != nil || process.isRunningLocked() && cluster.isReachableLocked(process.node, target)
@@ -346,10 +347,10 @@ func (process *process) awaitRecovery(target *node, state *peerState, health rpc
 		return
 	}
 	cluster.withLock(func() {
-		state.health, state.isMonitored = rpc.HealthResponsive, false
+		state.health, state.isMonitored = health.Responsive, false
 		process.startMonitorLocked(target)
 	})
-	if health >= rpc.HealthUnresponsive {
+	if peerHealth >= health.Unresponsive {
 		process.dataPath.HandleRecovery(target.name)
 	}
 }

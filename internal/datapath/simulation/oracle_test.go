@@ -23,7 +23,7 @@ type recordSet uint64
 
 const (
 	replicaRecord recordSet = 1 << (61 + iota)
-	markRecord
+	markerRecord
 	tombstoneRecord
 	fragmentRecords = replicaRecord - 1
 )
@@ -36,7 +36,7 @@ func (records recordSet) String() string {
 	var names []string
 	for index := range clustermap.SlotSet(records).All() {
 		if flagIndex := index - bits.TrailingZeros64(uint64(replicaRecord)); flagIndex >= 0 {
-			names = append(names, [...]string{"replica", "mark", "tombstone"}[flagIndex])
+			names = append(names, [...]string{"replica", "marker", "tombstone"}[flagIndex])
 		} else {
 			names = append(names, fmt.Sprint("fragment", index))
 		}
@@ -52,7 +52,7 @@ func readRecords(member *node, subject *video) recordSet {
 		records |= replicaRecord
 	}
 	if entry.IsCommitted {
-		records |= markRecord
+		records |= markerRecord
 	}
 	if entry.IsDeleted {
 		records |= tombstoneRecord
@@ -144,7 +144,7 @@ func (cluster *cluster) checkVideoLocked(subject *video) {
 	intact, machines := cluster.readLayoutLocked(subject)
 	hasStripe := func(records recordSet) bool { return records.countFragments() >= 2*cluster.width-3 }
 	isReadable := func(records recordSet) bool { return records&replicaRecord != 0 || hasStripe(records) }
-	isNewlyCommitted := intact&markRecord != 0 && !subject.isCommitted
+	isNewlyCommitted := intact&markerRecord != 0 && !subject.isCommitted
 	subject.isCommitted = subject.isCommitted || isNewlyCommitted
 	switch {
 	case !subject.deletedAt.IsZero() && !machines.survivesFailures(hasAnyOf(tombstoneRecord)):
@@ -158,8 +158,8 @@ func (cluster *cluster) checkVideoLocked(subject *video) {
 		cluster.failLocked(subject, "an acknowledged video would not survive a region plus two machines")
 	case isNewlyCommitted && !machines.survivesFailures(hasStripe):
 		cluster.failLocked(subject, "a stripe was committed that would not survive a region plus two machines")
-	case !machines.survivesFailures(hasAnyOf(replicaRecord | markRecord)):
-		cluster.failLocked(subject, "a region plus two machines hold every replica and mark, without which nothing lists or repairs the video")
+	case !machines.survivesFailures(hasAnyOf(replicaRecord | markerRecord)):
+		cluster.failLocked(subject, "a region plus two machines hold every replica and commit marker, without which nothing lists or repairs the video")
 	}
 }
 

@@ -34,7 +34,7 @@ func TestCacheIsPurgedAfterAllOtherNodesRestart(t *testing.T) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.cacheBytes = 2 << 20
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		cluster.requireSuccess(cluster.readVideo(gateway, subject))
 		time.Sleep(time.Second)
@@ -58,7 +58,7 @@ func TestCacheIsPurgedAfterOtherRegionsRestart(t *testing.T) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.cacheBytes = 2 << 20
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		cluster.requireSuccess(cluster.readVideo(gateway, subject))
 		heal := cluster.isolateRegion(0)
@@ -114,7 +114,7 @@ func TestTombstoneSpreadsFromAnyHolder(t *testing.T) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.width = 4
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, candidate, witness := cluster.createColdVideo(), cluster.getHolder(2), cluster.getHolder(3)
 		cluster.failSteps(func(current step) bool {
 			return current.write != nil && current.process.node != candidate && current.process.node != witness
@@ -129,12 +129,12 @@ func TestTombstoneSpreadsFromAnyHolder(t *testing.T) {
 	})
 }
 
-// A mark arrives at a node that has become a plain fragment holder, and has finished its handoff.
+// A commit marker arrives at a node that has become a plain fragment holder, and has finished its handoff.
 func TestLateWriteIsHandedOff(t *testing.T) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.width = 4
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, target := cluster.createHotVideo(), cluster.getHolder(2)
 		cluster.delaySteps(30*time.Second, func(current step) bool { return isRequest(current, wire.Commit, target) })
 		go func() { _ = cluster.demoteVideo(cluster.getSpareNode(1), subject) }()
@@ -157,7 +157,7 @@ func TestHandoffWaitsWhileNewHolderHasAnotherFragment(t *testing.T) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.width, settings.machinesPerRegion = 4, 6
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		cluster.createColdVideo()
 		cluster.wipeNodes(cluster.getHolder(7))
 		cluster.resetFaultBudget() // This uses up the stripe's slack.
@@ -318,7 +318,7 @@ func TestHandoffWaitsUntilNewHolderServes(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cluster.wipeNodes(slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(1, 4))...)
 		cluster.setInterceptor(nil)
-		time.Sleep(2 * downSilence)
+		time.Sleep(2 * downTimeout)
 		cluster.checkReads(cluster.getHolder(2))
 	})
 }
@@ -337,12 +337,12 @@ func TestListFailsWhilePreviousHoldersAreOutOfReach(t *testing.T) {
 	})
 }
 
-// Without the committed mark, the regions at the two ends of a cut link would release and restore in turn.
+// Without the commit marker, the regions at the two ends of a cut link would release and restore in turn.
 func TestFlappingLinkUnderReadsCausesNoMoves(t *testing.T) {
 	t.Parallel()
 	settings := getScenarioSettings()
 	settings.halfLife = 2 * time.Second
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		readFor := func(duration time.Duration) {
 			for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(50 * time.Millisecond) {
@@ -350,8 +350,8 @@ func TestFlappingLinkUnderReadsCausesNoMoves(t *testing.T) {
 			}
 		}
 		readFor(30 * time.Second)
-		cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord|markRecord|1<<0)
-		cluster.requireRecords(cluster.getHolder(3), subject, markRecord|1<<3)
+		cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord|markerRecord|1<<0)
+		cluster.requireRecords(cluster.getHolder(3), subject, markerRecord|1<<3)
 		cluster.checkQuiescence(func() {
 			for round := range 12 {
 				heal := cluster.cutLinks(round%clustermap.RegionCount, (round+1)%clustermap.RegionCount)
@@ -378,12 +378,12 @@ func TestRepairOfMultiRangeVideosIsInterrupted(t *testing.T) {
 				var chunkFetchCount, shardFetchCount atomic.Int32
 				cluster.failSteps(func(current step) bool {
 					return isResponse(current, wire.ReadChunks, replaced) && chunkFetchCount.Add(1) > successCount ||
-						isResponse(current, wire.ReadCells, replaced) && shardFetchCount.Add(1) > 3*successCount
+						isResponse(current, wire.ReadShards, replaced) && shardFetchCount.Add(1) > 3*successCount
 				})
 				cluster.startNodes(replaced)
 				time.Sleep(2 * time.Second)
 				cluster.requireRecords(replaced, hot, 0)
-				cluster.requireRecords(replaced, cold, markRecord)
+				cluster.requireRecords(replaced, cold, markerRecord)
 				cluster.requireRepairQueue(replaced, 2, 2)
 				cluster.finishScenario()
 				// The replica and three fragments remain, so the reads depend on the repaired records.

@@ -22,7 +22,7 @@ func getScenarioSettings() settings {
 func simulateScenario(t *testing.T, scenario func(*cluster)) {
 	t.Helper()
 	t.Parallel()
-	simulate(t, getScenarioSettings(), scenario)
+	runSimulation(t, getScenarioSettings(), scenario)
 }
 
 // getHolders returns the current holders of slots of the only group.

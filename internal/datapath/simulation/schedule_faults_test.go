@@ -34,26 +34,26 @@ func (schedule *schedule) stopController(random *rand.Rand) {
 
 func (schedule *schedule) crashMachine(random *rand.Rand) {
 	targets := schedule.listMachineNodes(schedule.chooseNode(random).machine)
-	choose(random, []func(...*node){schedule.crashNodes, schedule.powerOffNodes})(targets...)
+	chooseElement(random, []func(...*node){schedule.crashNodes, schedule.powerOffNodes})(targets...)
 	sleepDuringFault(random)
 	schedule.startNodes(targets...)
 }
 
 // powerOffRegions stops one region, two or all three.
 func (schedule *schedule) powerOffRegions(random *rand.Rand) {
-	regions := choose(random, []int{0b001, 0b010, 0b100, 0b001, 0b010, 0b100, 0b011, 0b110, 0b111})
+	regions := chooseElement(random, []int{0b001, 0b010, 0b100, 0b001, 0b010, 0b100, 0b011, 0b110, 0b111})
 	targets := schedule.selectNodes(func(candidate *node) bool { return regions&(1<<candidate.region) != 0 })
 	schedule.powerOffNodes(targets...)
 	sleepDuringFault(random)
 	schedule.startNodes(targets...)
 }
 
-func (schedule *schedule) pause(random *rand.Rand) {
+func (schedule *schedule) injectPause(random *rand.Rand) {
 	defer schedule.pauseNode(schedule.chooseNode(random))()
 	sleepDuringFault(random)
 }
 
-func (schedule *schedule) cut(random *rand.Rand) {
+func (schedule *schedule) injectCut(random *rand.Rand) {
 	if region := random.IntN(clustermap.RegionCount); random.IntN(2) == 0 {
 		defer schedule.isolateRegion(region)()
 	} else {
@@ -64,7 +64,7 @@ func (schedule *schedule) cut(random *rand.Rand) {
 
 // injectMessageFaults loses and stalls messages, and stalls writes. The fault lasts until the last stall ends.
 func (schedule *schedule) injectMessageFaults(random *rand.Rand) {
-	schedule.addMessageFaults(1, choose(random, []float64{0, 0.02, 0.2}), choose(random, []float64{0.02, 0.2}))
+	schedule.addMessageFaults(1, chooseElement(random, []float64{0, 0.02, 0.2}), chooseElement(random, []float64{0.02, 0.2}))
 	sleepDuringFault(random)
 	schedule.addMessageFaults(0, 0, 0)
 	time.Sleep(maxStall)
@@ -74,7 +74,7 @@ func (schedule *schedule) injectMessageFaults(random *rand.Rand) {
 // isProtocolStep reports whether a step belongs to an upload, a delete, a tier move, a repair or a handoff.
 func isProtocolStep(current step) bool {
 	return current.write != nil || slices.Contains([]uint8{
-		uint8(wire.WriteReplica), uint8(wire.Restore), uint8(wire.PutFragments), uint8(wire.PutMarks), uint8(wire.PutTombstones),
+		uint8(wire.WriteReplica), uint8(wire.Restore), uint8(wire.PutFragments), uint8(wire.PutCommitMarkers), uint8(wire.PutTombstones),
 		uint8(wire.Inspect), uint8(wire.Encode), uint8(wire.Commit), uint8(wire.Release), uint8(wire.Pin),
 	}, current.method)
 }
@@ -110,8 +110,8 @@ func (schedule *schedule) injectFaults(current step) error {
 // failStepsOfRandomKind stands for full or slow disks, and for faults that happen to hit one method.
 func (schedule *schedule) failStepsOfRandomKind(random *rand.Rand) {
 	duration := drawDuration(random, maxFaultDuration)
-	fault := &stepFault{nodeMask: random.Uint64(), endsAt: time.Now().Add(duration), delay: choose(random, []time.Duration{0, drawDuration(random, maxStall)})}
-	fault.method = choose(random, []uint8{
+	fault := &stepFault{nodeMask: random.Uint64(), endsAt: time.Now().Add(duration), delay: chooseElement(random, []time.Duration{0, drawDuration(random, maxStall)})}
+	fault.method = chooseElement(random, []uint8{
 		0, 0, 0, methodFetchMap, uint8(wire.WriteReplica), uint8(wire.Restore), uint8(wire.PutFragments), uint8(wire.PutTombstones),
 		uint8(wire.Inspect), uint8(wire.Commit), uint8(wire.Release), uint8(wire.ListRecords), uint8(wire.Announce),
 	})

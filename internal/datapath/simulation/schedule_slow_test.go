@@ -21,7 +21,7 @@ type diskFault struct {
 }
 
 func (fault *diskFault) injectAtStep(current step) error {
-	isRead := isRequest(current, wire.ReadCells, fault.target) || isRequest(current, wire.ReadChunks, fault.target) || isRequest(current, wire.Inspect, fault.target)
+	isRead := isRequest(current, wire.ReadShards, fault.target) || isRequest(current, wire.ReadChunks, fault.target) || isRequest(current, wire.Inspect, fault.target)
 	isWrite := current.write != nil && current.process.node == fault.target
 	switch {
 	case time.Now().After(fault.endsAt) || !isWrite && (!isRead || !fault.affectsReads):
@@ -51,7 +51,7 @@ func (schedule *schedule) injectDiskFault(random *rand.Rand, delay time.Duration
 
 // slowDownDisk makes a disk about ten or a hundred times slower.
 func (schedule *schedule) slowDownDisk(random *rand.Rand) {
-	schedule.injectDiskFault(random, choose(random, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond}))
+	schedule.injectDiskFault(random, chooseElement(random, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond}))
 }
 
 func (schedule *schedule) stallDisk(random *rand.Rand) { schedule.injectDiskFault(random, 0) }
@@ -59,7 +59,7 @@ func (schedule *schedule) stallDisk(random *rand.Rand) { schedule.injectDiskFaul
 // limitBandwidth limits the links between regions, down to a rate at which one chunk takes a second.
 func (schedule *schedule) limitBandwidth(random *rand.Rand) {
 	schedule.addMessageFaults(1, 0, 0)
-	schedule.limitLinks(choose(random, []int64{256 << 10, 2 << 20, 25 << 20}))
+	schedule.limitLinks(chooseElement(random, []int64{256 << 10, 2 << 20, 25 << 20}))
 	sleepDuringFault(random)
 	schedule.limitLinks(0)
 	time.Sleep(maxStall) // The queued messages keep their rate.

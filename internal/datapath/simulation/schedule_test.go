@@ -50,21 +50,21 @@ type weightedAction struct {
 // listActions enables a random subset of the kinds of action, and stresses some. A run with few kinds
 // reaches states that the others would prevent.
 func (schedule *schedule) listActions(random *rand.Rand) []weightedAction {
-	actions := []weightedAction{{16, schedule.upload}, {12, schedule.read}}
+	actions := []weightedAction{{16, schedule.runUpload}, {12, schedule.runRead}}
 	optionalActions := []weightedAction{
-		{4, schedule.delete}, {6, schedule.demote}, {3, schedule.readRepeatedly}, {2, schedule.pin}, {3, schedule.list},
+		{4, schedule.runDelete}, {6, schedule.runDemotion}, {3, schedule.readRepeatedly}, {2, schedule.runPin}, {3, schedule.runListing},
 		{3, schedule.drainNode}, {1, schedule.addNode}, {2, schedule.delayMaps}, {1, schedule.pauseDemotion},
 	}
 	if !schedule.isFaultFree {
 		optionalActions = append(optionalActions, []weightedAction{
-			{3, schedule.crashMachine}, {1, schedule.powerOffRegions}, {3, schedule.pause}, {3, schedule.cut}, {2, schedule.injectMessageFaults},
+			{3, schedule.crashMachine}, {1, schedule.powerOffRegions}, {3, schedule.injectPause}, {3, schedule.injectCut}, {2, schedule.injectMessageFaults},
 			{3, schedule.failStepsOfRandomKind}, {6, schedule.injectAtStep}, {3, schedule.markDown}, {1, schedule.stopController},
 			{2, schedule.damageMachine}, {1, schedule.destroyRegion}, {2, schedule.slowDownDisk}, {2, schedule.stallDisk}, {2, schedule.limitBandwidth},
 		}...)
 	}
 	for _, action := range optionalActions {
 		if random.IntN(3) > 0 {
-			action.weight *= choose(random, []int{1, 1, 1, 4})
+			action.weight *= chooseElement(random, []int{1, 1, 1, 4})
 			actions = append(actions, action)
 		}
 	}
@@ -79,10 +79,10 @@ func (schedule *schedule) run(random *rand.Rand) {
 	}
 	schedule.setInterceptor(schedule.injectFaults)
 	for range initialVideoCount {
-		schedule.upload(random)
+		schedule.runUpload(random)
 	}
 	for range actionCount {
-		action, actionRandom := choose(random, choices), rand.New(rand.NewPCG(random.Uint64(), 0))
+		action, actionRandom := chooseElement(random, choices), rand.New(rand.NewPCG(random.Uint64(), 0))
 		schedule.actions.Go(func() { action(actionRandom) })
 		// Some actions follow each other within a round trip.
 		time.Sleep(drawDuration(random, maxActionGap>>(3*random.IntN(2))) + maxActionGap/4*time.Duration(random.IntN(2)))
@@ -91,7 +91,7 @@ func (schedule *schedule) run(random *rand.Rand) {
 	schedule.setInterceptor(nil)
 }
 
-func choose[Item any](random *rand.Rand, items []Item) Item {
+func chooseElement[Item any](random *rand.Rand, items []Item) Item {
 	return items[random.Uint64()%uint64(len(items))]
 }
 
@@ -105,7 +105,7 @@ func sleepDuringFault(random *rand.Rand) {
 }
 
 func (schedule *schedule) chooseNode(random *rand.Rand) *node {
-	return choose(random, schedule.listNodes())
+	return chooseElement(random, schedule.listNodes())
 }
 
 // withVideo runs operation on a random gateway and acknowledged video, if there is one.
@@ -113,11 +113,11 @@ func (schedule *schedule) withVideo(random *rand.Rand, operation func(gateway *n
 	var videos []*video
 	schedule.withLock(func() { videos = slices.Clone(schedule.acknowledged) })
 	if gateway := schedule.chooseNode(random); len(videos) > 0 {
-		operation(gateway, choose(random, videos))
+		operation(gateway, chooseElement(random, videos))
 	}
 }
 
-func (schedule *schedule) upload(random *rand.Rand) {
+func (schedule *schedule) runUpload(random *rand.Rand) {
 	sizeBytes := 1 + random.IntN(2000)
 	if random.IntN(40) == 0 {
 		sizeBytes += videoid.ChunkBytes - random.IntN(2)*sizeBytes
@@ -133,7 +133,7 @@ func (schedule *schedule) upload(random *rand.Rand) {
 	}
 }
 
-func (schedule *schedule) read(random *rand.Rand) { schedule.withVideo(random, schedule.readOnce) }
+func (schedule *schedule) runRead(random *rand.Rand) { schedule.withVideo(random, schedule.readOnce) }
 
 func (schedule *schedule) readOnce(gateway *node, subject *video) {
 	if err := schedule.readVideo(gateway, subject); err != nil && schedule.isFaultFree && !errors.Is(err, videoid.ErrDeleted) && !errors.Is(err, errGatewayStopped) {
@@ -151,8 +151,8 @@ func (schedule *schedule) readRepeatedly(random *rand.Rand) {
 	})
 }
 
-// delete reads the video through one gateway before and after, which leaves a cached copy to purge.
-func (schedule *schedule) delete(random *rand.Rand) {
+// runDelete reads the video through one gateway before and after, which leaves a cached copy to purge.
+func (schedule *schedule) runDelete(random *rand.Rand) {
 	reader := schedule.chooseNode(random)
 	schedule.withVideo(random, func(gateway *node, subject *video) {
 		schedule.readOnce(reader, subject)
@@ -163,17 +163,17 @@ func (schedule *schedule) delete(random *rand.Rand) {
 	})
 }
 
-func (schedule *schedule) demote(random *rand.Rand) {
+func (schedule *schedule) runDemotion(random *rand.Rand) {
 	schedule.withVideo(random, func(gateway *node, subject *video) { _ = schedule.demoteVideo(gateway, subject) })
 }
 
-func (schedule *schedule) pin(random *rand.Rand) {
+func (schedule *schedule) runPin(random *rand.Rand) {
 	schedule.withVideo(random, func(gateway *node, subject *video) {
 		_ = schedule.pinVideo(gateway, subject, drawDuration(random, 10*time.Second), random.IntN(clustermap.RegionCount))
 	})
 }
 
-func (schedule *schedule) list(random *rand.Rand) {
+func (schedule *schedule) runListing(random *rand.Rand) {
 	_, _ = schedule.listVideos(schedule.chooseNode(random), 2+random.IntN(20))
 }
 
@@ -193,7 +193,7 @@ func (schedule *schedule) addNode(random *rand.Rand) {
 		isAllowed = schedule.addedNodeCount <= maxAddedNodeCount
 	})
 	if isAllowed {
-		added := describeNode(choose(random, current.Regions[:]), len(current.Nodes), len(current.Nodes))
+		added := describeNode(chooseElement(random, current.Regions[:]), len(current.Nodes), len(current.Nodes))
 		_ = schedule.changeMap(placement.Change{Add: []placement.NodeSpec{added}, Grow: random.IntN(30) == 0})
 	}
 }

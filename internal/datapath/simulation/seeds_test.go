@@ -59,23 +59,23 @@ func TestSeeds(t *testing.T) {
 
 func drawSettings(seed uint64, random *rand.Rand) settings {
 	drawn := settings{
-		seed: seed, width: choose(random, []int{3, 3, 3, 3, 4, 4, 5}), nodesPerMachine: 1, groupCount: 1 + random.IntN(5),
-		halfLife:   choose(random, []time.Duration{2 * time.Second, 4 * time.Second, longHalfLife}),
-		cacheBytes: choose(random, []int64{0, 2 << 20}),
+		seed: seed, width: chooseElement(random, []int{3, 3, 3, 3, 4, 4, 5}), nodesPerMachine: 1, groupCount: 1 + random.IntN(5),
+		halfLife:   chooseElement(random, []time.Duration{2 * time.Second, 4 * time.Second, longHalfLife}),
+		cacheBytes: chooseElement(random, []int64{0, 2 << 20}),
 	}
 	if seed%50 == 0 {
 		drawn.width = 9
 	} else if drawn.width == 3 && random.IntN(5) == 0 {
 		drawn.nodesPerMachine = 2
 	}
-	drawn.machinesPerRegion = drawn.width + choose(random, []int{0, 1, 1, 1, 2})/drawn.nodesPerMachine + drawn.nodesPerMachine/2*random.IntN(2)
+	drawn.machinesPerRegion = drawn.width + chooseElement(random, []int{0, 1, 1, 1, 2})/drawn.nodesPerMachine + drawn.nodesPerMachine/2*random.IntN(2)
 	return drawn
 }
 
 // runSeed runs the seed's schedule, heals the cluster, and checks it. It returns the counts of events.
 func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	simulate(t, drawSettings(seed, random), func(cluster *cluster) {
+	runSimulation(t, drawSettings(seed, random), func(cluster *cluster) {
 		schedule := &schedule{cluster: cluster, isFaultFree: seed%8 == 0, hasMultiRangeVideos: seed%10 == 0, damagedRegion: -1}
 		schedule.run(random)
 		cluster.restoreNodes()
@@ -84,7 +84,7 @@ func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
 			return
 		}
 		cluster.resetFaultBudget()
-		cluster.checkStatus(choose(random, cluster.listNodes()))
+		cluster.checkStatus(chooseElement(random, cluster.listNodes()))
 		cluster.checkQuiescence(func() { flapLinks(cluster, random) })
 		checkCachesArePurged(cluster)
 		checkReadsAfterRegionLoss(schedule, random)
@@ -103,7 +103,7 @@ func flapLinks(cluster *cluster, random *rand.Rand) {
 				running.dataPath.HandleRecovery(gateway.name)
 			}
 		}
-		time.Sleep(drawDuration(random, 2*downSilence))
+		time.Sleep(drawDuration(random, 2*downTimeout))
 		heal()
 		time.Sleep(drawDuration(random, 2*time.Second))
 	}
@@ -132,7 +132,7 @@ func checkReadsAfterRegionLoss(schedule *schedule, random *rand.Rand) {
 	cluster := schedule.cluster
 	schedule.isFaultFree = false
 	for range random.IntN(8) {
-		action := choose(random, []func(*rand.Rand){schedule.upload, schedule.demote, schedule.pin})
+		action := chooseElement(random, []func(*rand.Rand){schedule.runUpload, schedule.runDemotion, schedule.runPin})
 		go action(rand.New(rand.NewPCG(random.Uint64(), 0)))
 		switch target := schedule.chooseNode(random); random.IntN(4) {
 		case 0:
@@ -148,8 +148,8 @@ func checkReadsAfterRegionLoss(schedule *schedule, random *rand.Rand) {
 		return cluster.selectNodes(func(candidate *node) bool { return candidate.process != nil })
 	}
 	for range 2 {
-		cluster.wipeNodes(cluster.listMachineNodes(choose(random, listSurvivors()).machine)...)
+		cluster.wipeNodes(cluster.listMachineNodes(chooseElement(random, listSurvivors()).machine)...)
 	}
-	time.Sleep(2 * downSilence)
-	cluster.checkReads(choose(random, listSurvivors()))
+	time.Sleep(2 * downTimeout)
+	cluster.checkReads(chooseElement(random, listSurvivors()))
 }

@@ -49,7 +49,7 @@ func TestDemotionProceedsWithoutStalledHolder(t *testing.T) {
 					cluster.requireSuccessWithin(healthyDuration*5/4+peer.LagTimeout, demoteVideo(videos[2]))
 					cluster.requireSuccessWithin(healthyDuration*5/4, demoteVideo(videos[3]))
 					for _, subject := range videos[1:] {
-						cluster.requireRecords(cluster.getHolder(0), subject, markRecord|1<<0)
+						cluster.requireRecords(cluster.getHolder(0), subject, markerRecord|1<<0)
 					}
 					resume()
 				})

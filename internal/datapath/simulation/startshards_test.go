@@ -44,7 +44,7 @@ func (cluster *cluster) requireStartShards(subject *video) {
 	for slot := range cluster.getMap().GetAllSlots().All() {
 		local := cluster.getLocalStore(slot)
 		if source, exists := local.Codec.FindStartShard(subject.id, slot); exists {
-			expected, err := cluster.getLocalStore(source).ReadCells(wire.ChunkRange{ID: subject.id, Count: 1}, source)
+			expected, err := cluster.getLocalStore(source).ReadShards(wire.ChunkRange{ID: subject.id, Count: 1}, source)
 			cluster.requireSuccess(err)
 			if actual, err := local.ReadStartShard(subject.id, slot); err != nil || !bytes.Equal(actual, expected) {
 				cluster.t.Errorf("slot=%d has no correct start shard: %v", slot, err)
@@ -71,7 +71,7 @@ func TestColdStartStaysLocalWithAnyHolderStalled(t *testing.T) {
 		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
 		for slot := range cluster.getMap().GetAllSlots().All() {
 			stalled := cluster.getHolder(slot)
-			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadCells, stalled) })
+			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
 			cluster.requireLocalStart(slot/cluster.width, cold)
 		}
 		cluster.setInterceptor(nil)
@@ -85,7 +85,7 @@ func TestColdStartUsesAnotherRegionWithTwoHoldersStalled(t *testing.T) {
 	simulateWideStripe(t, func(cluster *cluster) {
 		cold, stalled := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getHolders(2, 3)
 		cluster.crashNodes(stalled[0])
-		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadCells, stalled[1]) })
+		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled[1]) })
 		if latency := cluster.measureStart(0, cold); latency > 2*crossRegionRoundTrip {
 			t.Errorf("latency=%v", latency)
 		}
@@ -98,7 +98,7 @@ func TestRepairAndHandoffKeepStartShards(t *testing.T) {
 		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
 		// The sources of the affected start shards serve nothing, so no backfill can make up for a lost one.
 		sources := cluster.getHolders(8, 1, 12)
-		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadCells, sources...) })
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards, sources...) })
 		cluster.wipeNodes(cluster.getHolder(3))
 		cluster.corruptRecords(cluster.getHolder(11), cold, fragmentRecords)
 		cluster.drainNodes(cluster.getHolder(7))
@@ -113,7 +113,7 @@ func TestFragmentsOfOldReleaseGainStartShards(t *testing.T) {
 	simulateWideStripe(t, func(cluster *cluster) {
 		cold, deleted := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
 		failing := cluster.getHolder(13)
-		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadCells, failing) })
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards, failing) })
 		for slot := range cluster.getMap().GetAllSlots().All() {
 			cluster.overwriteStartShard(slot, cold, nil)
 			cluster.overwriteStartShard(slot, deleted, nil)
@@ -151,7 +151,7 @@ func TestWrongStartShardIsReplacedAndCostsNoFragment(t *testing.T) {
 		cluster.failSteps(func(current step) bool { return current.write != nil })
 		cluster.measureStart(0, cold)
 		time.Sleep(time.Second)
-		cluster.requireRecords(cluster.getHolder(1), cold, 1<<1|markRecord)
+		cluster.requireRecords(cluster.getHolder(1), cold, 1<<1|markerRecord)
 		cluster.setInterceptor(nil)
 		cluster.measureStart(0, cold)
 		cluster.finishScenario()

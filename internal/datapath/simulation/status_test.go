@@ -14,7 +14,7 @@ import (
 
 func (cluster *cluster) collectStatus(gateway *node) status.Cluster {
 	running := cluster.getProcess(gateway)
-	return status.Collect(running.ctx, running.dataPath.Network.GetView())
+	return status.CollectStatus(running.ctx, running.dataPath.Network.GetView())
 }
 
 func (cluster *cluster) requireNothingAtRisk(gateway *node, expectedVideoCount int) status.Cluster {
@@ -27,7 +27,7 @@ func (cluster *cluster) requireNothingAtRisk(gateway *node, expectedVideoCount i
 	return actual
 }
 
-func TestStatusDuringDemotionWave(t *testing.T) {
+func TestStatusDuringBulkDemotion(t *testing.T) {
 	const videoCount, demotionInterval = 150, 20 * time.Millisecond
 	simulateScenario(t, func(cluster *cluster) {
 		gateway, videos := cluster.getSpareNode(0), make([]*video, videoCount)
@@ -59,7 +59,7 @@ func TestStatusWaitsForSlowNodes(t *testing.T) {
 		cluster.createColdVideo()
 		gateway := cluster.getSpareNode(0)
 		for _, slowHolder := range cluster.getHolders(0, 3) {
-			time.AfterFunc(downSilence/2, cluster.pauseNode(slowHolder))
+			time.AfterFunc(downTimeout/2, cluster.pauseNode(slowHolder))
 		}
 		cluster.requireNothingAtRisk(gateway, 1)
 		resume := cluster.pauseNode(cluster.getHolder(0))

@@ -91,7 +91,7 @@ func wipeRegionAndTwoMachines(cluster *cluster, victim *node) {
 func runWithFaultAtStep(t *testing.T, operation stepwiseOperation, stepNumber int, fault func(*cluster, *node)) (isInjected bool) {
 	settings := getScenarioSettings()
 	settings.machinesPerRegion = 4
-	simulate(t, settings, func(cluster *cluster) {
+	runSimulation(t, settings, func(cluster *cluster) {
 		start := operation(cluster)
 		var stepCount atomic.Int64
 		cluster.setInterceptor(func(current step) error {

@@ -42,7 +42,7 @@ type Batcher struct {
 
 // batch is the next message to one holder.
 type batch struct {
-	request   wire.ReadCellsRequest
+	request   wire.ReadShardsRequest
 	receivers []rebuild.ShardReceiver
 }
 
@@ -56,7 +56,7 @@ func (batcher *Batcher) IsBatched(view peer.View, id videoid.ID) bool {
 }
 
 // AddRead implements rebuild.Batcher. The resolver's window bounds the length of a batch.
-func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part wire.CellRange, receiver rebuild.ShardReceiver) (sendAt time.Time) {
+func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver rebuild.ShardReceiver) (sendAt time.Time) {
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	if batcher.batches == nil {
@@ -104,7 +104,7 @@ func (batcher *Batcher) flush() {
 }
 
 func (next *batch) send(view peer.View, node clustermap.NodeIndex) {
-	peer.Start(view, node, wire.ReadCells, &next.request, peer.Options{Timeout: chunkfetch.DiskTimeout}, func(response *wire.ReadCellsResponse, err error) {
+	peer.Start(view, node, wire.ReadShards, &next.request, peer.Options{Timeout: chunkfetch.DiskTimeout}, func(response *wire.ReadShardsResponse, err error) {
 		for index, receiver := range next.receivers {
 			if err != nil || len(response.Results) != len(next.receivers) {
 				receiver.ReceiveShards(nil)

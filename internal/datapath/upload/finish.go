@@ -25,8 +25,8 @@ type completion struct {
 	sources []clustermap.NodeIndex
 }
 
-// finish returns as soon as the video is durable under id. The remaining targets finish in the background.
-func (transfer *transfer) finish(ctx context.Context, id videoid.ID) error {
+// makeDurable returns as soon as the video is durable under id. The remaining targets finish in the background.
+func (transfer *transfer) makeDurable(ctx context.Context, id videoid.ID) error {
 	if transfer.wholeVideo != nil {
 		wholeStep := transfer.newStep(wire.WriteReplicaRequest{Step: wire.WriteStepWhole, ID: id, Data: transfer.wholeVideo})
 		wholeStep.sendToRegions(transfer.targets)

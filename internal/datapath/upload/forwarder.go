@@ -59,8 +59,9 @@ func (watch *forwarderWatch) isStalled(now time.Time) bool {
 	if watch.step.view.IsResponsive(watch.step.getNode(watch.route.slot)) {
 		watch.responsiveAt = now
 	}
-	// A full link silences a node briefly too, so a chunk needs a longer silence than a small video.
-	if silence := now.Sub(watch.responsiveAt); silence > peer.LagTimeout || silence > 0 && watch.step.request.Step == wire.WriteStepWhole {
+	// A full link also makes a node unresponsive briefly, so a chunk is resent only after peer.LagTimeout, and a
+	// whole video at once.
+	if unresponsiveTime := now.Sub(watch.responsiveAt); unresponsiveTime > peer.LagTimeout || unresponsiveTime > 0 && watch.step.request.Step == wire.WriteStepWhole {
 		return true
 	}
 	if !watch.isProbed && now.Sub(watch.startedAt) >= peer.LagTimeout {

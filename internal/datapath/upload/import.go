@@ -12,7 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
-const surveyTimeout = 4 * time.Second
+const inspectionTimeout = 4 * time.Second
 
 var (
 	// ErrAlreadyStored reports the import of a video that is durable already.
@@ -25,8 +25,8 @@ var (
 // It does not read the body of a video that is deleted or already stored, and a body that differs
 // from the ID stores nothing and gives videoid.ErrDigestMismatch.
 //
-// Unlike Upload it never aborts: the ID is in use, and a tombstone would end it for ever. Repair or
-// a second Import completes what a failed one has stored.
+// Unlike Upload it never aborts: the ID is in use, and a tombstone would delete it permanently. Repair or a
+// second Import completes what a failed one has stored.
 func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Reader) error {
 	view, group := uploader.Network.GetView(), id.GetGroup()
 	if !view.HasGroup(group) {
@@ -46,19 +46,19 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 		transfer.cancel()
 		return err
 	}
-	return transfer.finish(context.WithoutCancel(ctx), id)
+	return transfer.makeDurable(context.WithoutCancel(ctx), id)
 }
 
 // checkAbsent fails for a video that is deleted or durable. If it misses a tombstone, the import
 // fails later: the candidates without one are too few to make replicas durable.
 func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) error {
 	group := id.GetGroup()
-	census := peer.Survey(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, peer.Options{Timeout: surveyTimeout})[0]
+	locations := peer.InspectRecords(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, peer.Options{Timeout: inspectionTimeout})[0]
 	switch {
-	case census.IsDeleted:
+	case locations.IsDeleted:
 		return videoid.ErrDeleted
-	case view.AreReplicasDurable(group, census.Replicas&view.GetCandidateSlots()),
-		view.AreReplicasDurable(group, census.Marks&view.GetCandidateSlots()) && view.IsStripeDurable(group, census.Fragments):
+	case view.AreReplicasDurable(group, locations.Replicas&view.GetCandidateSlots()),
+		view.AreReplicasDurable(group, locations.CommitMarkers&view.GetCandidateSlots()) && view.IsStripeDurable(group, locations.Fragments):
 		return ErrAlreadyStored
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -80,7 +81,7 @@ func (step *step) sendThroughForwarder(planned route) {
 			if !watch.isStalled(now) {
 				continue
 			}
-			for slot := range view.SelectSlots(step.group, planned.forwarded, rpc.HealthResponsive, clustermap.CandidateCount).All() {
+			for slot := range view.SelectSlots(step.group, planned.forwarded, health.Responsive, clustermap.CandidateCount).All() {
 				planned.forwarded = planned.forwarded.Without(slot)
 				step.sendToSlot(slot)
 			}

@@ -61,7 +61,7 @@ func (transfer *transfer) getFailures() peer.Failures {
 }
 
 // streamChunks stages chunk, and the rest of body, on the targets. It returns once each chunk has a
-// quorum. The caller must then call finish or cancel.
+// quorum. The caller must then call makeDurable or cancel.
 func (transfer *transfer) streamChunks(ctx context.Context, chunk []byte, body io.Reader) (err error) {
 	transfer.appends = map[int]*sync.WaitGroup{}
 	for slot := range transfer.targets.All() {
@@ -149,7 +149,8 @@ func (transfer *transfer) awaitRemainingTargets(appendStep *step, pending cluste
 			transfer.recordAppend(received)
 			pending = pending.Without(received.slot)
 		case <-lagged:
-			// Another chunk may have cost a target meanwhile. Then the lagging ones are needed.
+			// A target may have failed another chunk meanwhile. The pending targets are then needed for durability,
+			// although they lag.
 			if targets := transfer.getTargets(); targets&pending != 0 && !transfer.view.AreReplicasDurable(appendStep.group, targets&^pending) {
 				continue
 			}

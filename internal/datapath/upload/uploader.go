@@ -33,8 +33,8 @@ import (
 )
 
 const (
-	// maxGroupDraws finds a usable group almost surely while one in four is usable.
-	maxGroupDraws = 64
+	// maxGroupSampleCount finds a usable group almost surely while one in four is usable.
+	maxGroupSampleCount = 64
 	// congestionDelay keeps admitted uploads far from their timeout. One that times out has cost six
 	// writes, and then costs its tombstones too.
 	congestionDelay = 400 * time.Millisecond
@@ -95,7 +95,8 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	if uploader.uploadCount.Add(1) > maxUploadCount {
 		return videoid.ID{}, fmt.Errorf("%w: maxUploadCount=%d", wire.ErrOverloaded, maxUploadCount)
 	}
-	// A refusal precedes the body. The draw is repeated afterwards, because a chunk may take minutes.
+	// This call refuses an upload before its body is read. The group is sampled again afterwards, because the
+	// first chunk may take minutes.
 	if _, err := uploader.startTransfer(ctx, mediaType); err != nil {
 		return videoid.ID{}, err
 	}
@@ -149,7 +150,7 @@ func (transfer *transfer) publishVideo(ctx context.Context) (videoid.ID, error) 
 	transfer.fields.CreatedAt = time.Now()
 	id := transfer.uploader.Signer.Issue(transfer.fields)
 	// From here on the outcome must not depend on whether the client is still connected.
-	if err := transfer.finish(context.WithoutCancel(ctx), id); err != nil {
+	if err := transfer.makeDurable(context.WithoutCancel(ctx), id); err != nil {
 		transfer.uploader.Abort(id)
 		return videoid.ID{}, err
 	}
@@ -175,11 +176,11 @@ func (uploader *Uploader) readChunk(body io.Reader) ([]byte, error) {
 	return append([]byte(nil), buffer[:length]...), nil
 }
 
-// startTransfer draws a usable group, and outlasts a stall that has made peers unresponsive for a moment.
+// startTransfer samples a usable group, and outlasts a stall that has made peers unresponsive for a moment.
 func (uploader *Uploader) startTransfer(ctx context.Context, mediaType videoid.MediaType) (*transfer, error) {
 	for startedAt := time.Now(); ; {
 		view := uploader.Network.GetView()
-		group, targets := uploader.drawGroup(view)
+		group, targets := uploader.sampleGroup(view)
 		if targets != 0 {
 			started := &transfer{uploader: uploader, view: view, fields: videoid.Fields{Group: group, MediaType: mediaType}, targets: targets}
 			_, _ = cryptorand.Read(started.fields.Key[:]) // It never fails.
@@ -191,12 +192,12 @@ func (uploader *Uploader) startTransfer(ctx context.Context, mediaType videoid.M
 	}
 }
 
-// drawGroup returns a group with its targets, or the last group drawn and no targets.
-func (uploader *Uploader) drawGroup(view peer.View) (group uint32, targets clustermap.SlotSet) {
+// sampleGroup returns a group with its targets, or the last group sampled and no targets.
+func (uploader *Uploader) sampleGroup(view peer.View) (group uint32, targets clustermap.SlotSet) {
 	uploader.mutex.Lock()
 	defer uploader.mutex.Unlock()
-	for drawCount := 0; targets == 0 && drawCount < maxGroupDraws; drawCount++ {
-		group = view.DrawUploadGroup(view.Self, uploader.random)
+	for sampleCount := 0; targets == 0 && sampleCount < maxGroupSampleCount; sampleCount++ {
+		group = view.SampleUploadGroup(view.Self, uploader.random)
 		targets = selectTargets(view, group)
 	}
 	return group, targets

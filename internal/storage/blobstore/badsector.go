@@ -48,8 +48,8 @@ func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return byteCount, err
 }
 
-func (v *volume) wrapFile(file vfs.File, name fileName) *checkedFile {
-	return &checkedFile{file, v.getPath(name.String()), v.badSectors}
+func (volume *volume) wrapFile(file vfs.File, name fileName) *checkedFile {
+	return &checkedFile{file, volume.getPath(name.String()), volume.badSectors}
 }
 
 // badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.

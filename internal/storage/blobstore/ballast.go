@@ -26,54 +26,54 @@ type ballast struct {
 	isReleased atomic.Bool
 }
 
-func (b *ballast) hasSize(sizeBytes int64) bool { return b.sizeBytes.Load() == sizeBytes }
+func (ballast *ballast) hasSize(sizeBytes int64) bool { return ballast.sizeBytes.Load() == sizeBytes }
 
 // getBallastBytes returns a power of two, so that the file is seldom replaced.
-func (v *volume) getBallastBytes(allocatedBytes int64) int64 {
-	sizeBytes := max(pageBytes, min(allocatedBytes/allocatedBytesPerBallastByte, v.space.getSegmentBytes()))
+func (volume *volume) getBallastBytes(allocatedBytes int64) int64 {
+	sizeBytes := max(pageBytes, min(allocatedBytes/allocatedBytesPerBallastByte, volume.space.getSegmentBytes()))
 	return 1 << (bits.Len64(uint64(sizeBytes)) - 1)
 }
 
-func (v *volume) releaseBallast() {
-	b := &v.space.ballast
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !b.isReleased.Swap(true) {
-		b.sizeBytes.Store(0)
+func (volume *volume) releaseBallast() {
+	ballast := &volume.space.ballast
+	ballast.mutex.Lock()
+	defer ballast.mutex.Unlock()
+	if !ballast.isReleased.Swap(true) {
+		ballast.sizeBytes.Store(0)
 		// Some file systems reuse freed blocks only after a journal commit. After an error the writes stay refused.
-		_ = errors.Join(v.removeFile(ballastFileName), v.syncEntries())
-		v.maintenance.requestRun(reclaimDelay)
+		_ = errors.Join(volume.removeFile(ballastFileName), volume.syncEntries())
+		volume.maintenance.requestRun(reclaimDelay)
 	}
 }
 
 // restoreBallast creates or resizes the file, if that leaves space for a chunk. Otherwise it keeps the old one.
-func (v *volume) restoreBallast() error {
-	b, sizeBytes := &v.space.ballast, v.getBallastBytes(v.index.getUsage().allocatedBytes)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.hasSize(sizeBytes) {
+func (volume *volume) restoreBallast() error {
+	ballast, sizeBytes := &volume.space.ballast, volume.getBallastBytes(volume.index.getUsage().allocatedBytes)
+	ballast.mutex.Lock()
+	defer ballast.mutex.Unlock()
+	if ballast.hasSize(sizeBytes) {
 		return nil
 	}
 	temporaryName := ballastFileName + temporarySuffix
-	err := v.preallocateFile(temporaryName, sizeBytes)
+	err := volume.preallocateFile(temporaryName, sizeBytes)
 	if err == nil {
-		err = v.probeSpace(ballastProbeName, videoid.ChunkBytes)
+		err = volume.probeSpace(ballastProbeName, videoid.ChunkBytes)
 	}
 	if err == nil {
-		err = v.fileSystem.Rename(v.getPath(temporaryName), v.getPath(ballastFileName))
+		err = volume.fileSystem.Rename(volume.getPath(temporaryName), volume.getPath(ballastFileName))
 	}
 	if err != nil {
-		return errors.Join(err, v.removeFile(temporaryName))
+		return errors.Join(err, volume.removeFile(temporaryName))
 	}
-	b.sizeBytes.Store(sizeBytes)
-	b.isReleased.Store(false)
+	ballast.sizeBytes.Store(sizeBytes)
+	ballast.isReleased.Store(false)
 	return nil
 }
 
 // commitWithBallast commits operations. Those that lacked space have released the ballast, and get a
 // second attempt unless they have a payload.
-func (v *volume) commitWithBallast(operations []*operation) {
-	v.log.commitOperations(operations)
+func (volume *volume) commitWithBallast(operations []*operation) {
+	volume.log.commitOperations(operations)
 	first := slices.IndexFunc(operations, func(op *operation) bool { return errors.Is(op.err, ErrFull) })
 	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return len(op.payload) > 0 }) {
 		return
@@ -81,12 +81,12 @@ func (v *volume) commitWithBallast(operations []*operation) {
 	for _, op := range operations[first:] {
 		op.err = nil
 	}
-	v.log.commitOperations(operations[first:])
+	volume.log.commitOperations(operations[first:])
 }
 
 // preallocateFile creates an empty file that occupies sizeBytes, if the file system has fallocate.
-func (d directory) preallocateFile(name string, sizeBytes int64) error {
-	file, err := d.createFile(name)
+func (directory directory) preallocateFile(name string, sizeBytes int64) error {
+	file, err := directory.createFile(name)
 	if err != nil {
 		return err
 	}
@@ -98,6 +98,6 @@ func (d directory) preallocateFile(name string, sizeBytes int64) error {
 }
 
 // probeSpace fails unless an inode and sizeBytes can be allocated, which also tests the quotas.
-func (d directory) probeSpace(name string, sizeBytes int64) error {
-	return errors.Join(d.preallocateFile(name, sizeBytes), d.removeFile(name))
+func (directory directory) probeSpace(name string, sizeBytes int64) error {
+	return errors.Join(directory.preallocateFile(name, sizeBytes), directory.removeFile(name))
 }

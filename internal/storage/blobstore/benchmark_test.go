@@ -27,11 +27,11 @@ func newSyntheticRecords(first, count int, kind blobstore.Kind, payload []byte) 
 
 // newLibraryHarness holds libraryCount small fragments and 5,000 other videos' replicas, all checkpointed.
 func newLibraryHarness(b *testing.B, configure ...func(*blobstore.Options)) *harness {
-	h := newDiskHarness(b, configure...)
-	storetest.PutRecords(b, h, newSyntheticRecords(0, libraryCount, blobstore.KindFragment, make([]byte, smallFragmentBytes))...)
-	storetest.PutRecords(b, h, newSyntheticRecords(libraryCount, 5000, blobstore.KindReplica, make([]byte, 8300))...)
-	h.expectSuccess(h.WriteCheckpoints())
-	return h
+	harness := newDiskHarness(b, configure...)
+	storetest.PutRecords(b, harness, newSyntheticRecords(0, libraryCount, blobstore.KindFragment, make([]byte, smallFragmentBytes))...)
+	storetest.PutRecords(b, harness, newSyntheticRecords(libraryCount, 5000, blobstore.KindReplica, make([]byte, 8300))...)
+	harness.expectSuccess(harness.WriteCheckpoints())
+	return harness
 }
 
 // runWithBothIndexes measures an index that is resident in memory, and one that is too large for that.
@@ -43,7 +43,7 @@ func runWithBothIndexes(b *testing.B, run func(*testing.B, func(*blobstore.Optio
 func BenchmarkRead(b *testing.B) { runWithBothIndexes(b, measureReads) }
 
 func measureReads(b *testing.B, configure func(*blobstore.Options)) {
-	h := newLibraryHarness(b, configure)
+	harness := newLibraryHarness(b, configure)
 	for _, testCase := range []struct {
 		name         string
 		kind         blobstore.Kind
@@ -58,7 +58,7 @@ func measureReads(b *testing.B, configure func(*blobstore.Options)) {
 			b.ReportAllocs()
 			for b.Loop() {
 				key := newSyntheticKey(testCase.first+rand.IntN(testCase.count), testCase.kind)
-				if _, err := h.Read(key, 0, 0, -1); !errors.Is(err, testCase.expectedErr) {
+				if _, err := harness.Read(key, 0, 0, -1); !errors.Is(err, testCase.expectedErr) {
 					b.Fatal(err)
 				}
 			}
@@ -78,10 +78,10 @@ func BenchmarkPut(b *testing.B) { runWithBothIndexes(b, measurePuts) }
 func measurePuts(b *testing.B, configure func(*blobstore.Options)) {
 	for _, batchCount := range []int{1, 42} {
 		b.Run(fmt.Sprint(batchCount), func(b *testing.B) {
-			h, payload := newLibraryHarness(b, configure), make([]byte, smallFragmentBytes)
+			harness, payload := newLibraryHarness(b, configure), make([]byte, smallFragmentBytes)
 			first, start := 2*libraryCount, measureCPUTime(b)
 			for ; b.Loop(); first += batchCount {
-				storetest.PutRecords(b, h, newSyntheticRecords(first, batchCount, blobstore.KindFragment, payload)...)
+				storetest.PutRecords(b, harness, newSyntheticRecords(first, batchCount, blobstore.KindFragment, payload)...)
 			}
 			b.ReportMetric(float64(measureCPUTime(b)-start)/float64(b.N*batchCount), "cpu-ns/record")
 		})
@@ -89,11 +89,11 @@ func measurePuts(b *testing.B, configure func(*blobstore.Options)) {
 }
 
 func BenchmarkOpen(b *testing.B) {
-	for name, h := range map[string]*harness{"Empty": newDiskHarness(b), "Library": newLibraryHarness(b)} {
+	for name, harness := range map[string]*harness{"Empty": newDiskHarness(b), "Library": newLibraryHarness(b)} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				h.restartWith(func() {})
+				harness.restartWith(func() {})
 			}
 		})
 	}

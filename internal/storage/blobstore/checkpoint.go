@@ -64,52 +64,52 @@ type checkpoint struct {
 	changes                    map[uint32][]change // per group
 }
 
-func (x *index) captureCheckpoint() *checkpoint {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	encodedSummary := encodeStruct(x.summary)
-	for id := range x.suspects {
+func (index *index) captureCheckpoint() *checkpoint {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	encodedSummary := encodeStruct(index.summary)
+	for id := range index.suspects {
 		encodedSummary = append(encodedSummary, id[:]...)
 	}
 	captured := &checkpoint{
-		version: x.version, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
+		version: index.version, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		metadata: map[string][]byte{string(rune(prefixSummary)): encodedSummary}, changes: map[uint32][]change{},
 	}
-	x.version++
-	for number, group := range x.groups {
-		if group.version > x.checkpointVersion {
+	index.version++
+	for number, group := range index.groups {
+		if group.version > index.checkpointVersion {
 			captured.addGroup(number, group)
 		}
 	}
-	for number, segment := range x.segments {
+	for number, segment := range index.segments {
 		switch {
 		case segment.isRemoved:
 			captured.metadata[string(encodeNumberKey(prefixSegment, number))] = nil
-		case segment.version > x.checkpointVersion:
+		case segment.version > index.checkpointVersion:
 			captured.metadata[string(encodeNumberKey(prefixSegment, number))] = encodeStruct(segment.segmentUsage)
 		}
 	}
 	return captured
 }
 
-func (c *checkpoint) addGroup(number uint32, group *groupState) {
+func (checkpoint *checkpoint) addGroup(number uint32, group *groupState) {
 	for kind, digests := range group.digests {
 		if digests != nil {
-			c.metadata[string(append(encodeNumberKey(prefixDigests, number), byte(kind)))] = encodeDigests(digests)
+			checkpoint.metadata[string(append(encodeNumberKey(prefixDigests, number), byte(kind)))] = encodeDigests(digests)
 		}
 	}
-	c.changes[number] = group.changes
+	checkpoint.changes[number] = group.changes
 }
 
 // listLatestChanges returns the last change of each video in ID order, and updates the replica keys.
-func (c *checkpoint) listLatestChanges() (latest []*change) {
+func (checkpoint *checkpoint) listLatestChanges() (latest []*change) {
 	type sortedChange struct {
 		prefix   uint64
 		position int // within its group, and so by age
 		*change
 	}
-	sorted := make([]sortedChange, 0, c.tailRecordCount)
-	for _, changes := range c.changes {
+	sorted := make([]sortedChange, 0, checkpoint.tailRecordCount)
+	for _, changes := range checkpoint.changes {
 		for position := range changes {
 			sorted = append(sorted, sortedChange{getIDPrefix(&changes[position].id), position, &changes[position]})
 		}
@@ -124,25 +124,25 @@ func (c *checkpoint) listLatestChanges() (latest []*change) {
 	for index, current := range sorted {
 		hadReplica = hadReplica || current.previous.hasKind(KindReplica)
 		if index+1 == len(sorted) || sorted[index+1].id != current.id {
-			c.updateReplicaKey(current.change, hadReplica)
+			checkpoint.updateReplicaKey(current.change, hadReplica)
 			latest, hadReplica = append(latest, current.change), false
 		}
 	}
 	return latest
 }
 
-func (c *checkpoint) updateReplicaKey(changed *change, hadReplica bool) {
+func (checkpoint *checkpoint) updateReplicaKey(changed *change, hadReplica bool) {
 	if replica, hasReplica := changed.entry.findRecord(KindReplica, 0); hasReplica {
-		c.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = binary.LittleEndian.AppendUint32(nil, replica.blob)
+		checkpoint.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = binary.LittleEndian.AppendUint32(nil, replica.blob)
 	} else if hadReplica {
-		c.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = nil
+		checkpoint.metadata[string(encodeVideoKey(prefixReplica, &changed.id))] = nil
 	}
 }
 
-func (c *checkpoint) writeChanges(set setFunction) {
-	latest := c.listLatestChanges()
-	for _, key := range slices.Sorted(maps.Keys(c.metadata)) {
-		set([]byte(key), c.metadata[key])
+func (checkpoint *checkpoint) writeChanges(set setFunction) {
+	latest := checkpoint.listLatestChanges()
+	for _, key := range slices.Sorted(maps.Keys(checkpoint.metadata)) {
+		set([]byte(key), checkpoint.metadata[key])
 	}
 	var key, value []byte
 	for _, changed := range latest {
@@ -152,76 +152,76 @@ func (c *checkpoint) writeChanges(set setFunction) {
 }
 
 // persistCheckpoint stores the checkpoint, then frees the memory of what has not changed again.
-func (x *index) persistCheckpoint(captured *checkpoint) error {
-	if err := x.database.ingestChanges(captured.writeChanges); err != nil {
+func (index *index) persistCheckpoint(captured *checkpoint) error {
+	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
 	}
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.checkpointVersion = captured.version
-	x.tailRecordCount -= captured.tailRecordCount
-	x.tailBytes -= captured.tailBytes
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.checkpointVersion = captured.version
+	index.tailRecordCount -= captured.tailRecordCount
+	index.tailBytes -= captured.tailBytes
 	for number, persisted := range captured.changes {
-		group := x.groups[number]
+		group := index.groups[number]
 		group.changes = append([]change(nil), group.changes[len(persisted):]...)
 	}
-	if !x.isResident {
-		x.retainChangedEntries()
+	if !index.isResident {
+		index.retainChangedEntries()
 	}
-	maps.DeleteFunc(x.groups, func(_ uint32, group *groupState) bool { return group.changes == nil && group.isEmpty() })
-	maps.DeleteFunc(x.segments, func(_ uint32, segment *segmentState) bool {
+	maps.DeleteFunc(index.groups, func(_ uint32, group *groupState) bool { return group.changes == nil && group.isEmpty() })
+	maps.DeleteFunc(index.segments, func(_ uint32, segment *segmentState) bool {
 		return segment.isRemoved && segment.version <= captured.version
 	})
 	return nil
 }
 
 // loadCheckpoint fills an empty index that is not shared yet.
-func (x *index) loadCheckpoint() error {
-	err := x.database.scanRange([]byte{prefixSummary}, []byte{prefixEntry}, math.MaxInt, func(key, value []byte) error {
-		if !x.loadKey(key[0], key[1:], value) {
+func (index *index) loadCheckpoint() error {
+	err := index.database.scanRange([]byte{prefixSummary}, []byte{prefixEntry}, math.MaxInt, func(key, value []byte) error {
+		if !index.loadKey(key[0], key[1:], value) {
 			return fmt.Errorf("load checkpoint: prefix=%q keyBytes=%d valueBytes=%d: %w", key[0], len(key), len(value), errIndexCorrupt)
 		}
 		return nil
 	})
 	// No kind has more records than there are entries, except for a video's rare second fragment.
-	entryCount := slices.Max(x.summary.RecordCounts[:])
-	if err != nil || entryCount >= int64(x.residentLimit) {
+	entryCount := slices.Max(index.summary.RecordCounts[:])
+	if err != nil || entryCount >= int64(index.residentLimit) {
 		return err
 	}
-	x.isResident = true
-	return x.database.scanRange([]byte{prefixEntry}, []byte{prefixEntry + 1}, math.MaxInt, func(key, value []byte) error {
+	index.isResident = true
+	return index.database.scanRange([]byte{prefixEntry}, []byte{prefixEntry + 1}, math.MaxInt, func(key, value []byte) error {
 		id := videoid.ID(key[1:])
 		entry, err := locations(nil).appendDecoded(value)
-		if x.isResident {
-			x.storeEntry(&id, entry)
+		if index.isResident {
+			index.storeEntry(&id, entry)
 		}
 		return err
 	})
 }
 
-func (x *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
+func (index *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
 	var err error
 	switch {
 	case prefix == prefixSummary:
 		var summaryBytes int
-		summaryBytes, err = binary.Decode(value, binary.LittleEndian, &x.summary)
+		summaryBytes, err = binary.Decode(value, binary.LittleEndian, &index.summary)
 		for ids := value[summaryBytes:]; len(ids) >= videoid.EncodedBytes; ids = ids[videoid.EncodedBytes:] {
-			x.suspects[videoid.ID(ids)] = struct{}{}
+			index.suspects[videoid.ID(ids)] = struct{}{}
 		}
 	case prefix == prefixDigests && len(key) == 5 && key[4] < KindCount && len(value)%encodedDigestBytes == 0:
 		digests := new([BucketCount]Digest)
 		for encoded := range slices.Chunk(value, encodedDigestBytes) {
 			digests[encoded[0]%BucketCount] = Digest{Count: binary.LittleEndian.Uint32(encoded[1:]), Sum: binary.LittleEndian.Uint64(encoded[5:])}
 		}
-		x.getOrAddGroup(binary.BigEndian.Uint32(key)).digests[key[4]] = digests
+		index.getOrAddGroup(binary.BigEndian.Uint32(key)).digests[key[4]] = digests
 	case prefix == prefixReplica && len(key) == videoid.EncodedBytes && len(value) == 4:
-		x.replicas[videoid.ID(key)] = binary.LittleEndian.Uint32(value)
+		index.replicas[videoid.ID(key)] = binary.LittleEndian.Uint32(value)
 	case prefix == prefixSegment && len(key) == 4:
 		segment := &segmentState{}
 		_, err = binary.Decode(slices.Concat(value, make([]byte, 8)), binary.LittleEndian, &segment.segmentUsage) // ErasedBytes may be absent.
-		x.segments[binary.BigEndian.Uint32(key)] = segment
-		x.liveBytes += segment.LiveBytes
-		x.allocatedBytes += segment.getAllocatedBytes()
+		index.segments[binary.BigEndian.Uint32(key)] = segment
+		index.liveBytes += segment.LiveBytes
+		index.allocatedBytes += segment.getAllocatedBytes()
 	default:
 		return false
 	}

@@ -31,15 +31,15 @@ func buildWorkload() (steps []workloadStep, keys []blobstore.Key) {
 	}
 	drop := func(records ...blobstore.Record) workloadStep {
 		return func(store blobstore.Store) error {
-			if h, isDisk := store.(*harness); isDisk {
-				h.dropStepCount++
+			if harness, isDisk := store.(*harness); isDisk {
+				harness.dropStepCount++
 			}
 			return store.Drop(storetest.ListKeys(records))
 		}
 	}
 	reclaim := func(store blobstore.Store) error {
-		if h, isDisk := store.(*harness); isDisk {
-			return h.ReclaimSpace()
+		if harness, isDisk := store.(*harness); isDisk {
+			return harness.ReclaimSpace()
 		}
 		return nil
 	}
@@ -50,7 +50,7 @@ func buildWorkload() (steps []workloadStep, keys []blobstore.Key) {
 	return []workloadStep{
 		put(replicas...), put(fragments...),
 		func(store blobstore.Store) error { return storetest.StageRecord(store, large) },
-		put(storetest.NewRecords(0, 3, blobstore.KindMark, 0)...),
+		put(storetest.NewRecords(0, 3, blobstore.KindCommitMarker, 0)...),
 		drop(replicas[0]), reclaim,
 		put(storetest.NewRecord(1, blobstore.KindTombstone, 0)),
 		put(storetest.NewRecord(2, blobstore.KindFragment, 6000)), reclaim,
@@ -113,14 +113,14 @@ func TestCrashAtEveryWrite(t *testing.T) {
 	}
 	var mutex sync.Mutex
 	var images []crashImage
-	var h *harness
+	var harness *harness
 	stepIndex := -1
-	h = newMemoryHarness(t, blobstore.WithResidentLimit(1), withInjector(func(op errorfs.Op) error {
+	harness = newMemoryHarness(t, blobstore.WithResidentLimit(1), withInjector(func(op errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if isWrite(op) && stepIndex >= 0 {
 			for _, unsyncedPercent := range []int{0, 50} {
-				images = append(images, crashImage{h.cloneCrashImage(unsyncedPercent, uint64(len(images))), stepIndex})
+				images = append(images, crashImage{harness.cloneCrashImage(unsyncedPercent, uint64(len(images))), stepIndex})
 			}
 		}
 		return nil
@@ -132,7 +132,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 	}
 	for index, step := range steps {
 		setStepIndex(index)
-		h.expectSuccess(step(h))
+		harness.expectSuccess(step(harness))
 	}
 	setStepIndex(-1)
 	if len(images) < 200 {
@@ -140,10 +140,10 @@ func TestCrashAtEveryWrite(t *testing.T) {
 	}
 	for index := 0; index < len(images); index += getSampleStride() {
 		image := images[index]
-		h.restartFrom(image.MemFS)
-		expectOneOf(t, h, keys, models[image.stepIndex], models[image.stepIndex+1])
-		h.expectSuccess(errors.Join(steps[image.stepIndex](h), h.ReclaimSpace()))
-		expectSameContent(t, h, models[image.stepIndex+1])
+		harness.restartFrom(image.MemFS)
+		expectOneOf(t, harness, keys, models[image.stepIndex], models[image.stepIndex+1])
+		harness.expectSuccess(errors.Join(steps[image.stepIndex](harness), harness.ReclaimSpace()))
+		expectSameContent(t, harness, models[image.stepIndex+1])
 	}
 }
 
@@ -157,7 +157,7 @@ func TestErrorAtEveryWrite(t *testing.T) {
 		for failingIndex, isReached := int64(1), true; isReached; failingIndex += int64(getSampleStride()) {
 			var remainingCount atomic.Int64
 			var isFastIndexError atomic.Bool
-			h := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+			harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
 				// A failed Close in errorfs leaks the file, which MemFS reports by a panic.
 				if isWrite(op) && op.Kind != errorfs.OpFileClose && remainingCount.Add(-1) == 0 {
 					isFastIndexError.Store(strings.Contains(op.Path, "/fast/index"))
@@ -169,21 +169,21 @@ func TestErrorAtEveryWrite(t *testing.T) {
 			stepIndex, stepErr, isDrop := -1, error(nil), false
 			for stepIndex+1 < len(steps) && remainingCount.Load() > 0 {
 				stepIndex++
-				h.dropStepCount = 0
-				stepErr = steps[stepIndex](h)
-				isDrop = h.dropStepCount > 0
+				harness.dropStepCount = 0
+				stepErr = steps[stepIndex](harness)
+				isDrop = harness.dropStepCount > 0
 			}
 			isReached = remainingCount.Swap(0) <= 0
 			// An error in Pebble's background work can fail a volume just before a Drop, which then ignores
 			// that volume's records. The workload drops only replicas, which are on the fast volume.
-			mayIgnoreDrop := isDrop && isFastIndexError.Load() && h.GetUsage().Fast.FailedVolumeCount == 1
-			h.crashAndRestart()
+			mayIgnoreDrop := isDrop && isFastIndexError.Load() && harness.GetUsage().Fast.FailedVolumeCount == 1
+			harness.crashAndRestart()
 			if stepErr != nil || !isReached || mayIgnoreDrop {
-				expectOneOf(t, h, keys, models[stepIndex], models[stepIndex+1])
+				expectOneOf(t, harness, keys, models[stepIndex], models[stepIndex+1])
 			} else {
-				expectOneOf(t, h, keys, models[stepIndex+1])
+				expectOneOf(t, harness, keys, models[stepIndex+1])
 			}
-			h.expectSuccess(h.Close())
+			harness.expectSuccess(harness.Close())
 		}
 	}
 }
@@ -191,7 +191,7 @@ func TestErrorAtEveryWrite(t *testing.T) {
 func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 	var isFailing atomic.Bool
 	losses := make(chan []blobstore.Key, 1)
-	h := newMemoryHarness(t, func(options *blobstore.Options) { options.OnLoss = func(keys []blobstore.Key) { losses <- keys } },
+	harness := newMemoryHarness(t, func(options *blobstore.Options) { options.OnLoss = func(keys []blobstore.Key) { losses <- keys } },
 		withInjector(func(op errorfs.Op) error {
 			if isFailing.Load() && op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, "capacity") {
 				return syscall.EIO
@@ -199,58 +199,58 @@ func TestFailedSyncIsNeverAcknowledged(t *testing.T) {
 			return nil
 		}))
 	replica, fragments := storetest.NewRecord(1, blobstore.KindReplica, 100), storetest.NewRecords(1, 2, blobstore.KindFragment, 100)
-	storetest.PutRecords(t, h, replica, fragments[0])
-	h.expectSuccess(h.SetValue("name", []byte("value")))
+	storetest.PutRecords(t, harness, replica, fragments[0])
+	harness.expectSuccess(harness.SetValue("name", []byte("value")))
 
 	isFailing.Store(true)
-	storetest.ExpectError(t, h.Put(fragments[1:])[0], blobstore.ErrUnavailable)
+	storetest.ExpectError(t, harness.Put(fragments[1:])[0], blobstore.ErrUnavailable)
 	isFailing.Store(false)
-	storetest.ExpectError(t, h.Put(fragments[1:])[0], blobstore.ErrUnavailable) // A later fsync would prove nothing.
-	if keys, usage := <-losses, h.GetUsage(); keys != nil || usage.Capacity.FailedVolumeCount != 1 || usage.FragmentCount != 0 {
+	storetest.ExpectError(t, harness.Put(fragments[1:])[0], blobstore.ErrUnavailable) // A later fsync would prove nothing.
+	if keys, usage := <-losses, harness.GetUsage(); keys != nil || usage.Capacity.FailedVolumeCount != 1 || usage.FragmentCount != 0 {
 		t.Errorf("lostKeys=%v usage=%+v, expected one failed volume", keys, usage)
 	}
-	h.expectValue("")
-	h.expectMissing(fragments...)
-	storetest.ExpectRecords(t, h, replica)
-	storetest.PutRecords(t, h, storetest.NewRecord(5, blobstore.KindTombstone, 0))
+	harness.expectValue("")
+	harness.expectMissing(fragments...)
+	storetest.ExpectRecords(t, harness, replica)
+	storetest.PutRecords(t, harness, storetest.NewRecord(5, blobstore.KindTombstone, 0))
 }
 
 func TestDeadDiskFailsVolumeAndDeletesNothing(t *testing.T) {
 	var injectedErr atomic.Pointer[syscall.Errno]
-	h := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+	harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
 		if err := injectedErr.Load(); err != nil && op.Kind == errorfs.OpFileReadAt {
 			return *err
 		}
 		return nil
 	}))
 	record := storetest.NewRecord(1, blobstore.KindFragment, 100)
-	storetest.PutRecords(t, h, record)
+	storetest.PutRecords(t, harness, record)
 	for expectedFailedCount, errno := range []syscall.Errno{syscall.ENOMEM, syscall.EIO} {
 		injectedErr.Store(&errno)
-		storetest.ExpectError(t, h.Verify(record.Key), blobstore.ErrUnavailable)
-		if actualCount := h.GetUsage().Capacity.FailedVolumeCount; actualCount != expectedFailedCount {
+		storetest.ExpectError(t, harness.Verify(record.Key), blobstore.ErrUnavailable)
+		if actualCount := harness.GetUsage().Capacity.FailedVolumeCount; actualCount != expectedFailedCount {
 			t.Errorf("errno=%v actualFailedCount=%d expectedFailedCount=%d", errno, actualCount, expectedFailedCount)
 		}
 	}
-	h.expectSuccess(h.Drop([]blobstore.Key{record.Key})) // Drop ignores a failed volume.
-	h.crashAndRestart()
-	storetest.ExpectRecords(t, h, record)
+	harness.expectSuccess(harness.Drop([]blobstore.Key{record.Key})) // Drop ignores a failed volume.
+	harness.crashAndRestart()
+	storetest.ExpectRecords(t, harness, record)
 }
 
 func TestGroupCommitSharesOneSync(t *testing.T) {
 	const writerCount = 8
 	var syncCount atomic.Int64
-	var h *harness
-	h = newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+	var harness *harness
+	harness = newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".segment") && syncCount.Add(1) == 1 {
-			testsupport.WaitUntil(t, time.Minute, "the other writers are queued", func() bool { return h.CountQueuedRecords() == 2*(writerCount-1) })
+			testsupport.WaitUntil(t, time.Minute, "the other writers are queued", func() bool { return harness.CountQueuedRecords() == 2*(writerCount-1) })
 		}
 		return nil
 	}))
 	var writers sync.WaitGroup
 	for index := range writerCount {
 		writers.Go(func() {
-			if err := errors.Join(h.Put(storetest.NewRecords(2*index, 2, blobstore.KindFragment, 550))...); err != nil {
+			if err := errors.Join(harness.Put(storetest.NewRecords(2*index, 2, blobstore.KindFragment, 550))...); err != nil {
 				t.Error(err)
 			}
 		})

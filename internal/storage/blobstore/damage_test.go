@@ -17,44 +17,44 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
-func (h *harness) putSeparately(records []blobstore.Record) {
+func (harness *harness) putSeparately(records []blobstore.Record) {
 	for _, record := range records {
-		storetest.PutRecords(h.t, h, record)
+		storetest.PutRecords(harness.t, harness, record)
 	}
 }
 
 func TestTornTailLosesOnlyTheLastRecord(t *testing.T) {
 	t.Parallel()
 	for _, keptBytes := range []int64{1, blobstore.HeaderBytes - 1, blobstore.HeaderBytes, 4500} {
-		h, records := newDiskHarness(t), storetest.NewRecords(0, 3, blobstore.KindFragment, 5000)
-		h.putSeparately(records)
-		h.expectSuccess(h.SetValue("name", []byte("value")))
-		path, offset := h.LocateRecord(records[2].Key)
-		h.restartWith(func() {
-			h.removeIndexes()
-			h.expectSuccess(os.Truncate(path, offset+keptBytes))
+		harness, records := newDiskHarness(t), storetest.NewRecords(0, 3, blobstore.KindFragment, 5000)
+		harness.putSeparately(records)
+		harness.expectSuccess(harness.SetValue("name", []byte("value")))
+		path, offset := harness.LocateRecord(records[2].Key)
+		harness.restartWith(func() {
+			harness.removeIndexes()
+			harness.expectSuccess(os.Truncate(path, offset+keptBytes))
 		})
-		h.expectMissing(records[2])
-		h.expectValue("value")
-		storetest.PutRecords(t, h, records[2])
-		h.restartWith(h.removeIndexes)
-		storetest.ExpectRecords(t, h, records...)
+		harness.expectMissing(records[2])
+		harness.expectValue("value")
+		storetest.PutRecords(t, harness, records[2])
+		harness.restartWith(harness.removeIndexes)
+		storetest.ExpectRecords(t, harness, records...)
 	}
 }
 
 func TestRebuildKeepsNeighboursOfCorruptRecord(t *testing.T) {
 	for _, distance := range []int64{0, 8, 50, blobstore.HeaderBytes + 10} { // magic, length, ID, payload
-		h, records := newMemoryHarness(t), storetest.NewRecords(0, 3, blobstore.KindFragment, 550)
-		h.putSeparately(records)
-		h.expectSuccess(h.SetValue("name", []byte("value")))
-		h.flipByte(records[1].Key, distance)
-		h.restartWith(h.removeIndexes)
-		storetest.ExpectRecords(t, h, records[0], records[2])
-		h.expectMissing(records[1])
+		harness, records := newMemoryHarness(t), storetest.NewRecords(0, 3, blobstore.KindFragment, 550)
+		harness.putSeparately(records)
+		harness.expectSuccess(harness.SetValue("name", []byte("value")))
+		harness.flipByte(records[1].Key, distance)
+		harness.restartWith(harness.removeIndexes)
+		storetest.ExpectRecords(t, harness, records[0], records[2])
+		harness.expectMissing(records[1])
 		if distance < blobstore.HeaderBytes {
-			h.expectValue("") // The unreadable record may have been a tombstone.
+			harness.expectValue("") // The unreadable record may have been a tombstone.
 		} else {
-			h.expectValue("value")
+			harness.expectValue("value")
 		}
 	}
 }
@@ -65,22 +65,22 @@ func TestRebuildOfLongLog(t *testing.T) {
 		t.Skip("too slow with Pebble's invariant checks")
 	}
 	const recordCount = blobstore.MaxReplayRecordCount + 1000
-	h := newDiskHarness(t, blobstore.WithResidentLimit(1))
-	putSyntheticFragments(t, h, 0, recordCount)
-	expectedDigests := h.GetDigests(1, blobstore.KindFragment)
-	h.restartWith(h.removeIndexes)
-	if actualCount := h.GetUsage().FragmentCount; actualCount != recordCount || h.GetDigests(1, blobstore.KindFragment) != expectedDigests {
+	harness := newDiskHarness(t, blobstore.WithResidentLimit(1))
+	putSyntheticFragments(t, harness, 0, recordCount)
+	expectedDigests := harness.GetDigests(1, blobstore.KindFragment)
+	harness.restartWith(harness.removeIndexes)
+	if actualCount := harness.GetUsage().FragmentCount; actualCount != recordCount || harness.GetDigests(1, blobstore.KindFragment) != expectedDigests {
 		t.Errorf("actualCount=%d expectedCount=%d, or the digests differ", actualCount, recordCount)
 	}
 }
 
-func listDamages(h *harness) map[string]func(path string) {
+func listDamages(harness *harness) map[string]func(path string) {
 	return map[string]func(string){
-		"delete":   func(path string) { h.expectSuccess(os.Remove(path)) },
-		"truncate": func(path string) { h.expectSuccess(os.Truncate(path, int64(len(h.readFile(path))/2))) },
+		"delete":   func(path string) { harness.expectSuccess(os.Remove(path)) },
+		"truncate": func(path string) { harness.expectSuccess(os.Truncate(path, int64(len(harness.readFile(path))/2))) },
 		"overwrite": func(path string) {
-			sizeBytes := len(h.readFile(path))
-			h.overwriteBytes(path, int64(sizeBytes/4), bytes.Repeat([]byte{0xC7}, sizeBytes/8))
+			sizeBytes := len(harness.readFile(path))
+			harness.overwriteBytes(path, int64(sizeBytes/4), bytes.Repeat([]byte{0xC7}, sizeBytes/8))
 		},
 	}
 }
@@ -91,18 +91,18 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 	for damageName := range listDamages(nil) {
 		for _, suffix := range []string{".sst", ""} {
 			t.Run(damageName+suffix, func(t *testing.T) {
-				h := newDiskHarness(t, blobstore.WithResidentLimit(1))
-				storetest.PutRecords(t, h, records...)
-				h.restartWith(func() {
-					for _, path := range h.listFiles(h.options.CapacityDirectories[0]+"/index", suffix) {
-						listDamages(h)[damageName](path)
+				harness := newDiskHarness(t, blobstore.WithResidentLimit(1))
+				storetest.PutRecords(t, harness, records...)
+				harness.restartWith(func() {
+					for _, path := range harness.listFiles(harness.options.CapacityDirectories[0]+"/index", suffix) {
+						listDamages(harness)[damageName](path)
 					}
 				})
 				// Open finds some damage; the rest fails a lookup, and the running store rebuilds.
 				testsupport.WaitUntil(t, time.Minute, "every record verifies", func() bool {
-					return !slices.ContainsFunc(records, func(record blobstore.Record) bool { return h.Verify(record.Key) != nil })
+					return !slices.ContainsFunc(records, func(record blobstore.Record) bool { return harness.Verify(record.Key) != nil })
 				})
-				storetest.PutRecords(t, h, storetest.NewRecord(1000, blobstore.KindFragment, 10))
+				storetest.PutRecords(t, harness, storetest.NewRecord(1000, blobstore.KindFragment, 10))
 			})
 		}
 	}
@@ -113,59 +113,59 @@ func TestFilesDamagedUnderRunningStore(t *testing.T) {
 	for damageName := range listDamages(nil) {
 		t.Run(damageName, func(t *testing.T) {
 			var lostCount atomic.Int64
-			h := newDiskHarness(t, func(options *blobstore.Options) {
+			harness := newDiskHarness(t, func(options *blobstore.Options) {
 				options.OnLoss = func(keys []blobstore.Key) { lostCount.Add(int64(len(keys))) }
 			})
 			large := storetest.NewLargeReplica(100, 300_000)
 			records := append(storetest.NewRecords(0, 20, blobstore.KindFragment, 5000), large)
-			storetest.PutRecords(t, h, records[:20]...)
-			h.expectSuccess(storetest.StageRecord(h, large))
-			listDamages(h)[damageName](h.listFiles(h.options.CapacityDirectories[0], ".segment")[0])
-			listDamages(h)[damageName](h.listFiles(h.options.FastDirectories[0], ".blob")[0])
+			storetest.PutRecords(t, harness, records[:20]...)
+			harness.expectSuccess(storetest.StageRecord(harness, large))
+			listDamages(harness)[damageName](harness.listFiles(harness.options.CapacityDirectories[0], ".segment")[0])
+			listDamages(harness)[damageName](harness.listFiles(harness.options.FastDirectories[0], ".blob")[0])
 
 			later := storetest.NewRecord(200, blobstore.KindFragment, 10)
-			storetest.PutRecords(t, h, later) // It must not vanish into a deleted file.
-			storetest.ExpectError(t, h.Verify(large.Key), blobstore.ErrCorrupt)
+			storetest.PutRecords(t, harness, later) // It must not vanish into a deleted file.
+			storetest.ExpectError(t, harness.Verify(large.Key), blobstore.ErrCorrupt)
 			failedCount := int64(0)
 			for _, record := range records {
-				if data, err := h.Read(record.Key, 0, 0, -1); errors.Is(err, blobstore.ErrCorrupt) || errors.Is(err, blobstore.ErrNotFound) {
+				if data, err := harness.Read(record.Key, 0, 0, -1); errors.Is(err, blobstore.ErrCorrupt) || errors.Is(err, blobstore.ErrNotFound) {
 					failedCount++
 				} else if !bytes.Equal(data, record.Payload) {
 					t.Fatalf("%s: wrong bytes: err=%v", record.GetLabel(), err)
 				}
 			}
-			h.expectSuccess(h.ReclaimSpace())
+			harness.expectSuccess(harness.ReclaimSpace())
 			if failedCount < 2 || lostCount.Load() != failedCount {
 				t.Errorf("failedCount=%d lostCount=%d", failedCount, lostCount.Load())
 			}
-			storetest.PutRecords(t, h, records...)
-			h.restartWith(h.removeIndexes)
-			storetest.ExpectRecords(t, h, append(records, later)...)
+			storetest.PutRecords(t, harness, records...)
+			harness.restartWith(harness.removeIndexes)
+			storetest.ExpectRecords(t, harness, append(records, later)...)
 		})
 	}
 }
 
 func TestCompactionRecoversRecordsWithoutHeader(t *testing.T) {
-	h, records := newMemoryHarness(t), storetest.NewRecords(0, 4, blobstore.KindFragment, 9000)
+	harness, records := newMemoryHarness(t), storetest.NewRecords(0, 4, blobstore.KindFragment, 9000)
 	tombstone := storetest.NewRecord(9, blobstore.KindTombstone, 0)
-	storetest.PutRecords(t, h, append(records, tombstone)...)
-	h.flipByte(records[0].Key, 0)
-	h.flipByte(tombstone.Key, 0)
-	h.flipByte(records[1].Key, blobstore.HeaderBytes)
-	h.expectSuccess(errors.Join(h.Drop([]blobstore.Key{records[2].Key}), h.ReclaimSpace()))
-	h.restartWith(h.removeIndexes)
-	storetest.ExpectRecords(t, h, records[0], records[3], tombstone)
-	h.expectMissing(records[1:3]...)
+	storetest.PutRecords(t, harness, append(records, tombstone)...)
+	harness.flipByte(records[0].Key, 0)
+	harness.flipByte(tombstone.Key, 0)
+	harness.flipByte(records[1].Key, blobstore.HeaderBytes)
+	harness.expectSuccess(errors.Join(harness.Drop([]blobstore.Key{records[2].Key}), harness.ReclaimSpace()))
+	harness.restartWith(harness.removeIndexes)
+	storetest.ExpectRecords(t, harness, records[0], records[3], tombstone)
+	harness.expectMissing(records[1:3]...)
 }
 
 func TestWipedDirectoryFailsVolume(t *testing.T) {
-	h, record := newDiskHarness(t), storetest.NewRecord(1, blobstore.KindFragment, 10)
-	storetest.PutRecords(t, h, record)
-	for _, path := range h.listFiles(h.options.CapacityDirectories[0], "") {
-		h.expectSuccess(os.RemoveAll(path))
+	harness, record := newDiskHarness(t), storetest.NewRecord(1, blobstore.KindFragment, 10)
+	storetest.PutRecords(t, harness, record)
+	for _, path := range harness.listFiles(harness.options.CapacityDirectories[0], "") {
+		harness.expectSuccess(os.RemoveAll(path))
 	}
-	storetest.ExpectError(t, h.Put([]blobstore.Record{record})[0], blobstore.ErrUnavailable)
-	if paths := h.listFiles(h.options.CapacityDirectories[0], ""); len(paths) != 0 {
+	storetest.ExpectError(t, harness.Put([]blobstore.Record{record})[0], blobstore.ErrUnavailable)
+	if paths := harness.listFiles(harness.options.CapacityDirectories[0], ""); len(paths) != 0 {
 		t.Errorf("paths=%v were written to a directory without identity", paths)
 	}
 }
@@ -183,16 +183,18 @@ func TestOpenChecksIdentity(t *testing.T) {
 	}
 	for expectedErr, changes := range map[error][]func(*blobstore.Options){
 		blobstore.ErrForeign: {
-			func(o *blobstore.Options) { o.ClusterID = "other" },
-			func(o *blobstore.Options) { o.NodeName = "other" },
-			func(o *blobstore.Options) {
-				o.FastDirectories, o.CapacityDirectories = o.CapacityDirectories, o.FastDirectories
+			func(options *blobstore.Options) { options.ClusterID = "other" },
+			func(options *blobstore.Options) { options.NodeName = "other" },
+			func(options *blobstore.Options) {
+				options.FastDirectories, options.CapacityDirectories = options.CapacityDirectories, options.FastDirectories
 			},
 		},
 		blobstore.ErrInvalid: {
-			func(o *blobstore.Options) { o.FastDirectories = []string{o.CapacityDirectories[0] + "/"} },
-			func(o *blobstore.Options) { o.FastDirectories, o.CapacityDirectories = nil, nil },
-			func(o *blobstore.Options) { o.FastLimitBytes = -1 },
+			func(options *blobstore.Options) {
+				options.FastDirectories = []string{options.CapacityDirectories[0] + "/"}
+			},
+			func(options *blobstore.Options) { options.FastDirectories, options.CapacityDirectories = nil, nil },
+			func(options *blobstore.Options) { options.FastLimitBytes = -1 },
 		},
 	} {
 		for _, change := range changes {
@@ -215,39 +217,39 @@ func TestFormatRefusesDirectoryWithOtherFiles(t *testing.T) {
 
 func TestDirectoriesAreLockedUntilClose(t *testing.T) {
 	registry := prometheus.NewPedanticRegistry()
-	h := newDiskHarness(t, func(options *blobstore.Options) { options.Registerer = registry })
-	_, err := blobstore.Open(h.options)
+	harness := newDiskHarness(t, func(options *blobstore.Options) { options.Registerer = registry })
+	_, err := blobstore.Open(harness.options)
 	storetest.ExpectError(t, err, blobstore.ErrUnavailable)
-	closed := h.DiskStore
-	h.restartWith(func() {})
-	storetest.ExpectError(t, closed.Put(storetest.NewRecords(0, 1, blobstore.KindMark, 0))[0], blobstore.ErrUnavailable)
+	closed := harness.DiskStore
+	harness.restartWith(func() {})
+	storetest.ExpectError(t, closed.Put(storetest.NewRecords(0, 1, blobstore.KindCommitMarker, 0))[0], blobstore.ErrUnavailable)
 	if families, err := registry.Gather(); err != nil || len(families) == 0 {
 		t.Errorf("familyCount=%d err=%v", len(families), err)
 	}
 }
 
 func TestReturningVolumeIsReconciled(t *testing.T) {
-	h := newMemoryHarness(t, func(options *blobstore.Options) {
+	harness := newMemoryHarness(t, func(options *blobstore.Options) {
 		options.CapacityDirectories = append(options.CapacityDirectories, "/data/second")
 	})
 	model := memorystore.New(memorystore.Options{})
 	putToBoth := func(records ...blobstore.Record) {
-		storetest.PutRecords(t, h, records...)
+		storetest.PutRecords(t, harness, records...)
 		storetest.PutRecords(t, model, records...)
 	}
 	fragments := storetest.NewRecords(0, 40, blobstore.KindFragment, 100)
 	putToBoth(slices.Concat(fragments, storetest.NewRecords(0, 40, blobstore.KindReplica, 100))...)
-	h.expectSuccess(h.SetValue("name", []byte("value")))
+	harness.expectSuccess(harness.SetValue("name", []byte("value")))
 
-	h.restartWith(func() {
-		h.expectSuccess(errors.Join(h.memory.Rename("/data/second", "/second"), h.memory.Rename("/data/fast", "/fast")))
-		h.expectSuccess(h.memory.MkdirAll("/data/second", 0o700))
+	harness.restartWith(func() {
+		harness.expectSuccess(errors.Join(harness.memory.Rename("/data/second", "/second"), harness.memory.Rename("/data/fast", "/fast")))
+		harness.expectSuccess(harness.memory.MkdirAll("/data/second", 0o700))
 	})
-	if usage, paths := h.GetUsage(), h.listFiles("/data/second", ""); usage.Fast.FailedVolumeCount+usage.Capacity.FailedVolumeCount != 2 || len(paths) != 0 {
+	if usage, paths := harness.GetUsage(), harness.listFiles("/data/second", ""); usage.Fast.FailedVolumeCount+usage.Capacity.FailedVolumeCount != 2 || len(paths) != 0 {
 		t.Fatalf("usage=%+v paths=%v, expected two failed, untouched volumes", usage, paths)
 	}
-	h.expectValue("")
-	h.expectSuccess(h.SetValue("name", []byte("degraded")))
+	harness.expectValue("")
+	harness.expectSuccess(harness.SetValue("name", []byte("degraded")))
 	others := storetest.NewRecords(10, 10, blobstore.KindFragment, 200)
 	for index := range others {
 		others[index].Fragment = 1
@@ -255,21 +257,21 @@ func TestReturningVolumeIsReconciled(t *testing.T) {
 	putToBoth(slices.Concat(fragments[:10], others, storetest.NewRecords(0, 10, blobstore.KindReplica, 100),
 		storetest.NewRecords(20, 10, blobstore.KindTombstone, 0))...)
 
-	h.restartWith(func() {
-		h.expectSuccess(errors.Join(h.memory.Rename("/second", "/data/second"), h.memory.Rename("/fast", "/data/fast")))
+	harness.restartWith(func() {
+		harness.expectSuccess(errors.Join(harness.memory.Rename("/second", "/data/second"), harness.memory.Rename("/fast", "/data/fast")))
 	})
-	h.expectValue("")
-	expectSameContent(t, h, model)
-	storetest.ExpectRecords(t, h, slices.Concat(fragments[:20], others, fragments[30:])...)
+	harness.expectValue("")
+	expectSameContent(t, harness, model)
+	storetest.ExpectRecords(t, harness, slices.Concat(fragments[:20], others, fragments[30:])...)
 }
 
 func TestReplacedVolumeClearsValues(t *testing.T) {
-	h := newMemoryHarness(t)
-	h.expectSuccess(h.SetValue("name", []byte("value")))
-	h.restartWith(func() {
-		h.expectSuccess(h.memory.RemoveAll("/data/fast"))
-		_, err := blobstore.Format(h.options)
-		h.expectSuccess(err)
+	harness := newMemoryHarness(t)
+	harness.expectSuccess(harness.SetValue("name", []byte("value")))
+	harness.restartWith(func() {
+		harness.expectSuccess(harness.memory.RemoveAll("/data/fast"))
+		_, err := blobstore.Format(harness.options)
+		harness.expectSuccess(err)
 	})
-	h.expectValue("")
+	harness.expectValue("")
 }

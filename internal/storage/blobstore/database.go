@@ -58,11 +58,11 @@ func newDatabase(directory directory, badSectors *badSectorTracker, cache *pebbl
 	return &database{directory: directory, badSectors: badSectors, cache: cache, onError: onError, fatal: make(chan struct{})}
 }
 
-func (d *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
+func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                  indexFileSystem{d.directory.fileSystem, pebbleLogger{d}, d.badSectors},
-		Cache:               d.cache,
-		Logger:              pebbleLogger{d},
+		FS:                  indexFileSystem{database.directory.fileSystem, pebbleLogger{database}, database.badSectors},
+		Cache:               database.cache,
+		Logger:              pebbleLogger{database},
 		FormatMajorVersion:  pebble.FormatTableFormatV6, // the first with a checksummed table footer
 		DisableWAL:          true,
 		MemTableSize:        32 << 10,
@@ -72,7 +72,7 @@ func (d *database) buildOptions(scheduler *compactionScheduler) *pebble.Options 
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				scheduler.isPaused.Store(true) // Pebble would retry at once, without bound.
-				d.onError(markCorruption(err))
+				database.onError(markCorruption(err))
 			},
 			// The default is Fatalf. The error also reaches the caller or BackgroundError.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
@@ -89,22 +89,22 @@ func (d *database) buildOptions(scheduler *compactionScheduler) *pebble.Options 
 }
 
 // openReadOnly writes nothing, so it is quick and works on a full disk. A missing directory is an empty database.
-func (d *database) openReadOnly() error {
-	if err := d.directory.checkExists(indexDirectoryName); errors.Is(err, fs.ErrNotExist) {
+func (database *database) openReadOnly() error {
+	if err := database.directory.checkExists(indexDirectoryName); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := d.syncManifests(); err != nil {
+	if err := database.syncManifests(); err != nil {
 		return err
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.openLocked(true)
+	database.mutex.Lock()
+	defer database.mutex.Unlock()
+	return database.openLocked(true)
 }
 
-// syncManifests makes the checkpoint that Pebble will load a durable one, because compaction unlinks
-// segments on the strength of it. A table is fsynced before a MANIFEST refers to it.
-func (d *database) syncManifests() error {
-	indexDirectory := directory{d.directory.fileSystem, d.directory.getPath(indexDirectoryName)}
+// syncManifests makes the checkpoint that Pebble will load a durable one, because compaction unlinks the
+// segments that this checkpoint does not refer to. A table is fsynced before a MANIFEST refers to it.
+func (database *database) syncManifests() error {
+	indexDirectory := directory{database.directory.fileSystem, database.directory.getPath(indexDirectoryName)}
 	names, err := indexDirectory.fileSystem.List(indexDirectory.path)
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) {
@@ -114,69 +114,69 @@ func (d *database) syncManifests() error {
 	return errors.Join(err, indexDirectory.syncEntries())
 }
 
-func (d *database) openLocked(isReadOnly bool) error {
+func (database *database) openLocked(isReadOnly bool) error {
 	scheduler := &compactionScheduler{}
-	options := d.buildOptions(scheduler)
-	options.ReadOnly, options.ErrorIfNotExists = isReadOnly, d.options != nil
+	options := database.buildOptions(scheduler)
+	options.ReadOnly, options.ErrorIfNotExists = isReadOnly, database.options != nil
 	var opened *pebble.DB
-	if err := d.runUntilFatal(func() (err error) {
-		opened, err = pebble.Open(d.directory.getPath(indexDirectoryName), options)
+	if err := database.runUntilFatal(func() (err error) {
+		opened, err = pebble.Open(database.directory.getPath(indexDirectoryName), options)
 		return err
 	}); err != nil {
 		return fmt.Errorf("open index: isReadOnly=%t: %w", isReadOnly, err)
 	}
-	d.pebble, d.options, d.scheduler = opened, options, scheduler
+	database.pebble, database.options, database.scheduler = opened, options, scheduler
 	return nil
 }
 
 // makeWritable creates the database, or reopens a read-only one.
-func (d *database) makeWritable() error {
-	if d.pebble != nil && !d.options.ReadOnly {
+func (database *database) makeWritable() error {
+	if database.pebble != nil && !database.options.ReadOnly {
 		return nil
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	database.mutex.Lock()
+	defer database.mutex.Unlock()
 	var err error
-	if d.pebble != nil {
-		err, d.pebble = d.pebble.Close(), nil
+	if database.pebble != nil {
+		err, database.pebble = database.pebble.Close(), nil
 	}
 	if err == nil {
-		err = d.openLocked(false)
+		err = database.openLocked(false)
 	}
-	if err != nil && d.options != nil {
+	if err != nil && database.options != nil {
 		// A database that exists must not read as empty.
-		if reopenErr := d.openLocked(true); reopenErr != nil {
-			d.isClosed = true
+		if reopenErr := database.openLocked(true); reopenErr != nil {
+			database.isClosed = true
 			return fmt.Errorf("%w: reopen: %s", errIndexCorrupt, errors.Join(err, reopenErr).Error())
 		}
 	}
-	return errors.Join(markCorruption(err), d.directory.syncEntries())
+	return errors.Join(markCorruption(err), database.directory.syncEntries())
 }
 
 // runUntilFatal runs a call that may write the MANIFEST, and abandons it if Pebble calls Fatalf.
-func (d *database) runUntilFatal(call func() error) error {
+func (database *database) runUntilFatal(call func() error) error {
 	result := make(chan error, 1)
 	select {
-	case <-d.fatal:
-		return d.fatalErr
+	case <-database.fatal:
+		return database.fatalErr
 	default:
 		go func() { result <- call() }()
 	}
 	select {
 	case err := <-result:
 		return err
-	case <-d.fatal:
-		return d.fatalErr
+	case <-database.fatal:
+		return database.fatalErr
 	}
 }
 
-func (d *database) appendLocations(destination locations, key []byte) (locations, error) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	if d.pebble == nil {
-		return destination, d.checkOpen()
+func (database *database) appendLocations(destination locations, key []byte) (locations, error) {
+	database.mutex.RLock()
+	defer database.mutex.RUnlock()
+	if database.pebble == nil {
+		return destination, database.checkOpen()
 	}
-	value, closer, err := d.pebble.Get(key)
+	value, closer, err := database.pebble.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return destination, nil
 	}
@@ -188,21 +188,21 @@ func (d *database) appendLocations(destination locations, key []byte) (locations
 }
 
 // checkOpen needs the mutex.
-func (d *database) checkOpen() error {
-	if d.isClosed {
+func (database *database) checkOpen() error {
+	if database.isClosed {
 		return fmt.Errorf("index is closed: %w", ErrUnavailable)
 	}
 	return nil
 }
 
 // scanRange visits at most limit keys of [lower, upper) in order. The slices are valid during the visit.
-func (d *database) scanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	if d.pebble == nil {
-		return d.checkOpen()
+func (database *database) scanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
+	database.mutex.RLock()
+	defer database.mutex.RUnlock()
+	if database.pebble == nil {
+		return database.checkOpen()
 	}
-	iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iterator, err := database.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return markCorruption(err)
 	}
@@ -216,42 +216,42 @@ func (d *database) scanRange(lower, upper []byte, limit int, visit func(key, val
 type setFunction func(key, value []byte)
 
 // ingestChanges applies the changes atomically and durably. Calls must not overlap each other or close.
-func (d *database) ingestChanges(writeChanges func(set setFunction)) error {
-	if err := d.checkSpace(); err != nil {
+func (database *database) ingestChanges(writeChanges func(set setFunction)) error {
+	if err := database.checkSpace(); err != nil {
 		return err
 	}
-	if err := d.makeWritable(); err != nil {
+	if err := database.makeWritable(); err != nil {
 		return err
 	}
-	path := d.directory.getPath(ingestFileName)
-	err := d.writeTable(path, writeChanges)
+	path := database.directory.getPath(ingestFileName)
+	err := database.writeTable(path, writeChanges)
 	if err == nil {
-		err = d.checkSpace()
+		err = database.checkSpace()
 	}
 	if err == nil {
-		d.scheduler.isPaused.Store(false)
-		err = d.runUntilFatal(func() error { return d.pebble.Ingest(context.Background(), []string{path}) })
+		database.scheduler.isPaused.Store(false)
+		err = database.runUntilFatal(func() error { return database.pebble.Ingest(context.Background(), []string{path}) })
 	}
 	if err != nil {
-		return errors.Join(markCorruption(err), d.directory.removeFile(ingestFileName))
+		return errors.Join(markCorruption(err), database.directory.removeFile(ingestFileName))
 	}
 	return nil
 }
 
 // checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.
-func (d *database) checkSpace() error {
-	if usage, err := d.directory.fileSystem.GetDiskUsage(d.directory.path); err == nil && usage.AvailBytes < minCheckpointFreeBytes {
+func (database *database) checkSpace() error {
+	if usage, err := database.directory.fileSystem.GetDiskUsage(database.directory.path); err == nil && usage.AvailBytes < minCheckpointFreeBytes {
 		return fmt.Errorf("availableBytes=%d: %w", usage.AvailBytes, syscall.ENOSPC)
 	}
-	return d.directory.probeSpace(indexProbeName, minCheckpointFreeBytes)
+	return database.directory.probeSpace(indexProbeName, minCheckpointFreeBytes)
 }
 
-func (d *database) writeTable(path string, writeChanges func(set setFunction)) error {
-	file, err := d.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+func (database *database) writeTable(path string, writeChanges func(set setFunction)) error {
+	file, err := database.directory.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.pebble.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), database.options.MakeWriterOptions(0, database.pebble.TableFormat()))
 	writeChanges(func(key, value []byte) {
 		switch {
 		case err != nil:
@@ -264,12 +264,12 @@ func (d *database) writeTable(path string, writeChanges func(set setFunction)) e
 	return errors.Join(err, writer.Close())
 }
 
-func (d *database) close() error {
-	return d.runUntilFatal(func() error {
-		d.mutex.Lock()
-		opened := d.pebble
-		d.pebble, d.isClosed = nil, true
-		d.mutex.Unlock()
+func (database *database) close() error {
+	return database.runUntilFatal(func() error {
+		database.mutex.Lock()
+		opened := database.pebble
+		database.pebble, database.isClosed = nil, true
+		database.mutex.Unlock()
 		if opened == nil {
 			return nil
 		}

@@ -48,36 +48,38 @@ type directory struct {
 	path       string
 }
 
-func (d directory) getPath(name string) string { return d.fileSystem.PathJoin(d.path, name) }
+func (directory directory) getPath(name string) string {
+	return directory.fileSystem.PathJoin(directory.path, name)
+}
 
-func (d directory) createFile(name string) (vfs.File, error) {
-	return d.fileSystem.Create(d.getPath(name), vfs.WriteCategoryUnspecified)
+func (directory directory) createFile(name string) (vfs.File, error) {
+	return directory.fileSystem.Create(directory.getPath(name), vfs.WriteCategoryUnspecified)
 }
 
 // openForUpdate does not create a missing file, unlike vfs.FS.OpenReadWrite.
-func (d directory) openForUpdate(name string) (vfs.File, error) {
-	if err := d.checkExists(name); err != nil {
+func (directory directory) openForUpdate(name string) (vfs.File, error) {
+	if err := directory.checkExists(name); err != nil {
 		return nil, err
 	}
-	return d.fileSystem.OpenReadWrite(d.getPath(name), vfs.WriteCategoryUnspecified)
+	return directory.fileSystem.OpenReadWrite(directory.getPath(name), vfs.WriteCategoryUnspecified)
 }
 
-func (d directory) checkExists(name string) error {
-	_, err := d.fileSystem.Stat(d.getPath(name))
+func (directory directory) checkExists(name string) error {
+	_, err := directory.fileSystem.Stat(directory.getPath(name))
 	return err
 }
 
 // removeFile ignores a missing file.
-func (d directory) removeFile(name string) error {
-	if err := d.fileSystem.Remove(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+func (directory directory) removeFile(name string) error {
+	if err := directory.fileSystem.Remove(directory.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
 // syncEntries makes created, renamed and removed names durable.
-func (d directory) syncEntries() error {
-	file, err := d.fileSystem.OpenDir(d.path)
+func (directory directory) syncEntries() error {
+	file, err := directory.fileSystem.OpenDir(directory.path)
 	if err != nil {
 		return err
 	}
@@ -86,10 +88,11 @@ func (d directory) syncEntries() error {
 
 // createDurably creates the directory and its missing parents. It also fsyncs the entry of the deepest
 // one that exists, because an earlier call may have crashed just after creating it.
-func (d directory) createDurably() error {
-	parent := directory{d.fileSystem, d.fileSystem.PathDir(d.path)}
-	switch _, err := d.fileSystem.Stat(d.path); {
-	case parent.path == d.path, err != nil && !errors.Is(err, fs.ErrNotExist):
+func (directory directory) createDurably() error {
+	parent := directory
+	parent.path = directory.fileSystem.PathDir(directory.path)
+	switch _, err := directory.fileSystem.Stat(directory.path); {
+	case parent.path == directory.path, err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case err == nil:
 		if err := parent.syncEntries(); !errors.Is(err, fs.ErrPermission) { // Then another user created it.
@@ -100,19 +103,19 @@ func (d directory) createDurably() error {
 	if err := parent.createDurably(); err != nil {
 		return err
 	}
-	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
+	if err := directory.fileSystem.MkdirAll(directory.path, 0o700); err != nil {
 		return err
 	}
 	return parent.syncEntries()
 }
 
 // writeDocument atomically and durably replaces a file with two lines: JSON, and its CRC-32C in hex.
-func (d directory) writeDocument(name string, document any) error {
+func (directory directory) writeDocument(name string, document any) error {
 	line, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	file, err := d.createFile(name + temporarySuffix)
+	file, err := directory.createFile(name + temporarySuffix)
 	if err != nil {
 		return err
 	}
@@ -120,14 +123,14 @@ func (d directory) writeDocument(name string, document any) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := d.fileSystem.Rename(d.getPath(name+temporarySuffix), d.getPath(name)); err != nil {
+	if err := directory.fileSystem.Rename(directory.getPath(name+temporarySuffix), directory.getPath(name)); err != nil {
 		return err
 	}
-	return d.syncEntries()
+	return directory.syncEntries()
 }
 
-func (d directory) readDocument(name string, document any) error {
-	file, err := d.fileSystem.Open(d.getPath(name))
+func (directory directory) readDocument(name string, document any) error {
+	file, err := directory.fileSystem.Open(directory.getPath(name))
 	if err != nil {
 		return err
 	}
@@ -137,7 +140,7 @@ func (d directory) readDocument(name string, document any) error {
 	}
 	line, checksumLine, _ := bytes.Cut(content, []byte("\n"))
 	if string(checksumLine) != formatChecksumLine(line) {
-		return fmt.Errorf("checksum mismatch: path=%q: %w", d.getPath(name), ErrCorrupt)
+		return fmt.Errorf("checksum mismatch: path=%q: %w", directory.getPath(name), ErrCorrupt)
 	}
 	return json.Unmarshal(line, document)
 }

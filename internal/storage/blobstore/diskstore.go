@@ -55,184 +55,184 @@ func Open(options Options) (*DiskStore, error) {
 	if options.OnLoss == nil {
 		options.OnLoss = func([]Key) {}
 	}
-	s := &DiskStore{
+	store := &DiskStore{
 		options: options, specs: specs, locks: newVideoLocks(),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		blockCache: pebble.NewCache(blockCacheBytes),
 	}
-	s.metrics = newMetrics(s.GetUsage, s.ListDisks)
-	s.metrics.addGauge("erasure_overdue_volumes", "Volumes that may keep deleted bytes beyond delete.erase_within.", nil, s.countOverdueVolumes)
-	err = s.openVolumes()
+	store.metrics = newMetrics(store.GetUsage, store.ListDisks)
+	store.metrics.addGauge("erasure_overdue_volumes", "Volumes that may keep deleted bytes beyond delete.erase_within.", nil, store.countOverdueVolumes)
+	err = store.openVolumes()
 	if err == nil && options.Registerer != nil {
-		err = options.Registerer.Register(s.metrics)
+		err = options.Registerer.Register(store.metrics)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open store: %w", errors.Join(err, s.closeVolumes()))
+		return nil, fmt.Errorf("open store: %w", errors.Join(err, store.closeVolumes()))
 	}
-	s.lifecycleMutex.Lock()
-	defer s.lifecycleMutex.Unlock()
-	s.isServing = true
-	for _, v := range s.volumes.Load().volumes {
-		if failure := v.checkHealthy(); failure == nil {
-			v.maintenance.start(func() { s.runMaintenance(v) })
+	store.lifecycleMutex.Lock()
+	defer store.lifecycleMutex.Unlock()
+	store.isServing = true
+	for _, volume := range store.volumes.Load().volumes {
+		if failure := volume.checkHealthy(); failure == nil {
+			volume.maintenance.start(func() { store.runMaintenance(volume) })
 		} else if errors.Is(failure, errIndexCorrupt) { // Reconciliation found it.
-			s.failureHandlers.Go(func() { s.handleFailure(v, failure) })
+			store.failureHandlers.Go(func() { store.handleFailure(volume, failure) })
 		}
 	}
-	return s, nil
+	return store, nil
 }
 
-func (s *DiskStore) openVolumes() error {
-	set := &volumeSet{volumes: make([]*volume, len(s.specs)), fastCount: len(s.options.FastDirectories)}
-	recoveries := make([]recovery, len(s.specs))
+func (store *DiskStore) openVolumes() error {
+	set := &volumeSet{volumes: make([]*volume, len(store.specs)), fastCount: len(store.options.FastDirectories)}
+	recoveries := make([]recovery, len(store.specs))
 	var openers sync.WaitGroup
-	for slot := range s.specs {
-		openers.Go(func() { set.volumes[slot], recoveries[slot] = s.openVolume(slot, nil) })
+	for volumeIndex := range store.specs {
+		openers.Go(func() { set.volumes[volumeIndex], recoveries[volumeIndex] = store.openVolume(volumeIndex, nil) })
 	}
 	openers.Wait()
-	s.volumes.Store(set)
+	store.volumes.Store(set)
 
 	var failures []error
 	var suspectIDs []videoid.ID
 	hasLostRecords := false
-	for slot, v := range set.volumes {
-		failures = append(failures, v.checkHealthy())
-		suspectIDs = append(suspectIDs, recoveries[slot].suspectIDs...)
-		hasLostRecords = hasLostRecords || recoveries[slot].hasLostRecords || !v.isHealthy()
+	for volumeIndex, volume := range set.volumes {
+		failures = append(failures, volume.checkHealthy())
+		suspectIDs = append(suspectIDs, recoveries[volumeIndex].suspectIDs...)
+		hasLostRecords = hasLostRecords || recoveries[volumeIndex].hasLostRecords || !volume.isHealthy()
 	}
 	if set.countHealthy() == 0 {
 		return fmt.Errorf("no usable volume: %w", errors.Join(failures...))
 	}
-	isStateIntact := s.state.loadDocument(set)
-	s.reconcileOrWarn(set, suspectIDs, !isStateIntact)
+	isStateIntact := store.state.loadDocument(set)
+	store.reconcileOrWarn(set, suspectIDs, !isStateIntact)
 	if hasLostRecords || !isStateIntact {
-		return s.state.resetValues(set)
+		return store.state.resetValues(set)
 	}
 	return nil
 }
 
-func (s *DiskStore) newVolume(slot int) *volume {
-	return &volume{volumeSpec: s.specs[slot], blockCache: s.blockCache, metrics: s.metrics, onFailure: s.startFailureHandler}
+func (store *DiskStore) newVolume(volumeIndex int) *volume {
+	return &volume{volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, metrics: store.metrics, onFailure: store.startFailureHandler}
 }
 
 // openVolume returns a failed volume if it cannot be opened.
-func (s *DiskStore) openVolume(slot int, indexErr error) (*volume, recovery) {
-	v := s.newVolume(slot)
-	result, err := v.open(indexErr)
+func (store *DiskStore) openVolume(volumeIndex int, indexErr error) (*volume, recovery) {
+	volume := store.newVolume(volumeIndex)
+	result, err := volume.open(indexErr)
 	// A second fsync leaves no dirty page, and the eviction that follows it drops those that the first one lost.
-	if isOutOfSpace(err) && v.lock != nil && errors.Join(v.removeFile(ballastFileName), v.close()) == nil {
-		v = s.newVolume(slot)
-		result, err = v.open(indexErr)
+	if isOutOfSpace(err) && volume.lock != nil && errors.Join(volume.removeFile(ballastFileName), volume.close()) == nil {
+		volume = store.newVolume(volumeIndex)
+		result, err = volume.open(indexErr)
 	}
 	if err != nil {
-		_ = errors.Join(v.markFailed(err), v.close()) // The failure is logged and stays in the volume.
-		return v, recovery{}
+		_ = errors.Join(volume.markFailed(err), volume.close()) // The failure is logged and stays in the volume.
+		return volume, recovery{}
 	}
 	if result.indexErr != nil {
-		s.logger.Warn("rebuilt the index from the segments", "directory", v.path, "record_count", result.replayedCount, "cause", result.indexErr)
+		store.logger.Warn("rebuilt the index from the segments", "directory", volume.path, "record_count", result.replayedCount, "cause", result.indexErr)
 	}
 	if result.hasLostRecords {
-		s.logger.Warn("skipped corrupt records in the log", "directory", v.path)
+		store.logger.Warn("skipped corrupt records in the log", "directory", volume.path)
 	}
-	return v, result
+	return volume, result
 }
 
 // reconcileOrWarn serves with duplicates rather than not at all. The next Open tries again.
-func (s *DiskStore) reconcileOrWarn(set *volumeSet, suspectIDs []videoid.ID, shouldScan bool) {
-	if err := s.reconcileVolumes(set, suspectIDs, shouldScan); err != nil {
-		s.logger.Warn("duplicate records remain across volumes", "error", err)
+func (store *DiskStore) reconcileOrWarn(set *volumeSet, suspectIDs []videoid.ID, shouldScan bool) {
+	if err := store.reconcileVolumes(set, suspectIDs, shouldScan); err != nil {
+		store.logger.Warn("duplicate records remain across volumes", "error", err)
 	}
 }
 
-func (s *DiskStore) getVolumes() (*volumeSet, error) {
-	if s.isClosed.Load() {
+func (store *DiskStore) getVolumes() (*volumeSet, error) {
+	if store.isClosed.Load() {
 		return nil, errClosed
 	}
-	return s.volumes.Load(), nil
+	return store.volumes.Load(), nil
 }
 
-func (s *DiskStore) reportLoss(keys []Key, cause error) {
-	s.metrics.corruptRecordCount.Add(float64(len(keys)))
-	s.logger.Warn("removed corrupt records", "record_count", len(keys), "first_record", keys[0].GetLabel(), "cause", cause)
-	s.options.OnLoss(keys)
+func (store *DiskStore) reportLoss(keys []Key, cause error) {
+	store.metrics.corruptRecordCount.Add(float64(len(keys)))
+	store.logger.Warn("removed corrupt records", "record_count", len(keys), "first_record", keys[0].GetLabel(), "cause", cause)
+	store.options.OnLoss(keys)
 }
 
 // startFailureHandler uses a goroutine, because a volume can fail under any lock.
-func (s *DiskStore) startFailureHandler(v *volume, cause error) {
-	s.logger.Error("volume failed", "directory", v.path, "error", cause)
-	s.lifecycleMutex.Lock()
-	defer s.lifecycleMutex.Unlock()
-	if s.isServing && slices.Contains(s.volumes.Load().volumes, v) {
-		s.failureHandlers.Go(func() { s.handleFailure(v, cause) })
+func (store *DiskStore) startFailureHandler(volume *volume, cause error) {
+	store.logger.Error("volume failed", "directory", volume.path, "error", cause)
+	store.lifecycleMutex.Lock()
+	defer store.lifecycleMutex.Unlock()
+	if store.isServing && slices.Contains(store.volumes.Load().volumes, volume) {
+		store.failureHandlers.Go(func() { store.handleFailure(volume, cause) })
 	}
 }
 
-func (s *DiskStore) handleFailure(v *volume, cause error) {
+func (store *DiskStore) handleFailure(volume *volume, cause error) {
 	// An empty mutation records the change of membership. If it fails, the next one does.
-	_ = s.mutateVideos(nil, func(*mutation) error { return nil })
-	closeErr := v.close()
-	s.options.OnLoss(nil)
-	if errors.Is(cause, errIndexCorrupt) && !errors.Is(closeErr, errIndexFatal) && s.rebuildCount.Add(1) <= maxRebuildCount {
-		s.rebuildVolume(slices.Index(s.volumes.Load().volumes, v), cause)
-		s.options.OnLoss(nil) // The values have vanished again.
+	_ = store.mutateVideos(nil, func(*mutation) error { return nil })
+	closeErr := volume.close()
+	store.options.OnLoss(nil)
+	if errors.Is(cause, errIndexCorrupt) && !errors.Is(closeErr, errIndexFatal) && store.rebuildCount.Add(1) <= maxRebuildCount {
+		store.rebuildVolume(slices.Index(store.volumes.Load().volumes, volume), cause)
+		store.options.OnLoss(nil) // The values have vanished again.
 	}
 }
 
 // rebuildVolume replaces a volume whose index is corrupt. The others serve meanwhile.
-func (s *DiskStore) rebuildVolume(slot int, cause error) {
-	rebuilt, _ := s.openVolume(slot, cause)
-	s.mutationGate.Lock()
-	defer s.mutationGate.Unlock()
-	set := *s.volumes.Load()
+func (store *DiskStore) rebuildVolume(volumeIndex int, cause error) {
+	rebuilt, _ := store.openVolume(volumeIndex, cause)
+	store.mutationGate.Lock()
+	defer store.mutationGate.Unlock()
+	set := *store.volumes.Load()
 	set.volumes = slices.Clone(set.volumes)
-	set.volumes[slot] = rebuilt
-	s.reconcileOrWarn(&set, nil, true)
-	if err := s.state.resetValues(&set); err != nil {
-		s.logger.Error("cannot return the rebuilt volume to service", "directory", rebuilt.path, "error", errors.Join(err, rebuilt.close()))
+	set.volumes[volumeIndex] = rebuilt
+	store.reconcileOrWarn(&set, nil, true)
+	if err := store.state.resetValues(&set); err != nil {
+		store.logger.Error("cannot return the rebuilt volume to service", "directory", rebuilt.path, "error", errors.Join(err, rebuilt.close()))
 		return
 	}
-	s.volumes.Store(&set)
+	store.volumes.Store(&set)
 	if rebuilt.isHealthy() {
-		rebuilt.maintenance.start(func() { s.runMaintenance(rebuilt) })
+		rebuilt.maintenance.start(func() { store.runMaintenance(rebuilt) })
 	}
 }
 
 // Close waits for writes in progress, writes a checkpoint and unlocks the directories.
 // Later calls of the store return ErrUnavailable.
-func (s *DiskStore) Close() error {
-	s.lifecycleMutex.Lock()
-	s.isServing = false
-	wasClosed := s.isClosed.Swap(true)
-	s.lifecycleMutex.Unlock()
+func (store *DiskStore) Close() error {
+	store.lifecycleMutex.Lock()
+	store.isServing = false
+	wasClosed := store.isClosed.Swap(true)
+	store.lifecycleMutex.Unlock()
 	if wasClosed {
 		return nil
 	}
-	if s.options.Registerer != nil {
-		s.options.Registerer.Unregister(s.metrics)
+	if store.options.Registerer != nil {
+		store.options.Registerer.Unregister(store.metrics)
 	}
-	s.failureHandlers.Wait()
-	for _, v := range s.volumes.Load().volumes {
-		v.maintenance.stop()
+	store.failureHandlers.Wait()
+	for _, volume := range store.volumes.Load().volumes {
+		volume.maintenance.stop()
 	}
-	s.mutationGate.Lock()
-	defer s.mutationGate.Unlock()
+	store.mutationGate.Lock()
+	defer store.mutationGate.Unlock()
 	var err error
-	for _, v := range s.volumes.Load().listHealthy() {
+	for _, volume := range store.volumes.Load().listHealthy() {
 		// Without space for the checkpoint, the next Open replays the tail.
-		if checkpointErr := v.writeCheckpoint(); !errors.Is(checkpointErr, ErrFull) {
+		if checkpointErr := volume.writeCheckpoint(); !errors.Is(checkpointErr, ErrFull) {
 			err = errors.Join(err, checkpointErr)
 		}
 	}
-	return errors.Join(err, s.closeVolumes())
+	return errors.Join(err, store.closeVolumes())
 }
 
-func (s *DiskStore) closeVolumes() (err error) {
-	for _, v := range s.volumes.Load().volumes {
-		wasHealthy := v.isHealthy()
-		if closeErr := v.close(); wasHealthy {
+func (store *DiskStore) closeVolumes() (err error) {
+	for _, volume := range store.volumes.Load().volumes {
+		wasHealthy := volume.isHealthy()
+		if closeErr := volume.close(); wasHealthy {
 			err = errors.Join(err, closeErr)
 		}
 	}
-	s.blockCache.Unref()
+	store.blockCache.Unref()
 	return err
 }

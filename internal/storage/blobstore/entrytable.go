@@ -5,7 +5,7 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/idmap"
 )
 
-// inlineRecordCount covers a fragment and a mark, and with the fingerprint fills one cache line.
+// inlineRecordCount covers a fragment and a commit marker, and with the fingerprint fills one cache line.
 const inlineRecordCount = 2
 
 // inlineRecords holds the first records of an entry. An unused element has the segment number 0.

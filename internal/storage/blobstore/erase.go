@@ -12,8 +12,8 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-// The payload of every dead record is erased in place, whatever the reason for its death. So a delete
-// need not find the copies that earlier releases, handoffs, replacements and compactions left behind.
+// The payload of every dead record is erased in place, whichever operation made it dead. So a delete need not
+// find the copies that earlier releases, handoffs, replacements and compactions left behind.
 
 // maxErasureDelay gives compaction time to unlink a segment of small dead records before they are erased one by one.
 const maxErasureDelay = time.Minute
@@ -26,16 +26,16 @@ func (options *Options) getErasureDelay() time.Duration {
 	return min(options.EraseWithin/2, maxErasureDelay)
 }
 
-func (v *volume) markErasureDue() {
-	if v.erasureDueSince.Load() == nil {
-		v.erasureDueSince.CompareAndSwap(nil, new(time.Now()))
+func (volume *volume) markErasureDue() {
+	if volume.erasureDueSince.Load() == nil {
+		volume.erasureDueSince.CompareAndSwap(nil, new(time.Now()))
 	}
 }
 
 // countOverdueVolumes returns the number of volumes that have been unable to erase for longer than EraseWithin.
-func (s *DiskStore) countOverdueVolumes() (overdueCount int64) {
-	for _, v := range s.volumes.Load().volumes {
-		if since := v.erasureDueSince.Load(); since != nil && time.Since(*since) > cmp.Or(s.options.EraseWithin, 2*maxErasureDelay) {
+func (store *DiskStore) countOverdueVolumes() (overdueCount int64) {
+	for _, volume := range store.volumes.Load().volumes {
+		if since := volume.erasureDueSince.Load(); since != nil && time.Since(*since) > cmp.Or(store.options.EraseWithin, 2*maxErasureDelay) {
 			overdueCount++
 		}
 	}
@@ -50,57 +50,57 @@ func getPayloadRange(at position, recordBytes int64) byteRange {
 }
 
 // eraseDeadRecords unlinks dead blobs, and erases the segments that have had a dead payload since diedBefore.
-func (s *DiskStore) eraseDeadRecords(v *volume, diedBefore time.Time) (err error) {
-	blobs := v.index.listDeadBlobs()
+func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (err error) {
+	blobs := volume.index.listDeadBlobs()
 	for _, dead := range blobs {
-		err = errors.Join(err, v.files.removeFile(fileName{number: dead.blob, isBlob: true}))
+		err = errors.Join(err, volume.files.removeFile(fileName{number: dead.blob, isBlob: true}))
 	}
 	if err == nil {
-		v.index.forgetDeadBlobs(len(blobs))
+		volume.index.forgetDeadBlobs(len(blobs))
 	}
 	scanCount := 0
-	for _, number := range v.index.selectUnerasedSegments(diedBefore) {
-		segment, _ := v.index.getSegment(number)
+	for _, number := range volume.index.selectUnerasedSegments(diedBefore) {
+		segment, _ := volume.index.getSegment(number)
 		if segment.needsScan() {
-			if scanCount++; scanCount > maxRoundSegmentCount || s.isClosed.Load() {
+			if scanCount++; scanCount > maxRoundSegmentCount || store.isClosed.Load() {
 				continue
 			}
 		}
-		if eraseErr := v.handleError(v.eraseSegment(number, &segment)); eraseErr != nil && err == nil {
+		if eraseErr := volume.handleError(volume.eraseSegment(number, &segment)); eraseErr != nil && err == nil {
 			err = fmt.Errorf("erase segment=%d: %w", number, eraseErr)
 		}
 	}
-	return v.handleError(err)
+	return volume.handleError(err)
 }
 
 // eraseSegment durably erases the bytes that were dead in snapshot. It keeps the headers, by which a scan skips the holes.
-func (v *volume) eraseSegment(number uint32, snapshot *segmentState) error {
+func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error {
 	var ranges []byteRange
 	isComplete := true
 	if snapshot.needsScan() {
-		err := v.withReopenedFile(nil, fileName{number: number}, func(file *sharedFile) (err error) {
-			ranges, isComplete, err = v.findDeadRanges(file, number, snapshot.segmentUsage)
+		err := volume.withReopenedFile(nil, fileName{number: number}, func(file *sharedFile) (err error) {
+			ranges, isComplete, err = volume.findDeadRanges(file, number, snapshot.segmentUsage)
 			return err
 		})
 		if err != nil && !errors.Is(err, errFileDamaged) {
 			return err
 		}
 		if isComplete = isComplete && err == nil; !isComplete {
-			v.markSegmentDamaged(number) // Compaction finds the live records through the index, and unlinks the rest.
+			volume.markSegmentDamaged(number) // Compaction finds the live records through the index, and unlinks the rest.
 		}
 	}
 	for _, dead := range snapshot.deadRecords {
 		ranges = append(ranges, getPayloadRange(dead.position, dead.getSegmentBytes()))
 	}
-	return v.updateSegmentFile(number, func(file vfs.File) error {
+	return volume.updateSegmentFile(number, func(file vfs.File) error {
 		for _, dead := range ranges {
-			if err := v.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil {
+			if err := volume.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil {
 				return err
 			}
 		}
 		info, err := file.Stat()
 		if err = errors.Join(err, file.SyncData()); err == nil && isComplete {
-			v.index.recordErasure(number, snapshot, getHoleBytes(info))
+			volume.index.recordErasure(number, snapshot, getHoleBytes(info))
 		}
 		return err
 	})
@@ -108,10 +108,10 @@ func (v *volume) eraseSegment(number uint32, snapshot *segmentState) error {
 
 // findDeadRanges returns the dead payloads of a segment, and the gaps without a valid header, such as a
 // torn tail. It leaves out the gaps, and reports false, if they may hold a live record with a corrupt header.
-func (v *volume) findDeadRanges(file *sharedFile, number uint32, usage segmentUsage) (ranges []byteRange, isComplete bool, err error) {
+func (volume *volume) findDeadRanges(file *sharedFile, number uint32, usage segmentUsage) (ranges []byteRange, isComplete bool, err error) {
 	var gaps []byteRange
 	var end, liveBytes int64
-	err = newScanner(v.codec, file, position{Segment: number}).scanRecords(func(record *header, at position) error {
+	err = newScanner(volume.codec, file, position{Segment: number}).scanRecords(func(record *header, at position) error {
 		if int64(at.Offset) >= usage.SizeBytes {
 			return nil // The record may be written but not indexed yet.
 		}
@@ -119,7 +119,7 @@ func (v *volume) findDeadRanges(file *sharedFile, number uint32, usage segmentUs
 			gaps = append(gaps, byteRange{end, int64(at.Offset)})
 		}
 		end = min(int64(at.Offset)+record.getRecordBytes(), usage.SizeBytes)
-		entry, err := v.index.appendEntry(nil, &record.ID)
+		entry, err := volume.index.appendEntry(nil, &record.ID)
 		if slices.ContainsFunc(entry, func(live location) bool { return live.position == at }) {
 			liveBytes += record.getRecordBytes()
 		} else if payload := getPayloadRange(at, end-int64(at.Offset)); payload.start < payload.end {
@@ -154,23 +154,24 @@ func zeroRange(file vfs.File, dead byteRange) error {
 }
 
 // HasBytes implements Store.
-func (s *DiskStore) HasBytes(id videoid.ID) (bool, error) {
-	set, err := s.getVolumes()
+func (store *DiskStore) HasBytes(id videoid.ID) (bool, error) {
+	set, err := store.getVolumes()
 	if err != nil {
 		return false, err
 	}
-	for _, v := range set.volumes {
-		// The entry comes first, because a record moves from there to the dead records.
-		entry, entryErr := v.appendEntry(nil, &id)
-		if err = errors.Join(err, entryErr, v.checkHealthy()); !v.isHealthy() {
+	for _, volume := range set.volumes {
+		// entry is read before the dead records. A concurrent drop moves a record from the first to the second, so the
+		// other order could miss it.
+		entry, entryErr := volume.appendEntry(nil, &id)
+		if err = errors.Join(err, entryErr, volume.checkHealthy()); !volume.isHealthy() {
 			continue
 		}
-		hasDeadRecord, unscannedCount := v.index.findDeadRecord(id.GetHash())
+		hasDeadRecord, unscannedCount := volume.index.findDeadRecord(id.GetHash())
 		if hasDeadRecord || entry.hasKind(KindReplica) || entry.hasKind(KindFragment) {
 			return true, nil
 		}
 		if unscannedCount > 0 {
-			err = errors.Join(err, fmt.Errorf("dead bytes await a scan: directory=%q segmentCount=%d: %w", v.path, unscannedCount, ErrUnavailable))
+			err = errors.Join(err, fmt.Errorf("dead bytes await a scan: directory=%q segmentCount=%d: %w", volume.path, unscannedCount, ErrUnavailable))
 		}
 	}
 	return false, err

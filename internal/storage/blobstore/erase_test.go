@@ -17,10 +17,10 @@ func withEraseWithin(duration time.Duration) func(*blobstore.Options) {
 }
 
 // hasPayloadBytes searches the files for the first and the last 16 bytes of each 4,096 of a payload.
-func (h *harness) hasPayloadBytes(record blobstore.Record) bool {
-	for _, directory := range h.listDirectories() {
-		for _, path := range slices.Concat(h.listFiles(directory, ".segment"), h.listFiles(directory, ".blob")) {
-			content := h.readFile(path)
+func (harness *harness) hasPayloadBytes(record blobstore.Record) bool {
+	for _, directory := range harness.listDirectories() {
+		for _, path := range slices.Concat(harness.listFiles(directory, ".segment"), harness.listFiles(directory, ".blob")) {
+			content := harness.readFile(path)
 			for block := range slices.Chunk(record.Payload, 4096) {
 				if bytes.Contains(content, block[:16]) || bytes.Contains(content, block[len(block)-16:]) {
 					return true
@@ -32,13 +32,13 @@ func (h *harness) hasPayloadBytes(record blobstore.Record) bool {
 }
 
 // expectErasure waits for the store's own maintenance, and then checks its claim against the files.
-func (h *harness) expectErasure(t *testing.T, record blobstore.Record) {
+func (harness *harness) expectErasure(t *testing.T, record blobstore.Record) {
 	t.Helper()
 	testsupport.WaitUntil(t, 30*time.Second, "the store has no bytes of the video", func() bool {
-		hasBytes, err := h.HasBytes(record.ID)
+		hasBytes, err := harness.HasBytes(record.ID)
 		return !hasBytes && err == nil
 	})
-	if h.hasPayloadBytes(record) {
+	if harness.hasPayloadBytes(record) {
 		t.Fatalf("%s: the files still have payload bytes", record.GetLabel())
 	}
 }
@@ -46,48 +46,50 @@ func (h *harness) expectErasure(t *testing.T, record blobstore.Record) {
 // TestDeadPayloadsAreErased has so many live neighbors that no segment is worth compacting.
 func TestDeadPayloadsAreErased(t *testing.T) {
 	t.Parallel()
-	deleteVideo := func(h *harness) { storetest.PutRecords(h.t, h, storetest.NewRecord(0, blobstore.KindTombstone, 0)) }
+	deleteVideo := func(harness *harness) {
+		storetest.PutRecords(harness.t, harness, storetest.NewRecord(0, blobstore.KindTombstone, 0))
+	}
 	for name, test := range map[string]struct {
 		record blobstore.Record
 		remove func(*harness, blobstore.Key)
 	}{
-		"small fragment": {storetest.NewRecord(0, blobstore.KindFragment, 550), func(h *harness, _ blobstore.Key) { deleteVideo(h) }},
-		"large fragment": {storetest.NewRecord(0, blobstore.KindFragment, 70_000), func(h *harness, _ blobstore.Key) { deleteVideo(h) }},
-		"replica released before the delete": {storetest.NewRecord(0, blobstore.KindReplica, 9000), func(h *harness, key blobstore.Key) {
-			h.expectSuccess(h.Drop([]blobstore.Key{key}))
-			deleteVideo(h)
+		"small fragment": {storetest.NewRecord(0, blobstore.KindFragment, 550), func(harness *harness, _ blobstore.Key) { deleteVideo(harness) }},
+		"large fragment": {storetest.NewRecord(0, blobstore.KindFragment, 70_000), func(harness *harness, _ blobstore.Key) { deleteVideo(harness) }},
+		"replica released before the delete": {storetest.NewRecord(0, blobstore.KindReplica, 9000), func(harness *harness, key blobstore.Key) {
+			harness.expectSuccess(harness.Drop([]blobstore.Key{key}))
+			deleteVideo(harness)
 		}},
-		"restart after a checkpoint": {storetest.NewRecord(0, blobstore.KindFragment, 40_000), func(h *harness, _ blobstore.Key) {
-			deleteVideo(h)
-			h.restartWith(func() {})
+		"restart after a checkpoint": {storetest.NewRecord(0, blobstore.KindFragment, 40_000), func(harness *harness, _ blobstore.Key) {
+			deleteVideo(harness)
+			harness.restartWith(func() {})
 		}},
-		"rebuilt index": {storetest.NewRecord(0, blobstore.KindFragment, 40_000), func(h *harness, _ blobstore.Key) {
-			deleteVideo(h)
-			h.restartWith(h.removeIndexes)
+		"rebuilt index": {storetest.NewRecord(0, blobstore.KindFragment, 40_000), func(harness *harness, _ blobstore.Key) {
+			deleteVideo(harness)
+			harness.restartWith(harness.removeIndexes)
 		}},
-		"corrupt header": {storetest.NewRecord(0, blobstore.KindFragment, 40_000), func(h *harness, key blobstore.Key) {
-			h.flipByte(key, 0)
-			deleteVideo(h)
-			h.restartWith(func() {})
+		"corrupt header": {storetest.NewRecord(0, blobstore.KindFragment, 40_000), func(harness *harness, key blobstore.Key) {
+			harness.flipByte(key, 0)
+			deleteVideo(harness)
+			harness.restartWith(func() {})
 		}},
 	} {
-		for fileSystem, h := range map[string]func(*testing.T) *harness{
+		for fileSystem, harness := range map[string]func(*testing.T) *harness{
 			"holes":    func(t *testing.T) *harness { return newDiskHarness(t, withEraseWithin(time.Second)) },
 			"no holes": func(t *testing.T) *harness { return newMemoryHarness(t, withEraseWithin(time.Second)) },
 		} {
 			t.Run(name+"/"+fileSystem, func(t *testing.T) {
 				t.Parallel()
-				h, neighbors := h(t), storetest.NewRecords(1, 4, test.record.Kind, 400_000)
-				storetest.PutRecords(t, h, slices.Insert(slices.Clone(neighbors), 2, test.record)...)
-				expectedPath, _ := h.LocateRecord(neighbors[0].Key)
-				if hasBytes, err := h.HasBytes(test.record.ID); !hasBytes || err != nil || !h.hasPayloadBytes(test.record) {
+				harness, neighbors := harness(t), storetest.NewRecords(1, 4, test.record.Kind, 400_000)
+				storetest.PutRecords(t, harness, slices.Insert(slices.Clone(neighbors), 2, test.record)...)
+				expectedPath, _ := harness.LocateRecord(neighbors[0].Key)
+				if hasBytes, err := harness.HasBytes(test.record.ID); !hasBytes || err != nil || !harness.hasPayloadBytes(test.record) {
 					t.Fatalf("hasBytes=%t err=%v for a live record", hasBytes, err)
 				}
-				test.remove(h, test.record.Key)
-				h.expectErasure(t, test.record)
-				h.restartWith(h.removeIndexes)
-				storetest.ExpectRecords(t, h, neighbors...)
-				if actualPath, _ := h.LocateRecord(neighbors[0].Key); actualPath != expectedPath {
+				test.remove(harness, test.record.Key)
+				harness.expectErasure(t, test.record)
+				harness.restartWith(harness.removeIndexes)
+				storetest.ExpectRecords(t, harness, neighbors...)
+				if actualPath, _ := harness.LocateRecord(neighbors[0].Key); actualPath != expectedPath {
 					t.Errorf("actualPath=%q expectedPath=%q: a live record was copied", actualPath, expectedPath)
 				}
 			})
@@ -97,37 +99,37 @@ func TestDeadPayloadsAreErased(t *testing.T) {
 
 func TestErasureKeepsLiveRecordWithCorruptHeader(t *testing.T) {
 	t.Parallel()
-	h, records := newMemoryHarness(t), storetest.NewRecords(0, 30, blobstore.KindFragment, 5000)
-	storetest.PutRecords(t, h, records...)
-	h.flipByte(records[5].Key, 0)
-	h.expectSuccess(h.Drop(storetest.ListKeys(records[:1])))
-	h.restartWith(func() {})
-	h.expectErasure(t, records[0])
-	storetest.ExpectRecords(t, h, records[1:]...)
+	harness, records := newMemoryHarness(t), storetest.NewRecords(0, 30, blobstore.KindFragment, 5000)
+	storetest.PutRecords(t, harness, records...)
+	harness.flipByte(records[5].Key, 0)
+	harness.expectSuccess(harness.Drop(storetest.ListKeys(records[:1])))
+	harness.restartWith(func() {})
+	harness.expectErasure(t, records[0])
+	storetest.ExpectRecords(t, harness, records[1:]...)
 }
 
 func TestErasureSurvivesCrashAndIsNotRepeated(t *testing.T) {
 	t.Parallel()
-	h, records := newMemoryHarness(t, withEraseWithin(time.Second)), storetest.NewRecords(0, 30, blobstore.KindFragment, 5000)
-	storetest.PutRecords(t, h, records...)
-	h.expectSuccess(errors.Join(h.WriteCheckpoints(), h.Drop(storetest.ListKeys(records[:1]))))
-	h.crashAndRestart()
-	h.expectErasure(t, records[0])
-	h.expectSuccess(h.WriteCheckpoints())
-	h.crashAndRestart()
-	if hasBytes, err := h.HasBytes(records[0].ID); hasBytes || err != nil || h.hasPayloadBytes(records[0]) {
+	harness, records := newMemoryHarness(t, withEraseWithin(time.Second)), storetest.NewRecords(0, 30, blobstore.KindFragment, 5000)
+	storetest.PutRecords(t, harness, records...)
+	harness.expectSuccess(errors.Join(harness.WriteCheckpoints(), harness.Drop(storetest.ListKeys(records[:1]))))
+	harness.crashAndRestart()
+	harness.expectErasure(t, records[0])
+	harness.expectSuccess(harness.WriteCheckpoints())
+	harness.crashAndRestart()
+	if hasBytes, err := harness.HasBytes(records[0].ID); hasBytes || err != nil || harness.hasPayloadBytes(records[0]) {
 		t.Errorf("hasBytes=%t err=%v, expected a durable erasure that needs no scan", hasBytes, err)
 	}
-	storetest.ExpectRecords(t, h, records[1:]...)
+	storetest.ExpectRecords(t, harness, records[1:]...)
 }
 
 func TestTornTailIsErased(t *testing.T) {
 	t.Parallel()
-	h, torn := newDiskHarness(t), storetest.NewRecord(0, blobstore.KindFragment, 5000)
+	harness, torn := newDiskHarness(t), storetest.NewRecord(0, blobstore.KindFragment, 5000)
 	neighbors := storetest.NewRecords(1, 2, blobstore.KindFragment, 400_000)
-	storetest.PutRecords(t, h, neighbors...)
-	path, _ := h.LocateRecord(neighbors[0].Key)
-	h.restartWith(func() { h.overwriteBytes(path, int64(len(h.readFile(path))), torn.Payload) })
-	h.expectErasure(t, torn)
-	storetest.ExpectRecords(t, h, neighbors...)
+	storetest.PutRecords(t, harness, neighbors...)
+	path, _ := harness.LocateRecord(neighbors[0].Key)
+	harness.restartWith(func() { harness.overwriteBytes(path, int64(len(harness.readFile(path))), torn.Payload) })
+	harness.expectErasure(t, torn)
+	storetest.ExpectRecords(t, harness, neighbors...)
 }

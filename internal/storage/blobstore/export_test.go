@@ -12,51 +12,51 @@ const (
 )
 
 // LocateRecord returns the segment file and the offset of an existing record's header.
-func (s *DiskStore) LocateRecord(key Key) (path string, offset int64) {
-	v, record, err := s.findRecord(&key)
+func (store *DiskStore) LocateRecord(key Key) (path string, offset int64) {
+	volume, record, err := store.findRecord(&key)
 	if err != nil {
 		panic(err)
 	}
-	return v.getPath(fileName{number: record.Segment}.String()), int64(record.Offset)
+	return volume.getPath(fileName{number: record.Segment}.String()), int64(record.Offset)
 }
 
 // WriteCheckpoints writes the checkpoint of every healthy volume.
-func (s *DiskStore) WriteCheckpoints() (err error) {
-	for _, v := range s.volumes.Load().listHealthy() {
-		err = errors.Join(err, v.writeCheckpoint())
+func (store *DiskStore) WriteCheckpoints() (err error) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		err = errors.Join(err, volume.writeCheckpoint())
 	}
 	return err
 }
 
 // LoadLocators loads, without waiting, the tables that maintenance loads.
-func (s *DiskStore) LoadLocators() (err error) {
-	for _, v := range s.volumes.Load().listHealthy() {
-		v.maintenance.runMutex.Lock()
-		err = errors.Join(err, s.loadLocators(v))
-		v.maintenance.runMutex.Unlock()
+func (store *DiskStore) LoadLocators() (err error) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		volume.maintenance.runMutex.Lock()
+		err = errors.Join(err, store.loadLocators(volume))
+		volume.maintenance.runMutex.Unlock()
 	}
 	return err
 }
 
 // ReclaimSpace runs, without waiting, the reclamation that idle volumes run.
-func (s *DiskStore) ReclaimSpace() (err error) {
-	for _, v := range s.volumes.Load().listHealthy() {
-		v.maintenance.runMutex.Lock()
+func (store *DiskStore) ReclaimSpace() (err error) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		volume.maintenance.runMutex.Lock()
 		for round, isDone := 0, false; round < 20 && !isDone; round++ {
-			roundErr := s.reclaimSpace(v, true)
-			err, isDone = errors.Join(err, roundErr), roundErr != nil || len(v.index.selectSegments(func(*segmentState) bool { return true })) == 0
+			roundErr := store.reclaimSpace(volume, true)
+			err, isDone = errors.Join(err, roundErr), roundErr != nil || len(volume.index.selectSegments(func(*segmentState) bool { return true })) == 0
 		}
-		v.maintenance.runMutex.Unlock()
+		volume.maintenance.runMutex.Unlock()
 	}
 	return err
 }
 
 // CountQueuedRecords returns the number of records that wait for a group commit.
-func (s *DiskStore) CountQueuedRecords() (recordCount int) {
-	for _, v := range s.volumes.Load().listHealthy() {
-		v.log.mutex.Lock()
-		recordCount += len(v.log.queue)
-		v.log.mutex.Unlock()
+func (store *DiskStore) CountQueuedRecords() (recordCount int) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		volume.log.mutex.Lock()
+		recordCount += len(volume.log.queue)
+		volume.log.mutex.Unlock()
 	}
 	return recordCount
 }
@@ -67,12 +67,12 @@ func WithResidentLimit(entryCount int) func(*Options) {
 }
 
 // EvictIndexBlocks empties the block cache.
-func (s *DiskStore) EvictIndexBlocks() { s.blockCache.Reserve(blockCacheBytes)() }
+func (store *DiskStore) EvictIndexBlocks() { store.blockCache.Reserve(blockCacheBytes)() }
 
 // AreReadsStalled reports whether a volume refuses reads.
-func (s *DiskStore) AreReadsStalled() bool {
-	return slices.ContainsFunc(s.volumes.Load().volumes, func(v *volume) bool { return v.checkReadable() != nil })
+func (store *DiskStore) AreReadsStalled() bool {
+	return slices.ContainsFunc(store.volumes.Load().volumes, func(volume *volume) bool { return volume.checkReadable() != nil })
 }
 
 // CountOverdueVolumes returns the value of coralreel_storage_erasure_overdue_volumes.
-func (s *DiskStore) CountOverdueVolumes() int64 { return s.countOverdueVolumes() }
+func (store *DiskStore) CountOverdueVolumes() int64 { return store.countOverdueVolumes() }

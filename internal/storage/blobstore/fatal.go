@@ -15,11 +15,11 @@ func (pebbleLogger) Infof(string, ...any)  {}
 func (pebbleLogger) Errorf(string, ...any) {}
 
 // Fatalf must not return, because Pebble's state is undefined afterwards. The goroutine stays parked.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.database.fatalOnce.Do(func() {
-		l.database.fatalErr = fmt.Errorf("%w: %s", errIndexFatal, fmt.Sprintf(format, arguments...))
-		close(l.database.fatal)
-		l.database.onError(l.database.fatalErr)
+func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
+	logger.database.fatalOnce.Do(func() {
+		logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexFatal, fmt.Sprintf(format, arguments...))
+		close(logger.database.fatal)
+		logger.database.onError(logger.database.fatalErr)
 	})
 	select {}
 }
@@ -39,25 +39,25 @@ type indexDirectory struct {
 }
 
 // Open implements vfs.FS.
-func (f indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, options...)
+func (fileSystem indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fileSystem.FS.Open(name, options...)
 	if err != nil {
 		return nil, err
 	}
-	return &checkedFile{file, name, f.badSectors}, nil
+	return &checkedFile{file, name, fileSystem.badSectors}, nil
 }
 
 // Create implements vfs.FS.
-func (f indexFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
+func (fileSystem indexFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fileSystem.FS.Create(name, category)
 	if isOutOfSpace(err) {
-		f.logger.database.onError(err)
-		file, err = f.FS.Create(name, category)
+		fileSystem.logger.database.onError(err)
+		file, err = fileSystem.FS.Create(name, category)
 	}
-	if err != nil || !strings.HasPrefix(f.PathBase(name), manifestPrefix) {
+	if err != nil || !strings.HasPrefix(fileSystem.PathBase(name), manifestPrefix) {
 		return file, err
 	}
-	return manifestFile{file, f.logger.database}, nil
+	return manifestFile{file, fileSystem.logger.database}, nil
 }
 
 type manifestFile struct {
@@ -77,18 +77,18 @@ func (f manifestFile) Write(data []byte) (int, error) {
 }
 
 // OpenDir implements vfs.FS.
-func (f indexFileSystem) OpenDir(name string) (vfs.File, error) {
-	file, err := f.FS.OpenDir(name)
+func (fileSystem indexFileSystem) OpenDir(name string) (vfs.File, error) {
+	file, err := fileSystem.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return indexDirectory{file, f.logger}, nil
+	return indexDirectory{file, fileSystem.logger}, nil
 }
 
 // Sync implements vfs.File.
-func (d indexDirectory) Sync() error {
-	if err := d.File.Sync(); err != nil {
-		d.logger.Fatalf("fsync directory: %v", err)
+func (directory indexDirectory) Sync() error {
+	if err := directory.File.Sync(); err != nil {
+		directory.logger.Fatalf("fsync directory: %v", err)
 	}
 	return nil
 }

@@ -32,17 +32,17 @@ func (file *sharedFile) release() {
 }
 
 // acquireFile returns a file that the caller releases.
-func (c *fileCache) acquireFile(name fileName) (*sharedFile, error) {
-	c.mutex.RLock()
-	file, evictionCount := c.files[name], c.evictionCount
+func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
+	cache.mutex.RLock()
+	file, evictionCount := cache.files[name], cache.evictionCount
 	if file != nil {
 		file.referenceCount.Add(1)
 	}
-	c.mutex.RUnlock()
+	cache.mutex.RUnlock()
 	if file != nil {
 		return file, nil
 	}
-	file, err := c.openFile(name)
+	file, err := cache.openFile(name)
 	if err != nil {
 		return nil, err
 	}
@@ -50,58 +50,58 @@ func (c *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 	if !name.isBlob {
 		vfs.RandomReadsOption.Apply(file.File) // In a segment, the kernel's read-ahead would fetch other videos.
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
 	// After a concurrent eviction the file may be unlinked, and caching it would retain its space.
-	if c.files != nil && c.files[name] == nil && c.evictionCount == evictionCount {
-		c.makeRoom()
+	if cache.files != nil && cache.files[name] == nil && cache.evictionCount == evictionCount {
+		cache.makeRoom()
 		file.referenceCount.Add(1)
-		c.files[name] = file
+		cache.files[name] = file
 	}
 	return file, nil
 }
 
 // openFile bypasses the cache, and so notices a file that was deleted or replaced.
-func (c *fileCache) openFile(name fileName) (*sharedFile, error) {
-	path := c.directory.getPath(name.String())
-	opened, err := c.directory.fileSystem.Open(path)
+func (cache *fileCache) openFile(name fileName) (*sharedFile, error) {
+	path := cache.directory.getPath(name.String())
+	opened, err := cache.directory.fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{checkedFile: checkedFile{opened, path, c.badSectors}}
+	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.badSectors}}
 	file.referenceCount.Store(1)
 	return file, nil
 }
 
-func (c *fileCache) makeRoom() {
-	for name, file := range c.files {
-		if len(c.files) < maxOpenFileCount {
+func (cache *fileCache) makeRoom() {
+	for name, file := range cache.files {
+		if len(cache.files) < maxOpenFileCount {
 			return
 		}
-		delete(c.files, name)
+		delete(cache.files, name)
 		file.release()
 	}
 }
 
 // removeFile unlinks a file. Its space returns when the last reader releases it.
-func (c *fileCache) removeFile(name fileName) error {
-	err := c.directory.removeFile(name.String())
-	c.mutex.Lock()
-	file := c.files[name]
-	delete(c.files, name)
-	c.evictionCount++
-	c.mutex.Unlock()
+func (cache *fileCache) removeFile(name fileName) error {
+	err := cache.directory.removeFile(name.String())
+	cache.mutex.Lock()
+	file := cache.files[name]
+	delete(cache.files, name)
+	cache.evictionCount++
+	cache.mutex.Unlock()
 	if file != nil {
 		file.release()
 	}
 	return err
 }
 
-func (c *fileCache) close() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, file := range c.files {
+func (cache *fileCache) close() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for _, file := range cache.files {
 		file.release()
 	}
-	c.files = nil
+	cache.files = nil
 }

@@ -35,10 +35,10 @@ type linkLockingFileSystem struct {
 	mutex *sync.Mutex
 }
 
-func (f linkLockingFileSystem) Link(oldName, newName string) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.FS.Link(oldName, newName)
+func (fileSystem linkLockingFileSystem) Link(oldName, newName string) error {
+	fileSystem.mutex.Lock()
+	defer fileSystem.mutex.Unlock()
+	return fileSystem.FS.Link(oldName, newName)
 }
 
 type cleanupT interface {
@@ -54,79 +54,79 @@ func newOptions(fileSystem vfs.FS, root string) blobstore.Options {
 }
 
 func newMemoryHarness(t cleanupT, configure ...func(*blobstore.Options)) *harness {
-	h := &harness{memory: vfs.NewCrashableMem()}
-	h.options = newOptions(linkLockingFileSystem{h.memory, &h.linkMutex}, "/data")
-	return startHarness(t, h, configure)
+	harness := &harness{memory: vfs.NewCrashableMem()}
+	harness.options = newOptions(linkLockingFileSystem{harness.memory, &harness.linkMutex}, "/data")
+	return startHarness(t, harness, configure)
 }
 
 func newDiskHarness(t testing.TB, configure ...func(*blobstore.Options)) *harness {
 	return startHarness(t, &harness{options: newOptions(vfs.Default, t.TempDir())}, configure)
 }
 
-func startHarness(t cleanupT, h *harness, configure []func(*blobstore.Options)) *harness {
-	h.t = t
+func startHarness(t cleanupT, harness *harness, configure []func(*blobstore.Options)) *harness {
+	harness.t = t
 	for _, change := range configure {
-		change(&h.options)
+		change(&harness.options)
 	}
-	_, err := blobstore.Format(h.options)
-	h.expectSuccess(err)
-	h.openStore()
-	t.Cleanup(func() { _ = h.Close() })
-	return h
+	_, err := blobstore.Format(harness.options)
+	harness.expectSuccess(err)
+	harness.openStore()
+	t.Cleanup(func() { _ = harness.Close() })
+	return harness
 }
 
-func (h *harness) expectSuccess(err error) {
-	h.t.Helper()
-	storetest.ExpectError(h.t, err, nil)
+func (harness *harness) expectSuccess(err error) {
+	harness.t.Helper()
+	storetest.ExpectError(harness.t, err, nil)
 }
 
-func (h *harness) openStore() {
-	h.t.Helper()
-	store, err := blobstore.Open(h.options)
-	h.expectSuccess(err)
-	h.DiskStore = store
+func (harness *harness) openStore() {
+	harness.t.Helper()
+	store, err := blobstore.Open(harness.options)
+	harness.expectSuccess(err)
+	harness.DiskStore = store
 }
 
 // restartWith closes the store, runs change on its files, and opens it again.
-func (h *harness) restartWith(change func()) {
-	h.t.Helper()
-	h.expectSuccess(h.Close())
+func (harness *harness) restartWith(change func()) {
+	harness.t.Helper()
+	harness.expectSuccess(harness.Close())
 	change()
-	h.openStore()
+	harness.openStore()
 }
 
 // restartFrom abandons the store and opens one on a crash image.
-func (h *harness) restartFrom(image *vfs.MemFS) {
-	h.t.Helper()
-	_ = h.Close() // It writes only to the old file system, and may have injected errors.
-	h.memory, h.options.FileSystem = image, linkLockingFileSystem{image, &h.linkMutex}
-	h.openStore()
+func (harness *harness) restartFrom(image *vfs.MemFS) {
+	harness.t.Helper()
+	_ = harness.Close() // It writes only to the old file system, and may have injected errors.
+	harness.memory, harness.options.FileSystem = image, linkLockingFileSystem{image, &harness.linkMutex}
+	harness.openStore()
 }
 
-func (h *harness) cloneCrashImage(unsyncedPercent int, seed uint64) *vfs.MemFS {
-	h.linkMutex.Lock()
-	defer h.linkMutex.Unlock()
-	return h.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
+func (harness *harness) cloneCrashImage(unsyncedPercent int, seed uint64) *vfs.MemFS {
+	harness.linkMutex.Lock()
+	defer harness.linkMutex.Unlock()
+	return harness.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
 }
 
-func (h *harness) crashAndRestart() {
-	h.t.Helper()
-	h.restartFrom(h.cloneCrashImage(0, 0))
+func (harness *harness) crashAndRestart() {
+	harness.t.Helper()
+	harness.restartFrom(harness.cloneCrashImage(0, 0))
 }
 
-func (h *harness) listDirectories() []string {
-	return append(append([]string{}, h.options.FastDirectories...), h.options.CapacityDirectories...)
+func (harness *harness) listDirectories() []string {
+	return append(append([]string{}, harness.options.FastDirectories...), harness.options.CapacityDirectories...)
 }
 
-func (h *harness) removeIndexes() {
-	for _, directory := range h.listDirectories() {
-		h.expectSuccess(h.options.FileSystem.RemoveAll(directory + "/index"))
+func (harness *harness) removeIndexes() {
+	for _, directory := range harness.listDirectories() {
+		harness.expectSuccess(harness.options.FileSystem.RemoveAll(directory + "/index"))
 	}
 }
 
-func (h *harness) listFiles(directory, suffix string) (paths []string) {
-	names, err := h.options.FileSystem.List(directory)
-	h.expectSuccess(err)
+func (harness *harness) listFiles(directory, suffix string) (paths []string) {
+	names, err := harness.options.FileSystem.List(directory)
+	harness.expectSuccess(err)
 	for _, name := range names {
 		if strings.HasSuffix(name, suffix) {
 			paths = append(paths, directory+"/"+name)
@@ -135,38 +135,38 @@ func (h *harness) listFiles(directory, suffix string) (paths []string) {
 	return paths
 }
 
-func (h *harness) readFile(path string) []byte {
-	file, err := h.options.FileSystem.Open(path)
-	h.expectSuccess(err)
+func (harness *harness) readFile(path string) []byte {
+	file, err := harness.options.FileSystem.Open(path)
+	harness.expectSuccess(err)
 	content, err := io.ReadAll(file)
-	h.expectSuccess(errors.Join(err, file.Close()))
+	harness.expectSuccess(errors.Join(err, file.Close()))
 	return content
 }
 
-func (h *harness) overwriteBytes(path string, offset int64, data []byte) {
-	file, err := h.options.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	h.expectSuccess(err)
+func (harness *harness) overwriteBytes(path string, offset int64, data []byte) {
+	file, err := harness.options.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	harness.expectSuccess(err)
 	_, err = file.WriteAt(data, offset)
-	h.expectSuccess(errors.Join(err, file.Sync(), file.Close()))
+	harness.expectSuccess(errors.Join(err, file.Sync(), file.Close()))
 }
 
 // flipByte corrupts a record at a distance from the start of its header.
-func (h *harness) flipByte(key blobstore.Key, distance int64) {
-	path, offset := h.LocateRecord(key)
-	h.overwriteBytes(path, offset+distance, []byte{^h.readFile(path)[offset+distance]})
+func (harness *harness) flipByte(key blobstore.Key, distance int64) {
+	path, offset := harness.LocateRecord(key)
+	harness.overwriteBytes(path, offset+distance, []byte{^harness.readFile(path)[offset+distance]})
 }
 
-func (h *harness) expectValue(expected string) {
-	h.t.Helper()
-	if actual, err := h.GetValue("name"); err != nil || string(actual) != expected {
-		h.t.Fatalf("actualValue=%q expectedValue=%q err=%v", actual, expected, err)
+func (harness *harness) expectValue(expected string) {
+	harness.t.Helper()
+	if actual, err := harness.GetValue("name"); err != nil || string(actual) != expected {
+		harness.t.Fatalf("actualValue=%q expectedValue=%q err=%v", actual, expected, err)
 	}
 }
 
-func (h *harness) expectMissing(records ...blobstore.Record) {
-	h.t.Helper()
+func (harness *harness) expectMissing(records ...blobstore.Record) {
+	harness.t.Helper()
 	for _, record := range records {
-		storetest.ExpectError(h.t, h.Verify(record.Key), blobstore.ErrNotFound)
+		storetest.ExpectError(harness.t, harness.Verify(record.Key), blobstore.ErrNotFound)
 	}
 }
 
@@ -218,23 +218,23 @@ func TestConformance(t *testing.T) {
 	}
 }
 
-func (h *harness) newSubject() storetest.Subject {
+func (harness *harness) newSubject() storetest.Subject {
 	return storetest.Subject{
-		Store: h.DiskStore,
+		Store: harness.DiskStore,
 		Corrupt: func(key blobstore.Key) {
-			if key.Kind < blobstore.KindMark {
-				h.flipByte(key, blobstore.HeaderBytes)
+			if key.Kind < blobstore.KindCommitMarker {
+				harness.flipByte(key, blobstore.HeaderBytes)
 			} else {
-				h.flipByte(key, blobstore.HeaderBytes-1)
+				harness.flipByte(key, blobstore.HeaderBytes-1)
 			}
 		},
 		Restart: func() blobstore.Store {
-			if h.memory != nil {
-				h.crashAndRestart()
+			if harness.memory != nil {
+				harness.crashAndRestart()
 			} else {
-				h.restartWith(func() {})
+				harness.restartWith(func() {})
 			}
-			return h.DiskStore
+			return harness.DiskStore
 		},
 	}
 }

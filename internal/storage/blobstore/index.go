@@ -115,22 +115,22 @@ func compareIDs(a, b *videoid.ID) int {
 func getIDPrefix(id *videoid.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // listEntries returns the first limit entries with after < ID < before. Both bounds delimit one group.
-func (x *index) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
+func (index *index) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
 	changes := map[videoid.ID]locations{}
-	x.mutex.RLock()
-	if state := x.groups[group]; state != nil {
+	index.mutex.RLock()
+	if state := index.groups[group]; state != nil {
 		for position := range state.changes {
 			if changed := &state.changes[position]; compareIDs(&after, &changed.id) < 0 && compareIDs(&changed.id, &before) < 0 {
 				changes[changed.id] = changed.entry
 			}
 		}
 	}
-	x.mutex.RUnlock()
+	index.mutex.RUnlock()
 
 	var entries []videoEntry
 	lower, upper := append(encodeVideoKey(prefixEntry, &after), 0), encodeVideoKey(prefixEntry, &before)
 	// Each change can hide one stored entry.
-	err := x.database.scanRange(lower, upper, limit+len(changes), func(key, value []byte) error {
+	err := index.database.scanRange(lower, upper, limit+len(changes), func(key, value []byte) error {
 		id := videoid.ID(key[1:])
 		if _, isChanged := changes[id]; isChanged {
 			return nil
@@ -150,22 +150,22 @@ func (x *index) listEntries(group uint32, after, before videoid.ID, limit int) (
 	return entries[:min(limit, len(entries))], err
 }
 
-func (x *index) listGroups() []uint32 {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(x.groups)), func(group uint32) bool { return x.groups[group].isEmpty() })
+func (index *index) listGroups() []uint32 {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(index.groups)), func(group uint32) bool { return index.groups[group].isEmpty() })
 }
 
-func (x *index) appendReplicaIDs(ids []videoid.ID) []videoid.ID {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return slices.AppendSeq(ids, maps.Keys(x.replicas))
+func (index *index) appendReplicaIDs(ids []videoid.ID) []videoid.ID {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	return slices.AppendSeq(ids, maps.Keys(index.replicas))
 }
 
-func (x *index) addDigests(total *[BucketCount]Digest, group uint32, kind Kind) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if state := x.groups[group]; state != nil && state.digests[kind] != nil {
+func (index *index) addDigests(total *[BucketCount]Digest, group uint32, kind Kind) {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	if state := index.groups[group]; state != nil && state.digests[kind] != nil {
 		for bucket, digest := range state.digests[kind] {
 			total[bucket].Count += digest.Count
 			total[bucket].Sum += digest.Sum
@@ -181,40 +181,40 @@ type volumeUsage struct {
 	hasGarbage, needsLocators  bool
 }
 
-func (x *index) getUsage() volumeUsage {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
+func (index *index) getUsage() volumeUsage {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
 	return volumeUsage{
-		summary: x.summary, tailRecordCount: x.tailRecordCount, tailBytes: x.tailBytes,
-		liveBytes: x.liveBytes + x.summary.BlobBytes, allocatedBytes: x.allocatedBytes + x.summary.BlobBytes,
-		hasGarbage: len(x.garbageSegments)+len(x.unerasedSince)+len(x.deadBlobs) > 0, needsLocators: x.needsLocators,
+		summary: index.summary, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
+		liveBytes: index.liveBytes + index.summary.BlobBytes, allocatedBytes: index.allocatedBytes + index.summary.BlobBytes,
+		hasGarbage: len(index.garbageSegments)+len(index.unerasedSince)+len(index.deadBlobs) > 0, needsLocators: index.needsLocators,
 	}
 }
 
 // allocateFile returns an unused segment or blob number.
-func (x *index) allocateFile() uint32 {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.summary.LastFile++
-	return x.summary.LastFile
+func (index *index) allocateFile() uint32 {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.summary.LastFile++
+	return index.summary.LastFile
 }
 
-func (x *index) setNeedsReconciliation(isNeeded bool) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if x.summary.NeedsReconciliation != isNeeded {
-		x.summary.NeedsReconciliation = isNeeded
-		x.tailRecordCount++ // makes a checkpoint due
+func (index *index) setNeedsReconciliation(isNeeded bool) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if index.summary.NeedsReconciliation != isNeeded {
+		index.summary.NeedsReconciliation = isNeeded
+		index.tailRecordCount++ // makes a checkpoint due
 	}
 }
 
 // setSuspect adds a video, whose lock the caller holds, to suspects or removes it.
-func (x *index) setSuspect(id *videoid.ID, isSuspect bool) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+func (index *index) setSuspect(id *videoid.ID, isSuspect bool) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
 	if isSuspect {
-		x.suspects[*id] = struct{}{}
+		index.suspects[*id] = struct{}{}
 	} else {
-		delete(x.suspects, *id)
+		delete(index.suspects, *id)
 	}
 }

@@ -22,48 +22,48 @@ func (segment *segmentState) needsScan() bool {
 	return segment.getUnerasedBytes() != segment.deadRecordBytes
 }
 
-func (x *index) queueGarbage(id *videoid.ID, record location, updated locations) {
+func (index *index) queueGarbage(id *videoid.ID, record location, updated locations) {
 	dead, recordBytes := deadRecord{record, id.GetHash()}, record.getSegmentBytes()
-	x.garbageSegments[dead.Segment] = struct{}{}
+	index.garbageSegments[dead.Segment] = struct{}{}
 	// Compaction moves a link record and keeps its blob.
 	if replica, _ := updated.findRecord(KindReplica, 0); dead.blob != 0 && dead.blob != replica.blob {
-		x.deadBlobs = append(x.deadBlobs, dead)
+		index.deadBlobs = append(index.deadBlobs, dead)
 	}
-	segment := x.segments[dead.Segment]
+	segment := index.segments[dead.Segment]
 	if recordBytes == headerBytes {
 		segment.ErasedBytes += recordBytes
 		return
 	}
 	segment.deadRecords, segment.deadRecordBytes = append(segment.deadRecords, dead), segment.deadRecordBytes+recordBytes
 	if recordBytes >= minPunchBytes {
-		x.unerasedSince[dead.Segment] = time.Time{}
-	} else if _, isQueued := x.unerasedSince[dead.Segment]; !isQueued {
-		x.unerasedSince[dead.Segment] = time.Now()
+		index.unerasedSince[dead.Segment] = time.Time{}
+	} else if _, isQueued := index.unerasedSince[dead.Segment]; !isQueued {
+		index.unerasedSince[dead.Segment] = time.Now()
 	}
 }
 
-func (x *index) listDeadBlobs() []deadRecord {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.deadBlobs
+func (index *index) listDeadBlobs() []deadRecord {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	return index.deadBlobs
 }
 
 // forgetDeadBlobs removes the first blobCount results of listDeadBlobs.
-func (x *index) forgetDeadBlobs(blobCount int) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.deadBlobs = slices.Clone(x.deadBlobs[blobCount:])
+func (index *index) forgetDeadBlobs(blobCount int) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.deadBlobs = slices.Clone(index.deadBlobs[blobCount:])
 }
 
 // selectUnerasedSegments untracks the segments with nothing to erase, and returns those of the
 // others that have been unerased since diedBefore, oldest first.
-func (x *index) selectUnerasedSegments(diedBefore time.Time) (selected []uint32) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for number, since := range x.unerasedSince {
-		switch segment := x.segments[number]; {
+func (index *index) selectUnerasedSegments(diedBefore time.Time) (selected []uint32) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	for number, since := range index.unerasedSince {
+		switch segment := index.segments[number]; {
 		case segment == nil || segment.getUnerasedBytes() <= 0 && len(segment.deadRecords) == 0:
-			delete(x.unerasedSince, number)
+			delete(index.unerasedSince, number)
 		case !since.After(diedBefore):
 			selected = append(selected, number)
 		}
@@ -73,29 +73,29 @@ func (x *index) selectUnerasedSegments(diedBefore time.Time) (selected []uint32)
 }
 
 // recordErasure counts the bytes that were dead in snapshot as erased.
-func (x *index) recordErasure(number uint32, snapshot *segmentState, holeBytes int64) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.updateSegmentLocked(number, func(segment *segmentState) {
+func (index *index) recordErasure(number uint32, snapshot *segmentState, holeBytes int64) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.updateSegmentLocked(number, func(segment *segmentState) {
 		segment.HoleBytes = holeBytes
 		segment.ErasedBytes += snapshot.getUnerasedBytes()
 		segment.deadRecords = slices.Clone(segment.deadRecords[len(snapshot.deadRecords):])
 		segment.deadRecordBytes -= snapshot.deadRecordBytes
 		if len(segment.deadRecords) == 0 {
-			delete(x.unerasedSince, number)
+			delete(index.unerasedSince, number)
 		}
 	})
-	x.tailRecordCount++ // makes a checkpoint due
+	index.tailRecordCount++ // makes a checkpoint due
 }
 
 // findDeadRecord also returns the number of segments that may hold dead payloads of any video.
-func (x *index) findDeadRecord(videoHash uint64) (isFound bool, unscannedCount int) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
+func (index *index) findDeadRecord(videoHash uint64) (isFound bool, unscannedCount int) {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
 	isMatch := func(dead deadRecord) bool { return dead.videoHash == videoHash }
-	isFound = slices.ContainsFunc(x.deadBlobs, isMatch)
-	for number := range x.unerasedSince {
-		if segment := x.segments[number]; segment != nil {
+	isFound = slices.ContainsFunc(index.deadBlobs, isMatch)
+	for number := range index.unerasedSince {
+		if segment := index.segments[number]; segment != nil {
 			isFound = isFound || slices.ContainsFunc(segment.deadRecords, isMatch)
 			if segment.needsScan() {
 				unscannedCount++

@@ -22,45 +22,45 @@ type segmentState struct {
 	version   uint64
 	isDamaged bool // truncated or deleted by someone else
 	isRemoved bool // unlinked; the next checkpoint deletes its key
-	// settledBytes is LiveBytes at settledAt, since when it has neither fallen by an eighth nor doubled.
-	settledBytes int64
-	settledAt    time.Time
+	// stableBytes is LiveBytes at stableSince, since when it has neither fallen by an eighth nor doubled.
+	stableBytes int64
+	stableSince time.Time
 
 	deadRecords     []deadRecord // unerased, oldest first
 	deadRecordBytes int64
 }
 
-func (x *index) updateSegmentLocked(number uint32, update func(*segmentState)) {
-	segment := x.segments[number]
+func (index *index) updateSegmentLocked(number uint32, update func(*segmentState)) {
+	segment := index.segments[number]
 	if segment == nil {
 		segment = &segmentState{}
-		x.segments[number] = segment
+		index.segments[number] = segment
 	}
 	old := segment.segmentUsage
 	update(segment)
 	if segment.segmentUsage != old || segment.isRemoved {
-		segment.version = x.version
+		segment.version = index.version
 	}
-	x.liveBytes += segment.LiveBytes - old.LiveBytes
-	x.allocatedBytes += segment.getAllocatedBytes() - old.getAllocatedBytes()
+	index.liveBytes += segment.LiveBytes - old.LiveBytes
+	index.allocatedBytes += segment.getAllocatedBytes() - old.getAllocatedBytes()
 }
 
 // updateSegment changes a segment, adding it if it is unknown, and submits it to reclamation.
-func (x *index) updateSegment(number uint32, update func(*segmentState)) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.updateSegmentLocked(number, update)
-	x.garbageSegments[number] = struct{}{}
-	if x.segments[number].needsScan() {
-		x.unerasedSince[number] = time.Time{}
+func (index *index) updateSegment(number uint32, update func(*segmentState)) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	index.updateSegmentLocked(number, update)
+	index.garbageSegments[number] = struct{}{}
+	if index.segments[number].needsScan() {
+		index.unerasedSince[number] = time.Time{}
 	}
 }
 
 // getSegment reports false for a segment that was unlinked.
-func (x *index) getSegment(number uint32) (segmentState, bool) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if segment := x.segments[number]; segment != nil && !segment.isRemoved {
+func (index *index) getSegment(number uint32) (segmentState, bool) {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	if segment := index.segments[number]; segment != nil && !segment.isRemoved {
 		return *segment, true
 	}
 	return segmentState{}, false
@@ -68,13 +68,13 @@ func (x *index) getSegment(number uint32) (segmentState, bool) {
 
 // selectSegments untracks the segments that not even an idle volume would compact, and returns those
 // of the others that isDue accepts, oldest first.
-func (x *index) selectSegments(isDue func(*segmentState) bool) (selected []uint32) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for number := range x.garbageSegments {
-		switch segment := x.segments[number]; {
+func (index *index) selectSegments(isDue func(*segmentState) bool) (selected []uint32) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	for number := range index.garbageSegments {
+		switch segment := index.segments[number]; {
 		case segment == nil || segment.isRemoved || !shouldCompactWhenIdle(segment):
-			delete(x.garbageSegments, number)
+			delete(index.garbageSegments, number)
 		case isDue(segment):
 			selected = append(selected, number)
 		}

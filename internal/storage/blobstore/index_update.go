@@ -7,93 +7,93 @@ import (
 )
 
 // applyOperations publishes fsynced records. The zero position is that of a drop that was not logged.
-func (x *index) applyOperations(operations []*operation) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+func (index *index) applyOperations(operations []*operation) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
 	for _, op := range operations {
 		if op.at != (position{}) {
-			x.advanceLogEnd(&op.header, op.at)
+			index.advanceLogEnd(&op.header, op.at)
 		}
-		x.tailRecordCount++
+		index.tailRecordCount++
 		op.previous = *op.entry
 		*op.entry = op.previous.applyRecord(&op.header, op.at)
-		x.replaceEntry(&op.ID, op.previous, *op.entry)
+		index.replaceEntry(&op.ID, op.previous, *op.entry)
 	}
 }
 
-func (x *index) advanceLogEnd(record *header, at position) {
+func (index *index) advanceLogEnd(record *header, at position) {
 	end := int64(at.Offset) + record.getRecordBytes()
-	x.summary.LogEnd = position{Segment: at.Segment, Offset: uint32(end)}
-	x.tailBytes += record.getRecordBytes()
+	index.summary.LogEnd = position{Segment: at.Segment, Offset: uint32(end)}
+	index.tailBytes += record.getRecordBytes()
 	if record.action == actionLink {
-		x.summary.LastFile = max(x.summary.LastFile, record.argument)
+		index.summary.LastFile = max(index.summary.LastFile, record.argument)
 	}
-	x.updateSegmentLocked(at.Segment, func(segment *segmentState) {
+	index.updateSegmentLocked(at.Segment, func(segment *segmentState) {
 		segment.SizeBytes = max(segment.SizeBytes, end)
 		if record.action == actionDrop {
 			segment.ErasedBytes += headerBytes
-			x.garbageSegments[at.Segment] = struct{}{}
+			index.garbageSegments[at.Segment] = struct{}{}
 		}
 	})
 }
 
-func (x *index) replaceEntry(id *videoid.ID, old, updated locations) {
+func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
 	for _, record := range old {
 		if !slices.Contains(updated, record) {
-			x.accountRecord(record, -1)
-			x.queueGarbage(id, record, updated)
+			index.accountRecord(record, -1)
+			index.queueGarbage(id, record, updated)
 		}
 	}
 	for _, record := range updated {
 		if !slices.Contains(old, record) {
-			x.accountRecord(record, +1)
+			index.accountRecord(record, +1)
 		}
 	}
 	if replica, hasReplica := updated.findRecord(KindReplica, 0); hasReplica {
-		x.replicas[*id] = replica.blob
+		index.replicas[*id] = replica.blob
 	} else if old.hasKind(KindReplica) {
-		delete(x.replicas, *id)
+		delete(index.replicas, *id)
 	}
-	group := x.getOrAddGroup(id.GetGroup())
+	group := index.getOrAddGroup(id.GetGroup())
 	group.updateDigests(id, old, updated)
-	group.version = x.version
+	group.version = index.version
 	group.changes = append(group.changes, change{id: *id, previous: old, entry: updated})
-	x.storeEntry(id, updated)
+	index.storeEntry(id, updated)
 	if group.locators != nil {
 		group.locators.replaceEntry(id, old, updated)
-	} else if !x.isResident {
-		x.needsLocators = true
+	} else if !index.isResident {
+		index.needsLocators = true
 	}
 }
 
 // storeEntry updates the table of entries, and ends its residence once that is too large.
-func (x *index) storeEntry(id *videoid.ID, entry locations) {
-	if x.isResident && len(entry) == 0 {
-		x.entries.deleteEntry(id)
+func (index *index) storeEntry(id *videoid.ID, entry locations) {
+	if index.isResident && len(entry) == 0 {
+		index.entries.deleteEntry(id)
 		return
 	}
-	x.entries.setEntry(id, entry)
-	if x.isResident && x.entries.inline.CountEntries() > x.residentLimit {
-		x.isResident = false
-		x.retainChangedEntries()
+	index.entries.setEntry(id, entry)
+	if index.isResident && index.entries.inline.CountEntries() > index.residentLimit {
+		index.isResident = false
+		index.retainChangedEntries()
 	}
 }
 
 // retainChangedEntries removes the entries that the database has from the table.
-func (x *index) retainChangedEntries() {
-	x.entries = entryTable{}
-	for _, group := range x.groups {
+func (index *index) retainChangedEntries() {
+	index.entries = entryTable{}
+	for _, group := range index.groups {
 		for position := range group.changes {
-			x.entries.setEntry(&group.changes[position].id, group.changes[position].entry)
+			index.entries.setEntry(&group.changes[position].id, group.changes[position].entry)
 		}
 	}
 }
 
-func (x *index) getOrAddGroup(number uint32) *groupState {
-	if x.groups[number] == nil {
-		x.groups[number] = &groupState{}
+func (index *index) getOrAddGroup(number uint32) *groupState {
+	if index.groups[number] == nil {
+		index.groups[number] = &groupState{}
 	}
-	return x.groups[number]
+	return index.groups[number]
 }
 
 func (group *groupState) updateDigests(id *videoid.ID, old, updated locations) {
@@ -114,9 +114,9 @@ func (group *groupState) updateDigests(id *videoid.ID, old, updated locations) {
 }
 
 // accountRecord adds a record to the totals (sign=+1) or subtracts it (sign=-1).
-func (x *index) accountRecord(record location, sign int64) {
-	x.summary.RecordCounts[record.kind] += sign
-	x.summary.PayloadBytes[record.kind] += sign * int64(record.payloadBytes)
-	x.summary.BlobBytes += sign * record.getBlobBytes()
-	x.updateSegmentLocked(record.Segment, func(segment *segmentState) { segment.LiveBytes += sign * record.getSegmentBytes() })
+func (index *index) accountRecord(record location, sign int64) {
+	index.summary.RecordCounts[record.kind] += sign
+	index.summary.PayloadBytes[record.kind] += sign * int64(record.payloadBytes)
+	index.summary.BlobBytes += sign * record.getBlobBytes()
+	index.updateSegmentLocked(record.Segment, func(segment *segmentState) { segment.LiveBytes += sign * record.getSegmentBytes() })
 }

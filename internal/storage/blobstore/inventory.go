@@ -12,19 +12,19 @@ import (
 const maxListCount = math.MaxInt32
 
 // ListEntries implements Store.
-func (s *DiskStore) ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error) {
+func (store *DiskStore) ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error) {
 	if start := videoid.GetBucketStart(group, 0); compareIDs(&after, &start) < 0 {
 		after = start
 	}
-	return s.listRange(group, after, getBucketEnd(group, BucketCount-1), min(max(limit, 0), maxListCount))
+	return store.listRange(group, after, getBucketEnd(group, BucketCount-1), min(max(limit, 0), maxListCount))
 }
 
 // ListBucket implements Store.
-func (s *DiskStore) ListBucket(group uint32, bucket int) ([]Entry, error) {
+func (store *DiskStore) ListBucket(group uint32, bucket int) ([]Entry, error) {
 	if bucket < 0 || bucket >= BucketCount {
 		return nil, fmt.Errorf("%w: bucket=%d bucketCount=%d", ErrInvalid, bucket, BucketCount)
 	}
-	return s.listRange(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
+	return store.listRange(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
 }
 
 // getBucketEnd returns a value above every ID of the bucket and below every ID of later ones.
@@ -35,8 +35,8 @@ func getBucketEnd(group uint32, bucket int) videoid.ID {
 	return videoid.GetBucketStart(group, bucket+1)
 }
 
-func (s *DiskStore) listRange(group uint32, after, before videoid.ID, limit int) ([]Entry, error) {
-	set, err := s.getVolumes()
+func (store *DiskStore) listRange(group uint32, after, before videoid.ID, limit int) ([]Entry, error) {
+	set, err := store.getVolumes()
 	if err != nil || compareIDs(&after, &before) >= 0 {
 		return nil, err
 	}
@@ -57,14 +57,14 @@ func (s *DiskStore) listRange(group uint32, after, before videoid.ID, limit int)
 // listEntries returns up to limit entries from each healthy volume, sorted by ID.
 func (set *volumeSet) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
 	var merged []videoEntry
-	for _, v := range set.listHealthy() {
-		if err := v.checkReadable(); err != nil {
+	for _, volume := range set.listHealthy() {
+		if err := volume.checkReadable(); err != nil {
 			return nil, err
 		}
-		listed, err := v.index.listEntries(group, after, before, limit)
+		listed, err := volume.index.listEntries(group, after, before, limit)
 		if err == nil {
 			merged = mergeEntries(merged, listed)
-		} else if err := v.ignoreFailure(err); err != nil {
+		} else if err := volume.ignoreFailure(err); err != nil {
 			return nil, err
 		}
 	}
@@ -86,19 +86,19 @@ func mergeEntries(left, right []videoEntry) []videoEntry {
 }
 
 // ListReplicas implements Store.
-func (s *DiskStore) ListReplicas() ([]Entry, error) {
-	set, err := s.getVolumes()
+func (store *DiskStore) ListReplicas() ([]Entry, error) {
+	set, err := store.getVolumes()
 	if err != nil {
 		return nil, err
 	}
 	var ids []videoid.ID
-	for _, v := range set.listHealthy() {
-		ids = v.index.appendReplicaIDs(ids)
+	for _, volume := range set.listHealthy() {
+		ids = volume.index.appendReplicaIDs(ids)
 	}
 	slices.SortFunc(ids, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
 	var entries []Entry
 	for _, id := range slices.Compact(ids) {
-		entry, err := s.GetReplicaEntry(id)
+		entry, err := store.GetReplicaEntry(id)
 		if err != nil {
 			return nil, err
 		}
@@ -110,30 +110,30 @@ func (s *DiskStore) ListReplicas() ([]Entry, error) {
 }
 
 // ListGroups implements Store.
-func (s *DiskStore) ListGroups() []uint32 { return s.volumes.Load().listGroups() }
+func (store *DiskStore) ListGroups() []uint32 { return store.volumes.Load().listGroups() }
 
 func (set *volumeSet) listGroups() (groups []uint32) {
-	for _, v := range set.listHealthy() {
-		groups = append(groups, v.index.listGroups()...)
+	for _, volume := range set.listHealthy() {
+		groups = append(groups, volume.index.listGroups()...)
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups)
 }
 
 // GetDigests implements Store.
-func (s *DiskStore) GetDigests(group uint32, kind Kind) (digests [BucketCount]Digest) {
-	for _, v := range s.volumes.Load().volumes {
-		if v.isHealthy() && kind < KindCount {
-			v.index.addDigests(&digests, group, kind)
+func (store *DiskStore) GetDigests(group uint32, kind Kind) (digests [BucketCount]Digest) {
+	for _, volume := range store.volumes.Load().volumes {
+		if volume.isHealthy() && kind < KindCount {
+			volume.index.addDigests(&digests, group, kind)
 		}
 	}
 	return digests
 }
 
 // ListHealthyDirectories returns the directories of the volumes that are serving.
-func (s *DiskStore) ListHealthyDirectories() (paths []string) {
-	for _, v := range s.volumes.Load().listHealthy() {
-		paths = append(paths, v.path)
+func (store *DiskStore) ListHealthyDirectories() (paths []string) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		paths = append(paths, volume.path)
 	}
 	return paths
 }

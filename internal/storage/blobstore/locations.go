@@ -19,26 +19,28 @@ type location struct {
 	fragment     uint8
 }
 
-func (l location) getKey(id videoid.ID) Key { return Key{ID: id, Kind: l.kind, Fragment: l.fragment} }
+func (location location) getKey(id videoid.ID) Key {
+	return Key{ID: id, Kind: location.kind, Fragment: location.fragment}
+}
 
 // getHeader returns the header that stores this record.
-func (l location) getHeader(id videoid.ID) header {
-	if l.blob != 0 {
-		return header{Key: l.getKey(id), action: actionLink, argument: l.blob, length: l.payloadBytes}
+func (location location) getHeader(id videoid.ID) header {
+	if location.blob != 0 {
+		return header{Key: location.getKey(id), action: actionLink, argument: location.blob, length: location.payloadBytes}
 	}
-	return header{Key: l.getKey(id), action: actionPut, argument: l.profile, length: l.payloadBytes}
+	return header{Key: location.getKey(id), action: actionPut, argument: location.profile, length: location.payloadBytes}
 }
 
 // getSegmentBytes returns the space that the record takes in its segment.
-func (l location) getSegmentBytes() int64 {
-	return headerBytes + getStoredBytes(int64(l.payloadBytes)) - l.getBlobBytes()
+func (location location) getSegmentBytes() int64 {
+	return headerBytes + getStoredBytes(int64(location.payloadBytes)) - location.getBlobBytes()
 }
 
-func (l location) getBlobBytes() int64 {
-	if l.blob == 0 {
+func (location location) getBlobBytes() int64 {
+	if location.blob == 0 {
 		return 0
 	}
-	return getStoredBytes(int64(l.payloadBytes))
+	return getStoredBytes(int64(location.payloadBytes))
 }
 
 // locations is the index entry of one video on one volume. A published slice is never modified.
@@ -62,7 +64,8 @@ func (entry locations) applyRecord(record *header, at position) locations {
 	added := location{position: at, kind: record.Kind, fragment: record.Fragment, payloadBytes: record.length}
 	switch {
 	case record.action == actionDrop:
-		// An earlier copy goes too: replay skips the target if its bytes are already reclaimed.
+		// A drop removes the key's record at its target position or at any earlier one. Replay skips a target whose
+		// bytes were reclaimed, and the older record that the target had replaced would otherwise stay in entry.
 		return slices.DeleteFunc(slices.Clone(entry), func(old location) bool {
 			return old.kind == record.Kind && old.fragment == record.Fragment && !record.getDropTarget().isBefore(old.position)
 		})
@@ -90,7 +93,7 @@ func (entry locations) addFlags(result *Entry) {
 			result.HasReplica = true
 		case KindFragment:
 			result.Fragments |= 1 << record.fragment
-		case KindMark:
+		case KindCommitMarker:
 			result.IsCommitted = true
 		case KindTombstone:
 			result.IsDeleted = true

@@ -41,7 +41,7 @@ type locatorTable struct {
 
 // isMarkerKind reports whether the table knows exactly that a record of the kind exists, but not where.
 func isMarkerKind(kind Kind) bool {
-	return kind == KindReplica || kind == KindMark || kind == KindTombstone
+	return kind == KindReplica || kind == KindCommitMarker || kind == KindTombstone
 }
 
 func compareLocators(a, b locator) int {
@@ -94,52 +94,52 @@ func (table *locatorTable) findKinds(id *videoid.ID) (kinds kindSet) {
 }
 
 // findLocator returns the probable location of key, assuming that the record has profile.
-func (x *index) findLocator(key *Key, profile uint32) (record location, isFound bool) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	group := x.groups[key.ID.GetGroup()]
+func (index *index) findLocator(key *Key, profile uint32) (record location, isFound bool) {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	group := index.groups[key.ID.GetGroup()]
 	if group == nil || group.locators == nil {
 		return location{}, false
 	}
 	bucket, videoTag := group.locators.findBucket(&key.ID)
 	tag := uint32(videoTag) | uint32(key.Kind)
-	index, _ := slices.BinarySearchFunc(bucket.locators, locator{tag: tag}, compareLocators)
-	if index == len(bucket.locators) || bucket.locators[index].tag != tag {
+	locatorIndex, _ := slices.BinarySearchFunc(bucket.locators, locator{tag: tag}, compareLocators)
+	if locatorIndex == len(bucket.locators) || bucket.locators[locatorIndex].tag != tag {
 		return location{}, false
 	}
-	found := bucket.locators[index]
+	found := bucket.locators[locatorIndex]
 	return location{position: found.position, payloadBytes: found.payloadBytes, profile: profile, kind: key.Kind, fragment: key.Fragment}, true
 }
 
 // listGroupsWithoutLocators returns the groups for which loadLocators is due.
-func (x *index) listGroupsWithoutLocators() (numbers []uint32) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	for number, group := range x.groups {
-		if !x.isResident && group.locators == nil {
+func (index *index) listGroupsWithoutLocators() (numbers []uint32) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	for number, group := range index.groups {
+		if !index.isResident && group.locators == nil {
 			numbers = append(numbers, number)
 		}
 	}
-	x.needsLocators = len(numbers) > 0
+	index.needsLocators = len(numbers) > 0
 	slices.Sort(numbers)
 	return numbers
 }
 
 // loadLocators builds the table of one group. No checkpoint may be written meanwhile.
-func (x *index) loadLocators(number uint32) error {
+func (index *index) loadLocators(number uint32) error {
 	table := &locatorTable{seed: maphash.MakeSeed()}
 	start, end := videoid.GetBucketStart(number, 0), getBucketEnd(number, BucketCount-1)
 	var buffer inlineRecords
-	if err := x.database.scanRange(encodeVideoKey(prefixEntry, &start), encodeVideoKey(prefixEntry, &end), maxListCount, func(key, value []byte) error {
+	if err := index.database.scanRange(encodeVideoKey(prefixEntry, &start), encodeVideoKey(prefixEntry, &end), maxListCount, func(key, value []byte) error {
 		entry, err := locations(buffer[:0]).appendDecoded(value)
 		table.replaceEntry((*videoid.ID)(key[1:]), nil, entry)
 		return err
 	}); err != nil {
 		return err
 	}
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if group := x.groups[number]; group != nil {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if group := index.groups[number]; group != nil {
 		for position := range group.changes {
 			changed := &group.changes[position]
 			table.replaceEntry(&changed.id, changed.previous, changed.entry)
@@ -150,14 +150,14 @@ func (x *index) loadLocators(number uint32) error {
 }
 
 // loadLocators reads the database in key order, and lets checkpoints pass between two groups.
-func (s *DiskStore) loadLocators(v *volume) (err error) {
-	for _, number := range v.index.listGroupsWithoutLocators() {
-		if err != nil || s.isClosed.Load() {
+func (store *DiskStore) loadLocators(volume *volume) (err error) {
+	for _, number := range volume.index.listGroupsWithoutLocators() {
+		if err != nil || store.isClosed.Load() {
 			break
 		}
-		v.checkpointMutex.Lock()
-		err = v.handleError(v.index.loadLocators(number))
-		v.checkpointMutex.Unlock()
+		volume.checkpointMutex.Lock()
+		err = volume.handleError(volume.index.loadLocators(number))
+		volume.checkpointMutex.Unlock()
 	}
 	return err
 }

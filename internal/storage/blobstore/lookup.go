@@ -8,22 +8,22 @@ import (
 )
 
 // appendEntry appends the records of a video to destination. It does not check for a stall.
-func (x *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
-	if entry, _, isKnown := x.appendEntryFromMemory(destination, id); isKnown {
+func (index *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+	if entry, _, isKnown := index.appendEntryFromMemory(destination, id); isKnown {
 		return entry, nil
 	}
-	return x.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+	return index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
 }
 
 // appendEntryFromMemory reports false if only the database has the entry. kinds is then the result of
 // locatorTable.findKinds, or 0 if the table is not loaded.
-func (x *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, kinds kindSet, isKnown bool) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if entry, isFound := x.entries.appendEntry(destination, id); isFound || x.isResident {
+func (index *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, kinds kindSet, isKnown bool) {
+	index.mutex.RLock()
+	defer index.mutex.RUnlock()
+	if entry, isFound := index.entries.appendEntry(destination, id); isFound || index.isResident {
 		return entry, 0, true
 	}
-	group := x.groups[id.GetGroup()]
+	group := index.groups[id.GetGroup()]
 	if group == nil {
 		return destination, 0, true
 	}
@@ -35,17 +35,17 @@ func (x *index) appendEntryFromMemory(destination locations, id *videoid.ID) (en
 }
 
 // appendEntry appends the records of a video to destination. A failed volume has none.
-func (v *volume) appendEntry(destination locations, id *videoid.ID) (locations, error) {
-	return v.appendPartialEntry(destination, id, ^kindSet(0))
+func (volume *volume) appendEntry(destination locations, id *videoid.ID) (locations, error) {
+	return volume.appendPartialEntry(destination, id, ^kindSet(0))
 }
 
 // appendPartialEntry reads the database only for a video with a record of one of locatedKinds.
 // Otherwise it may append only the records of marker kinds, and those without their locations.
-func (v *volume) appendPartialEntry(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, error) {
-	if !v.isHealthy() {
+func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, error) {
+	if !volume.isHealthy() {
 		return destination, nil
 	}
-	entry, kinds, isKnown := v.index.appendEntryFromMemory(destination, id)
+	entry, kinds, isKnown := volume.index.appendEntryFromMemory(destination, id)
 	if isKnown {
 		return entry, nil
 	}
@@ -57,29 +57,29 @@ func (v *volume) appendPartialEntry(destination locations, id *videoid.ID, locat
 		}
 		return destination, nil
 	}
-	if err := v.checkReadable(); err != nil {
-		return destination, v.ignoreFailure(err)
+	if err := volume.checkReadable(); err != nil {
+		return destination, volume.ignoreFailure(err)
 	}
-	entry, err := v.index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+	entry, err := volume.index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
 	if err != nil {
-		return destination, v.ignoreFailure(err)
+		return destination, volume.ignoreFailure(err)
 	}
 	return entry, nil
 }
 
 // findRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
 // that it finds rules out a tombstone on a volume that has not.
-func (s *DiskStore) findRecord(key *Key) (*volume, location, error) {
-	set, err := s.getVolumes()
+func (store *DiskStore) findRecord(key *Key) (*volume, location, error) {
+	set, err := store.getVolumes()
 	if err != nil {
 		return nil, location{}, err
 	}
 	var buffer inlineRecords
 	for rank := range set.volumes {
-		v := set.volumes[set.getSlot(&key.ID, key.Kind, rank)]
-		entry, lookupErr := v.appendPartialEntry(buffer[:0], &key.ID, 1<<key.Kind)
+		volume := set.volumes[set.getVolumeIndex(&key.ID, key.Kind, rank)]
+		entry, lookupErr := volume.appendPartialEntry(buffer[:0], &key.ID, 1<<key.Kind)
 		if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
-			return v, record, nil
+			return volume, record, nil
 		}
 		if entry.hasKind(KindTombstone) {
 			return nil, location{}, ErrDeleted
@@ -91,18 +91,18 @@ func (s *DiskStore) findRecord(key *Key) (*volume, location, error) {
 
 // withLocator runs read on the probable location of key, which takes no disk read to find. read must
 // verify a checksum. If isDone is false, the result says nothing about the record.
-func (s *DiskStore) withLocator(key *Key, profile uint32, read func(*volume, location) error) (isDone bool, err error) {
-	set, err := s.getVolumes()
+func (store *DiskStore) withLocator(key *Key, profile uint32, read func(*volume, location) error) (isDone bool, err error) {
+	set, err := store.getVolumes()
 	if err != nil || isMarkerKind(key.Kind) {
 		return false, err
 	}
 	for rank := range set.volumes {
-		v := set.volumes[set.getSlot(&key.ID, key.Kind, rank)]
-		if !v.isHealthy() {
+		volume := set.volumes[set.getVolumeIndex(&key.ID, key.Kind, rank)]
+		if !volume.isHealthy() {
 			continue
 		}
-		if record, isFound := v.index.findLocator(key, profile); isFound {
-			err = read(v, record)
+		if record, isFound := volume.index.findLocator(key, profile); isFound {
+			err = read(volume, record)
 			return !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrInvalid), err
 		}
 	}
@@ -110,26 +110,26 @@ func (s *DiskStore) withLocator(key *Key, profile uint32, read func(*volume, loc
 }
 
 // GetEntry implements Store.
-func (s *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
-	return s.getPartialEntry(&id, 1<<KindFragment)
+func (store *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
+	return store.getPartialEntry(&id, 1<<KindFragment)
 }
 
 // GetReplicaEntry implements Store.
-func (s *DiskStore) GetReplicaEntry(id videoid.ID) (Entry, error) {
-	entry, err := s.getPartialEntry(&id, 0)
+func (store *DiskStore) GetReplicaEntry(id videoid.ID) (Entry, error) {
+	entry, err := store.getPartialEntry(&id, 0)
 	entry.Fragments = 0
 	return entry, err
 }
 
-func (s *DiskStore) getPartialEntry(id *videoid.ID, locatedKinds kindSet) (Entry, error) {
+func (store *DiskStore) getPartialEntry(id *videoid.ID, locatedKinds kindSet) (Entry, error) {
 	result := Entry{ID: *id}
-	set, err := s.getVolumes()
+	set, err := store.getVolumes()
 	if err != nil {
 		return result, err
 	}
 	var buffer inlineRecords
-	for _, v := range set.volumes {
-		entry, err := v.appendPartialEntry(buffer[:0], id, locatedKinds)
+	for _, volume := range set.volumes {
+		entry, err := volume.appendPartialEntry(buffer[:0], id, locatedKinds)
 		if err != nil {
 			return Entry{ID: *id}, err
 		}

@@ -40,50 +40,50 @@ type maintenanceTimer struct {
 	tailStartedAt   time.Time // zero if the tail was empty at the last run
 }
 
-func (t *maintenanceTimer) start(run func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.tailDelay.Store(int64(maxTailAge/4 + rand.N(maxTailAge/4)))
-	t.lastActivityAt, t.deadline = time.Now(), time.Now().Add(reclaimDelay)
-	t.timer = time.AfterFunc(reclaimDelay, func() {
-		t.runMutex.Lock()
-		defer t.runMutex.Unlock()
-		t.mutex.Lock()
-		isStopped := t.timer == nil
-		t.deadline = time.Time{}
-		t.mutex.Unlock()
+func (timer *maintenanceTimer) start(run func()) {
+	timer.mutex.Lock()
+	defer timer.mutex.Unlock()
+	timer.tailDelay.Store(int64(maxTailAge/4 + rand.N(maxTailAge/4)))
+	timer.lastActivityAt, timer.deadline = time.Now(), time.Now().Add(reclaimDelay)
+	timer.timer = time.AfterFunc(reclaimDelay, func() {
+		timer.runMutex.Lock()
+		defer timer.runMutex.Unlock()
+		timer.mutex.Lock()
+		isStopped := timer.timer == nil
+		timer.deadline = time.Time{}
+		timer.mutex.Unlock()
 		if !isStopped {
 			run()
 		}
 	})
 }
 
-func (t *maintenanceTimer) isStarted() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.timer != nil
+func (timer *maintenanceTimer) isStarted() bool {
+	timer.mutex.Lock()
+	defer timer.mutex.Unlock()
+	return timer.timer != nil
 }
 
-func (t *maintenanceTimer) requestRun(delay time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if deadline := time.Now().Add(delay); t.timer != nil && (t.deadline.IsZero() || deadline.Before(t.deadline)) {
-		t.deadline = deadline
-		t.timer.Reset(delay)
+func (timer *maintenanceTimer) requestRun(delay time.Duration) {
+	timer.mutex.Lock()
+	defer timer.mutex.Unlock()
+	if deadline := time.Now().Add(delay); timer.timer != nil && (timer.deadline.IsZero() || deadline.Before(timer.deadline)) {
+		timer.deadline = deadline
+		timer.timer.Reset(delay)
 	}
 }
 
 // stop waits for a run in progress.
-func (t *maintenanceTimer) stop() {
-	t.mutex.Lock()
-	if t.timer != nil {
-		t.timer.Stop()
-		t.timer = nil
+func (timer *maintenanceTimer) stop() {
+	timer.mutex.Lock()
+	if timer.timer != nil {
+		timer.timer.Stop()
+		timer.timer = nil
 	}
-	t.mutex.Unlock()
-	t.runMutex.Lock()
-	defer t.runMutex.Unlock()
-	t.tailStartedAt = time.Time{}
+	timer.mutex.Unlock()
+	timer.runMutex.Lock()
+	defer timer.runMutex.Unlock()
+	timer.tailStartedAt = time.Time{}
 }
 
 // isTailLong reports whether the tail has reached factor times its limit.
@@ -91,68 +91,68 @@ func (usage *volumeUsage) isTailLong(factor int64) bool {
 	return usage.tailRecordCount >= factor*maxTailRecordCount || usage.tailBytes >= factor*maxTailBytes
 }
 
-func (v *volume) scheduleMaintenance() {
-	usage := v.index.getUsage()
+func (volume *volume) scheduleMaintenance() {
+	usage := volume.index.getUsage()
 	if usage.hasGarbage {
-		v.markErasureDue()
+		volume.markErasureDue()
 	}
 	switch {
 	case usage.isTailLong(1):
-		v.maintenance.requestRun(0)
-	case usage.hasGarbage || usage.needsLocators || !v.space.ballast.hasSize(v.getBallastBytes(usage.allocatedBytes)):
-		v.maintenance.requestRun(reclaimDelay)
+		volume.maintenance.requestRun(0)
+	case usage.hasGarbage || usage.needsLocators || !volume.space.ballast.hasSize(volume.getBallastBytes(usage.allocatedBytes)):
+		volume.maintenance.requestRun(reclaimDelay)
 	case usage.tailRecordCount > 0:
-		v.maintenance.requestRun(time.Duration(v.maintenance.tailDelay.Load()))
+		volume.maintenance.requestRun(time.Duration(volume.maintenance.tailDelay.Load()))
 	}
 }
 
-func (v *volume) markSegmentDamaged(number uint32) {
-	v.index.updateSegment(number, func(segment *segmentState) { segment.isDamaged = true })
-	v.scheduleMaintenance()
+func (volume *volume) markSegmentDamaged(number uint32) {
+	volume.index.updateSegment(number, func(segment *segmentState) { segment.isDamaged = true })
+	volume.scheduleMaintenance()
 }
 
 // runMaintenance loads missing locators, reclaims space and writes a checkpoint if one is due.
-func (s *DiskStore) runMaintenance(v *volume) {
-	timer, now := &v.maintenance, time.Now()
-	if commitCount := s.volumes.Load().countCommits(); commitCount != timer.lastCommitCount {
+func (store *DiskStore) runMaintenance(volume *volume) {
+	timer, now := &volume.maintenance, time.Now()
+	if commitCount := store.volumes.Load().countCommits(); commitCount != timer.lastCommitCount {
 		timer.lastCommitCount, timer.lastActivityAt = commitCount, now
 	}
 	if timer.tailStartedAt.IsZero() {
 		timer.tailStartedAt = now
 	}
-	isShortOfSpace := s.volumes.Load().measureFreeSpace(v).unreservedBytes < getReserveBytes(v.space.limitBytes)
+	isShortOfSpace := store.volumes.Load().measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes)
 	isIdle, tailDelay := now.Sub(timer.lastActivityAt) >= idleDelay, time.Duration(timer.tailDelay.Load())
 	if !isIdle && !isShortOfSpace {
 		tailDelay *= busyTailFactor
 	}
-	loadErr := s.loadLocators(v)
-	err := s.reclaimSpace(v, isShortOfSpace || isIdle)
+	loadErr := store.loadLocators(volume)
+	err := store.reclaimSpace(volume, isShortOfSpace || isIdle)
 	if err == nil { // Otherwise compaction may need the ballast's space.
-		err = v.restoreBallast()
+		err = volume.restoreBallast()
 	}
-	err = errors.Join(err, loadErr, s.returnOverflow(v))
+	err = errors.Join(err, loadErr, store.returnOverflow(volume))
 	if isIdle {
-		timer.lastCommitCount = s.volumes.Load().countCommits() // Compaction's own commits do not end idleness.
+		timer.lastCommitCount = store.volumes.Load().countCommits() // Compaction's own commits do not end idleness.
 	}
-	if usage := v.index.getUsage(); usage.isTailLong(1) || usage.tailRecordCount == 0 || now.Sub(timer.tailStartedAt) >= tailDelay {
+	if usage := volume.index.getUsage(); usage.isTailLong(1) || usage.tailRecordCount == 0 || now.Sub(timer.tailStartedAt) >= tailDelay {
 		timer.tailStartedAt = time.Time{}
-		if checkpointErr := v.writeCheckpoint(); err == nil {
+		if checkpointErr := volume.writeCheckpoint(); err == nil {
 			err = checkpointErr
 		}
 	}
 	switch {
-	case !v.isHealthy() || s.isClosed.Load():
+	case !volume.isHealthy() || store.isClosed.Load():
 	case err != nil:
-		s.logger.Warn("storage maintenance will be retried", "directory", v.path, "error", err)
+		store.logger.Warn("storage maintenance will be retried", "directory", volume.path, "error", err)
 		timer.requestRun(idleDelay)
 	default:
-		v.scheduleMaintenance()
+		volume.scheduleMaintenance()
 	}
 }
 
 // limitTail makes a writer that outruns the background checkpoint write one itself.
-func (v *volume) limitTail() {
-	if usage := v.index.getUsage(); usage.isTailLong(2) {
-		_ = v.writeCheckpoint() // The records are durable, and maintenance retries.
+func (volume *volume) limitTail() {
+	if usage := volume.index.getUsage(); usage.isTailLong(2) {
+		_ = volume.writeCheckpoint() // The records are durable, and maintenance retries.
 	}
 }

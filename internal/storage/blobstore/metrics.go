@@ -14,24 +14,24 @@ type metrics struct {
 }
 
 func newMetrics(getUsage func() Usage, listDisks func() []Disk) *metrics {
-	m := &metrics{syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+	metrics := &metrics{syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "coralreel_storage_sync_seconds", Help: "Duration of the fdatasync of each group commit.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 	})}
-	m.collectors = append(m.collectors, m.syncSeconds)
-	m.corruptRecordCount = m.addCounter("corrupt_records_total", "Records removed because they were corrupt.")
-	m.compactedBytes = m.addCounter("compacted_bytes_total", "Live bytes copied by compaction.")
+	metrics.collectors = append(metrics.collectors, metrics.syncSeconds)
+	metrics.corruptRecordCount = metrics.addCounter("corrupt_records_total", "Records removed because they were corrupt.")
+	metrics.compactedBytes = metrics.addCounter("compacted_bytes_total", "Live bytes copied by compaction.")
 	for class, getClassUsage := range map[string]func() ClassUsage{
 		classFast:     func() ClassUsage { return getUsage().Fast },
 		classCapacity: func() ClassUsage { return getUsage().Capacity },
 	} {
 		labels := prometheus.Labels{"class": class}
-		m.addGauge("live_bytes", "Bytes of live records.", labels, func() int64 { return getClassUsage().LiveBytes })
-		m.addGauge("allocated_bytes", "Bytes of records, live or not yet reclaimed.", labels, func() int64 { return getClassUsage().AllocatedBytes })
-		m.addGauge("limit_bytes", "Size limit of the healthy volumes.", labels, func() int64 { return getClassUsage().LimitBytes })
-		m.addGauge("available_bytes", "Bytes that the class can still accept.", labels, func() int64 { return getClassUsage().AvailableBytes })
-		m.addGauge("failed_volumes", "Volumes that are not serving.", labels, func() int64 { return int64(getClassUsage().FailedVolumeCount) })
-		m.addGauge("stalled_volumes", "Volumes whose disk does not answer.", labels, func() int64 {
+		metrics.addGauge("live_bytes", "Bytes of live records.", labels, func() int64 { return getClassUsage().LiveBytes })
+		metrics.addGauge("allocated_bytes", "Bytes of records, live or not yet reclaimed.", labels, func() int64 { return getClassUsage().AllocatedBytes })
+		metrics.addGauge("limit_bytes", "Size limit of the healthy volumes.", labels, func() int64 { return getClassUsage().LimitBytes })
+		metrics.addGauge("available_bytes", "Bytes that the class can still accept.", labels, func() int64 { return getClassUsage().AvailableBytes })
+		metrics.addGauge("failed_volumes", "Volumes that are not serving.", labels, func() int64 { return int64(getClassUsage().FailedVolumeCount) })
+		metrics.addGauge("stalled_volumes", "Volumes whose disk does not answer.", labels, func() int64 {
 			return int64(len(slices.DeleteFunc(listDisks(), func(disk Disk) bool { return disk.Class != class || !disk.IsStalled })))
 		})
 	}
@@ -40,32 +40,32 @@ func newMetrics(getUsage func() Usage, listDisks func() []Disk) *metrics {
 		KindFragment:  func() int64 { return getUsage().FragmentCount },
 		KindTombstone: func() int64 { return getUsage().TombstoneCount },
 	} {
-		m.addGauge("records", "Live records.", prometheus.Labels{"kind": kind.String()}, getCount)
+		metrics.addGauge("records", "Live records.", prometheus.Labels{"kind": kind.String()}, getCount)
 	}
-	return m
+	return metrics
 }
 
-func (m *metrics) addCounter(name, help string) prometheus.Counter {
+func (metrics *metrics) addCounter(name, help string) prometheus.Counter {
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "coralreel_storage_" + name, Help: help})
-	m.collectors = append(m.collectors, counter)
+	metrics.collectors = append(metrics.collectors, counter)
 	return counter
 }
 
-func (m *metrics) addGauge(name, help string, labels prometheus.Labels, getValue func() int64) {
+func (metrics *metrics) addGauge(name, help string, labels prometheus.Labels, getValue func() int64) {
 	options := prometheus.GaugeOpts{Name: "coralreel_storage_" + name, Help: help, ConstLabels: labels}
-	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) }))
+	metrics.collectors = append(metrics.collectors, prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) }))
 }
 
 // Describe implements prometheus.Collector.
-func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, collector := range m.collectors {
+func (metrics *metrics) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, collector := range metrics.collectors {
 		collector.Describe(descriptions)
 	}
 }
 
 // Collect implements prometheus.Collector.
-func (m *metrics) Collect(samples chan<- prometheus.Metric) {
-	for _, collector := range m.collectors {
+func (metrics *metrics) Collect(samples chan<- prometheus.Metric) {
+	for _, collector := range metrics.collectors {
 		collector.Collect(samples)
 	}
 }

@@ -28,45 +28,45 @@ func drawRecord(t *rapid.T) blobstore.Record {
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		h := newMemoryHarness(t, func(options *blobstore.Options) {
+		harness := newMemoryHarness(t, func(options *blobstore.Options) {
 			options.CapacityDirectories = append(options.CapacityDirectories, "/data/capacity-2")
 			options.FastLimitBytes = rapid.SampledFrom([]int64{100_000, 4 << 20}).Draw(t, "fastLimitBytes")
 			options.CapacityLimitBytes = 32 << 20
 		}, blobstore.WithResidentLimit(rapid.SampledFrom([]int{1, 3, 100}).Draw(t, "residentLimit")))
 		model := memorystore.New(memorystore.Options{})
-		h.expectSuccess(h.SetValue("name", []byte("value")))
+		harness.expectSuccess(harness.SetValue("name", []byte("value")))
 		var written []blobstore.Record
 		t.Repeat(map[string]func(*rapid.T){
 			"put": func(t *rapid.T) {
 				records := rapid.SliceOfN(rapid.Custom(drawRecord), 1, 4).Draw(t, "records")
 				expectedErrs := model.Put(records)
-				for index, err := range h.Put(records) {
+				for index, err := range harness.Put(records) {
 					storetest.ExpectError(t, err, expectedErrs[index])
 				}
 				written = append(written, records...)
 			},
 			"stage": func(t *rapid.T) {
 				record := storetest.NewRecord(rapid.IntRange(0, 5).Draw(t, "videoNumber"), blobstore.KindReplica, 5000)
-				storetest.ExpectError(t, storetest.StageRecord(h, record), storetest.StageRecord(model, record))
+				storetest.ExpectError(t, storetest.StageRecord(harness, record), storetest.StageRecord(model, record))
 				written = append(written, record)
 			},
 			"drop": func(t *rapid.T) {
 				keys := storetest.ListKeys(rapid.SliceOfN(rapid.Custom(drawRecord), 1, 6).Draw(t, "records"))
-				h.expectSuccess(errors.Join(h.Drop(keys), model.Drop(keys)))
+				harness.expectSuccess(errors.Join(harness.Drop(keys), model.Drop(keys)))
 			},
-			"reclaim":    func(*rapid.T) { h.expectSuccess(h.ReclaimSpace()) },
-			"checkpoint": func(*rapid.T) { h.expectSuccess(h.WriteCheckpoints()) },
-			"load":       func(*rapid.T) { h.expectSuccess(h.LoadLocators()) },
-			"rebuild":    func(*rapid.T) { h.restartWith(h.removeIndexes) },
+			"reclaim":    func(*rapid.T) { harness.expectSuccess(harness.ReclaimSpace()) },
+			"checkpoint": func(*rapid.T) { harness.expectSuccess(harness.WriteCheckpoints()) },
+			"load":       func(*rapid.T) { harness.expectSuccess(harness.LoadLocators()) },
+			"rebuild":    func(*rapid.T) { harness.restartWith(harness.removeIndexes) },
 			"crash": func(t *rapid.T) {
-				h.restartFrom(h.cloneCrashImage(rapid.IntRange(0, 100).Draw(t, "unsyncedPercent"), rapid.Uint64().Draw(t, "seed")))
+				harness.restartFrom(harness.cloneCrashImage(rapid.IntRange(0, 100).Draw(t, "unsyncedPercent"), rapid.Uint64().Draw(t, "seed")))
 			},
 			"": func(t *rapid.T) {
-				expectSameContent(t, h, model)
-				h.expectValue("value")
+				expectSameContent(t, harness, model)
+				harness.expectValue("value")
 				for _, record := range written {
-					expectSameEntries(t, h, model, record.ID)
-					actual, actualErr := h.Read(record.Key, record.Profile, 0, -1)
+					expectSameEntries(t, harness, model, record.ID)
+					actual, actualErr := harness.Read(record.Key, record.Profile, 0, -1)
 					expected, expectedErr := model.Read(record.Key, record.Profile, 0, -1)
 					if !errors.Is(actualErr, expectedErr) || !bytes.Equal(actual, expected) {
 						t.Fatalf("%s: actualError=%v expectedError=%v", record.GetLabel(), actualErr, expectedErr)

@@ -14,13 +14,13 @@ type mutation struct {
 	store *DiskStore
 	*volumeSet
 	videos        []*videoState     // parallel to the IDs that were locked; equal IDs share a state
-	queues        [][]*queuedRecord // per slot: records that are not committed yet
+	queues        [][]*queuedRecord // per volume: records that are not committed yet
 	unusedRecords []queuedRecord    // the rest of one allocation for all videos
 }
 
 type videoState struct {
 	id       videoid.ID
-	entries  []locations // per slot
+	entries  []locations // per volume
 	sameHash *videoState // the next video of the mutation with the same ID.GetHash
 	// err is set if the video is not locked, or a volume did not answer. Nothing may be written for it then.
 	err      error
@@ -29,67 +29,72 @@ type videoState struct {
 
 type queuedRecord struct {
 	operation
-	video *videoState
-	slot  int
+	video       *videoState
+	volumeIndex int
+}
+
+func newMutation(store *DiskStore, set *volumeSet) *mutation {
+	return &mutation{store: store, volumeSet: set, queues: make([][]*queuedRecord, len(set.volumes))}
 }
 
 // withMutation locks the videos and runs action. The caller holds mutationGate.
-func (s *DiskStore) withMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
-	return s.withPartialMutation(set, ids, requireAllVideos(action))
+func (store *DiskStore) withMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
+	return store.withPartialMutation(set, ids, requireAllVideos(action))
 }
 
 // requireAllVideos returns the err of a video in place of running action.
 func requireAllVideos(action func(*mutation) error) func(*mutation) error {
-	return func(m *mutation) error {
-		for _, video := range m.videos {
+	return func(mutation *mutation) error {
+		for _, video := range mutation.videos {
 			if video.err != nil {
 				return video.err
 			}
 		}
-		return action(m)
+		return action(mutation)
 	}
 }
 
 // withPartialMutation is withMutation for an action that checks videoState.err.
-func (s *DiskStore) withPartialMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
+func (store *DiskStore) withPartialMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
 	hashes := make([]uint64, len(ids))
 	for index := range ids {
 		hashes[index] = ids[index].GetHash()
 	}
-	skipped := s.locks.lockVideos(hashes, set.checkBlockedSince)
-	defer s.locks.unlockVideos(hashes, skipped)
-	m := &mutation{store: s, volumeSet: set, queues: make([][]*queuedRecord, len(set.volumes))}
-	m.loadEntries(ids, skipped)
-	return action(m)
+	skipped := store.locks.lockVideos(hashes, set.checkBlockedSince)
+	defer store.locks.unlockVideos(hashes, skipped)
+	mutation := newMutation(store, set)
+	mutation.loadEntries(ids, skipped)
+	return action(mutation)
 }
 
 // mutateVideos is withMutation for a store that is serving.
-func (s *DiskStore) mutateVideos(ids []videoid.ID, action func(*mutation) error) error {
-	return s.mutateAvailableVideos(ids, requireAllVideos(action))
+func (store *DiskStore) mutateVideos(ids []videoid.ID, action func(*mutation) error) error {
+	return store.mutateAvailableVideos(ids, requireAllVideos(action))
 }
 
 // mutateAvailableVideos is withPartialMutation for a store that is serving.
-func (s *DiskStore) mutateAvailableVideos(ids []videoid.ID, action func(*mutation) error) error {
-	s.mutationGate.RLock()
-	defer s.mutationGate.RUnlock()
-	set, err := s.getVolumes()
+func (store *DiskStore) mutateAvailableVideos(ids []videoid.ID, action func(*mutation) error) error {
+	store.mutationGate.RLock()
+	defer store.mutationGate.RUnlock()
+	set, err := store.getVolumes()
 	if err != nil {
 		return err
 	}
-	return s.withPartialMutation(set, ids, func(m *mutation) error {
-		// A volume that this mutation ignores must be known as absent before anything is written.
-		if err := s.state.recordMembership(set); err != nil {
+	return store.withPartialMutation(set, ids, func(mutation *mutation) error {
+		// The state file must record that a failed volume is absent from set before any write, so that the volume is
+		// reconciled when it returns.
+		if err := store.state.recordMembership(set); err != nil {
 			return err
 		}
-		return action(m)
+		return action(mutation)
 	})
 }
 
-func (m *mutation) loadEntries(ids []videoid.ID, lockErrs map[uint64]error) {
-	slotCount := len(m.volumes)
-	states, entries := make([]videoState, len(ids)), make([]locations, len(ids)*slotCount)
+func (mutation *mutation) loadEntries(ids []videoid.ID, lockErrs map[uint64]error) {
+	volumeCount := len(mutation.volumes)
+	states, entries := make([]videoState, len(ids)), make([]locations, len(ids)*volumeCount)
 	statesByHash := make(map[uint64]*videoState, len(ids))
-	m.videos = make([]*videoState, len(ids))
+	mutation.videos = make([]*videoState, len(ids))
 	for index := range ids {
 		id := &ids[index]
 		video := statesByHash[id.GetHash()]
@@ -98,92 +103,92 @@ func (m *mutation) loadEntries(ids []videoid.ID, lockErrs map[uint64]error) {
 		}
 		if video == nil {
 			video = &states[index]
-			video.id, video.entries, video.sameHash = *id, entries[index*slotCount:][:slotCount], statesByHash[id.GetHash()]
+			video.id, video.entries, video.sameHash = *id, entries[index*volumeCount:][:volumeCount], statesByHash[id.GetHash()]
 			video.err = lockErrs[id.GetHash()]
-			for slot := 0; slot < slotCount && video.err == nil; slot++ {
-				video.entries[slot], video.err = m.volumes[slot].appendEntry(nil, id)
+			for volumeIndex := 0; volumeIndex < volumeCount && video.err == nil; volumeIndex++ {
+				video.entries[volumeIndex], video.err = mutation.volumes[volumeIndex].appendEntry(nil, id)
 			}
 			statesByHash[id.GetHash()] = video
 		}
-		m.videos[index] = video
+		mutation.videos[index] = video
 	}
 }
 
-// findKind returns the slot that holds the video's records of a kind, or -1.
+// findKind returns the index of the volume that holds the video's records of a kind, or -1.
 func (video *videoState) findKind(kind Kind) int {
 	return slices.IndexFunc(video.entries, func(entry locations) bool { return entry.hasKind(kind) })
 }
 
-func (m *mutation) queueRecord(video *videoState, slot int, record header, payload []byte) *queuedRecord {
-	if len(m.unusedRecords) == 0 {
-		m.unusedRecords = make([]queuedRecord, max(1, len(m.videos)))
+func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record header, payload []byte) *queuedRecord {
+	if len(mutation.unusedRecords) == 0 {
+		mutation.unusedRecords = make([]queuedRecord, max(1, len(mutation.videos)))
 	}
-	queued := &m.unusedRecords[0]
-	m.unusedRecords = m.unusedRecords[1:]
-	*queued = queuedRecord{operation{header: record, payload: payload, entry: &video.entries[slot]}, video, slot}
-	if m.queues[slot] == nil {
-		m.queues[slot] = make([]*queuedRecord, 0, len(m.videos))
+	queued := &mutation.unusedRecords[0]
+	mutation.unusedRecords = mutation.unusedRecords[1:]
+	*queued = queuedRecord{operation{header: record, payload: payload, entry: &video.entries[volumeIndex]}, video, volumeIndex}
+	if mutation.queues[volumeIndex] == nil {
+		mutation.queues[volumeIndex] = make([]*queuedRecord, 0, len(mutation.videos))
 	}
-	m.queues[slot] = append(m.queues[slot], queued)
+	mutation.queues[volumeIndex] = append(mutation.queues[volumeIndex], queued)
 	return queued
 }
 
-func (m *mutation) queueDrop(video *videoState, slot int, record location) {
-	m.queueRecord(video, slot, newDropHeader(record.getKey(video.id), record.position), nil)
+func (mutation *mutation) queueDrop(video *videoState, volumeIndex int, record location) {
+	mutation.queueRecord(video, volumeIndex, newDropHeader(record.getKey(video.id), record.position), nil)
 }
 
 // commitQueues commits the queued records, on all volumes at once, and returns them with the first error.
-func (m *mutation) commitQueues() (records []*queuedRecord, err error) {
+func (mutation *mutation) commitQueues() (records []*queuedRecord, err error) {
 	var commits sync.WaitGroup
-	records = slices.Concat(m.queues...)
-	for slot, queue := range m.queues {
-		if v := m.volumes[slot]; len(queue) > 0 && len(queue) == len(records) {
-			v.commitQueue(queue)
+	records = slices.Concat(mutation.queues...)
+	for volumeIndex, queue := range mutation.queues {
+		if volume := mutation.volumes[volumeIndex]; len(queue) > 0 && len(queue) == len(records) {
+			volume.commitQueue(queue)
 		} else if len(queue) > 0 {
-			commits.Go(func() { v.commitQueue(queue) })
+			commits.Go(func() { volume.commitQueue(queue) })
 		}
 	}
 	commits.Wait()
-	clear(m.queues)
+	clear(mutation.queues)
 	for _, record := range records {
 		err = cmp.Or(err, record.err)
 	}
 	return records, err
 }
 
-func (v *volume) commitQueue(queue []*queuedRecord) {
+func (volume *volume) commitQueue(queue []*queuedRecord) {
 	operations := make([]*operation, len(queue))
 	for index, queued := range queue {
 		operations[index] = &queued.operation
 	}
-	v.commitWithBallast(operations)
-	v.limitTail()
-	v.scheduleMaintenance()
+	volume.commitWithBallast(operations)
+	volume.limitTail()
+	volume.scheduleMaintenance()
 }
 
 // commitForcedDrops commits drops that must take effect even on a full or stalled disk. Those that cannot be
 // logged change only the index, and so are durable with the next checkpoint.
-func (m *mutation) commitForcedDrops() (isDurable bool) {
-	records, err := m.commitQueues()
+func (mutation *mutation) commitForcedDrops() (isDurable bool) {
+	records, err := mutation.commitQueues()
 	for _, record := range records {
-		if v := m.volumes[record.slot]; record.err != nil && v.isHealthy() {
+		if volume := mutation.volumes[record.volumeIndex]; record.err != nil && volume.isHealthy() {
 			record.at = position{}
-			v.index.applyOperations([]*operation{&record.operation})
-			v.scheduleMaintenance()
+			volume.index.applyOperations([]*operation{&record.operation})
+			volume.scheduleMaintenance()
 		}
 	}
 	return err == nil
 }
 
 // canSupersedeRemotely reports whether a record can supersede records that are on another volume.
-// Fragments and marks cannot: they are written to the volume that already has their kind.
+// Fragments and commit markers cannot: they are written to the volume that already has their kind.
 func canSupersedeRemotely(record *header) bool {
 	return record.action != actionDrop && (record.Kind == KindReplica || record.Kind == KindTombstone)
 }
 
 func (record *queuedRecord) hasRemoteEffect() bool {
-	for slot, entry := range record.video.entries {
-		if slot != record.slot && (record.Kind == KindTombstone && len(entry) > 0 || entry.hasKind(record.Kind)) {
+	for volumeIndex, entry := range record.video.entries {
+		if volumeIndex != record.volumeIndex && (record.Kind == KindTombstone && len(entry) > 0 || entry.hasKind(record.Kind)) {
 			return true
 		}
 	}
@@ -192,50 +197,51 @@ func (record *queuedRecord) hasRemoteEffect() bool {
 
 // commitAndSupersede commits the queued puts and links, then drops what they supersede. The drops
 // need a second commit: within one, a torn write could keep a drop and lose the record that justifies it.
-func (m *mutation) commitAndSupersede() {
-	for _, record := range slices.Concat(m.queues...) {
-		if index := m.volumes[record.slot].index; record.hasRemoteEffect() {
+func (mutation *mutation) commitAndSupersede() {
+	for _, record := range slices.Concat(mutation.queues...) {
+		if index := mutation.volumes[record.volumeIndex].index; record.hasRemoteEffect() {
 			index.setSuspect(&record.ID, true)
 			defer index.setSuspect(&record.ID, false)
 		}
 	}
-	records, _ := m.commitQueues() // Each record carries its own error.
+	records, _ := mutation.commitQueues() // Each record carries its own error.
 	for _, record := range records {
 		if record.err == nil {
-			m.queueSupersededDrops(record)
+			mutation.queueSupersededDrops(record)
 		}
 	}
-	if !m.commitForcedDrops() {
-		for _, v := range m.listHealthy() {
-			v.index.setNeedsReconciliation(true)
+	if !mutation.commitForcedDrops() {
+		for _, volume := range mutation.listHealthy() {
+			volume.index.setNeedsReconciliation(true)
 		}
 	}
 }
 
-// queueSupersededDrops also logs what the record has already displaced from its own volume's index.
-// Without that drop, a rebuild could revive the old record once the new one is gone.
-func (m *mutation) queueSupersededDrops(record *queuedRecord) {
-	for slot, entry := range record.video.entries {
-		if slot == record.slot {
+// queueSupersededDrops also logs a drop for an old record that the new one has already replaced in the same
+// volume's index. Otherwise an index rebuild could restore the old record after the new one is dropped and
+// compacted.
+func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
+	for volumeIndex, entry := range record.video.entries {
+		if volumeIndex == record.volumeIndex {
 			entry = record.previous
 		}
 		for _, old := range entry {
 			if record.Kind == KindTombstone || (old.kind == record.Kind && old.fragment == record.Fragment) {
-				m.queueDrop(record.video, slot, old)
+				mutation.queueDrop(record.video, volumeIndex, old)
 			}
 		}
 	}
 }
 
-// queueCopy queues the live record at source for appending to the target slot. It returns ErrCorrupt
-// if the payload is unreadable. A link record can only move within its volume.
-func (m *mutation) queueCopy(video *videoState, sourceSlot, targetSlot int, source location) (err error) {
+// queueCopy queues the live record at source for appending to the volume at targetVolumeIndex. It returns
+// ErrCorrupt if the payload is unreadable. A link record can only move within its volume.
+func (mutation *mutation) queueCopy(video *videoState, sourceVolumeIndex, targetVolumeIndex int, source location) (err error) {
 	var payload []byte
 	if source.blob == 0 {
-		payload, err = m.volumes[sourceSlot].readPayload(&video.id, source)
+		payload, err = mutation.volumes[sourceVolumeIndex].readPayload(&video.id, source)
 	}
 	if err == nil {
-		m.queueRecord(video, targetSlot, source.getHeader(video.id), payload)
+		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id), payload)
 	}
 	return err
 }

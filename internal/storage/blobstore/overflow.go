@@ -11,18 +11,18 @@ var errReplicaChanged = errors.New("the replica was dropped or replaced during i
 
 // requestOverflowReturn has the fast volumes run returnOverflow.
 func (set *volumeSet) requestOverflowReturn() {
-	for _, v := range set.volumes[:set.fastCount] {
-		v.maintenance.requestRun(reclaimDelay)
+	for _, volume := range set.volumes[:set.fastCount] {
+		volume.maintenance.requestRun(reclaimDelay)
 	}
 }
 
 // returnOverflow moves overflowed replicas to a fast volume while they occupy space that demotion needs.
 // Admission prevents that state, but release 0.1.0, other files and a lowered limit can cause it.
-func (s *DiskStore) returnOverflow(target *volume) error {
+func (store *DiskStore) returnOverflow(target *volume) error {
 	if target.Class != classFast {
 		return nil
 	}
-	set, movedBytes := s.volumes.Load(), int64(0)
+	set, movedBytes := store.volumes.Load(), int64(0)
 	for _, source := range set.listHealthy() {
 		deficitBytes := -set.measureFreeSpace(source).replicaBytes
 		if source.Class == classFast || deficitBytes <= 0 || set.measureFreeSpace(target).replicaBytes <= 0 {
@@ -30,10 +30,10 @@ func (s *DiskStore) returnOverflow(target *volume) error {
 		}
 		ids := source.index.appendReplicaIDs(nil) // in random order
 		for _, id := range ids[:min(len(ids), maxStepVideoCount)] {
-			if deficitBytes <= 0 || movedBytes >= maxSegmentBytes || s.isClosed.Load() {
+			if deficitBytes <= 0 || movedBytes >= maxSegmentBytes || store.isClosed.Load() {
 				break
 			}
-			payloadBytes, err := s.moveReplica(id, source, target)
+			payloadBytes, err := store.moveReplica(id, source, target)
 			if err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, errReplicaChanged) && !errors.Is(err, ErrCorrupt) {
 				return err
 			}
@@ -47,15 +47,15 @@ func (s *DiskStore) returnOverflow(target *volume) error {
 }
 
 // moveReplica copies a replica into a blob file. The source is dropped once the link record is fsynced.
-func (s *DiskStore) moveReplica(id videoid.ID, source, target *volume) (movedBytes int64, err error) {
+func (store *DiskStore) moveReplica(id videoid.ID, source, target *volume) (movedBytes int64, err error) {
 	entry, err := source.appendEntry(nil, &id)
 	record, isFound := entry.findRecord(KindReplica, 0)
 	payloadBytes := int64(record.payloadBytes)
-	freeBytes := s.volumes.Load().measureFreeSpace(target).replicaBytes - target.space.pendingBytes.Load()
+	freeBytes := store.volumes.Load().measureFreeSpace(target).replicaBytes - target.space.pendingBytes.Load()
 	if err != nil || !isFound || record.profile != 0 || getStoredBytes(payloadBytes) > freeBytes { // A link record has no profile.
 		return 0, err
 	}
-	blob, err := s.createBlobOn(target)
+	blob, err := store.createBlobOn(target)
 	if err != nil {
 		return 0, err
 	}
@@ -69,8 +69,8 @@ func (s *DiskStore) moveReplica(id videoid.ID, source, target *volume) (movedByt
 			return 0, err
 		}
 	}
-	if err := blob.publish(id, payloadBytes, func(m *mutation) error {
-		if slot := slices.Index(m.volumes, source); slot < 0 || !slices.Contains(m.videos[0].entries[slot], record) {
+	if err := blob.publish(id, payloadBytes, func(mutation *mutation) error {
+		if volumeIndex := slices.Index(mutation.volumes, source); volumeIndex < 0 || !slices.Contains(mutation.videos[0].entries[volumeIndex], record) {
 			return errReplicaChanged
 		}
 		return nil

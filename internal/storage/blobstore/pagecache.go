@@ -30,26 +30,26 @@ func evictPages(file vfs.File) error {
 // syncAndEvictFile makes later reads of a file, which an earlier process wrote, return only durable bytes.
 // The fdatasync writes the pages that a crash left dirty. It does not write those of a failed
 // fdatasync, which Linux marks clean and keeps: only eviction replaces them with the disk's content.
-func (d directory) syncAndEvictFile(name string) error {
-	file, err := d.fileSystem.Open(d.getPath(name))
+func (directory directory) syncAndEvictFile(name string) error {
+	file, err := directory.fileSystem.Open(directory.getPath(name))
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(file.SyncData(), evictPages(file), file.Close()); err != nil {
-		return fmt.Errorf("sync and evict: path=%q: %w", d.getPath(name), err)
+		return fmt.Errorf("sync and evict: path=%q: %w", directory.getPath(name), err)
 	}
 	return nil
 }
 
 // verifyOnDisk is verifyRecord past the page cache, which may outlive the sectors that it was read from.
-func (v *volume) verifyOnDisk(id *videoid.ID, record location) error {
+func (volume *volume) verifyOnDisk(id *videoid.ID, record location) error {
 	files := reopenedFiles{}
 	defer files.releaseAll()
-	payloadName, _ := v.locatePayload(id, record)
+	payloadName, _ := volume.locatePayload(id, record)
 	for _, name := range slices.Compact([]fileName{{number: record.Segment}, payloadName}) {
-		if err := v.withReopenedFile(files, name, func(file *sharedFile) error { return evictPages(file.File) }); err != nil {
+		if err := volume.withReopenedFile(files, name, func(file *sharedFile) error { return evictPages(file.File) }); err != nil {
 			return err
 		}
 	}
-	return v.verifyRecord(files, id, record)
+	return volume.verifyRecord(files, id, record)
 }

@@ -65,29 +65,29 @@ func TestRestartCountsOnlyDurableRecords(t *testing.T) {
 	models := buildModels(t, steps)
 	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
 		disk := diskmodel.New()
-		h := newModelHarness(t, disk)
+		harness := newModelHarness(t, disk)
 		crash.syncCount.Store(math.MinInt64) // The fsyncs of Open do not count.
-		h.restartWith(func() { h.options.FileSystem = crash.wrapFileSystem(disk) })
+		harness.restartWith(func() { harness.options.FileSystem = crash.wrapFileSystem(disk) })
 		crash.syncCount.Store(0)
 		stepIndex := -1
 		for stepIndex+1 < len(steps) && !crash.hasCrashed() {
 			stepIndex++
-			_ = steps[stepIndex](h) // The crash fails it.
+			_ = steps[stepIndex](harness) // The crash fails it.
 		}
 		hasCrashed := crash.hasCrashed()
-		_ = h.Close()
+		_ = harness.Close()
 		if !hasCrashed {
 			return false
 		}
-		h = newModelHarness(t, disk)
-		expectOneOf(t, h, keys, models[stepIndex], models[stepIndex+1])
-		value, err := h.GetValue("name")
-		h.expectSuccess(err)
+		harness = newModelHarness(t, disk)
+		expectOneOf(t, harness, keys, models[stepIndex], models[stepIndex+1])
+		value, err := harness.GetValue("name")
+		harness.expectSuccess(err)
 		afterPowerLoss := newModelHarness(t, disk.CloneAfterPowerLoss())
-		expectSameContent(t, afterPowerLoss, h)
+		expectSameContent(t, afterPowerLoss, harness)
 		afterPowerLoss.expectValue(string(value))
 
-		h.expectSuccess(steps[stepIndex](h))
+		harness.expectSuccess(steps[stepIndex](harness))
 		afterPowerLoss = newModelHarness(t, disk.CloneAfterPowerLoss())
 		expectSameContent(t, afterPowerLoss, models[stepIndex+1])
 		expectOneOf(t, afterPowerLoss, keys, models[stepIndex+1])
@@ -97,19 +97,19 @@ func TestRestartCountsOnlyDurableRecords(t *testing.T) {
 
 // TestSegmentIsUnlinkedOnlyOnDurableCheckpoint compacts the segment with a drop. The drop then exists only in the checkpoint.
 func TestSegmentIsUnlinkedOnlyOnDurableCheckpoint(t *testing.T) {
-	marks := storetest.NewRecords(0, 2, blobstore.KindMark, 0)
+	markers := storetest.NewRecords(0, 2, blobstore.KindCommitMarker, 0)
 	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
 		disk := diskmodel.New()
-		h := newModelHarness(t, disk)
-		storetest.PutRecords(t, h, marks...)
+		harness := newModelHarness(t, disk)
+		storetest.PutRecords(t, harness, markers...)
 		crash.syncCount.Store(math.MinInt64)
-		h.restartWith(func() { h.options.FileSystem = crash.wrapFileSystem(disk) })
-		h.expectSuccess(h.Drop([]blobstore.Key{marks[0].Key}))
+		harness.restartWith(func() { harness.options.FileSystem = crash.wrapFileSystem(disk) })
+		harness.expectSuccess(harness.Drop([]blobstore.Key{markers[0].Key}))
 		crash.syncCount.Store(0)
-		_ = h.Close() // The crash fails its checkpoint.
-		h = newModelHarness(t, disk)
-		h.expectSuccess(h.ReclaimSpace())
-		expectSameContent(t, newModelHarness(t, disk.CloneAfterPowerLoss()), h)
+		_ = harness.Close() // The crash fails its checkpoint.
+		harness = newModelHarness(t, disk)
+		harness.expectSuccess(harness.ReclaimSpace())
+		expectSameContent(t, newModelHarness(t, disk.CloneAfterPowerLoss()), harness)
 		return crash.hasCrashed()
 	})
 }
@@ -122,12 +122,12 @@ func TestInterruptedFormatBecomesDurable(t *testing.T) {
 			storetest.ExpectError(t, err, nil)
 			return false
 		}
-		h, record := newModelHarness(t, disk), storetest.NewRecord(1, blobstore.KindFragment, 10)
-		storetest.PutRecords(t, h, record)
+		harness, record := newModelHarness(t, disk), storetest.NewRecord(1, blobstore.KindFragment, 10)
+		storetest.PutRecords(t, harness, record)
 		image := disk.CloneAfterPowerLoss()
-		h.restartWith(func() { h.options.FileSystem = image })
-		storetest.ExpectRecords(t, h, record)
-		h.expectFailedVolumeCount(0)
+		harness.restartWith(func() { harness.options.FileSystem = image })
+		storetest.ExpectRecords(t, harness, record)
+		harness.expectFailedVolumeCount(0)
 		return true
 	})
 }

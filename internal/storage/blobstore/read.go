@@ -9,21 +9,21 @@ import (
 const maxReadAttemptCount = 8
 
 // Read implements Store.
-func (s *DiskStore) Read(key Key, profile uint32, offset, length int64) (data []byte, err error) {
-	read := func(v *volume, record location) (err error) {
+func (store *DiskStore) Read(key Key, profile uint32, offset, length int64) (data []byte, err error) {
+	read := func(volume *volume, record location) (err error) {
 		if record.profile != profile {
 			return ErrNotFound
 		}
 		rangeBytes, err := ResolveRange(int64(record.payloadBytes), offset, length)
 		if err == nil {
-			data, err = v.readRange(&key.ID, record, offset, rangeBytes)
+			data, err = volume.readRange(&key.ID, record, offset, rangeBytes)
 		}
 		return err
 	}
-	if isDone, err := s.withLocator(&key, profile, read); isDone && (err != nil || len(data) > 0) { // An empty range has no checksum.
+	if isDone, err := store.withLocator(&key, profile, read); isDone && (err != nil || len(data) > 0) { // An empty range has no checksum.
 		return data, err
 	}
-	err = s.withRecord(&key, read)
+	err = store.withRecord(&key, read)
 	return data, err
 }
 
@@ -40,19 +40,19 @@ func ResolveRange(payloadBytes, offset, length int64) (int64, error) {
 
 // withRecord runs read on the record of key without its lock. Reclamation may free the bytes
 // meanwhile, so ErrCorrupt is reported only if the index still has that very location.
-func (s *DiskStore) withRecord(key *Key, read func(*volume, location) error) error {
+func (store *DiskStore) withRecord(key *Key, read func(*volume, location) error) error {
 	for range maxReadAttemptCount {
-		holder, record, err := s.findRecord(key)
+		source, record, err := store.findRecord(key)
 		if err != nil {
 			return err
 		}
-		readErr := read(holder, record)
+		readErr := read(source, record)
 		if readErr == nil || !errors.Is(readErr, ErrCorrupt) {
 			return readErr
 		}
-		readErr = fmt.Errorf("read record: %s directory=%q: %w", key.GetLabel(), holder.path, readErr)
-		isRemoved, err := s.removeCorruptRecord(*key, readErr, func(v *volume, current location) bool {
-			return v == holder && current == record
+		readErr = fmt.Errorf("read record: %s directory=%q: %w", key.GetLabel(), source.path, readErr)
+		isRemoved, err := store.removeCorruptRecord(*key, readErr, func(volume *volume, current location) bool {
+			return volume == source && current == record
 		})
 		if err != nil {
 			return err

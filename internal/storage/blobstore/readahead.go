@@ -11,18 +11,18 @@ import (
 const readAheadBlockCount = 250
 
 // getReadAheadRange returns the file range of the windows that a non-empty range of the payload touches.
-func (e extent) getReadAheadRange(offset, length int64) (fileOffset, fileLength int64) {
+func (extent extent) getReadAheadRange(offset, length int64) (fileOffset, fileLength int64) {
 	const windowBytes = readAheadBlockCount * blockBytes
 	start := getStoredBytes(offset / windowBytes * windowBytes)
-	end := getStoredBytes(min((offset+length+windowBytes-1)/windowBytes*windowBytes, e.payloadBytes))
-	return e.fileOffset + start, end - start
+	end := getStoredBytes(min((offset+length+windowBytes-1)/windowBytes*windowBytes, extent.payloadBytes))
+	return extent.fileOffset + start, end - start
 }
 
 // readAhead starts to load the windows around a range into the page cache, where the later ranges of the
 // same view find them. It is only advice, so a failure is left to the read that follows.
-func (e extent) readAhead(file vfs.File, offset, length int64) {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd && length < e.payloadBytes {
-		fileOffset, fileLength := e.getReadAheadRange(offset, length)
+func (extent extent) readAhead(file vfs.File, offset, length int64) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd && length < extent.payloadBytes {
+		fileOffset, fileLength := extent.getReadAheadRange(offset, length)
 		_ = unix.Fadvise(int(descriptor), fileOffset, fileLength, unix.FADV_WILLNEED)
 	}
 }

@@ -23,17 +23,17 @@ func countDiskReadBytes(t *testing.T) int64 {
 // TestFirstRangeOfFragmentLoadsTheRest is not parallel, because it counts the whole process's reads.
 func TestFirstRangeOfFragmentLoadsTheRest(t *testing.T) {
 	const payloadBytes, rangeBytes = 800_000, 20_000
-	h := newDiskHarness(t)
+	harness := newDiskHarness(t)
 	fragment := storetest.NewRecord(1, blobstore.KindFragment, payloadBytes)
-	storetest.PutRecords(t, h, fragment)
-	path, _ := h.LocateRecord(fragment.Key)
+	storetest.PutRecords(t, harness, fragment)
+	path, _ := harness.LocateRecord(fragment.Key)
 	segment, err := os.Open(path)
-	h.expectSuccess(err)
-	h.expectSuccess(unix.Fadvise(int(segment.Fd()), 0, 0, unix.FADV_DONTNEED))
-	h.expectSuccess(segment.Close())
+	harness.expectSuccess(err)
+	harness.expectSuccess(unix.Fadvise(int(segment.Fd()), 0, 0, unix.FADV_DONTNEED))
+	harness.expectSuccess(segment.Close())
 
 	initialBytes := countDiskReadBytes(t)
-	actual, err := h.Read(fragment.Key, fragment.Profile, 0, rangeBytes)
+	actual, err := harness.Read(fragment.Key, fragment.Profile, 0, rangeBytes)
 	if err != nil || !slices.Equal(actual, fragment.Payload[:rangeBytes]) {
 		t.Fatalf("read the first range: %v", err)
 	}

@@ -19,8 +19,8 @@ const (
 	// maxRoundSegmentCount bounds a round, so that checkpoints and hole punching are not starved.
 	maxRoundSegmentCount = 16
 
-	// settleDelay outlasts the gaps between the releases of one wave of demotions.
-	settleDelay = 10 * time.Second
+	// compactionGracePeriod exceeds the gaps between the releases of one bulk demotion.
+	compactionGracePeriod = 10 * time.Second
 
 	minBusyGarbageBytes = 1 << 20
 	minIdleGarbageBytes = 2 * pageBytes
@@ -32,38 +32,39 @@ func shouldCompactWhenIdle(segment *segmentState) bool {
 }
 
 // shouldCompactWhenBusy accepts copying 2 live bytes per freed byte, for garbage that is worth a checkpoint.
-// It waits while the live bytes fall quickly: a wave of demotions would drop most of the copies.
+// It waits while the live bytes fall quickly: a bulk demotion would soon drop most of the records that
+// compaction copied.
 func (budget *spaceBudget) shouldCompactWhenBusy(segment *segmentState, now time.Time) bool {
-	if segment.settledAt.IsZero() || segment.LiveBytes > 2*segment.settledBytes || segment.LiveBytes < segment.settledBytes-segment.settledBytes/8 {
-		segment.settledBytes, segment.settledAt = segment.LiveBytes, now
+	if segment.stableSince.IsZero() || segment.LiveBytes > 2*segment.stableBytes || segment.LiveBytes < segment.stableBytes-segment.stableBytes/8 {
+		segment.stableBytes, segment.stableSince = segment.LiveBytes, now
 	}
-	isSettled := segment.LiveBytes == 0 || now.Sub(segment.settledAt) >= settleDelay
+	isStable := segment.LiveBytes == 0 || now.Sub(segment.stableSince) >= compactionGracePeriod
 	minGarbageBytes := min(minBusyGarbageBytes, budget.getSegmentBytes()/2)
-	return segment.isDamaged || isSettled && segment.getGarbageBytes() >= max(minGarbageBytes, segment.LiveBytes/2)
+	return segment.isDamaged || isStable && segment.getGarbageBytes() >= max(minGarbageBytes, segment.LiveBytes/2)
 }
 
 // reclaimSpace returns dead bytes to the file system, cheapest method first. Calls must not overlap.
-func (s *DiskStore) reclaimSpace(v *volume, isIdle bool) error {
-	if err := v.checkHealthy(); err != nil {
+func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
+	if err := volume.checkHealthy(); err != nil {
 		return err
 	}
 	now := time.Now()
-	err := s.eraseDeadRecords(v, now.Add(-s.options.getErasureDelay()))
+	err := store.eraseDeadRecords(volume, now.Add(-store.options.getErasureDelay()))
 	if err == nil {
-		v.erasureDueSince.Store(nil)
+		volume.erasureDueSince.Store(nil)
 	}
-	if !v.isHealthy() {
-		v.markErasureDue()
+	if !volume.isHealthy() {
+		volume.markErasureDue()
 		return err
 	}
-	selected := v.index.selectSegments(func(segment *segmentState) bool { return isIdle || v.space.shouldCompactWhenBusy(segment, now) })
+	selected := volume.index.selectSegments(func(segment *segmentState) bool { return isIdle || volume.space.shouldCompactWhenBusy(segment, now) })
 	selected = selected[:min(len(selected), maxRoundSegmentCount)]
 	for _, number := range selected {
-		v.log.sealSegment(number)
+		volume.log.sealSegment(number)
 	}
 	for _, number := range selected {
 		// On a full disk a later segment may be empty, and free the space that this one needs.
-		if compactErr := v.handleError(s.compactSegment(v, number)); compactErr != nil && err == nil {
+		if compactErr := volume.handleError(store.compactSegment(volume, number)); compactErr != nil && err == nil {
 			err = fmt.Errorf("compact segment=%d: %w", number, compactErr)
 		}
 	}
@@ -71,19 +72,19 @@ func (s *DiskStore) reclaimSpace(v *volume, isIdle bool) error {
 }
 
 // updateSegmentFile skips a segment that no longer exists.
-func (v *volume) updateSegmentFile(number uint32, update func(vfs.File) error) error {
-	if _, exists := v.index.getSegment(number); !exists {
+func (volume *volume) updateSegmentFile(number uint32, update func(vfs.File) error) error {
+	if _, exists := volume.index.getSegment(number); !exists {
 		return nil
 	}
-	file, err := v.openForUpdate(fileName{number: number}.String())
+	file, err := volume.openForUpdate(fileName{number: number}.String())
 	if errors.Is(err, fs.ErrNotExist) {
-		v.markSegmentDamaged(number)
+		volume.markSegmentDamaged(number)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if err = update(v.wrapFile(file, fileName{number: number})); errors.Is(err, errBadSector) {
-		v.markSegmentDamaged(number) // Its compaction makes the update unnecessary.
+	if err = update(volume.wrapFile(file, fileName{number: number})); errors.Is(err, errBadSector) {
+		volume.markSegmentDamaged(number) // Its compaction makes the update unnecessary.
 		err = nil
 	}
 	return errors.Join(err, file.Close())
@@ -91,9 +92,9 @@ func (v *volume) updateSegmentFile(number uint32, update func(vfs.File) error) e
 
 // compactSegment moves the live records of a sealed segment to the end of the log, writes a checkpoint,
 // and only then unlinks the segment. Interrupted anywhere, it leaves at worst a second, dead copy.
-func (s *DiskStore) compactSegment(v *volume, number uint32) error {
-	compaction := segmentCompaction{store: s, volume: v, number: number, dropTargets: map[uint32][]position{}}
-	if err := v.withReopenedFile(nil, fileName{number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, errFileDamaged) {
+func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
+	compaction := segmentCompaction{store: store, volume: volume, number: number, dropTargets: map[uint32][]position{}}
+	if err := volume.withReopenedFile(nil, fileName{number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, errFileDamaged) {
 		return err
 	}
 	if compaction.hasLiveRecords() {
@@ -105,26 +106,26 @@ func (s *DiskStore) compactSegment(v *volume, number uint32) error {
 		return fmt.Errorf("%w: no entry accounts for the live bytes of segment=%d", errIndexCorrupt, number)
 	}
 	for target, positions := range compaction.dropTargets {
-		if err := v.updateSegmentFile(target, func(file vfs.File) error { return v.voidRecords(file, positions) }); err != nil {
+		if err := volume.updateSegmentFile(target, func(file vfs.File) error { return volume.voidRecords(file, positions) }); err != nil {
 			return err
 		}
 	}
-	if err := v.writeCheckpoint(); err != nil {
+	if err := volume.writeCheckpoint(); err != nil {
 		return err
 	}
-	if err := errors.Join(v.files.removeFile(fileName{number: number}), v.syncEntries()); err != nil {
+	if err := errors.Join(volume.files.removeFile(fileName{number: number}), volume.syncEntries()); err != nil {
 		return err
 	}
-	v.index.updateSegment(number, func(segment *segmentState) { *segment = segmentState{isRemoved: true} })
+	volume.index.updateSegment(number, func(segment *segmentState) { *segment = segmentState{isRemoved: true} })
 	return nil
 }
 
 // voidRecords overwrites the headers of dropped records, so that a rebuild does not need their drops.
-func (v *volume) voidRecords(file vfs.File, positions []position) error {
+func (volume *volume) voidRecords(file vfs.File, positions []position) error {
 	for _, at := range positions {
-		record, err := v.codec.readHeader(file, at)
+		record, err := volume.codec.readHeader(file, at)
 		if errors.Is(err, errBadSector) { // The header may become readable again, so it must go with its segment.
-			v.markSegmentDamaged(at.Segment)
+			volume.markSegmentDamaged(at.Segment)
 		}
 		if errors.Is(err, ErrCorrupt) {
 			continue
@@ -133,7 +134,7 @@ func (v *volume) voidRecords(file vfs.File, positions []position) error {
 		}
 		record.length = record.getInlineBytes()
 		record.action = actionVoid
-		if _, err := file.WriteAt(v.codec.appendHeader(nil, &record, at), int64(at.Offset)); err != nil {
+		if _, err := file.WriteAt(volume.codec.appendHeader(nil, &record, at), int64(at.Offset)); err != nil {
 			return err
 		}
 	}
@@ -151,101 +152,101 @@ type segmentCompaction struct {
 	dropTargets map[uint32][]position // per older segment: the records that this segment drops
 }
 
-func (c *segmentCompaction) hasLiveRecords() bool {
-	segment, _ := c.volume.index.getSegment(c.number)
+func (compaction *segmentCompaction) hasLiveRecords() bool {
+	segment, _ := compaction.volume.index.getSegment(compaction.number)
 	return segment.LiveBytes != 0
 }
 
-func (c *segmentCompaction) moveScannedRecords(file *sharedFile) error {
-	err := newScanner(c.volume.codec, file, position{Segment: c.number}).scanRecords(func(record *header, _ position) error {
-		if target := record.getDropTarget(); record.action == actionDrop && target.Segment != c.number {
-			c.dropTargets[target.Segment] = append(c.dropTargets[target.Segment], target)
+func (compaction *segmentCompaction) moveScannedRecords(file *sharedFile) error {
+	err := newScanner(compaction.volume.codec, file, position{Segment: compaction.number}).scanRecords(func(record *header, _ position) error {
+		if target := record.getDropTarget(); record.action == actionDrop && target.Segment != compaction.number {
+			compaction.dropTargets[target.Segment] = append(compaction.dropTargets[target.Segment], target)
 		}
-		if record.action == actionDrop || record.action == actionVoid || !c.hasLiveRecords() {
+		if record.action == actionDrop || record.action == actionVoid || !compaction.hasLiveRecords() {
 			return nil
 		}
-		return c.addToStep(record.ID, record.getRecordBytes())
+		return compaction.addToStep(record.ID, record.getRecordBytes())
 	})
 	if err != nil {
 		return err
 	}
-	return c.moveStep()
+	return compaction.moveStep()
 }
 
 // moveIndexedRecords finds the records whose headers are destroyed, by a scan of the whole index.
-func (c *segmentCompaction) moveIndexedRecords() error {
-	for _, group := range c.volume.index.listGroups() {
-		for bucket := 0; bucket < BucketCount && c.hasLiveRecords(); bucket++ {
-			if err := c.addBucketToStep(group, bucket); err != nil {
+func (compaction *segmentCompaction) moveIndexedRecords() error {
+	for _, group := range compaction.volume.index.listGroups() {
+		for bucket := 0; bucket < BucketCount && compaction.hasLiveRecords(); bucket++ {
+			if err := compaction.addBucketToStep(group, bucket); err != nil {
 				return err
 			}
 		}
-		if _, err := c.store.getVolumes(); err != nil {
+		if _, err := compaction.store.getVolumes(); err != nil {
 			return err
 		}
 	}
-	return c.moveStep()
+	return compaction.moveStep()
 }
 
-func (c *segmentCompaction) addBucketToStep(group uint32, bucket int) error {
-	listed, err := c.volume.index.listEntries(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
+func (compaction *segmentCompaction) addBucketToStep(group uint32, bucket int) error {
+	listed, err := compaction.volume.index.listEntries(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)
 	for _, video := range listed {
 		for _, record := range video.entry {
-			if record.Segment == c.number && err == nil {
-				err = c.addToStep(video.id, record.getSegmentBytes())
+			if record.Segment == compaction.number && err == nil {
+				err = compaction.addToStep(video.id, record.getSegmentBytes())
 			}
 		}
 	}
 	return err
 }
 
-func (c *segmentCompaction) addToStep(id videoid.ID, recordBytes int64) error {
-	c.stepIDs, c.stepBytes = append(c.stepIDs, id), c.stepBytes+recordBytes
-	if len(c.stepIDs) < maxStepVideoCount && c.stepBytes < maxStepBytes {
+func (compaction *segmentCompaction) addToStep(id videoid.ID, recordBytes int64) error {
+	compaction.stepIDs, compaction.stepBytes = append(compaction.stepIDs, id), compaction.stepBytes+recordBytes
+	if len(compaction.stepIDs) < maxStepVideoCount && compaction.stepBytes < maxStepBytes {
 		return nil
 	}
-	return c.moveStep()
+	return compaction.moveStep()
 }
 
 // moveStep moves whatever the step's videos still have in the segment, and drops what is corrupt.
-func (c *segmentCompaction) moveStep() error {
-	slices.SortFunc(c.stepIDs, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
-	ids := slices.Compact(c.stepIDs)
-	c.stepIDs, c.stepBytes = nil, 0
+func (compaction *segmentCompaction) moveStep() error {
+	slices.SortFunc(compaction.stepIDs, func(a, b videoid.ID) int { return compareIDs(&a, &b) })
+	ids := slices.Compact(compaction.stepIDs)
+	compaction.stepIDs, compaction.stepBytes = nil, 0
 	var lostKeys []Key
-	err := c.store.mutateVideos(ids, func(m *mutation) error {
-		if err := c.volume.checkHealthy(); err != nil {
+	err := compaction.store.mutateVideos(ids, func(mutation *mutation) error {
+		if err := compaction.volume.checkHealthy(); err != nil {
 			return err
 		}
-		if err := c.queueMoves(m, slices.Index(m.volumes, c.volume)); err != nil {
+		if err := compaction.queueMoves(mutation, slices.Index(mutation.volumes, compaction.volume)); err != nil {
 			return err
 		}
-		records, err := m.commitQueues()
+		records, err := mutation.commitQueues()
 		for _, record := range records {
 			switch {
 			case record.err != nil:
 			case record.action == actionDrop:
 				lostKeys = append(lostKeys, record.Key)
 			default:
-				c.store.metrics.compactedBytes.Add(float64(record.getRecordBytes()))
+				compaction.store.metrics.compactedBytes.Add(float64(record.getRecordBytes()))
 			}
 		}
 		return err
 	})
 	if len(lostKeys) > 0 {
-		c.store.reportLoss(lostKeys, fmt.Errorf("compact segment=%d directory=%q: %w", c.number, c.volume.path, ErrCorrupt))
+		compaction.store.reportLoss(lostKeys, fmt.Errorf("compact segment=%d directory=%q: %w", compaction.number, compaction.volume.path, ErrCorrupt))
 	}
 	return err
 }
 
-func (c *segmentCompaction) queueMoves(m *mutation, slot int) error {
-	for _, video := range m.videos {
-		for _, record := range video.entries[slot] {
-			if record.Segment != c.number {
+func (compaction *segmentCompaction) queueMoves(mutation *mutation, volumeIndex int) error {
+	for _, video := range mutation.videos {
+		for _, record := range video.entries[volumeIndex] {
+			if record.Segment != compaction.number {
 				continue
 			}
-			if err := m.queueCopy(video, slot, slot, record); errors.Is(err, ErrCorrupt) {
-				m.queueDrop(video, slot, record)
+			if err := mutation.queueCopy(video, volumeIndex, volumeIndex, record); errors.Is(err, ErrCorrupt) {
+				mutation.queueDrop(video, volumeIndex, record)
 			} else if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -14,25 +15,25 @@ var errVolumesChanged = errors.New("a volume failed during reconciliation")
 
 // reconcileVolumes restores invariant 3 before a set of volumes serves. It examines the suspects, and
 // every video if shouldScan is set or a volume asks for it. No other mutation may be running.
-func (s *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID, shouldScan bool) error {
+func (store *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID, shouldScan bool) error {
 	healthy := set.listHealthy()
 	if len(healthy) < 2 {
 		return nil
 	}
-	shouldScan = shouldScan || slices.ContainsFunc(healthy, func(v *volume) bool { return v.index.getUsage().NeedsReconciliation })
+	shouldScan = shouldScan || slices.ContainsFunc(healthy, func(volume *volume) bool { return volume.index.getUsage().NeedsReconciliation })
 	var err error
 	if shouldScan {
-		err = s.reconcileAllVideos(set)
+		err = store.reconcileAllVideos(set)
 	} else {
-		err = s.reconcileVideos(set, suspectIDs)
+		err = store.reconcileVideos(set, suspectIDs)
 	}
-	for _, v := range healthy {
-		v.index.setNeedsReconciliation(err != nil)
+	for _, volume := range healthy {
+		volume.index.setNeedsReconciliation(err != nil)
 	}
 	return err
 }
 
-func (s *DiskStore) reconcileAllVideos(set *volumeSet) error {
+func (store *DiskStore) reconcileAllVideos(set *volumeSet) error {
 	for _, group := range set.listGroups() {
 		var sharedIDs []videoid.ID
 		for bucket := range BucketCount {
@@ -46,82 +47,83 @@ func (s *DiskStore) reconcileAllVideos(set *volumeSet) error {
 				}
 			}
 		}
-		if err := s.reconcileVideos(set, slices.Compact(sharedIDs)); err != nil {
+		if err := store.reconcileVideos(set, slices.Compact(sharedIDs)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *DiskStore) reconcileVideos(set *volumeSet, ids []videoid.ID) (err error) {
+func (store *DiskStore) reconcileVideos(set *volumeSet, ids []videoid.ID) (err error) {
 	for step := range slices.Chunk(ids, maxStepVideoCount) {
 		stepErr := errVolumesChanged
 		for errors.Is(stepErr, errVolumesChanged) { // Each repetition has one healthy volume fewer.
 			healthyCount := set.countHealthy()
-			stepErr = s.withMutation(set, step, func(m *mutation) error { return m.dropConflictingRecords(healthyCount) })
+			stepErr = store.withMutation(set, step, func(mutation *mutation) error { return mutation.dropConflictingRecords(healthyCount) })
 		}
 		err = errors.Join(err, stepErr)
 	}
 	return err
 }
 
-// dropConflictingRecords drops nothing if a volume has failed since there were healthyCount, because
-// that volume may hold the copies that were to be kept.
-func (m *mutation) dropConflictingRecords(healthyCount int) (err error) {
-	for _, video := range m.videos {
-		err = errors.Join(err, m.queueConflictingDrops(video))
+// dropConflictingRecords drops nothing unless the number of healthy volumes still equals healthyCount, because
+// a volume that has failed meanwhile may hold the copy that was selected to stay.
+func (mutation *mutation) dropConflictingRecords(healthyCount int) (err error) {
+	for _, video := range mutation.videos {
+		err = errors.Join(err, mutation.queueConflictingDrops(video))
 	}
-	if m.countHealthy() != healthyCount {
+	if mutation.countHealthy() != healthyCount {
 		return errVolumesChanged
 	}
-	if !m.commitForcedDrops() {
-		return errors.Join(err, errors.New("drops of duplicate records are not durable"))
+	if !mutation.commitForcedDrops() {
+		return errors.Join(err, fmt.Errorf("drops of duplicate records are not durable: videoCount=%d", len(mutation.videos)))
 	}
 	return err
 }
 
 // queueConflictingDrops leaves each kind of the video's records on one volume, and only the tombstone if there is one.
-func (m *mutation) queueConflictingDrops(video *videoState) (err error) {
+func (mutation *mutation) queueConflictingDrops(video *videoState) (err error) {
 	isDeleted := video.findKind(KindTombstone) >= 0
 	for kind := range Kind(KindCount) {
-		copies := m.listCopies(video, kind)
+		copies := mutation.listCopies(video, kind)
 		switch {
 		case isDeleted && kind != KindTombstone:
 			for _, stored := range copies {
-				m.queueDrop(video, stored.slot, stored.location)
+				mutation.queueDrop(video, stored.volumeIndex, stored.location)
 			}
-		case len(copies) > 0 && copies[0].slot != copies[len(copies)-1].slot:
-			err = errors.Join(err, m.mergeCopies(video, copies))
+		case len(copies) > 0 && copies[0].volumeIndex != copies[len(copies)-1].volumeIndex:
+			err = errors.Join(err, mutation.mergeCopies(video, copies))
 		}
 	}
 	return err
 }
 
-// recordCopy is a record on the volume with the index slot.
+// recordCopy is a record on the volume at volumeIndex.
 type recordCopy struct {
 	location
-	slot int
+	volumeIndex int
 }
 
 // listCopies returns the video's records of a kind in the order in which a read tries their volumes.
-func (m *mutation) listCopies(video *videoState, kind Kind) (copies []recordCopy) {
-	for rank := range m.volumes {
-		slot := m.getSlot(&video.id, kind, rank)
-		for _, record := range video.entries[slot] {
+func (mutation *mutation) listCopies(video *videoState, kind Kind) (copies []recordCopy) {
+	for rank := range mutation.volumes {
+		volumeIndex := mutation.getVolumeIndex(&video.id, kind, rank)
+		for _, record := range video.entries[volumeIndex] {
 			if record.kind == kind {
-				copies = append(copies, recordCopy{record, slot})
+				copies = append(copies, recordCopy{record, volumeIndex})
 			}
 		}
 	}
 	return copies
 }
 
-// mergeCopies verifies copies, which have one kind, and keeps an intact one of each key on the first
-// volume that has any. If none is intact it keeps the first, whose loss the scrubber reports.
-func (m *mutation) mergeCopies(video *videoState, copies []recordCopy) (err error) {
+// mergeCopies verifies copies, which have one kind, and leaves one intact copy of each key on the first volume
+// that has an intact copy. It queues drops for the others. If none is intact it keeps copies[0], which the
+// scrubber later reports as lost.
+func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy) (err error) {
 	var intact []recordCopy
 	for _, stored := range copies {
-		if err := m.volumes[stored.slot].verifyOnDisk(&video.id, stored.location); err == nil {
+		if err := mutation.volumes[stored.volumeIndex].verifyOnDisk(&video.id, stored.location); err == nil {
 			intact = append(intact, stored)
 		} else if !errors.Is(err, ErrCorrupt) {
 			return err
@@ -130,30 +132,30 @@ func (m *mutation) mergeCopies(video *videoState, copies []recordCopy) (err erro
 	if len(intact) == 0 {
 		intact = copies[:1]
 	}
-	keptSlot := intact[0].slot
+	keptVolumeIndex := intact[0].volumeIndex
 	var isKept [MaxFragmentCount]bool
 	for _, stored := range copies {
 		switch {
 		case !slices.Contains(intact, stored), isKept[stored.fragment]:
-		case stored.slot == keptSlot:
+		case stored.volumeIndex == keptVolumeIndex:
 			isKept[stored.fragment] = true
 			continue
 		default:
-			if copyErr := m.copyFragment(video, stored.slot, keptSlot, stored.location); copyErr != nil {
+			if copyErr := mutation.copyFragment(video, stored.volumeIndex, keptVolumeIndex, stored.location); copyErr != nil {
 				err = errors.Join(err, copyErr)
 				continue
 			}
 			isKept[stored.fragment] = true
 		}
-		m.queueDrop(video, stored.slot, stored.location)
+		mutation.queueDrop(video, stored.volumeIndex, stored.location)
 	}
 	return err
 }
 
 // copyFragment durably copies a fragment to the volume that has the video's other fragments.
-func (m *mutation) copyFragment(video *videoState, sourceSlot, targetSlot int, record location) error {
-	copier := &mutation{store: m.store, volumeSet: m.volumeSet, queues: make([][]*queuedRecord, len(m.volumes))}
-	if err := copier.queueCopy(video, sourceSlot, targetSlot, record); err != nil {
+func (mutation *mutation) copyFragment(video *videoState, sourceVolumeIndex, targetVolumeIndex int, record location) error {
+	copier := newMutation(mutation.store, mutation.volumeSet)
+	if err := copier.queueCopy(video, sourceVolumeIndex, targetVolumeIndex, record); err != nil {
 		return err
 	}
 	_, err := copier.commitQueues()

@@ -62,8 +62,8 @@ const (
 // position is the address of a record in a volume.
 type position struct{ Segment, Offset uint32 }
 
-func (p position) isBefore(other position) bool {
-	return p.Segment < other.Segment || (p.Segment == other.Segment && p.Offset < other.Offset)
+func (position position) isBefore(other position) bool {
+	return position.Segment < other.Segment || (position.Segment == other.Segment && position.Offset < other.Offset)
 }
 
 type header struct {
@@ -82,19 +82,21 @@ func newDropHeader(key Key, target position) header {
 	return header{Key: key, action: actionDrop, argument: target.Segment, length: target.Offset}
 }
 
-func (h *header) getDropTarget() position { return position{Segment: h.argument, Offset: h.length} }
+func (header *header) getDropTarget() position {
+	return position{Segment: header.argument, Offset: header.length}
+}
 
 // getInlineBytes returns the length of the payload that follows the header.
-func (h *header) getInlineBytes() uint32 {
-	if h.action == actionPut || h.action == actionVoid {
-		return h.length
+func (header *header) getInlineBytes() uint32 {
+	if header.action == actionPut || header.action == actionVoid {
+		return header.length
 	}
 	return 0
 }
 
 // getRecordBytes returns the space that the record takes in its segment.
-func (h *header) getRecordBytes() int64 {
-	return headerBytes + getStoredBytes(int64(h.getInlineBytes()))
+func (header *header) getRecordBytes() int64 {
+	return headerBytes + getStoredBytes(int64(header.getInlineBytes()))
 }
 
 // getStoredBytes returns the length of a payload with its block checksums.
@@ -105,41 +107,41 @@ func getStoredBytes(payloadBytes int64) int64 {
 // codec encodes and verifies the records of one volume.
 type codec struct{ secret [secretBytes]byte }
 
-func (c *codec) computeTag(at position, fields []byte) uint64 {
+func (codec *codec) computeTag(at position, fields []byte) uint64 {
 	var buffer [secretBytes + 8 + tagOffset]byte
-	input := append(buffer[:0], c.secret[:]...)
+	input := append(buffer[:0], codec.secret[:]...)
 	input = binary.LittleEndian.AppendUint32(input, at.Segment)
 	input = binary.LittleEndian.AppendUint32(input, at.Offset)
 	return xxhash.Sum64(append(input, fields...))
 }
 
-func (c *codec) computeInlineSeed(at position, key *Key, profile uint32) uint32 {
+func (codec *codec) computeInlineSeed(at position, key *Key, profile uint32) uint32 {
 	var buffer [6 + videoid.EncodedBytes]byte
 	fields := binary.LittleEndian.AppendUint32(append(buffer[:0], byte(key.Kind), key.Fragment), profile)
-	return uint32(c.computeTag(at, append(fields, key.ID[:]...)))
+	return uint32(codec.computeTag(at, append(fields, key.ID[:]...)))
 }
 
-func (c *codec) computeBlobSeed(blob uint32) uint32 {
-	return uint32(c.computeTag(position{Segment: blob}, nil))
+func (codec *codec) computeBlobSeed(blob uint32) uint32 {
+	return uint32(codec.computeTag(position{Segment: blob}, nil))
 }
 
-func (c *codec) appendHeader(destination []byte, h *header, at position) []byte {
-	flags := byte(h.Kind) | byte(h.action)<<actionShift
-	if h.isBatchStart {
+func (codec *codec) appendHeader(destination []byte, header *header, at position) []byte {
+	flags := byte(header.Kind) | byte(header.action)<<actionShift
+	if header.isBatchStart {
 		flags |= batchStartFlag
 	}
 	start := len(destination)
-	destination = append(destination, headerMagic, flags, h.Fragment)
-	destination = binary.LittleEndian.AppendUint32(destination, h.argument)
-	destination = binary.LittleEndian.AppendUint32(destination, h.length)
-	destination = append(destination, h.ID[:]...)
-	return binary.LittleEndian.AppendUint64(destination, c.computeTag(at, destination[start:]))
+	destination = append(destination, headerMagic, flags, header.Fragment)
+	destination = binary.LittleEndian.AppendUint32(destination, header.argument)
+	destination = binary.LittleEndian.AppendUint32(destination, header.length)
+	destination = append(destination, header.ID[:]...)
+	return binary.LittleEndian.AppendUint64(destination, codec.computeTag(at, destination[start:]))
 }
 
 // parseHeader reports whether source starts with a header that was written at this position.
-func (c *codec) parseHeader(source []byte, at position) (header, bool) {
+func (codec *codec) parseHeader(source []byte, at position) (header, bool) {
 	if len(source) < headerBytes || source[0] != headerMagic ||
-		binary.LittleEndian.Uint64(source[tagOffset:]) != c.computeTag(at, source[:tagOffset]) {
+		binary.LittleEndian.Uint64(source[tagOffset:]) != codec.computeTag(at, source[:tagOffset]) {
 		return header{}, false
 	}
 	return header{
@@ -152,12 +154,12 @@ func (c *codec) parseHeader(source []byte, at position) (header, bool) {
 }
 
 // readHeader returns ErrCorrupt unless the segment file has a valid header at the position.
-func (c *codec) readHeader(file io.ReaderAt, at position) (header, error) {
+func (codec *codec) readHeader(file io.ReaderAt, at position) (header, error) {
 	buffer := make([]byte, headerBytes)
 	if err := readFull(file, buffer, int64(at.Offset)); err != nil {
 		return header{}, err
 	}
-	parsed, isValid := c.parseHeader(buffer, at)
+	parsed, isValid := codec.parseHeader(buffer, at)
 	if !isValid {
 		return header{}, fmt.Errorf("invalid header: segment=%d offset=%d: %w", at.Segment, at.Offset, ErrCorrupt)
 	}
@@ -183,17 +185,17 @@ type extent struct {
 }
 
 // readRange returns verified payload bytes with one ReadAt. The range must be inside the payload.
-func (e extent) readRange(file io.ReaderAt, offset, length int64) ([]byte, error) {
+func (extent extent) readRange(file io.ReaderAt, offset, length int64) ([]byte, error) {
 	if length == 0 {
 		return []byte{}, nil
 	}
 	firstBlock := offset / blockBytes
-	blockAlignedEnd := min((offset+length+blockBytes-1)/blockBytes*blockBytes, e.payloadBytes)
+	blockAlignedEnd := min((offset+length+blockBytes-1)/blockBytes*blockBytes, extent.payloadBytes)
 	buffer := make([]byte, getStoredBytes(blockAlignedEnd)-firstBlock*storedBlockBytes)
-	if err := readFull(file, buffer, e.fileOffset+firstBlock*storedBlockBytes); err != nil {
+	if err := readFull(file, buffer, extent.fileOffset+firstBlock*storedBlockBytes); err != nil {
 		return nil, err
 	}
-	if err := e.checkBlocks(buffer, firstBlock); err != nil {
+	if err := extent.checkBlocks(buffer, firstBlock); err != nil {
 		return nil, err
 	}
 	// The blocks move left over the checksums, within the same buffer.
@@ -204,11 +206,11 @@ func (e extent) readRange(file io.ReaderAt, offset, length int64) ([]byte, error
 }
 
 // checkBlocks verifies stored, which holds blocks with their checksums from firstBlock on.
-func (e extent) checkBlocks(stored []byte, firstBlock int64) error {
+func (extent extent) checkBlocks(stored []byte, firstBlock int64) error {
 	for blockIndex := uint32(firstBlock); len(stored) > 0; blockIndex++ {
 		end := min(storedBlockBytes, len(stored)) - checksumBytes
 		expectedChecksum := binary.LittleEndian.Uint32(stored[end:])
-		if actualChecksum := crc32.Update(e.seed+blockIndex, castagnoliTable, stored[:end]); actualChecksum != expectedChecksum {
+		if actualChecksum := crc32.Update(extent.seed+blockIndex, castagnoliTable, stored[:end]); actualChecksum != expectedChecksum {
 			return fmt.Errorf("blockIndex=%d expectedChecksum=%08x actualChecksum=%08x: %w",
 				blockIndex, expectedChecksum, actualChecksum, ErrCorrupt)
 		}
@@ -218,15 +220,15 @@ func (e extent) checkBlocks(stored []byte, firstBlock int64) error {
 }
 
 // verifyBlocks checks the whole payload with bounded memory.
-func (e extent) verifyBlocks(file io.ReaderAt) error {
-	buffer := acquireBuffer(int(getStoredBytes(min(transferBytes, e.payloadBytes))))
+func (extent extent) verifyBlocks(file io.ReaderAt) error {
+	buffer := acquireBuffer(int(getStoredBytes(min(transferBytes, extent.payloadBytes))))
 	defer releaseBuffer(buffer)
-	for offset := int64(0); offset < e.payloadBytes; offset += transferBytes {
-		stored := (*buffer)[:getStoredBytes(min(transferBytes, e.payloadBytes-offset))]
-		if err := readFull(file, stored, e.fileOffset+getStoredBytes(offset)); err != nil {
+	for offset := int64(0); offset < extent.payloadBytes; offset += transferBytes {
+		stored := (*buffer)[:getStoredBytes(min(transferBytes, extent.payloadBytes-offset))]
+		if err := readFull(file, stored, extent.fileOffset+getStoredBytes(offset)); err != nil {
 			return err
 		}
-		if err := e.checkBlocks(stored, offset/blockBytes); err != nil {
+		if err := extent.checkBlocks(stored, offset/blockBytes); err != nil {
 			return err
 		}
 	}

@@ -10,13 +10,13 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-func appendTestRecord(c *codec, segment []byte, record *Record) []byte {
-	at, h := position{Segment: 1, Offset: uint32(len(segment))}, newPutHeader(record)
-	return appendBlocks(c.appendHeader(segment, &h, at), c.computeInlineSeed(at, &record.Key, record.Profile), 0, record.Payload)
+func appendTestRecord(codec *codec, segment []byte, record *Record) []byte {
+	at, header := position{Segment: 1, Offset: uint32(len(segment))}, newPutHeader(record)
+	return appendBlocks(codec.appendHeader(segment, &header, at), codec.computeInlineSeed(at, &record.Key, record.Profile), 0, record.Payload)
 }
 
-func scanTestSegment(t *testing.T, c *codec, segment []byte) (offsets []uint32) {
-	err := newScanner(c, bytes.NewReader(segment), position{Segment: 1}).scanRecords(func(_ *header, at position) error {
+func scanTestSegment(t *testing.T, codec *codec, segment []byte) (offsets []uint32) {
+	err := newScanner(codec, bytes.NewReader(segment), position{Segment: 1}).scanRecords(func(_ *header, at position) error {
 		offsets = append(offsets, at.Offset)
 		return nil
 	})
@@ -36,16 +36,16 @@ func TestRecordFormatIsStable(t *testing.T) {
 }
 
 func TestBlocksAreBoundToKeyAndPosition(t *testing.T) {
-	c, key := &codec{}, Key{ID: videoid.ID{1}}
-	seed := c.computeInlineSeed(position{1, 0}, &key, 0)
+	codec, key := &codec{}, Key{ID: videoid.ID{1}}
+	seed := codec.computeInlineSeed(position{1, 0}, &key, 0)
 	stored := appendBlocks(nil, seed, 0, slices.Concat(bytes.Repeat([]byte{1}, blockBytes), bytes.Repeat([]byte{2}, blockBytes)))
 	for name, testCase := range map[string]struct {
 		seed   uint32
 		stored []byte
 	}{
-		"other key":      {c.computeInlineSeed(position{1, 0}, &Key{ID: videoid.ID{2}}, 0), stored},
-		"other profile":  {c.computeInlineSeed(position{1, 0}, &key, 1), stored},
-		"other offset":   {c.computeInlineSeed(position{1, 1}, &key, 0), stored},
+		"other key":      {codec.computeInlineSeed(position{1, 0}, &Key{ID: videoid.ID{2}}, 0), stored},
+		"other profile":  {codec.computeInlineSeed(position{1, 0}, &key, 1), stored},
+		"other offset":   {codec.computeInlineSeed(position{1, 1}, &key, 0), stored},
 		"swapped blocks": {seed, slices.Concat(stored[storedBlockBytes:], stored[:storedBlockBytes])},
 		"truncated":      {seed, stored[:len(stored)-1]},
 	} {
@@ -57,15 +57,15 @@ func TestBlocksAreBoundToKeyAndPosition(t *testing.T) {
 }
 
 func TestPayloadIsNeverAHeader(t *testing.T) {
-	c, tombstone := &codec{secret: [secretBytes]byte{1}}, header{Key: Key{ID: videoid.ID{1}, Kind: KindTombstone}}
+	secretCodec, tombstone := &codec{secret: [secretBytes]byte{1}}, header{Key: Key{ID: videoid.ID{1}, Kind: KindTombstone}}
 	// The first imitation has the right position and a guessed secret; the second is a copy of a real header.
 	payload := (&codec{}).appendHeader(nil, &tombstone, position{Segment: 1, Offset: headerBytes})
-	payload = c.appendHeader(payload, &tombstone, position{Segment: 1})
-	segment := appendTestRecord(c, nil, &Record{Payload: payload})
+	payload = secretCodec.appendHeader(payload, &tombstone, position{Segment: 1})
+	segment := appendTestRecord(secretCodec, nil, &Record{Payload: payload})
 	neighbourOffset := uint32(len(segment))
-	segment = appendTestRecord(c, segment, &Record{Payload: []byte("neighbour")})
+	segment = appendTestRecord(secretCodec, segment, &Record{Payload: []byte("neighbour")})
 	segment[idOffset] ^= 1
-	if offsets := scanTestSegment(t, c, segment); !slices.Equal(offsets, []uint32{neighbourOffset}) {
+	if offsets := scanTestSegment(t, secretCodec, segment); !slices.Equal(offsets, []uint32{neighbourOffset}) {
 		t.Errorf("actualOffsets=%v expectedOffset=%d", offsets, neighbourOffset)
 	}
 }
@@ -75,16 +75,16 @@ func FuzzScanSegment(f *testing.F) {
 	f.Add([]byte("payload"), []byte{0}, uint16(3))
 	f.Add(bytes.Repeat([]byte{headerMagic}, 40_000), bytes.Repeat([]byte{headerMagic}, 300), uint16(40_100))
 	f.Fuzz(func(t *testing.T, payload, damage []byte, damageOffset uint16) {
-		c := &codec{secret: [secretBytes]byte{1}}
+		codec := &codec{secret: [secretBytes]byte{1}}
 		var original []byte
 		var offsets []uint32
 		for range 3 {
-			offsets, original = append(offsets, uint32(len(original))), appendTestRecord(c, original, &Record{Payload: payload})
+			offsets, original = append(offsets, uint32(len(original))), appendTestRecord(codec, original, &Record{Payload: payload})
 		}
 		damaged := slices.Clone(original)
 		copy(damaged[int(damageOffset)%len(damaged):], damage)
 		for _, offset := range offsets {
-			stored := extent{int64(offset) + headerBytes, int64(len(payload)), c.computeInlineSeed(position{1, offset}, &Key{}, 0)}
+			stored := extent{int64(offset) + headerBytes, int64(len(payload)), codec.computeInlineSeed(position{1, offset}, &Key{}, 0)}
 			if actual, err := stored.readRange(bytes.NewReader(damaged), 0, stored.payloadBytes); err == nil && !bytes.Equal(actual, payload) {
 				t.Errorf("offset=%d: wrong bytes passed verification", offset)
 			}
@@ -92,7 +92,7 @@ func FuzzScanSegment(f *testing.F) {
 		expected := slices.DeleteFunc(offsets, func(offset uint32) bool {
 			return !bytes.Equal(damaged[offset:][:headerBytes], original[offset:][:headerBytes])
 		})
-		if actual := scanTestSegment(t, c, damaged); !slices.Equal(actual, expected) {
+		if actual := scanTestSegment(t, codec, damaged); !slices.Equal(actual, expected) {
 			t.Errorf("actualOffsets=%v expectedOffsets=%v", actual, expected)
 		}
 	})

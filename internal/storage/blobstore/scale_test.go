@@ -113,10 +113,10 @@ func putSyntheticFragments(b testing.TB, store blobstore.Store, first, end int) 
 
 func fillNode(b *testing.B, root string, recordCount int) {
 	start := time.Now()
-	h := startHarness(b, &harness{options: newScaleOptions(root)}, nil)
-	putSyntheticFragments(b, h, 0, recordCount-scaleTailCount)
-	h.expectSuccess(h.WriteCheckpoints())
-	putSyntheticFragments(b, h, recordCount-scaleTailCount, recordCount)
+	harness := startHarness(b, &harness{options: newScaleOptions(root)}, nil)
+	putSyntheticFragments(b, harness, 0, recordCount-scaleTailCount)
+	harness.expectSuccess(harness.WriteCheckpoints())
+	putSyntheticFragments(b, harness, recordCount-scaleTailCount, recordCount)
 	fmt.Printf("result seconds=%.0f peakRSS=%s indexBytesPerRecord=%d", time.Since(start).Seconds(), readPeakRSS(b),
 		scaleCapacityCount*measureAllocatedBytes(b, root+"/capacity/index")/int64(recordCount))
 }

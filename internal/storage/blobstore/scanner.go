@@ -35,59 +35,59 @@ func newScanner(codec *codec, file io.ReaderAt, start position) *scanner {
 }
 
 // scanRecords calls visit for every valid header up to the end of the file, or until visit fails.
-func (s *scanner) scanRecords(visit func(record *header, at position) error) error {
+func (scanner *scanner) scanRecords(visit func(record *header, at position) error) error {
 	for {
-		source, err := s.peekBytes(s.offset, headerBytes)
+		source, err := scanner.peekBytes(scanner.offset, headerBytes)
 		if err != nil || len(source) < headerBytes {
 			return err
 		}
-		at := position{Segment: s.segment, Offset: uint32(s.offset)}
-		record, isValid := s.codec.parseHeader(source, at)
+		at := position{Segment: scanner.segment, Offset: uint32(scanner.offset)}
+		record, isValid := scanner.codec.parseHeader(source, at)
 		if !isValid {
-			s.skipToNextMagic(source)
+			scanner.skipToNextMagic(source)
 			continue
 		}
-		s.hasLostRecords = s.hasLostRecords || (s.hasOpenGap && record.isBatchStart)
-		s.offset += record.getRecordBytes()
+		scanner.hasLostRecords = scanner.hasLostRecords || (scanner.hasOpenGap && record.isBatchStart)
+		scanner.offset += record.getRecordBytes()
 		if err := visit(&record, at); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *scanner) skipToNextMagic(source []byte) {
-	s.hasOpenGap = true
+func (scanner *scanner) skipToNextMagic(source []byte) {
+	scanner.hasOpenGap = true
 	if distance := bytes.IndexByte(source[1:], headerMagic); distance >= 0 {
-		s.offset += int64(1 + distance)
+		scanner.offset += int64(1 + distance)
 	} else {
-		s.offset += int64(len(source))
+		scanner.offset += int64(len(source))
 	}
 }
 
 // peekBytes returns the buffered bytes from offset on: at least minimumBytes, unless the file ends first.
-func (s *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
-	if offset < s.windowOffset || offset+int64(minimumBytes) > s.windowOffset+int64(len(s.window)) {
-		byteCount, err := s.file.ReadAt(s.window[:scanWindowBytes], offset)
+func (scanner *scanner) peekBytes(offset int64, minimumBytes int) ([]byte, error) {
+	if offset < scanner.windowOffset || offset+int64(minimumBytes) > scanner.windowOffset+int64(len(scanner.window)) {
+		byteCount, err := scanner.file.ReadAt(scanner.window[:scanWindowBytes], offset)
 		if errors.Is(err, errBadSector) {
-			byteCount, err = s.readPages(s.window[:scanWindowBytes], offset)
+			byteCount, err = scanner.readPages(scanner.window[:scanWindowBytes], offset)
 		}
-		s.window, s.windowOffset = s.window[:byteCount], offset
+		scanner.window, scanner.windowOffset = scanner.window[:byteCount], offset
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
 	}
-	return s.window[offset-s.windowOffset:], nil
+	return scanner.window[offset-scanner.windowOffset:], nil
 }
 
 // readPages fills buffer one page at a time, with zeros for each unreadable page.
-func (s *scanner) readPages(buffer []byte, offset int64) (totalBytes int, err error) {
+func (scanner *scanner) readPages(buffer []byte, offset int64) (totalBytes int, err error) {
 	for totalBytes < len(buffer) && err == nil {
 		start := offset + int64(totalBytes)
 		page := buffer[totalBytes:min(len(buffer), totalBytes+pageBytes-int(start%pageBytes))]
 		var byteCount int
-		if byteCount, err = s.file.ReadAt(page, start); errors.Is(err, errBadSector) {
+		if byteCount, err = scanner.file.ReadAt(page, start); errors.Is(err, errBadSector) {
 			clear(page)
-			byteCount, err, s.hasBadSector = len(page), nil, true
+			byteCount, err, scanner.hasBadSector = len(page), nil, true
 		}
 		totalBytes += byteCount
 	}
@@ -95,13 +95,13 @@ func (s *scanner) readPages(buffer []byte, offset int64) (totalBytes int, err er
 }
 
 // ReadAt serves short reads from the window, so that small payloads cost no system call.
-func (s *scanner) ReadAt(buffer []byte, offset int64) (int, error) {
+func (scanner *scanner) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) > scanWindowBytes {
-		return s.file.ReadAt(buffer, offset)
+		return scanner.file.ReadAt(buffer, offset)
 	}
-	source, err := s.peekBytes(offset, len(buffer))
-	if s.hasBadSector { // The zeros in the window could equal the payload, and pass for readable.
-		return s.file.ReadAt(buffer, offset)
+	source, err := scanner.peekBytes(offset, len(buffer))
+	if scanner.hasBadSector { // The zeros in the window could equal the payload, and pass for readable.
+		return scanner.file.ReadAt(buffer, offset)
 	}
 	if err == nil && len(source) < len(buffer) {
 		err = io.EOF

@@ -20,36 +20,38 @@ type compactionScheduler struct {
 }
 
 // Register implements pebble.CompactionScheduler.
-func (s *compactionScheduler) Register(_ int, database pebble.DBForCompaction) { s.database = database }
+func (scheduler *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
+	scheduler.database = database
+}
 
 // Unregister implements pebble.CompactionScheduler.
-func (s *compactionScheduler) Unregister() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.database = nil
-	s.isPaused.Store(true)
+func (scheduler *compactionScheduler) Unregister() {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	scheduler.database = nil
+	scheduler.isPaused.Store(true)
 }
 
 // TrySchedule implements pebble.CompactionScheduler.
-func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	if s.runningCount.Add(1) > maxIndexCompactionCount || s.isPaused.Load() {
-		s.runningCount.Add(-1)
+func (scheduler *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if scheduler.runningCount.Add(1) > maxIndexCompactionCount || scheduler.isPaused.Load() {
+		scheduler.runningCount.Add(-1)
 		return false, nil
 	}
-	return true, s
+	return true, scheduler
 }
 
 // Done implements pebble.CompactionGrantHandle: it passes the grant to a waiting compaction.
-func (s *compactionScheduler) Done() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.runningCount.Add(-1)
+func (scheduler *compactionScheduler) Done() {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	scheduler.runningCount.Add(-1)
 	for range maxIndexCompactionCount {
-		if isGranted, _ := s.TrySchedule(); !isGranted {
+		if isGranted, _ := scheduler.TrySchedule(); !isGranted {
 			return
 		}
-		if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting || !s.database.Schedule(s) {
-			s.runningCount.Add(-1)
+		if isWaiting, _ := scheduler.database.GetWaitingCompaction(); !isWaiting || !scheduler.database.Schedule(scheduler) {
+			scheduler.runningCount.Add(-1)
 			return
 		}
 	}

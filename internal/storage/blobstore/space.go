@@ -19,10 +19,10 @@ const (
 	replicaBytesPerFragmentByte = 2
 	// unlimitedBytes stands for a file system that does not report its size.
 	unlimitedBytes = math.MaxInt64 >> 16
-	// A file system with ampleBytes available is not measured again for ampleDuration. If another
+	// A file system with minCachedFreeBytes available is not measured again for usageCacheDuration. If another
 	// program fills it meanwhile, writes fail with ErrFull all the same.
-	ampleBytes    = 8 << 30
-	ampleDuration = time.Second
+	minCachedFreeBytes = 8 << 30
+	usageCacheDuration = time.Second
 )
 
 // hostFileSystem is the operating system's, except that it has no bytes available once it is short of inodes.
@@ -47,7 +47,7 @@ type spaceBudget struct {
 	device       vfs.DeviceID // of the file system
 	limitBytes   int64
 	pendingBytes atomic.Int64              // admitted writes and staged replicas that the index does not count yet
-	ampleUsage   atomic.Pointer[diskUsage] // the last measurement, if it had ampleBytes available
+	cachedUsage  atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
 	ballast      ballast
 }
 
@@ -94,29 +94,29 @@ func (free freeSpace) intersect(other freeSpace) freeSpace {
 }
 
 // measureDisk ignores errors: a write reports them, and MemFS has no size.
-func (v *volume) measureDisk() (totalBytes, availableBytes int64) {
-	if last := v.space.ampleUsage.Load(); last != nil && time.Since(last.measuredAt) < ampleDuration {
+func (volume *volume) measureDisk() (totalBytes, availableBytes int64) {
+	if last := volume.space.cachedUsage.Load(); last != nil && time.Since(last.measuredAt) < usageCacheDuration {
 		return last.totalBytes, last.availableBytes
 	}
-	usage, err := v.fileSystem.GetDiskUsage(v.path)
+	usage, err := volume.fileSystem.GetDiskUsage(volume.path)
 	if err != nil {
 		return unlimitedBytes, unlimitedBytes
 	}
-	var ample *diskUsage
-	if usage.AvailBytes >= ampleBytes {
-		ample = &diskUsage{int64(usage.TotalBytes), int64(usage.AvailBytes), time.Now()}
+	var cached *diskUsage
+	if usage.AvailBytes >= minCachedFreeBytes {
+		cached = &diskUsage{int64(usage.TotalBytes), int64(usage.AvailBytes), time.Now()}
 	}
-	v.space.ampleUsage.Store(ample)
+	volume.space.cachedUsage.Store(cached)
 	return int64(usage.TotalBytes), int64(usage.AvailBytes)
 }
 
-func (v *volume) initializeSpace() {
-	if info, err := v.fileSystem.Stat(v.path); err == nil {
-		v.space.device = info.DeviceID()
+func (volume *volume) initializeSpace() {
+	if info, err := volume.fileSystem.Stat(volume.path); err == nil {
+		volume.space.device = info.DeviceID()
 	}
-	v.space.limitBytes, _ = v.measureDisk()
-	if v.limitBytes > 0 {
-		v.space.limitBytes = min(v.space.limitBytes, v.limitBytes)
+	volume.space.limitBytes, _ = volume.measureDisk()
+	if volume.limitBytes > 0 {
+		volume.space.limitBytes = min(volume.space.limitBytes, volume.limitBytes)
 	}
 }
 
@@ -124,15 +124,15 @@ func (v *volume) initializeSpace() {
 // replica in the cluster were demoted. The node's own replicas stand for its share of those.
 func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64 {
 	var fragmentBytes, capacityCount, selectedCount int64
-	for _, v := range set.volumes {
-		if !v.isHealthy() {
+	for _, volume := range set.volumes {
+		if !volume.isHealthy() {
 			continue
 		}
-		usage := v.index.getUsage()
+		usage := volume.index.getUsage()
 		fragmentBytes += getStoredBytes(usage.PayloadBytes[KindReplica]/replicaBytesPerFragmentByte) + usage.RecordCounts[KindReplica]*headerBytes
-		if v.Class == classCapacity {
+		if volume.Class == classCapacity {
 			capacityCount++
-			if isSelected(v) {
+			if isSelected(volume) {
 				selectedCount++
 			}
 		}
@@ -140,19 +140,20 @@ func (set *volumeSet) estimateDemotionBytes(isSelected func(*volume) bool) int64
 	return fragmentBytes / max(1, capacityCount) * selectedCount
 }
 
-// measureFileSystem returns the free space of the file system of v, which other programs and volumes may share.
-func (set *volumeSet) measureFileSystem(v *volume) freeSpace {
-	totalBytes, availableBytes := v.measureDisk()
-	if v.space.ballast.isReleased.Load() { // statfs does not know every quota.
+// measureFileSystem returns the free space of the file system of target, which other programs and volumes may
+// share.
+func (set *volumeSet) measureFileSystem(target *volume) freeSpace {
+	totalBytes, availableBytes := target.measureDisk()
+	if target.space.ballast.isReleased.Load() { // statfs does not know every quota.
 		availableBytes = 0
 	}
-	return divideSpace(totalBytes, availableBytes, set.estimateDemotionBytes(func(other *volume) bool { return other.space.device == v.space.device }))
+	return divideSpace(totalBytes, availableBytes, set.estimateDemotionBytes(func(other *volume) bool { return other.space.device == target.space.device }))
 }
 
-// measureFreeSpace applies both the limit of v and the free space of its file system.
-func (set *volumeSet) measureFreeSpace(v *volume) freeSpace {
-	demotionBytes := set.estimateDemotionBytes(func(other *volume) bool { return other == v })
-	return divideSpace(v.space.limitBytes, v.space.limitBytes-v.index.getUsage().allocatedBytes, demotionBytes).intersect(set.measureFileSystem(v))
+// measureFreeSpace applies both the limit of target and the free space of its file system.
+func (set *volumeSet) measureFreeSpace(target *volume) freeSpace {
+	demotionBytes := set.estimateDemotionBytes(func(other *volume) bool { return other == target })
+	return divideSpace(target.space.limitBytes, target.space.limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).intersect(set.measureFileSystem(target))
 }
 
 // getFreeBytes returns the bytes up to which records of a kind are admitted.

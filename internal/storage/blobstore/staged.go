@@ -38,67 +38,67 @@ type blobWriter struct {
 }
 
 // StageReplica implements Store.
-func (s *DiskStore) StageReplica() (Staged, error) {
-	blob, err := s.createBlob(nil, videoid.ChunkBytes)
+func (store *DiskStore) StageReplica() (Staged, error) {
+	blob, err := store.createBlob(nil, videoid.ChunkBytes)
 	if err != nil {
 		return nil, fmt.Errorf("stage replica: %w", err)
 	}
-	return &stagedReplica{store: s, blob: blob, pieceBytes: map[int64]int64{}}, nil
+	return &stagedReplica{store: store, blob: blob, pieceBytes: map[int64]int64{}}, nil
 }
 
 // createBlob chooses the emptiest volume other than excluded that has free space, fast before capacity.
-func (s *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blobWriter, error) {
-	set, err := s.getVolumes()
+func (store *DiskStore) createBlob(excluded *volume, requiredBytes int64) (*blobWriter, error) {
+	set, err := store.getVolumes()
 	if err != nil {
 		return nil, err
 	}
 	var chosen *volume
 	chosenFreeBytes, err := requiredBytes-1, errNoVolume
-	for _, v := range set.listHealthy() {
-		if chosen != nil && chosen.Class != v.Class {
+	for _, volume := range set.listHealthy() {
+		if chosen != nil && chosen.Class != volume.Class {
 			break
 		}
-		if err = v.checkWritable(); err != nil {
+		if err = volume.checkWritable(); err != nil {
 			continue
 		}
 		err = ErrFull
-		if freeBytes := set.measureFreeSpace(v).replicaBytes - v.space.pendingBytes.Load(); v != excluded && freeBytes > chosenFreeBytes {
-			chosen, chosenFreeBytes = v, freeBytes
+		if freeBytes := set.measureFreeSpace(volume).replicaBytes - volume.space.pendingBytes.Load(); volume != excluded && freeBytes > chosenFreeBytes {
+			chosen, chosenFreeBytes = volume, freeBytes
 		}
 	}
 	if chosen == nil {
 		return nil, err
 	}
-	return s.createBlobOn(chosen)
+	return store.createBlobOn(chosen)
 }
 
-func (s *DiskStore) createBlobOn(v *volume) (*blobWriter, error) {
-	if err := v.checkWritable(); err != nil {
+func (store *DiskStore) createBlobOn(volume *volume) (*blobWriter, error) {
+	if err := volume.checkWritable(); err != nil {
 		return nil, err
 	}
-	name := fileName{number: v.index.allocateFile(), isBlob: true}
-	file, err := v.createFile(name.String())
+	name := fileName{number: volume.index.allocateFile(), isBlob: true}
+	file, err := volume.createFile(name.String())
 	if err != nil {
-		return nil, v.handleError(err)
+		return nil, volume.handleError(err)
 	}
-	return &blobWriter{store: s, volume: v, name: name, file: v.wrapFile(file, name), seed: v.codec.computeBlobSeed(name.number)}, nil
+	return &blobWriter{store: store, volume: volume, name: name, file: volume.wrapFile(file, name), seed: volume.codec.computeBlobSeed(name.number)}, nil
 }
 
-func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
-	v, storedBytes := b.volume, getStoredBytes(int64(len(data)))
-	if err := cmp.Or(v.checkHealthy(), v.checkWritable()); err != nil {
+func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
+	volume, storedBytes := writer.volume, getStoredBytes(int64(len(data)))
+	if err := cmp.Or(volume.checkHealthy(), volume.checkWritable()); err != nil {
 		return err
 	}
-	if !v.space.admitBytes(storedBytes, b.store.volumes.Load().measureFreeSpace(v).replicaBytes) {
-		return fmt.Errorf("directory=%q: %w", v.path, ErrFull)
+	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).replicaBytes) {
+		return fmt.Errorf("directory=%q: %w", volume.path, ErrFull)
 	}
-	b.pendingBytes += storedBytes
+	writer.pendingBytes += storedBytes
 	buffer := acquireBuffer(0)
 	defer releaseBuffer(buffer)
 	for piece := range slices.Chunk(data, transferBytes) {
-		*buffer = appendBlocks((*buffer)[:0], b.seed, offset, piece)
-		if _, err := b.file.WriteAt(*buffer, getStoredBytes(offset)); err != nil {
-			return v.handleError(err)
+		*buffer = appendBlocks((*buffer)[:0], writer.seed, offset, piece)
+		if _, err := writer.file.WriteAt(*buffer, getStoredBytes(offset)); err != nil {
+			return volume.handleError(err)
 		}
 		offset += int64(len(piece))
 	}
@@ -106,93 +106,93 @@ func (b *blobWriter) writeBlocks(data []byte, offset int64) error {
 }
 
 // publish fsyncs the blob, and makes it the replica of id unless checkEntry, which runs under the video's lock, fails.
-func (b *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry func(*mutation) error) error {
-	v := b.volume
-	if err := v.checkWritable(); err != nil {
+func (writer *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry func(*mutation) error) error {
+	volume := writer.volume
+	if err := volume.checkWritable(); err != nil {
 		return err
 	}
-	if err := errors.Join(b.file.SyncData(), v.syncEntries()); err != nil {
-		return v.handleError(err)
+	if err := errors.Join(writer.file.SyncData(), volume.syncEntries()); err != nil {
+		return volume.handleError(err)
 	}
-	if err := v.checkExists(b.name.String()); err != nil {
-		return v.handleOpenError(err)
+	if err := volume.checkExists(writer.name.String()); err != nil {
+		return volume.handleOpenError(err)
 	}
-	return b.store.mutateVideos([]videoid.ID{id}, func(m *mutation) error {
-		if err := cmp.Or(checkEntry(m), v.checkHealthy()); err != nil {
+	return writer.store.mutateVideos([]videoid.ID{id}, func(mutation *mutation) error {
+		if err := cmp.Or(checkEntry(mutation), volume.checkHealthy()); err != nil {
 			return err
 		}
-		link := location{kind: KindReplica, payloadBytes: uint32(payloadBytes), blob: b.name.number}
-		queued := m.queueRecord(m.videos[0], slices.Index(m.volumes, v), link.getHeader(id), nil)
-		m.commitAndSupersede()
+		link := location{kind: KindReplica, payloadBytes: uint32(payloadBytes), blob: writer.name.number}
+		queued := mutation.queueRecord(mutation.videos[0], slices.Index(mutation.volumes, volume), link.getHeader(id), nil)
+		mutation.commitAndSupersede()
 		return queued.err
 	})
 }
 
-func (b *blobWriter) close(shouldRemove bool) {
-	if b.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
-		go b.closeFile(shouldRemove)
+func (writer *blobWriter) close(shouldRemove bool) {
+	if writer.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
+		go writer.closeFile(shouldRemove)
 	} else {
-		b.closeFile(shouldRemove)
+		writer.closeFile(shouldRemove)
 	}
 }
 
-func (b *blobWriter) closeFile(shouldRemove bool) {
-	closeQuietly(b.file)
-	b.volume.space.pendingBytes.Add(-b.pendingBytes)
-	if shouldRemove && b.volume.isHealthy() { // Otherwise the next Open removes it, unless it is linked.
-		_ = b.volume.handleError(b.volume.removeFile(b.name.String()))
+func (writer *blobWriter) closeFile(shouldRemove bool) {
+	closeQuietly(writer.file)
+	writer.volume.space.pendingBytes.Add(-writer.pendingBytes)
+	if shouldRemove && writer.volume.isHealthy() { // Otherwise the next Open removes it, unless it is linked.
+		_ = writer.volume.handleError(writer.volume.removeFile(writer.name.String()))
 	}
 }
 
 // WriteAt implements Staged.
-func (r *stagedReplica) WriteAt(data []byte, offset int64) error {
+func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
 	if offset < 0 || offset%videoid.ChunkBytes != 0 || offset > MaxPayloadBytes-int64(len(data)) {
 		return fmt.Errorf("write staged replica: %w: offset=%d length=%d", ErrInvalid, offset, len(data))
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.blob == nil {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
+	if staged.blob == nil {
 		return errStagingEnded
 	}
 	wholeBytes := len(data) / blockBytes * blockBytes
-	if err := r.writeWithOverflow(data[:wholeBytes], offset); err != nil {
+	if err := staged.writeWithOverflow(data[:wholeBytes], offset); err != nil {
 		return fmt.Errorf("write staged replica: offset=%d length=%d: %w", offset, len(data), err)
 	}
 	if wholeBytes < len(data) {
-		r.partialBlock, r.partialOffset = slices.Clone(data[wholeBytes:]), offset+int64(wholeBytes)
+		staged.partialBlock, staged.partialOffset = slices.Clone(data[wholeBytes:]), offset+int64(wholeBytes)
 	}
 	if len(data) > 0 {
-		r.pieceBytes[offset] = int64(len(data))
+		staged.pieceBytes[offset] = int64(len(data))
 	}
 	return nil
 }
 
 // writeWithOverflow moves the replica to another volume if its own fills up. Only then is it copied.
-func (r *stagedReplica) writeWithOverflow(data []byte, offset int64) error {
-	err := r.blob.writeBlocks(data, offset)
+func (staged *stagedReplica) writeWithOverflow(data []byte, offset int64) error {
+	err := staged.blob.writeBlocks(data, offset)
 	if !errors.Is(err, ErrFull) {
 		return err
 	}
-	target, err := r.store.createBlob(r.blob.volume, r.blob.pendingBytes+getStoredBytes(int64(len(data))))
+	target, err := staged.store.createBlob(staged.blob.volume, staged.blob.pendingBytes+getStoredBytes(int64(len(data))))
 	if err != nil {
 		return err
 	}
-	if err := r.copyBlocks(target); err != nil {
+	if err := staged.copyBlocks(target); err != nil {
 		target.close(true)
 		return err
 	}
-	r.blob.close(true)
-	r.blob = target
+	staged.blob.close(true)
+	staged.blob = target
 	return target.writeBlocks(data, offset)
 }
 
-func (r *stagedReplica) copyBlocks(target *blobWriter) error {
-	source := extent{payloadBytes: MaxPayloadBytes, seed: r.blob.seed}
-	for start, length := range r.pieceBytes {
+func (staged *stagedReplica) copyBlocks(target *blobWriter) error {
+	source := extent{payloadBytes: MaxPayloadBytes, seed: staged.blob.seed}
+	for start, length := range staged.pieceBytes {
 		for offset, end := start, start+length/blockBytes*blockBytes; offset < end; offset += transferBytes {
-			data, err := source.readRange(r.blob.file, offset, min(transferBytes, end-offset))
+			data, err := source.readRange(staged.blob.file, offset, min(transferBytes, end-offset))
 			if err != nil {
-				return r.blob.volume.handleError(err)
+				return staged.blob.volume.handleError(err)
 			}
 			if err := target.writeBlocks(data, offset); err != nil {
 				return err
@@ -219,49 +219,49 @@ func CheckStagedPieces(pieceBytes map[int64]int64, id videoid.ID, trailerBytes i
 }
 
 // Commit implements Staged.
-func (r *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.blob == nil {
+func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
+	if staged.blob == nil {
 		return errStagingEnded
 	}
-	err := r.finishBlob(id, trailer)
+	err := staged.finishBlob(id, trailer)
 	if err == nil {
-		err = r.blob.publish(id, id.GetSizeBytes()+int64(len(trailer)), func(m *mutation) error {
-			if m.videos[0].findKind(KindTombstone) >= 0 {
+		err = staged.blob.publish(id, id.GetSizeBytes()+int64(len(trailer)), func(mutation *mutation) error {
+			if mutation.videos[0].findKind(KindTombstone) >= 0 {
 				return ErrDeleted
 			}
 			return nil
 		})
 	}
-	r.blob.close(err != nil)
-	r.blob = nil
+	staged.blob.close(err != nil)
+	staged.blob = nil
 	if err != nil {
 		return fmt.Errorf("commit staged replica: video=%s: %w", id.GetLabel(), err)
 	}
 	return nil
 }
 
-func (r *stagedReplica) finishBlob(id videoid.ID, trailer []byte) error {
-	if err := CheckStagedPieces(r.pieceBytes, id, len(trailer)); err != nil {
+func (staged *stagedReplica) finishBlob(id videoid.ID, trailer []byte) error {
+	if err := CheckStagedPieces(staged.pieceBytes, id, len(trailer)); err != nil {
 		return err
 	}
 	lastOffset := id.GetSizeBytes() / blockBytes * blockBytes
-	if r.partialOffset != lastOffset || lastOffset == id.GetSizeBytes() {
-		r.partialBlock = nil // It belongs to a write that was repeated with another length.
+	if staged.partialOffset != lastOffset || lastOffset == id.GetSizeBytes() {
+		staged.partialBlock = nil // It belongs to a write that was repeated with another length.
 	}
-	if lastOffset+int64(len(r.partialBlock)) != id.GetSizeBytes() {
+	if lastOffset+int64(len(staged.partialBlock)) != id.GetSizeBytes() {
 		return fmt.Errorf("%w: a write was repeated with another length", ErrInvalid)
 	}
-	return r.writeWithOverflow(append(r.partialBlock, trailer...), lastOffset)
+	return staged.writeWithOverflow(append(staged.partialBlock, trailer...), lastOffset)
 }
 
 // Abort implements Staged.
-func (r *stagedReplica) Abort() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.blob != nil {
-		r.blob.close(true)
-		r.blob = nil
+func (staged *stagedReplica) Abort() {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
+	if staged.blob != nil {
+		staged.blob.close(true)
+		staged.blob = nil
 	}
 }

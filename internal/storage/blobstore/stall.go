@@ -11,23 +11,23 @@ import (
 // A system call on a stalled disk cannot be interrupted, so the operations that have begun one stay
 // blocked. Every other operation on that volume returns ErrStalled until they have ended.
 
-func (v *volume) wrapStall(err error) error {
+func (volume *volume) wrapStall(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("directory=%q: %w: %w", v.path, ErrStalled, err)
+	return fmt.Errorf("directory=%q: %w: %w", volume.path, ErrStalled, err)
 }
 
 // checkReadable precedes the reads of an operation. A frozen file system passes it.
-func (v *volume) checkReadable() error { return v.wrapStall(v.monitor.CheckReads()) }
+func (volume *volume) checkReadable() error { return volume.wrapStall(volume.monitor.CheckReads()) }
 
 // checkWritable precedes the writes of an operation.
-func (v *volume) checkWritable() error { return v.wrapStall(v.monitor.CheckWrites()) }
+func (volume *volume) checkWritable() error { return volume.wrapStall(volume.monitor.CheckWrites()) }
 
 // checkNoStall returns the error of a stalled volume, if there is one.
 func (set *volumeSet) checkNoStall() error {
-	for _, v := range set.volumes {
-		if err := v.checkWritable(); err != nil {
+	for _, volume := range set.volumes {
+		if err := volume.checkWritable(); err != nil {
 			return err
 		}
 	}

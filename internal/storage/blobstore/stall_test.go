@@ -50,28 +50,28 @@ func (disk *observedDisk) stallDirectory(t *testing.T, directory string, blocksR
 // newLargeIndexHarness has indexes that are not resident, and an empty block cache.
 func newLargeIndexHarness(t *testing.T, capacityCount int, records []blobstore.Record) (*harness, *observedDisk) {
 	disk := &observedDisk{}
-	h := &harness{memory: vfs.NewCrashableMem()}
-	h.options = newOptions(h.memory, "/data")
-	startHarness(t, h, []func(*blobstore.Options){disk.wrapFileSystem, blobstore.WithResidentLimit(1), func(options *blobstore.Options) {
+	harness := &harness{memory: vfs.NewCrashableMem()}
+	harness.options = newOptions(harness.memory, "/data")
+	startHarness(t, harness, []func(*blobstore.Options){disk.wrapFileSystem, blobstore.WithResidentLimit(1), func(options *blobstore.Options) {
 		for number := 2; number <= capacityCount; number++ {
 			options.CapacityDirectories = append(options.CapacityDirectories, fmt.Sprintf("/data/capacity-%d", number))
 		}
 	}})
-	storetest.PutRecords(t, h, records...)
-	h.restartWith(func() {})
-	h.expectSuccess(h.LoadLocators())
-	h.EvictIndexBlocks()
-	return h, disk
+	storetest.PutRecords(t, harness, records...)
+	harness.restartWith(func() {})
+	harness.expectSuccess(harness.LoadLocators())
+	harness.EvictIndexBlocks()
+	return harness, disk
 }
 
-func (h *harness) waitUntilStalledCount(expectedCount int) {
-	h.t.Helper()
+func (harness *harness) waitUntilStalledCount(expectedCount int) {
+	harness.t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		disks := h.ListDisks()
+		disks := harness.ListDisks()
 		if len(slices.DeleteFunc(slices.Clone(disks), func(disk blobstore.Disk) bool { return !disk.IsStalled })) == expectedCount {
 			return
 		} else if time.Now().After(deadline) {
-			h.t.Fatalf("disks=%+v expectedStalledCount=%d", disks, expectedCount)
+			harness.t.Fatalf("disks=%+v expectedStalledCount=%d", disks, expectedCount)
 		}
 	}
 }
@@ -81,16 +81,16 @@ func TestLookupsReadNoIndexOnCapacityDisks(t *testing.T) {
 	const videoCount = 2000
 	fragments, replicas := storetest.NewRecords(0, videoCount, blobstore.KindFragment, 100), storetest.NewRecords(videoCount, 50, blobstore.KindReplica, 100)
 	tombstones := storetest.NewRecords(2*videoCount, 50, blobstore.KindTombstone, 0)
-	h, disk := newLargeIndexHarness(t, 7, slices.Concat(fragments, storetest.NewRecords(0, videoCount, blobstore.KindMark, 0), replicas, tombstones))
+	harness, disk := newLargeIndexHarness(t, 7, slices.Concat(fragments, storetest.NewRecords(0, videoCount, blobstore.KindCommitMarker, 0), replicas, tombstones))
 
 	startCount := disk.readCount.Load()
-	storetest.ExpectRecords(t, h, replicas...)
+	storetest.ExpectRecords(t, harness, replicas...)
 	for _, record := range slices.Concat(fragments, tombstones) {
 		expected := blobstore.Entry{ID: record.ID, IsCommitted: record.Kind == blobstore.KindFragment, IsDeleted: record.Kind == blobstore.KindTombstone}
-		if actual, err := h.GetReplicaEntry(record.ID); err != nil || actual != expected {
+		if actual, err := harness.GetReplicaEntry(record.ID); err != nil || actual != expected {
 			t.Fatalf("actualEntry=%+v expectedEntry=%+v err=%v", actual, expected, err)
 		}
-		if _, err := h.Read(blobstore.Key{ID: record.ID}, 0, 0, -1); !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
+		if _, err := harness.Read(blobstore.Key{ID: record.ID}, 0, 0, -1); !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
 			t.Fatalf("read an absent replica: err=%v", err)
 		}
 	}
@@ -98,8 +98,8 @@ func TestLookupsReadNoIndexOnCapacityDisks(t *testing.T) {
 		t.Fatalf("replica lookups: readCount=%d expectedCount=0", readCount)
 	}
 	for _, record := range fragments {
-		_, err := h.Read(record.Key, record.Profile, 0, -1)
-		h.expectSuccess(err)
+		_, err := harness.Read(record.Key, record.Profile, 0, -1)
+		harness.expectSuccess(err)
 	}
 	if readCount := disk.readCount.Load() - startCount; readCount > videoCount+videoCount/200 { // A tag can match falsely.
 		t.Fatalf("fragment reads: readCount=%d expectedCount=%d", readCount, videoCount)
@@ -114,25 +114,25 @@ func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
 			const stalledDirectory = "/data/capacity-2"
 			fragments, replicas := storetest.NewRecords(0, 40, blobstore.KindFragment, 100), storetest.NewRecords(100, 10, blobstore.KindReplica, 100)
 			tombstones := storetest.NewRecords(200, 40, blobstore.KindTombstone, 0)
-			h, disk := newLargeIndexHarness(t, 2, slices.Concat(fragments, replicas, tombstones))
+			harness, disk := newLargeIndexHarness(t, 2, slices.Concat(fragments, replicas, tombstones))
 			var isOnStalledVolume []bool
 			for _, record := range fragments {
-				path, _ := h.LocateRecord(record.Key)
+				path, _ := harness.LocateRecord(record.Key)
 				isOnStalledVolume = append(isOnStalledVolume, strings.HasPrefix(path, stalledDirectory))
 			}
-			digests := h.GetDigests(0, blobstore.KindFragment)
+			digests := harness.GetDigests(0, blobstore.KindFragment)
 			resume := disk.stallDirectory(t, stalledDirectory, blocksReads)
 
 			// The Put meets the stall, and the next one the locks that it holds.
 			blocked, blockedErrs := storetest.NewRecords(300, 20, blobstore.KindTombstone, 0), make(chan error, 1)
-			go func() { blockedErrs <- errors.Join(h.Put(blocked)...) }()
-			h.waitUntilStalledCount(1)
-			storetest.ExpectError(t, h.Put(blocked)[0], blobstore.ErrStalled)
-			h.expectSuccess(h.SetValue("name", []byte("first")))
-			h.expectSuccess(h.SetValue("name", []byte("last")))
+			go func() { blockedErrs <- errors.Join(harness.Put(blocked)...) }()
+			harness.waitUntilStalledCount(1)
+			storetest.ExpectError(t, harness.Put(blocked)[0], blobstore.ErrStalled)
+			harness.expectSuccess(harness.SetValue("name", []byte("first")))
+			harness.expectSuccess(harness.SetValue("name", []byte("last")))
 			if blocksReads {
-				go func() { _ = h.Verify(fragments[slices.Index(isOnStalledVolume, true)].Key) }()
-				for !h.AreReadsStalled() {
+				go func() { _ = harness.Verify(fragments[slices.Index(isOnStalledVolume, true)].Key) }()
+				for !harness.AreReadsStalled() {
 					time.Sleep(10 * time.Millisecond)
 				}
 			}
@@ -141,27 +141,27 @@ func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
 				if blocksReads && isOnStalledVolume[index] {
 					expectedErr = blobstore.ErrStalled
 				}
-				_, err := h.Read(record.Key, record.Profile, 0, -1)
+				_, err := harness.Read(record.Key, record.Profile, 0, -1)
 				storetest.ExpectError(t, err, expectedErr)
-				storetest.ExpectError(t, h.Verify(record.Key), expectedErr)
+				storetest.ExpectError(t, harness.Verify(record.Key), expectedErr)
 			}
 			for _, record := range tombstones {
-				if entry, err := h.GetReplicaEntry(record.ID); err != nil || !entry.IsDeleted {
+				if entry, err := harness.GetReplicaEntry(record.ID); err != nil || !entry.IsDeleted {
 					t.Fatalf("a tombstone is hidden: entry=%+v err=%v", entry, err)
 				}
 			}
-			if h.GetDigests(0, blobstore.KindFragment) != digests || h.GetUsage().Capacity.FailedVolumeCount != 0 {
-				t.Fatalf("the stalled volume does not count: usage=%+v", h.GetUsage())
+			if harness.GetDigests(0, blobstore.KindFragment) != digests || harness.GetUsage().Capacity.FailedVolumeCount != 0 {
+				t.Fatalf("the stalled volume does not count: usage=%+v", harness.GetUsage())
 			}
 			added := slices.Concat(storetest.NewRecords(400, 40, blobstore.KindFragment, 100), storetest.NewRecords(500, 10, blobstore.KindReplica, 100))
-			storetest.PutRecords(t, h, added...)
-			storetest.ExpectRecords(t, h, slices.Concat(replicas, added)...)
-			h.expectSuccess(h.Drop(storetest.ListKeys(replicas)))
+			storetest.PutRecords(t, harness, added...)
+			storetest.ExpectRecords(t, harness, slices.Concat(replicas, added)...)
+			harness.expectSuccess(harness.Drop(storetest.ListKeys(replicas)))
 
 			resume()
-			h.waitUntilStalledCount(0)
-			h.expectSuccess(<-blockedErrs)
-			storetest.ExpectRecords(t, h, slices.Concat(fragments, added)...)
+			harness.waitUntilStalledCount(0)
+			harness.expectSuccess(<-blockedErrs)
+			storetest.ExpectRecords(t, harness, slices.Concat(fragments, added)...)
 		})
 	}
 }
@@ -170,13 +170,13 @@ func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
 func TestCheckpointDuringBlockedDropKeepsDeletion(t *testing.T) {
 	t.Parallel()
 	replica := storetest.NewRecord(0, blobstore.KindReplica, 100)
-	h, disk := newLargeIndexHarness(t, 1, []blobstore.Record{replica})
+	harness, disk := newLargeIndexHarness(t, 1, []blobstore.Record{replica})
 	resume := disk.stallDirectory(t, "/data/fast", false)
-	go h.Put(storetest.NewRecords(0, 1, blobstore.KindTombstone, 0))
-	h.waitUntilStalledCount(1)
-	storetest.ExpectError(t, h.WriteCheckpoints(), blobstore.ErrStalled) // That of the capacity volume succeeds.
-	image := h.cloneCrashImage(0, 0)
+	go harness.Put(storetest.NewRecords(0, 1, blobstore.KindTombstone, 0))
+	harness.waitUntilStalledCount(1)
+	storetest.ExpectError(t, harness.WriteCheckpoints(), blobstore.ErrStalled) // That of the capacity volume succeeds.
+	image := harness.cloneCrashImage(0, 0)
 	resume()
-	h.restartFrom(image)
-	storetest.ExpectError(t, h.Verify(replica.Key), blobstore.ErrDeleted)
+	harness.restartFrom(image)
+	storetest.ExpectError(t, harness.Verify(replica.Key), blobstore.ErrDeleted)
 }

@@ -19,8 +19,8 @@ const (
 	maxTotalValueBytes = 1 << 20
 )
 
-// stateDocument is stored on every healthy volume. Equal copies on exactly MemberCount volumes prove
-// that those volumes have served together since Token was drawn: none was lost, and none has returned.
+// stateDocument is stored on every healthy volume. Equal copies on exactly MemberCount volumes prove that
+// those volumes have served together since Token was generated: none was lost, and none has returned.
 type stateDocument struct {
 	Token       string            `json:"token"`
 	MemberCount int               `json:"member_count"`
@@ -40,9 +40,9 @@ func (state *nodeState) loadDocument(set *volumeSet) (isIntact bool) {
 	healthy := set.listHealthy()
 	var newest *stateDocument
 	oldestSequence := ^uint64(0)
-	for _, v := range healthy {
+	for _, volume := range healthy {
 		document := &stateDocument{}
-		if v.readDocument(stateFileName, document) != nil || document.MemberCount != len(healthy) ||
+		if volume.readDocument(stateFileName, document) != nil || document.MemberCount != len(healthy) ||
 			(newest != nil && document.Token != newest.Token) {
 			return false
 		}
@@ -53,7 +53,8 @@ func (state *nodeState) loadDocument(set *volumeSet) (isIntact bool) {
 	}
 	state.document.Store(newest)
 	state.memberCount.Store(int64(len(healthy)))
-	// A crash within SetValue leaves a difference of one. A greater one is an old copy of a disk.
+	// A crash within SetValue leaves the volumes' Sequence values at most 1 apart. A greater difference means that
+	// a volume was restored from an old copy.
 	return newest.Sequence-oldestSequence <= 1
 }
 
@@ -74,7 +75,7 @@ func (state *nodeState) recordMembership(set *volumeSet) error {
 	return state.resetValuesLocked(set)
 }
 
-// resetValues durably clears the values and draws a new token.
+// resetValues durably clears the values and generates a new token.
 func (state *nodeState) resetValues(set *volumeSet) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -85,12 +86,12 @@ func (state *nodeState) resetValuesLocked(set *volumeSet) error {
 	healthy := set.listHealthy()
 	document := &stateDocument{Token: rand.Text(), MemberCount: len(healthy)}
 	state.document.Store(document)
-	if err := writeCopies(healthy, func(v *volume) error {
-		err := v.handleError(v.writeDocument(stateFileName, document))
+	if err := writeCopies(healthy, func(volume *volume) error {
+		err := volume.handleError(volume.writeDocument(stateFileName, document))
 		if errors.Is(err, ErrFull) { // A missing copy invalidates the state too, and needs no space.
-			err = errors.Join(v.removeFile(stateFileName), v.syncEntries())
+			err = errors.Join(volume.removeFile(stateFileName), volume.syncEntries())
 		}
-		return v.ignoreFailure(err)
+		return volume.ignoreFailure(err)
 	}); err != nil {
 		return fmt.Errorf("reset node state: %w", err)
 	}
@@ -115,7 +116,7 @@ func (state *nodeState) setValue(set *volumeSet, name string, value []byte) erro
 		return fmt.Errorf("%w: the name must be UTF-8, and totalBytes=%d at most %d", ErrInvalid, totalBytes, maxTotalValueBytes)
 	}
 	document.Values, document.Sequence = values, document.Sequence+1
-	if err := writeCopies(set.listHealthy(), func(v *volume) error { return v.handleError(v.writeDocument(stateFileName, &document)) }); err != nil {
+	if err := writeCopies(set.listHealthy(), func(volume *volume) error { return volume.handleError(volume.writeDocument(stateFileName, &document)) }); err != nil {
 		return err
 	}
 	state.document.Store(&document)
@@ -126,10 +127,10 @@ func (state *nodeState) setValue(set *volumeSet, name string, value []byte) erro
 // the last write once it recovers. Until then loadDocument ignores its copy, or finds the state not intact.
 func writeCopies(volumes []*volume, write func(*volume) error) (stallErr error) {
 	isWritten := false
-	for _, v := range volumes {
+	for _, volume := range volumes {
 		var err error
-		done := v.stateWriter.Submit(func() { err = write(v) })
-		if stallErr = diskmonitor.WaitUnlessStalled(done, v.checkWritable); stallErr != nil {
+		done := volume.stateWriter.Submit(func() { err = write(volume) })
+		if stallErr = diskmonitor.WaitUnlessStalled(done, volume.checkWritable); stallErr != nil {
 			continue
 		}
 		if err != nil {
@@ -144,21 +145,21 @@ func writeCopies(volumes []*volume, write func(*volume) error) (stallErr error) 
 }
 
 // GetValue implements Store.
-func (s *DiskStore) GetValue(name string) ([]byte, error) {
-	set, err := s.getVolumes()
-	if err != nil || !s.state.isMembershipCurrent(set) {
+func (store *DiskStore) GetValue(name string) ([]byte, error) {
+	set, err := store.getVolumes()
+	if err != nil || !store.state.isMembershipCurrent(set) {
 		return nil, err
 	}
-	return slices.Clone(s.state.document.Load().Values[name]), nil
+	return slices.Clone(store.state.document.Load().Values[name]), nil
 }
 
 // SetValue implements Store.
-func (s *DiskStore) SetValue(name string, value []byte) error {
-	err := s.mutateVideos(nil, func(m *mutation) error {
-		if m.countHealthy() == 0 {
+func (store *DiskStore) SetValue(name string, value []byte) error {
+	err := store.mutateVideos(nil, func(mutation *mutation) error {
+		if mutation.countHealthy() == 0 {
 			return errNoVolume
 		}
-		return s.state.setValue(m.volumeSet, name, value)
+		return store.state.setValue(mutation.volumeSet, name, value)
 	})
 	if err != nil {
 		return fmt.Errorf("set value: name=%q: %w", name, err)

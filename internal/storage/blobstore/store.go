@@ -43,10 +43,10 @@ type Kind uint8
 
 // The record kinds.
 const (
-	KindReplica   Kind = iota // a full copy of a video
-	KindFragment              // one erasure-coded fragment
-	KindMark                  // the stripe is committed; no payload
-	KindTombstone             // the video is deleted; no payload
+	KindReplica      Kind = iota // a full copy of a video
+	KindFragment                 // one erasure-coded fragment
+	KindCommitMarker             // the stripe is committed; no payload
+	KindTombstone                // the video is deleted; no payload
 
 	// KindCount is the number of record kinds.
 	KindCount = 4
@@ -57,7 +57,7 @@ func (kind Kind) String() string {
 	if kind >= KindCount {
 		return fmt.Sprintf("kind(%d)", uint8(kind))
 	}
-	return [KindCount]string{"replica", "fragment", "mark", "tombstone"}[kind]
+	return [KindCount]string{"replica", "fragment", "commit_marker", "tombstone"}[kind]
 }
 
 // Key names a record. Fragment is 0 unless Kind is KindFragment.
@@ -89,7 +89,7 @@ type Record struct {
 
 // Validate returns an error wrapping ErrInvalid if the record cannot be stored.
 func (record *Record) Validate() error {
-	if len(record.Payload) > MaxPayloadBytes || (len(record.Payload) > 0 && record.Kind >= KindMark) {
+	if len(record.Payload) > MaxPayloadBytes || (len(record.Payload) > 0 && record.Kind >= KindCommitMarker) {
 		return fmt.Errorf("%w: %s payloadBytes=%d", ErrInvalid, record.GetLabel(), len(record.Payload))
 	}
 	return record.Key.Validate()

@@ -19,11 +19,11 @@ func TestAvailableBytes(t *testing.T) {
 		"limit and other files":          {320 * mebibyte, 300 * mebibyte, 320 * mebibyte, 200 * mebibyte},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newMemoryHarness(t, func(options *blobstore.Options) {
+			harness := newMemoryHarness(t, func(options *blobstore.Options) {
 				options.CapacityDirectories, options.CapacityLimitBytes = []string{"/data/first", "/data/second"}, test.limitBytes
 			})
-			h.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: uint64(test.diskBytes)})
-			if usage := h.GetUsage().Capacity; usage.LimitBytes != test.expectedLimitBytes || usage.AvailableBytes != test.expectedAvailableBytes {
+			harness.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: uint64(test.diskBytes)})
+			if usage := harness.GetUsage().Capacity; usage.LimitBytes != test.expectedLimitBytes || usage.AvailableBytes != test.expectedAvailableBytes {
 				t.Errorf("usage=%+v expected=%+v", usage, test)
 			}
 		})

@@ -14,13 +14,13 @@ import (
 const maxRunGapBytes = 4 << 10
 
 // Verify implements Store.
-func (s *DiskStore) Verify(key Key) error { return s.VerifyAll([]Key{key})[0] }
+func (store *DiskStore) Verify(key Key) error { return store.VerifyAll([]Key{key})[0] }
 
 // VerifyAll implements Store. Records that were written together are read together.
-func (s *DiskStore) VerifyAll(keys []Key) []error {
+func (store *DiskStore) VerifyAll(keys []Key) []error {
 	errs, isIntact, files := make([]error, len(keys)), make([]bool, len(keys)), reopenedFiles{}
 	defer files.releaseAll()
-	for remaining := s.locateShortRecords(keys); len(remaining) > 0; {
+	for remaining := store.locateShortRecords(keys); len(remaining) > 0; {
 		run := cutRun(remaining)
 		remaining = remaining[len(run):]
 		if err := run[0].volume.withReopenedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
@@ -34,7 +34,7 @@ func (s *DiskStore) VerifyAll(keys []Key) []error {
 	// The rest are long, missing, corrupt or were moved meanwhile.
 	for index := range keys {
 		if key := &keys[index]; !isIntact[index] && errs[index] == nil {
-			errs[index] = s.withRecord(key, func(v *volume, record location) error { return v.verifyRecord(files, &key.ID, record) })
+			errs[index] = store.withRecord(key, func(volume *volume, record location) error { return volume.verifyRecord(files, &key.ID, record) })
 		}
 	}
 	return errs
@@ -50,11 +50,11 @@ type locatedRecord struct {
 func (record *locatedRecord) getEnd() int64 { return int64(record.Offset) + record.getSegmentBytes() }
 
 // locateShortRecords returns the inline records of at most transferBytes, in the order of their positions.
-func (s *DiskStore) locateShortRecords(keys []Key) []locatedRecord {
+func (store *DiskStore) locateShortRecords(keys []Key) []locatedRecord {
 	located := make([]locatedRecord, 0, len(keys))
 	for index := range keys {
-		if v, record, err := s.findRecord(&keys[index]); err == nil && record.blob == 0 && record.getSegmentBytes() <= transferBytes {
-			located = append(located, locatedRecord{record, v, index})
+		if volume, record, err := store.findRecord(&keys[index]); err == nil && record.blob == 0 && record.getSegmentBytes() <= transferBytes {
+			located = append(located, locatedRecord{record, volume, index})
 		}
 	}
 	slices.SortFunc(located, func(a, b locatedRecord) int {
@@ -80,7 +80,7 @@ func cutRun(records []locatedRecord) []locatedRecord {
 
 // verifyRun sets isIntact[keyIndex] for each record of the run whose header and payload are correct.
 func verifyRun(file io.ReaderAt, run []locatedRecord, keys []Key, isIntact []bool) error {
-	v, start := run[0].volume, int64(run[0].Offset)
+	volume, start := run[0].volume, int64(run[0].Offset)
 	buffer := acquireBuffer(int(run[len(run)-1].getEnd() - start))
 	defer releaseBuffer(buffer)
 	if err := readFull(file, *buffer, start); err != nil {
@@ -89,23 +89,23 @@ func verifyRun(file io.ReaderAt, run []locatedRecord, keys []Key, isIntact []boo
 	for index := range run {
 		record, id := &run[index], &keys[run[index].keyIndex].ID
 		stored := (*buffer)[int64(record.Offset)-start : record.getEnd()-start]
-		actual, isValid := v.codec.parseHeader(stored, record.position)
-		_, payload := v.locatePayload(id, record.location)
+		actual, isValid := volume.codec.parseHeader(stored, record.position)
+		_, payload := volume.locatePayload(id, record.location)
 		isIntact[record.keyIndex] = isValid && record.matchesHeader(id, &actual) && payload.checkBlocks(stored[headerBytes:], 0) == nil
 	}
 	return nil
 }
 
-func (l location) matchesHeader(id *videoid.ID, actual *header) bool {
-	expected := l.getHeader(*id)
+func (location location) matchesHeader(id *videoid.ID, actual *header) bool {
+	expected := location.getHeader(*id)
 	expected.isBatchStart = actual.isBatchStart
 	return *actual == expected
 }
 
 // verifyRecord checks the header and the payload as a restarted process would find them.
-func (v *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
-	err := v.withReopenedFile(files, fileName{number: record.Segment}, func(file *sharedFile) error {
-		actual, err := v.codec.readHeader(file, record.position)
+func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
+	err := volume.withReopenedFile(files, fileName{number: record.Segment}, func(file *sharedFile) error {
+		actual, err := volume.codec.readHeader(file, record.position)
 		if err == nil && !record.matchesHeader(id, &actual) {
 			return fmt.Errorf("header differs from the index: segment=%d offset=%d: %w", record.Segment, record.Offset, ErrCorrupt)
 		}
@@ -114,8 +114,8 @@ func (v *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record locati
 	if err != nil || record.payloadBytes == 0 {
 		return err
 	}
-	name, payload := v.locatePayload(id, record)
-	return v.withReopenedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file) })
+	name, payload := volume.locatePayload(id, record)
+	return volume.withReopenedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file) })
 }
 
 // maxReopenedFileCount bounds the descriptors of one verification.
@@ -135,20 +135,20 @@ func (files reopenedFiles) releaseAll() {
 	}
 }
 
-func (v *volume) withReopenedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
-	if err := v.checkReadable(); err != nil {
+func (volume *volume) withReopenedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
+	if err := volume.checkReadable(); err != nil {
 		return err
 	}
-	file := files[volumeFile{v, name}]
+	file := files[volumeFile{volume, name}]
 	if file == nil {
-		if file, err = v.files.openFile(name); err != nil {
-			return v.handleOpenError(err)
+		if file, err = volume.files.openFile(name); err != nil {
+			return volume.handleOpenError(err)
 		}
 		if files != nil && len(files) < maxReopenedFileCount {
-			files[volumeFile{v, name}] = file
+			files[volumeFile{volume, name}] = file
 		} else {
 			defer file.release()
 		}
 	}
-	return v.handleError(use(file))
+	return volume.handleError(use(file))
 }

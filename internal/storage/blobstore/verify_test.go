@@ -9,13 +9,13 @@ import (
 )
 
 func TestVerifyAllReportsOnlyTheCorruptRecordsOfARun(t *testing.T) {
-	h := newMemoryHarness(t)
+	harness := newMemoryHarness(t)
 	records := slices.Concat(storetest.NewRecords(0, 100, blobstore.KindFragment, 5000), storetest.NewRecords(0, 5, blobstore.KindReplica, 100))
-	storetest.PutRecords(t, h, records[1:]...)
-	h.flipByte(records[10].Key, 20)                         // the header
-	h.flipByte(records[70].Key, blobstore.HeaderBytes+4500) // the second block
+	storetest.PutRecords(t, harness, records[1:]...)
+	harness.flipByte(records[10].Key, 20)                         // the header
+	harness.flipByte(records[70].Key, blobstore.HeaderBytes+4500) // the second block
 	expectedErrors := map[int]error{0: blobstore.ErrNotFound, 10: blobstore.ErrCorrupt, 70: blobstore.ErrCorrupt}
-	for index, err := range h.VerifyAll(storetest.ListKeys(append(records, records[50]))) {
+	for index, err := range harness.VerifyAll(storetest.ListKeys(append(records, records[50]))) {
 		storetest.ExpectError(t, err, expectedErrors[index])
 	}
 }

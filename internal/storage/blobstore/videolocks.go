@@ -20,16 +20,16 @@ func newVideoLocks() *videoLocks {
 }
 
 // lockVideos leaves out the videos whose lock holder fails checkHolder, and returns those errors by hash.
-func (l *videoLocks) lockVideos(hashes []uint64, checkHolder func(lockedAt time.Time) error) (skipped map[uint64]error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func (locks *videoLocks) lockVideos(hashes []uint64, checkHolder func(lockedAt time.Time) error) (skipped map[uint64]error) {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
 	for index := 0; index < len(hashes); index++ {
-		lockedAt, isLocked := l.lockedAt[hashes[index]]
+		lockedAt, isLocked := locks.lockedAt[hashes[index]]
 		if !isLocked || skipped[hashes[index]] != nil {
 			continue
 		}
 		if err := checkHolder(lockedAt); err == nil {
-			waitForBroadcast(&l.released)
+			waitForBroadcast(&locks.released)
 			index = -1
 		} else if skipped == nil {
 			skipped = map[uint64]error{hashes[index]: err}
@@ -40,19 +40,19 @@ func (l *videoLocks) lockVideos(hashes []uint64, checkHolder func(lockedAt time.
 	now := time.Now()
 	for _, hash := range hashes {
 		if skipped[hash] == nil {
-			l.lockedAt[hash] = now
+			locks.lockedAt[hash] = now
 		}
 	}
 	return skipped
 }
 
-func (l *videoLocks) unlockVideos(hashes []uint64, skipped map[uint64]error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+func (locks *videoLocks) unlockVideos(hashes []uint64, skipped map[uint64]error) {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
 	for _, hash := range hashes {
 		if skipped[hash] == nil {
-			delete(l.lockedAt, hash)
+			delete(locks.lockedAt, hash)
 		}
 	}
-	l.released.Broadcast()
+	locks.released.Broadcast()
 }

@@ -40,22 +40,22 @@ type volume struct {
 	maintenance     maintenanceTimer
 }
 
-func (v *volume) isHealthy() bool { return v.failure.Load() == nil }
+func (volume *volume) isHealthy() bool { return volume.failure.Load() == nil }
 
-func (v *volume) checkHealthy() error {
-	if failure := v.failure.Load(); failure != nil {
+func (volume *volume) checkHealthy() error {
+	if failure := volume.failure.Load(); failure != nil {
 		return *failure
 	}
 	return nil
 }
 
-func (v *volume) markFailed(cause error) error {
-	failure := fmt.Errorf("volume failed: directory=%q: %w: %w", v.path, ErrUnavailable, cause)
-	if v.failure.CompareAndSwap(nil, &failure) {
-		v.markErasureDue() // Later deletes cannot reach its bytes.
-		v.onFailure(v, cause)
+func (volume *volume) markFailed(cause error) error {
+	failure := fmt.Errorf("volume failed: directory=%q: %w: %w", volume.path, ErrUnavailable, cause)
+	if volume.failure.CompareAndSwap(nil, &failure) {
+		volume.markErasureDue() // Later deletes cannot reach its bytes.
+		volume.onFailure(volume, cause)
 	}
-	return v.checkHealthy()
+	return volume.checkHealthy()
 }
 
 func isOutOfSpace(err error) bool {
@@ -68,101 +68,101 @@ func isOutOfResources(err error) bool {
 
 // handleError translates the error of a file operation to the errors of Store. Whatever is neither
 // corruption of a record nor a shortage fails the volume.
-func (v *volume) handleError(err error) error {
+func (volume *volume) handleError(err error) error {
 	switch {
 	case err == nil, errors.Is(err, ErrUnavailable), errors.Is(err, ErrFull), errors.Is(err, ErrCorrupt):
 		return err
 	case isOutOfSpace(err):
-		v.releaseBallast()
-		return fmt.Errorf("directory=%q: %w: %w", v.path, ErrFull, err)
+		volume.releaseBallast()
+		return fmt.Errorf("directory=%q: %w: %w", volume.path, ErrFull, err)
 	case isOutOfResources(err):
-		return fmt.Errorf("directory=%q: %w: %w", v.path, ErrUnavailable, err)
+		return fmt.Errorf("directory=%q: %w: %w", volume.path, ErrUnavailable, err)
 	default:
-		return v.markFailed(err)
+		return volume.markFailed(err)
 	}
 }
 
 // ignoreFailure returns nil for the error of a failed volume, which counts as empty.
-func (v *volume) ignoreFailure(err error) error {
-	if err = v.handleError(err); err != nil && v.isHealthy() {
+func (volume *volume) ignoreFailure(err error) error {
+	if err = volume.handleError(err); err != nil && volume.isHealthy() {
 		return err
 	}
 	return nil
 }
 
-func (v *volume) locatePayload(id *videoid.ID, record location) (fileName, extent) {
+func (volume *volume) locatePayload(id *videoid.ID, record location) (fileName, extent) {
 	if record.blob != 0 {
 		return fileName{number: record.blob, isBlob: true},
-			extent{payloadBytes: int64(record.payloadBytes), seed: v.codec.computeBlobSeed(record.blob)}
+			extent{payloadBytes: int64(record.payloadBytes), seed: volume.codec.computeBlobSeed(record.blob)}
 	}
 	key := record.getKey(*id)
 	return fileName{number: record.Segment}, extent{
 		fileOffset:   int64(record.Offset) + headerBytes,
 		payloadBytes: int64(record.payloadBytes),
-		seed:         v.codec.computeInlineSeed(record.position, &key, record.profile),
+		seed:         volume.codec.computeInlineSeed(record.position, &key, record.profile),
 	}
 }
 
-func (v *volume) readRange(id *videoid.ID, record location, offset, length int64) ([]byte, error) {
+func (volume *volume) readRange(id *videoid.ID, record location, offset, length int64) ([]byte, error) {
 	if length == 0 {
 		return []byte{}, nil
 	}
-	if err := v.checkReadable(); err != nil {
+	if err := volume.checkReadable(); err != nil {
 		return nil, err
 	}
-	name, payload := v.locatePayload(id, record)
-	file, err := v.files.acquireFile(name)
+	name, payload := volume.locatePayload(id, record)
+	file, err := volume.files.acquireFile(name)
 	if err != nil {
-		return nil, v.handleOpenError(err)
+		return nil, volume.handleOpenError(err)
 	}
 	defer file.release()
 	if record.kind == KindFragment {
 		payload.readAhead(file.File, offset, length)
 	}
 	data, err := payload.readRange(file, offset, length)
-	return data, v.handleError(err)
+	return data, volume.handleError(err)
 }
 
-func (v *volume) readPayload(id *videoid.ID, record location) ([]byte, error) {
-	return v.readRange(id, record, 0, int64(record.payloadBytes))
+func (volume *volume) readPayload(id *videoid.ID, record location) ([]byte, error) {
+	return volume.readRange(id, record, 0, int64(record.payloadBytes))
 }
 
 // handleOpenError distinguishes one missing file, which is corruption, from an unmounted or wiped directory.
-func (v *volume) handleOpenError(err error) error {
+func (volume *volume) handleOpenError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = v.checkExists(identityFileName); err == nil {
+		if err = volume.checkExists(identityFileName); err == nil {
 			return errFileDamaged
 		}
 	}
-	return v.handleError(err)
+	return volume.handleError(err)
 }
 
 // writeCheckpoint persists the index.
-func (v *volume) writeCheckpoint() error {
-	if err := v.checkWritable(); err != nil {
+func (volume *volume) writeCheckpoint() error {
+	if err := volume.checkWritable(); err != nil {
 		return err
 	}
-	v.checkpointMutex.Lock()
-	defer v.checkpointMutex.Unlock()
-	if err := v.checkHealthy(); err != nil || v.index.getUsage().tailRecordCount == 0 {
+	volume.checkpointMutex.Lock()
+	defer volume.checkpointMutex.Unlock()
+	if err := volume.checkHealthy(); err != nil || volume.index.getUsage().tailRecordCount == 0 {
 		return err
 	}
-	return v.handleError(v.index.persistCheckpoint(v.index.captureCheckpoint()))
+	return volume.handleError(volume.index.persistCheckpoint(volume.index.captureCheckpoint()))
 }
 
 // close releases whatever open has acquired, without a checkpoint. It may be called repeatedly.
-func (v *volume) close() error {
-	closed := fmt.Errorf("volume is closed: directory=%q: %w", v.path, ErrUnavailable)
-	v.failure.CompareAndSwap(nil, &closed)
-	v.maintenance.stop()
-	v.checkpointMutex.Lock()
-	defer v.checkpointMutex.Unlock()
-	if v.lock == nil {
+func (volume *volume) close() error {
+	closed := fmt.Errorf("volume is closed: directory=%q: %w", volume.path, ErrUnavailable)
+	volume.failure.CompareAndSwap(nil, &closed)
+	volume.maintenance.stop()
+	volume.checkpointMutex.Lock()
+	defer volume.checkpointMutex.Unlock()
+	if volume.lock == nil {
 		return nil
 	}
-	v.log.runExclusively(v.log.closeSegment)
-	v.files.close()
-	err := errors.Join(v.index.database.close(), v.lock.Close())
-	v.lock = nil
+	volume.log.runExclusively(volume.log.closeSegment)
+	volume.files.close()
+	err := errors.Join(volume.index.database.close(), volume.lock.Close())
+	volume.lock = nil
 	return err
 }

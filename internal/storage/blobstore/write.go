@@ -13,7 +13,7 @@ import (
 var errNoVolume = fmt.Errorf("no healthy volume of the required class: %w", ErrUnavailable)
 
 // Put implements Store.
-func (s *DiskStore) Put(records []Record) []error {
+func (store *DiskStore) Put(records []Record) []error {
 	errs := make([]error, len(records))
 	remaining := make([]int, 0, len(records))
 	for index := range records {
@@ -22,14 +22,14 @@ func (s *DiskStore) Put(records []Record) []error {
 		}
 	}
 	// Each further attempt follows a failed commit, and avoids the volumes that refused one.
-	refusals := make([]error, len(s.specs))
-	for attempt := 0; attempt < len(s.specs) && len(remaining) > 0; attempt++ {
+	refusals := make([]error, len(store.specs))
+	for attempt := 0; attempt < len(store.specs) && len(remaining) > 0; attempt++ {
 		ids := make([]videoid.ID, len(remaining))
 		for position, index := range remaining {
 			ids[position] = records[index].ID
 		}
-		if err := s.mutateAvailableVideos(ids, func(m *mutation) error {
-			batch := putBatch{mutation: m, refusals: refusals, errs: errs, files: reopenedFiles{}}
+		if err := store.mutateAvailableVideos(ids, func(mutation *mutation) error {
+			batch := putBatch{mutation: mutation, refusals: refusals, errs: errs, files: reopenedFiles{}}
 			defer batch.files.releaseAll()
 			remaining = batch.putRecords(records, remaining)
 			return nil
@@ -46,10 +46,10 @@ func (s *DiskStore) Put(records []Record) []error {
 // putBatch is one attempt to store the records of a Put.
 type putBatch struct {
 	*mutation
-	refusals []error // per slot
+	refusals []error // per volume
 	errs     []error // per record
 
-	freeSpaces []*freeSpace // per slot, measured on first use
+	freeSpaces []*freeSpace // per volume, measured on first use
 	planned    []plannedPut
 	files      reopenedFiles // for the records that are stored already
 	failed     []int
@@ -62,110 +62,110 @@ type plannedPut struct {
 }
 
 // putRecords stores records[index] for each of indexes, and returns those whose commit failed.
-func (b *putBatch) putRecords(records []Record, indexes []int) (failed []int) {
-	b.freeSpaces, b.planned = make([]*freeSpace, len(b.volumes)), make([]plannedPut, 0, len(indexes))
+func (batch *putBatch) putRecords(records []Record, indexes []int) (failed []int) {
+	batch.freeSpaces, batch.planned = make([]*freeSpace, len(batch.volumes)), make([]plannedPut, 0, len(indexes))
 	for position, index := range indexes {
-		b.errs[index] = b.planRecord(b.videos[position], &records[index], index)
+		batch.errs[index] = batch.planRecord(batch.videos[position], &records[index], index)
 	}
-	b.commitPlanned()
-	return b.failed
+	batch.commitPlanned()
+	return batch.failed
 }
 
-func (b *putBatch) commitPlanned() {
-	b.commitAndSupersede()
-	for _, put := range b.planned {
+func (batch *putBatch) commitPlanned() {
+	batch.commitAndSupersede()
+	for _, put := range batch.planned {
 		put.video.lastPlan = 0
-		b.volumes[put.slot].space.pendingBytes.Add(-put.getRecordBytes())
+		batch.volumes[put.volumeIndex].space.pendingBytes.Add(-put.getRecordBytes())
 		if put.err != nil {
-			b.errs[put.recordIndex], b.refusals[put.slot] = put.err, put.err
-			b.failed = append(b.failed, put.recordIndex)
+			batch.errs[put.recordIndex], batch.refusals[put.volumeIndex] = put.err, put.err
+			batch.failed = append(batch.failed, put.recordIndex)
 		}
 	}
-	b.planned = b.planned[:0]
-	clear(b.freeSpaces)
+	batch.planned = batch.planned[:0]
+	clear(batch.freeSpaces)
 }
 
-// findPlannedSlot returns the slot planned for the video's records of the key's kind, or -1. It first
-// commits the planned records if the outcome for key depends on one of them.
-func (b *putBatch) findPlannedSlot(video *videoState, key *Key) int {
-	slot := -1
-	for plan := video.lastPlan; plan > 0; plan = b.planned[plan-1].previousPlan {
-		switch earlier := b.planned[plan-1]; {
+// findPlannedVolume returns the index of the volume planned for the video's records of the key's kind, or -1. It
+// first commits the planned records if the outcome for key depends on one of them.
+func (batch *putBatch) findPlannedVolume(video *videoState, key *Key) int {
+	volumeIndex := -1
+	for plan := video.lastPlan; plan > 0; plan = batch.planned[plan-1].previousPlan {
+		switch earlier := batch.planned[plan-1]; {
 		case earlier.Kind == KindTombstone || earlier.Key == *key:
-			b.commitPlanned()
+			batch.commitPlanned()
 			return -1
 		case earlier.Kind == key.Kind:
-			slot = earlier.slot
+			volumeIndex = earlier.volumeIndex
 		}
 	}
-	return slot
+	return volumeIndex
 }
 
-func (b *putBatch) planRecord(video *videoState, record *Record, recordIndex int) error {
+func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex int) error {
 	if video.err != nil {
 		return video.err
 	}
-	requiredSlot := b.findPlannedSlot(video, &record.Key)
-	requiredSlot = max(requiredSlot, video.findKind(record.Kind))
+	requiredVolumeIndex := batch.findPlannedVolume(video, &record.Key)
+	requiredVolumeIndex = max(requiredVolumeIndex, video.findKind(record.Kind))
 	if record.Kind != KindTombstone && video.findKind(KindTombstone) >= 0 {
 		return ErrDeleted
 	}
-	if requiredSlot >= 0 && b.isStored(video, requiredSlot, record) {
+	if requiredVolumeIndex >= 0 && batch.isStored(video, requiredVolumeIndex, record) {
 		return nil
 	}
 	if record.Kind == KindReplica {
-		requiredSlot = -1 // The old replica is dropped from wherever it is.
+		requiredVolumeIndex = -1 // The old replica is dropped from wherever it is.
 	}
 	newHeader := newPutHeader(record)
-	slot, err := b.admitRecord(&newHeader, requiredSlot, false)
+	volumeIndex, err := batch.admitRecord(&newHeader, requiredVolumeIndex, false)
 	if record.Kind == KindFragment && errors.Is(err, ErrFull) {
-		b.requestOverflowReturn()
-		if b.store.reserve.requestGrant(record.ID, time.Now()) {
-			slot, err = b.admitRecord(&newHeader, requiredSlot, true)
+		batch.requestOverflowReturn()
+		if batch.store.reserve.requestGrant(record.ID, time.Now()) {
+			volumeIndex, err = batch.admitRecord(&newHeader, requiredVolumeIndex, true)
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), len(record.Payload), err)
 	}
-	b.planned = append(b.planned, plannedPut{b.queueRecord(video, slot, newHeader, record.Payload), recordIndex, video.lastPlan})
-	video.lastPlan = len(b.planned)
+	batch.planned = append(batch.planned, plannedPut{batch.queueRecord(video, volumeIndex, newHeader, record.Payload), recordIndex, video.lastPlan})
+	video.lastPlan = len(batch.planned)
 	return nil
 }
 
 // isStored compares the bytes on disk, so that a repeated Put needs no space and yet replaces a corrupt copy.
-func (b *putBatch) isStored(video *videoState, slot int, record *Record) bool {
-	v := b.volumes[slot]
-	stored, isFound := video.entries[slot].findRecord(record.Kind, record.Fragment)
+func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *Record) bool {
+	volume := batch.volumes[volumeIndex]
+	stored, isFound := video.entries[volumeIndex].findRecord(record.Kind, record.Fragment)
 	// A refused drop of the stored record may take effect after a crash until its removal from the log is durable.
-	if !isFound || v.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile || int(stored.payloadBytes) != len(record.Payload) ||
-		v.verifyRecord(b.files, &video.id, stored) != nil {
+	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile || int(stored.payloadBytes) != len(record.Payload) ||
+		volume.verifyRecord(batch.files, &video.id, stored) != nil {
 		return false
 	}
 	for offset := 0; offset < len(record.Payload); offset += transferBytes {
 		expected := record.Payload[offset:min(offset+transferBytes, len(record.Payload))]
-		if actual, err := v.readRange(&video.id, stored, int64(offset), int64(len(expected))); err != nil || !bytes.Equal(actual, expected) {
+		if actual, err := volume.readRange(&video.id, stored, int64(offset), int64(len(expected))); err != nil || !bytes.Equal(actual, expected) {
 			return false
 		}
 	}
-	return v.isHealthy()
+	return volume.isHealthy()
 }
 
-// admitRecord chooses a volume and adds the record to its pending bytes. requiredSlot may be -1.
-func (b *putBatch) admitRecord(record *header, requiredSlot int, hasGrant bool) (slot int, err error) {
+// admitRecord chooses a volume and adds the record to its pending bytes. requiredVolumeIndex may be -1.
+func (batch *putBatch) admitRecord(record *header, requiredVolumeIndex int, hasGrant bool) (volumeIndex int, err error) {
 	err = errNoVolume
-	for rank := range b.volumes {
-		slot = b.getSlot(&record.ID, record.Kind, rank)
-		switch v := b.volumes[slot]; {
-		case requiredSlot >= 0 && slot != requiredSlot, record.Kind == KindFragment && v.Class == classFast:
-		case b.refusals[slot] != nil:
+	for rank := range batch.volumes {
+		volumeIndex = batch.getVolumeIndex(&record.ID, record.Kind, rank)
+		switch volume := batch.volumes[volumeIndex]; {
+		case requiredVolumeIndex >= 0 && volumeIndex != requiredVolumeIndex, record.Kind == KindFragment && volume.Class == classFast:
+		case batch.refusals[volumeIndex] != nil:
 			if !errors.Is(err, ErrFull) {
-				err = b.refusals[slot]
+				err = batch.refusals[volumeIndex]
 			}
-		case !v.isHealthy():
-		case v.checkWritable() != nil:
-			err = cmp.Or(v.checkWritable(), err)
-		case v.space.admitBytes(record.getRecordBytes(), b.getFreeSpace(slot).getFreeBytes(record.Kind, hasGrant)):
-			return slot, nil
+		case !volume.isHealthy():
+		case volume.checkWritable() != nil:
+			err = cmp.Or(volume.checkWritable(), err)
+		case volume.space.admitBytes(record.getRecordBytes(), batch.getFreeSpace(volumeIndex).getFreeBytes(record.Kind, hasGrant)):
+			return volumeIndex, nil
 		default:
 			err = ErrFull
 		}
@@ -173,15 +173,15 @@ func (b *putBatch) admitRecord(record *header, requiredSlot int, hasGrant bool) 
 	return -1, err
 }
 
-func (b *putBatch) getFreeSpace(slot int) *freeSpace {
-	if b.freeSpaces[slot] == nil {
-		b.freeSpaces[slot] = new(b.measureFreeSpace(b.volumes[slot]))
+func (batch *putBatch) getFreeSpace(volumeIndex int) *freeSpace {
+	if batch.freeSpaces[volumeIndex] == nil {
+		batch.freeSpaces[volumeIndex] = new(batch.measureFreeSpace(batch.volumes[volumeIndex]))
 	}
-	return b.freeSpaces[slot]
+	return batch.freeSpaces[volumeIndex]
 }
 
 // Drop implements Store.
-func (s *DiskStore) Drop(keys []Key) error {
+func (store *DiskStore) Drop(keys []Key) error {
 	ids := make([]videoid.ID, len(keys))
 	for index, key := range keys {
 		if err := key.Validate(); err != nil {
@@ -189,52 +189,52 @@ func (s *DiskStore) Drop(keys []Key) error {
 		}
 		ids[index] = key.ID
 	}
-	return s.mutateVideos(ids, func(m *mutation) error {
+	return store.mutateVideos(ids, func(mutation *mutation) error {
 		for index, key := range keys {
-			for slot, entry := range m.videos[index].entries {
+			for volumeIndex, entry := range mutation.videos[index].entries {
 				if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
-					m.queueDrop(m.videos[index], slot, record)
+					mutation.queueDrop(mutation.videos[index], volumeIndex, record)
 				}
 			}
 		}
-		_, err := m.commitQueues()
+		_, err := mutation.commitQueues()
 		return err
 	})
 }
 
 // Discard implements Store.
-func (s *DiskStore) Discard(key Key) error {
+func (store *DiskStore) Discard(key Key) error {
 	if err := key.Validate(); err != nil {
 		return err
 	}
-	_, err := s.removeCorruptRecord(key, errors.New("discarded by the caller"), func(*volume, location) bool { return true })
+	_, err := store.removeCorruptRecord(key, errors.New("discarded by the caller"), func(*volume, location) bool { return true })
 	return err
 }
 
 // removeCorruptRecord removes the record of key if isCorruptCopy accepts its current location.
-func (s *DiskStore) removeCorruptRecord(key Key, cause error, isCorruptCopy func(*volume, location) bool) (isRemoved bool, err error) {
-	err = s.mutateVideos([]videoid.ID{key.ID}, func(m *mutation) error {
-		for slot, entry := range m.videos[0].entries {
+func (store *DiskStore) removeCorruptRecord(key Key, cause error, isCorruptCopy func(*volume, location) bool) (isRemoved bool, err error) {
+	err = store.mutateVideos([]videoid.ID{key.ID}, func(mutation *mutation) error {
+		for volumeIndex, entry := range mutation.videos[0].entries {
 			record, isFound := entry.findRecord(key.Kind, key.Fragment)
-			if !isFound || !isCorruptCopy(m.volumes[slot], record) {
+			if !isFound || !isCorruptCopy(mutation.volumes[volumeIndex], record) {
 				continue
 			}
 			if key.Kind == KindTombstone {
-				if err := s.state.resetValues(m.volumeSet); err != nil {
+				if err := store.state.resetValues(mutation.volumeSet); err != nil {
 					return err
 				}
 			}
 			if errors.Is(cause, errFileDamaged) && record.blob == 0 {
-				m.volumes[slot].markSegmentDamaged(record.Segment)
+				mutation.volumes[volumeIndex].markSegmentDamaged(record.Segment)
 			}
-			m.queueDrop(m.videos[0], slot, record)
+			mutation.queueDrop(mutation.videos[0], volumeIndex, record)
 			isRemoved = true
 		}
-		m.commitForcedDrops()
+		mutation.commitForcedDrops()
 		return nil
 	})
 	if isRemoved {
-		s.reportLoss([]Key{key}, cause)
+		store.reportLoss([]Key{key}, cause)
 	}
 	return isRemoved, err
 }

@@ -45,7 +45,8 @@ func (chunk Chunk) ShareFile() (descriptor int, offset int64, ok bool) {
 
 // Stream reads the verified chunks of one range of one video. It is not safe for concurrent use.
 type Stream interface {
-	// ReadChunk returns the chunk at index; the first of a new read within 4 s. Indexes ascend; one may be repeated or skipped.
+	// ReadChunk returns the chunk at index. Only the first call of a new read has a deadline. Indexes ascend; one
+	// may be repeated or skipped.
 	ReadChunk(ctx context.Context, index int) (Chunk, error)
 	// Suspend frees the read-ahead while the client is stalled. The next ReadChunk resumes it.
 	Suspend()

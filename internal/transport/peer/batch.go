@@ -59,7 +59,7 @@ func CollectAcknowledgements(statuses iter.Seq2[Target, wire.Status], videoCount
 	return acknowledged
 }
 
-// WriteFlags writes marks or tombstones, as method selects, to the videos' replica candidates.
+// WriteFlags writes commit markers or tombstones, as method selects, to the videos' replica candidates.
 func WriteFlags(ctx context.Context, view View, method wire.Method[wire.IDList, wire.StatusList], ids []videoid.ID, options Options) iter.Seq2[Target, wire.Status] {
 	return Batch[wire.IDList, wire.StatusList, wire.Status]{
 		Method: method, IDs: ids, GetSlots: SelectEach(view.GetCandidateSlots()), BuildRequest: BuildIDList, GetResults: GetStatuses,

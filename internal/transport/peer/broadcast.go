@@ -89,8 +89,8 @@ func awaitReplies[Response any](ctx context.Context, view View, replies <-chan R
 	return failures
 }
 
-// Address returns the requests that send one message to each of nodes.
-func Address[Request any](nodes []clustermap.NodeIndex, request *Request) map[clustermap.NodeIndex]*Request {
+// BuildRequests returns the requests that send one message to each of nodes.
+func BuildRequests[Request any](nodes []clustermap.NodeIndex, request *Request) map[clustermap.NodeIndex]*Request {
 	requests := make(map[clustermap.NodeIndex]*Request, len(nodes))
 	for _, node := range nodes {
 		requests[node] = request

@@ -37,7 +37,8 @@ func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view 
 	}
 	return func(yield func(Target, Result) bool) {
 		if batch.IsSufficient != nil {
-			// Relative progress replaces the failure detector, whose silence a busy node reaches too.
+			// The grace period decides when to stop waiting. The failure detector does not, because a busy node also
+			// becomes unresponsive.
 			options.WaitsUntilDown = true
 			run.yieldUntilSufficient(Broadcast(ctx, view, batch.Method, run.buildRequests(), options), yield)
 			return

@@ -90,19 +90,19 @@ func (view View) HoldsSlotIn(group uint32, slots clustermap.SlotSet) bool {
 }
 
 // GetHealth returns how a node has been answering.
-func (view View) GetHealth(node clustermap.NodeIndex) rpc.Health {
+func (view View) GetHealth(node clustermap.NodeIndex) health.State {
 	if node == view.Self {
-		return rpc.HealthResponsive
+		return health.Responsive
 	}
 	if view.Nodes[node].State == clustermap.StateRemoved {
-		return rpc.HealthDown
+		return health.Down
 	}
 	return view.network.caller.GetHealth(view.Nodes[node].Name)
 }
 
 // IsResponsive reports whether a node is worth waiting for. A node that is only suspect still is.
 func (view View) IsResponsive(node clustermap.NodeIndex) bool {
-	return view.GetHealth(node) < rpc.HealthUnresponsive
+	return view.GetHealth(node) < health.Unresponsive
 }
 
 // GetRoundTrip returns the network round trip to a node, or 0 if it is unknown.
@@ -133,13 +133,13 @@ func (view View) GetCellRoundTrip() time.Duration {
 }
 
 // SelectSlots returns the first limit of slots whose holders are no worse than health.
-func (view View) SelectSlots(group uint32, slots clustermap.SlotSet, health rpc.Health, limit int) clustermap.SlotSet {
+func (view View) SelectSlots(group uint32, slots clustermap.SlotSet, peerHealth health.State, limit int) clustermap.SlotSet {
 	var selected clustermap.SlotSet
 	for slot := range slots.All() {
 		if selected.Count() == limit {
 			break
 		}
-		if view.GetHealth(view.GetNode(group, slot)) <= health {
+		if view.GetHealth(view.GetNode(group, slot)) <= peerHealth {
 			selected = selected.With(slot)
 		}
 	}
@@ -148,7 +148,7 @@ func (view View) SelectSlots(group uint32, slots clustermap.SlotSet, health rpc.
 
 // GetResponsiveSlots returns those of slots whose holders are responsive.
 func (view View) GetResponsiveSlots(group uint32, slots clustermap.SlotSet) clustermap.SlotSet {
-	return view.SelectSlots(group, slots, rpc.HealthSuspect, slots.Count())
+	return view.SelectSlots(group, slots, health.Suspect, slots.Count())
 }
 
 // GetRegionCandidates returns the replica candidate slots of a region.
@@ -158,13 +158,13 @@ func (view View) GetRegionCandidates(region int) clustermap.SlotSet {
 
 // GetOwnerSlot returns the slot of the region's first responsive candidate, or no slot.
 func (view View) GetOwnerSlot(group uint32, region int) clustermap.SlotSet {
-	return view.SelectSlots(group, view.GetRegionCandidates(region), rpc.HealthSuspect, 1)
+	return view.SelectSlots(group, view.GetRegionCandidates(region), health.Suspect, 1)
 }
 
 // GetActingPrimaries returns the slots of the region's first two responsive candidates, which
 // track its heat and hold its replicas.
 func (view View) GetActingPrimaries(group uint32, region int) clustermap.SlotSet {
-	return view.SelectSlots(group, view.GetRegionCandidates(region), rpc.HealthSuspect, clustermap.PrimaryCount)
+	return view.SelectSlots(group, view.GetRegionCandidates(region), health.Suspect, clustermap.PrimaryCount)
 }
 
 // IsActingPrimary reports whether replicas of the group belong on this node at present.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // testTimeout only ends a test that would otherwise hang.
@@ -92,7 +93,7 @@ func sendAsynchronously(client *Transport, request Request) <-chan Response {
 	return responses
 }
 
-func waitForHealth(t testing.TB, client *Transport, expected Health) {
+func waitForHealth(t testing.TB, client *Transport, expected health.State) {
 	t.Helper()
 	testsupport.WaitUntil(t, testTimeout, "the server is "+expected.String(), func() bool { return client.GetHealth("server") == expected })
 }
@@ -103,7 +104,7 @@ func readMetric(t testing.TB, metric prometheus.Metric) float64 {
 	return value.GetCounter().GetValue() + value.GetGauge().GetValue()
 }
 
-func countHealthChanges(t testing.TB, client *Transport, health Health) float64 {
+func countHealthChanges(t testing.TB, client *Transport, health health.State) float64 {
 	return readMetric(t, client.metrics.healthChanges.WithLabelValues(health.String()))
 }
 

@@ -95,7 +95,7 @@ func (peer *peer) checkHealth(isSweep bool) {
 			open.checkLocked(&state, isSweep)
 		}
 	}
-	if peer.getHealth() == HealthDown && !peer.isClosed {
+	if peer.getHealth() == health.Down && !peer.isClosed {
 		peer.checkProbeLocked(&state)
 	}
 	peer.checkAt.Store(int64(state.nextCheckAt))
@@ -114,7 +114,7 @@ func (peer *peer) checkHealth(isSweep bool) {
 func (peer *peer) checkProbeLocked(state *inspection) {
 	if !peer.isPersistent && state.now-instant(peer.neededAt.Load()) >= unusedPeerTimeout {
 		peer.removeTimedOutLocked()
-		peer.setHealthLocked(HealthResponsive) // as if never contacted
+		peer.setHealthLocked(health.Responsive) // as if never contacted
 		return
 	}
 	if state.now >= peer.nextProbeAt {
@@ -175,13 +175,13 @@ func (target *outbound) checkResponseTimeoutLocked(state *inspection) {
 	verdict, untilNextCheck := health.ClassifyWait(target.measureResponseWaitLocked(state.now), peer.getRoundTrip())
 	isOtherConnectionAlive := peer.lastReceivedAt > target.askedAt
 	switch {
-	case verdict <= peer.getHealth() && verdict != HealthDown:
+	case verdict <= peer.getHealth() && verdict != health.Down:
 	case target.session != nil && target.session.socket.hasUnreadInput():
 		untilNextCheck = checkPeriod // the answer has arrived, and this process is the slow one
-	case verdict == HealthDown && isOtherConnectionAlive:
+	case verdict == health.Down && isOtherConnectionAlive:
 		state.failures = target.removeLocked(newPeerDownError(peer.name, errResponseTimeout), state.failures)
 		return
-	case verdict == HealthDown:
+	case verdict == health.Down:
 		peer.markTimedOutLocked(state)
 		return
 	case !isOtherConnectionAlive:

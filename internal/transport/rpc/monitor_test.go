@@ -23,7 +23,7 @@ func TestSilentCutEscalatesAndHeals(t *testing.T) {
 	if err := callServer(client, nil).Err; !errors.Is(err, ErrPeerDown) {
 		t.Fatalf("err=%v, expected ErrPeerDown", err)
 	}
-	for _, state := range []Health{HealthSuspect, HealthUnresponsive, HealthDown} {
+	for _, state := range []health.State{health.Suspect, health.Unresponsive, health.Down} {
 		if countHealthChanges(t, client, state) == 0 {
 			t.Errorf("the peer was never %v", state)
 		}
@@ -33,7 +33,7 @@ func TestSilentCutEscalatesAndHeals(t *testing.T) {
 	}
 	recoveryCount.Store(0)
 	link.setCut(false)
-	waitForHealth(t, client, HealthResponsive)
+	waitForHealth(t, client, health.Responsive)
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	testsupport.WaitUntil(t, testTimeout, "OnRecovery runs", func() bool { return recoveryCount.Load() > 0 })
 }
@@ -48,7 +48,7 @@ func TestShortTimeoutsRevealSilentPeer(t *testing.T) {
 	link.setCut(true)
 	testsupport.WaitUntil(t, testTimeout, "the server is unresponsive", func() bool {
 		Call(t.Context(), client, Request{Peer: "server", Timeout: time.Millisecond})
-		return client.GetHealth("server") >= HealthUnresponsive
+		return client.GetHealth("server") >= health.Unresponsive
 	})
 }
 
@@ -62,7 +62,7 @@ func TestPersistentPeerIsReconnectedAfterRestart(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, "the connection opens without a call", func() bool { return readMetric(t, server.metrics.connections) == 1 })
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	testsupport.RequireSuccess(t, server.Close())
-	waitForHealth(t, client, HealthDown)
+	waitForHealth(t, client, health.Down)
 	recoveryCount.Store(0)
 	cluster.startTransport("server", Options{})
 	testsupport.WaitUntil(t, testTimeout, "OnRecovery runs", func() bool { return recoveryCount.Load() > 0 })
@@ -79,7 +79,7 @@ func TestInboundConnectionTriggersProbe(t *testing.T) {
 	known.markDownLocked(errResponseTimeout, nil)
 	known.mutex.Unlock()
 	server.KeepConnected([]string{"client"})
-	waitForHealth(t, client, HealthResponsive)
+	waitForHealth(t, client, health.Responsive)
 }
 
 // makeIdle moves the last use of the connections to the server into the past, and sweeps.
@@ -113,7 +113,7 @@ func TestIdleConnectionsCloseUnlessPersistentAndRestartIsStillNoticed(t *testing
 	cluster.startTransport("server", Options{})
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	testsupport.WaitUntil(t, testTimeout, "OnRecovery runs", func() bool { return recoveryCount.Load() > 0 })
-	if downCount := countHealthChanges(t, client, HealthDown); downCount != 0 {
+	if downCount := countHealthChanges(t, client, health.Down); downCount != 0 {
 		t.Errorf("downCount=%v, expected 0", downCount)
 	}
 }
@@ -134,7 +134,7 @@ func TestKeepAliveFindsSilentPersistentPeerWithoutCalls(t *testing.T) {
 		if open := known.connections[ClassInteractive]; open != nil {
 			open.lastReceivedAt = -keepAliveInterval
 		}
-		return known.getHealth() >= HealthUnresponsive
+		return known.getHealth() >= health.Unresponsive
 	})
 }
 

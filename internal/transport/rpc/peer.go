@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // peer is the client state for one other process. It lives as long as the Transport.
@@ -53,7 +55,7 @@ func (peer *peer) getQueueDelayLocked() *atomic.Int64 {
 	return &peer.transport.monitor.localQueueDelay
 }
 
-func (peer *peer) getHealth() Health { return Health(peer.health.Load()) }
+func (peer *peer) getHealth() health.State { return health.State(peer.health.Load()) }
 
 func (peer *peer) getRoundTrip() time.Duration { return time.Duration(peer.roundTrip.Load()) }
 
@@ -91,7 +93,7 @@ func (peer *peer) getConnectionLocked(class Class, now instant) (*outbound, erro
 	switch {
 	case peer.isClosed:
 		return nil, ErrClosed
-	case peer.getHealth() == HealthDown:
+	case peer.getHealth() == health.Down:
 		peer.neededAt.Store(int64(now))
 		return nil, peer.downErr
 	case peer.connections[class] != nil:
@@ -123,8 +125,8 @@ func (peer *peer) scheduleCheckLocked(deadline instant) {
 
 func (peer *peer) markResponsiveLocked(now instant) {
 	peer.lastReceivedAt = now
-	if peer.getHealth() != HealthResponsive {
-		peer.setHealthLocked(HealthResponsive)
+	if peer.getHealth() != health.Responsive {
+		peer.setHealthLocked(health.Responsive)
 		peer.timedOut = nil
 		peer.answerDueAt.Store(0)
 	}
@@ -143,11 +145,11 @@ func (peer *peer) markResponsiveLocked(now instant) {
 	peer.checkAt.Store(int64(never))
 }
 
-func (peer *peer) setHealthLocked(state Health) {
-	if previous := Health(peer.health.Swap(uint32(state))); previous != state {
+func (peer *peer) setHealthLocked(state health.State) {
+	if previous := health.State(peer.health.Swap(uint32(state))); previous != state {
 		peer.transport.metrics.healthChanges.WithLabelValues(state.String()).Inc()
 	}
-	peer.isRecoveryDue = peer.isRecoveryDue || state >= HealthUnresponsive
+	peer.isRecoveryDue = peer.isRecoveryDue || state >= health.Unresponsive
 }
 
 // markDownLocked closes both connections and appends their calls to failures.
@@ -157,9 +159,9 @@ func (peer *peer) markDownLocked(cause error, failures []failure) []failure {
 	if !errors.Is(cause, errResponseTimeout) {
 		peer.answerDueAt.Store(0)
 	}
-	if peer.getHealth() != HealthDown {
+	if peer.getHealth() != health.Down {
 		peer.neededAt.Store(int64(now))
-		peer.setHealthLocked(HealthDown)
+		peer.setHealthLocked(health.Down)
 		peer.transport.startGoroutine(func() { peer.transport.options.Logger.Info("peer is down", "peer", peer.name, "error", cause) })
 	}
 	peer.scheduleCheckLocked(max(now, peer.nextProbeAt))

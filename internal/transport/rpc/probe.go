@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 const (
@@ -76,7 +78,7 @@ func (peer *peer) probeIfDown() {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.acceptedAt = peer.transport.readClock()
-	if peer.getHealth() == HealthDown {
+	if peer.getHealth() == health.Down {
 		peer.startProbeLocked(peer.acceptedAt)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // callDuringPause holds the link's bytes until a call has failed, and waits for the server's recovery.
@@ -15,7 +16,7 @@ func callDuringPause(t *testing.T, client *Transport, link *testLink, body []byt
 	if !errors.Is(err, ErrPeerDown) {
 		t.Fatalf("err=%v, expected ErrPeerDown", err)
 	}
-	waitForHealth(t, client, HealthResponsive)
+	waitForHealth(t, client, health.Responsive)
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 }
 
@@ -75,7 +76,7 @@ func TestTimedOutConnectionClosesOnceItsPeerIsUnused(t *testing.T) {
 	known := client.findPeer("server")
 	known.neededAt.Add(-int64(unusedPeerTimeout))
 	known.checkHealth(true)
-	if peerHealth := client.GetHealth("server"); peerHealth != HealthResponsive || getInteractiveConnection(client) != nil {
+	if peerHealth := client.GetHealth("server"); peerHealth != health.Responsive || getInteractiveConnection(client) != nil {
 		t.Errorf("health=%v, expected a responsive peer without a connection", peerHealth)
 	}
 }

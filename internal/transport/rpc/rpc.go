@@ -32,7 +32,7 @@ const MaxMessageBytes = 512 << 20
 var (
 	// ErrTimeout reports that Request.Timeout elapsed. It wraps context.DeadlineExceeded.
 	ErrTimeout = fmt.Errorf("call timed out: %w", context.DeadlineExceeded)
-	// ErrPeerDown reports that the peer is HealthDown, or that the connection broke during the call.
+	// ErrPeerDown reports that the peer is health.Down, or that the connection broke during the call.
 	ErrPeerDown = errors.New("peer is down")
 	// ErrUnknownPeer reports that Options.Resolve has no route to the peer.
 	ErrUnknownPeer = errors.New("peer is unknown")
@@ -104,24 +104,13 @@ type RemoteError struct{ Message string }
 
 func (err *RemoteError) Error() string { return err.Message }
 
-// Health is the failure detector's state for one peer.
-type Health = health.State
-
-// The states of a peer.
-const (
-	HealthResponsive   = health.Responsive
-	HealthSuspect      = health.Suspect
-	HealthUnresponsive = health.Unresponsive
-	HealthDown         = health.Down
-)
-
 // Caller is the client side of a transport.
 type Caller interface {
 	// Send starts a call and never blocks. done runs exactly once, possibly before Send returns,
 	// and must not block. cancel ends the call with context.Canceled, unless it has ended.
 	Send(request Request, done func(Response)) (cancel func())
 	// GetHealth is cheap enough to poll.
-	GetHealth(peer string) Health
+	GetHealth(peer string) health.State
 	// GetRoundTrip estimates the minimum network round trip, or returns 0 if it is unknown.
 	GetRoundTrip(peer string) time.Duration
 }
@@ -158,8 +147,8 @@ type Options struct {
 	// GetEpoch returns the epoch for responses, and must not block.
 	GetEpoch func() uint64
 	Handler  Handler
-	// OnRecovery runs on its own goroutine when a peer answers again after HealthUnresponsive or
-	// HealthDown, or has restarted.
+	// OnRecovery runs on its own goroutine when a peer answers again after health.Unresponsive or
+	// health.Down, or has restarted.
 	OnRecovery func(peer string)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

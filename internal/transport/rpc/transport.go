@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/workers"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // Transport implements Caller, and serves the calls of other processes. It is safe for concurrent use.
@@ -101,13 +102,13 @@ func (transport *Transport) startCall(request *Request, done func(Response)) (ca
 
 // GetHealth implements Caller. A peer that is down is probed for as long as it is persistent, called or
 // queried. A minute later it counts as never contacted.
-func (transport *Transport) GetHealth(peerName string) Health {
+func (transport *Transport) GetHealth(peerName string) health.State {
 	known := transport.findPeer(peerName)
 	if known == nil {
-		return HealthResponsive
+		return health.Responsive
 	}
 	peerHealth := known.getHealth()
-	if peerHealth == HealthDown {
+	if peerHealth == health.Down {
 		known.neededAt.Store(int64(transport.readClock()))
 	}
 	return peerHealth

@@ -48,7 +48,7 @@ func TestCallCarriesEveryField(t *testing.T) {
 	if remote, ok := errors.AsType[*RemoteError](response.Err); !ok || remote.Message != "client 0 1 7 body" || response.Epoch != 1<<40|9 {
 		t.Errorf("response=%+v, expected a RemoteError and the epoch", response)
 	}
-	if client.GetRoundTrip("server") <= 0 || client.GetRoundTrip("other") != 0 || client.GetHealth("other") != HealthResponsive {
+	if client.GetRoundTrip("server") <= 0 || client.GetRoundTrip("other") != 0 || client.GetHealth("other") != health.Responsive {
 		t.Errorf("roundTrip=%v otherRoundTrip=%v", client.GetRoundTrip("server"), client.GetRoundTrip("other"))
 	}
 }
@@ -115,7 +115,7 @@ func TestSlowHandlerTimesOutOnlyItsOwnCall(t *testing.T) {
 	if err := (<-responses).Err; !errors.Is(err, ErrTimeout) || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("err=%v, expected ErrTimeout", err)
 	}
-	if downCount := countHealthChanges(t, client, HealthDown); downCount != 0 {
+	if downCount := countHealthChanges(t, client, health.Down); downCount != 0 {
 		t.Errorf("downCount=%v, expected 0", downCount)
 	}
 }

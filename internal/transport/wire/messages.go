@@ -16,10 +16,10 @@ import (
 //msgp:replace clustermap.NodeIndex with:int32
 //msgp:replace Status with:uint8
 //msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
-//msgp:vartuple CellRange CellResult ReadCellsRequest ReadCellsResponse GatherCellsRequest GatherResponse BadCellReport
+//msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse RelayShardsRequest RelayShardsResponse BadShardReport
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
-//msgp:vartuple Evidence ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
+//msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
 //msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
 //msgp:vartuple PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
@@ -96,41 +96,41 @@ type ReadChunksResponse struct {
 	HasResolver bool
 }
 
-// CellRange is the part of one fragment that encodes a range of chunks. For chunk 0 of a fragment of another
+// ShardRange is the part of one fragment that encodes a range of chunks. For chunk 0 of a fragment of another
 // region, a holder answers with its start shard.
-type CellRange struct {
+type ShardRange struct {
 	Range    ChunkRange
 	Fragment int
 }
 
-// ReadCellsRequest asks a holder for parts of its fragments.
-type ReadCellsRequest struct{ Ranges []CellRange }
+// ReadShardsRequest asks a holder for parts of its fragments.
+type ReadShardsRequest struct{ Ranges []ShardRange }
 
-// CellResult carries the cells of one CellRange.
-type CellResult struct {
+// ShardResult carries the shards of one ShardRange.
+type ShardResult struct {
 	Status Status
-	Cells  []byte `msg:",zerocopy,limit=536870912"`
+	Shards []byte `msg:",zerocopy,limit=536870912"`
 }
 
-// ReadCellsResponse answers a ReadCellsRequest.
-type ReadCellsResponse struct{ Results []CellResult }
+// ReadShardsResponse answers a ReadShardsRequest.
+type ReadShardsResponse struct{ Results []ShardResult }
 
-// GatherCellsRequest asks a node to collect cells from any Count of the given slots of its region.
-type GatherCellsRequest struct {
+// RelayShardsRequest asks a node to collect shards from any Count of the given slots of its region.
+type RelayShardsRequest struct {
 	Range ChunkRange
 	Slots clustermap.SlotSet
 	Count int
 }
 
-// GatherResponse carries the cells of the slots in Found, in ascending order.
-type GatherResponse struct {
+// RelayShardsResponse carries the shards of the slots in Found, in ascending order.
+type RelayShardsResponse struct {
 	Status Status
 	Found  clustermap.SlotSet
-	Cells  [][]byte `msg:",zerocopy,limit=536870912"`
+	Shards [][]byte `msg:",zerocopy,limit=536870912"`
 }
 
-// BadCellReport tells a holder what one of its cells must hash to.
-type BadCellReport struct {
+// BadShardReport tells a holder what one of its shards must hash to.
+type BadShardReport struct {
 	ID              videoid.ID
 	Fragment, Chunk int
 	ExpectedDigest  videoid.Digest
@@ -248,11 +248,11 @@ type Vote struct {
 // CommitResponse answers a Commit request.
 type CommitResponse struct {
 	Votes []Vote
-	Lease uint64 // A release must present it, which bounds the age of the evidence.
+	Lease uint64 // A release must present it, which bounds the age of the verification.
 }
 
-// Evidence lists the slots whose fragments were verified after the lease was issued.
-type Evidence struct {
+// VerifiedFragments lists the slots whose fragments were verified after the lease was issued.
+type VerifiedFragments struct {
 	ID    videoid.ID
 	Slots clustermap.SlotSet
 }
@@ -260,7 +260,7 @@ type Evidence struct {
 // ReleaseRequest asks a holder to drop replicas.
 type ReleaseRequest struct {
 	Lease      uint64
-	Evidence   []Evidence
+	Verified   []VerifiedFragments
 	ResetsHeat bool
 }
 
@@ -290,11 +290,11 @@ type Inventory uint8
 const (
 	// InventoryTombstones is the deleted videos.
 	InventoryTombstones Inventory = iota
-	// InventoryMarks is the videos with a committed mark.
-	InventoryMarks
+	// InventoryCommitMarkers is the videos with a commit marker.
+	InventoryCommitMarkers
 	// InventoryFragments is the videos with a fragment.
 	InventoryFragments
-	// InventoryHot is the videos with a replica and no committed mark.
+	// InventoryHot is the videos with a replica and no commit marker.
 	InventoryHot
 )
 
@@ -312,12 +312,12 @@ type NodeList struct{ Nodes []clustermap.NodeIndex }
 
 // Summary describes a node's inventories of one group.
 type Summary struct {
-	IsSynced                     bool // The node has every tombstone that was acknowledged from its slot.
-	Tombstones, Marks, Fragments Digest
-	Hot                          Digest // Leaves out uploads that may be in flight at the request's time.
-	HotCount                     uint32
-	IsStale                      bool   // The group's slot list changed after the caller's map epoch.
-	DiskSequence                 uint64 // The node's own. IsSynced is void if any node has seen a higher one.
+	IsSynced                             bool // The node has every tombstone that was acknowledged from its slot.
+	Tombstones, CommitMarkers, Fragments Digest
+	Hot                                  Digest // Leaves out uploads that may be in flight at the request's time.
+	HotCount                             uint32
+	IsStale                              bool   // The group's slot list changed after the caller's map epoch.
+	DiskSequence                         uint64 // The node's own. IsSynced is void if any node has seen a higher one.
 }
 
 // SummarizeRequest asks for summaries.
@@ -380,7 +380,7 @@ type PulledDeletions struct {
 	UptimeMillis int64        // The age of the responder's log.
 }
 
-// CrossCheckRequest asks for evidence that the caller's map, or any node's disk, is outdated.
+// CrossCheckRequest asks whether the caller's map, or any node's disk, is outdated.
 type CrossCheckRequest struct {
 	Groups       []uint32
 	DiskSequence uint64 // The caller's own, for the receiver to persist.

@@ -10,9 +10,9 @@ import (
 const (
 	// initialUnsentBytes bounds the kernel memory of a slow or stalled client.
 	initialUnsentBytes = 256 << 10
-	// minPromptBytes is what a client must accept without a stall to get the kernel's whole send
+	// minBytesSinceStall is what a client must accept without a stall to get the kernel's whole send
 	// buffer, with which a fast client costs about 14% less CPU.
-	minPromptBytes = 4 << 20
+	minBytesSinceStall = 4 << 20
 	// systemUnsentLimit selects net.ipv4.tcp_notsent_lowat, which is unlimited by default.
 	systemUnsentLimit = 0
 )
@@ -30,15 +30,15 @@ func setUnsentLimit(connection *net.TCPConn, limitBytes int) {
 	})
 }
 
-func (socket *tcpSocket) countPromptBytes(sentBytes int) {
-	wasLimited := socket.promptBytes < minPromptBytes
-	if socket.promptBytes += int64(sentBytes); wasLimited && socket.promptBytes >= minPromptBytes {
+func (socket *tcpSocket) countSentBytes(sentBytes int) {
+	wasLimited := socket.bytesSinceStall < minBytesSinceStall
+	if socket.bytesSinceStall += int64(sentBytes); wasLimited && socket.bytesSinceStall >= minBytesSinceStall {
 		setUnsentLimit(socket.connection, systemUnsentLimit)
 	}
 }
 
 func (socket *tcpSocket) waitWritable() error {
-	socket.promptBytes = 0
+	socket.bytesSinceStall = 0
 	setUnsentLimit(socket.connection, initialUnsentBytes)
 	return pollWritable(socket.connection, socket.timeouts.Transfer)
 }

@@ -21,11 +21,11 @@ const maxRawCallCount = 8
 // tcpSocket is the input and the sender of a plain TCP connection. It makes its own non-blocking
 // system calls, and uses the runtime's poller only to wait.
 type tcpSocket struct {
-	connection    *net.TCPConn
-	rawConnection syscall.RawConn
-	timeouts      *Timeouts
-	rawCallCount  int   // since the goroutine last parked
-	promptBytes   int64 // sent since the last stall
+	connection      *net.TCPConn
+	rawConnection   syscall.RawConn
+	timeouts        *Timeouts
+	rawCallCount    int   // since the goroutine last parked
+	bytesSinceStall int64 // sent since the last stall
 
 	// The callbacks of rawConnection are bound once, and their state is here, to avoid allocations.
 	readHandler, writeHandler func(descriptor uintptr) bool
@@ -121,7 +121,7 @@ func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (t
 	}
 	textBytes, chunkBytes = len(text)-len(pending.text), end-start-len(pending.data)
 	socket.transfer, socket.vectors = transfer{}, [2]unix.Iovec{} // drops every reference to the chunk
-	socket.countPromptBytes(chunkBytes)
+	socket.countSentBytes(chunkBytes)
 	return textBytes, chunkBytes, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -48,7 +49,7 @@ func (s *Store) CatchUp(ctx context.Context, caller rpc.Caller, peer string, epo
 		}
 		select {
 		case <-shared.done:
-			if shared.peer == peer && shared.err != nil && caller.GetHealth(peer) >= rpc.HealthUnresponsive {
+			if shared.peer == peer && shared.err != nil && caller.GetHealth(peer) >= health.Unresponsive {
 				return s.checkFetch(shared, epoch)
 			}
 		case <-time.After(coalesceTimeout):

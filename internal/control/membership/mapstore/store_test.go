@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -35,7 +36,7 @@ func (c *peerCaller) Send(request rpc.Request, done func(rpc.Response)) (cancel 
 	return func() {}
 }
 
-func (*peerCaller) GetHealth(string) rpc.Health       { return rpc.HealthResponsive }
+func (*peerCaller) GetHealth(string) health.State     { return health.Responsive }
 func (*peerCaller) GetRoundTrip(string) time.Duration { return 0 }
 
 func advanceStore(t testing.TB, store *mapstore.Store, changeCount int) clustermap.Epoch {

@@ -31,18 +31,18 @@ func listGuards() []guard {
 			"TestIncompleteStripeIsNotCommitted",
 		},
 		{
-			"a release needs a durable mark", "internal/datapath/tiering/demotion/demote.go",
-			"!view.AreReplicasDurable(video.id.GetGroup(), video.marks)", "false",
-			"TestReplicasStayUntilMarkIsDurable",
+			"a release needs a durable commit marker", "internal/datapath/tiering/demotion/demote.go",
+			"!view.AreReplicasDurable(video.id.GetGroup(), video.markers)", "false",
+			"TestReplicasStayUntilCommitMarkerIsDurable",
 		},
 		{
-			"a release needs the holder's own mark", "internal/datapath/localstore/drop.go",
+			"a release needs the holder's own commit marker", "internal/datapath/localstore/drop.go",
 			"case !entry.IsCommitted:", "case false:",
-			"TestHolderThatLostItsMarkKeepsReplica",
+			"TestHolderThatLostItsCommitMarkerKeepsReplica",
 		},
 		{
 			"a release needs a durable stripe", "internal/datapath/localstore/drop.go",
-			"case !view.IsStripeDurable(group, evidence.Slots&view.GetAllSlots()):", "case false:",
+			"case !view.IsStripeDurable(group, verified.Slots&view.GetAllSlots()):", "case false:",
 			"TestReplicasStayWhileStripeIsCorrupt",
 		},
 		{
@@ -58,7 +58,7 @@ func listGuards() []guard {
 		{
 			"a release needs a fresh lease", "internal/datapath/localstore/drop.go",
 			"if !local.leases.isValid(lease) {", "if false {",
-			"TestReleaseWithOldEvidenceDropsNothing",
+			"TestReleaseUnderExpiredLeaseDropsNothing",
 		},
 		{
 			"a handoff drops a fragment only after its acknowledgement", "internal/datapath/repair/handoff_rules.go",
@@ -67,7 +67,7 @@ func listGuards() []guard {
 		},
 		{
 			"a handoff waits while the new holder has another slot's fragment", "internal/datapath/repair/handoff_rules.go",
-			"target.StrayFragments == 0", "true",
+			"target.MisplacedFragments == 0", "true",
 			"TestHandoffWaitsWhileNewHolderHasAnotherFragment",
 		},
 		{
@@ -96,7 +96,7 @@ func listGuards() []guard {
 			"TestThirdReplicasStayUntilPrimariesAreDurable",
 		},
 		{
-			"a handoff drops a mark or a tombstone only when the candidates are durable", "internal/datapath/repair/handoff.go",
+			"a handoff drops a commit marker or a tombstone only when the candidates are durable", "internal/datapath/repair/handoff.go",
 			"view.AreReplicasDurable(handoff.group, stored[index])", "stored[index] != 0",
 			"TestTombstoneStaysUntilCandidatesAreDurable",
 		},
@@ -122,12 +122,12 @@ func listGuards() []guard {
 		},
 		{
 			"a quorum under a slot list known to be outdated does not count", "internal/datapath/repair/sync.go",
-			" && !current.isStale[group] && !evidence.isStale[group]", "",
+			" && !current.isStale[group] && !checked.isStale[group]", "",
 			"TestQuorumUnderOldSlotListIsRejected",
 		},
 		{
 			"a starting node asks its whole cell for a newer slot list before its quorum", "internal/datapath/repair/sync.go",
-			" && !evidence.isStale[group]", "",
+			" && !checked.isStale[group]", "",
 			"TestRestartedCandidatesLearnOfNewerMapFromTheirCell",
 		},
 		{

@@ -26,7 +26,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store drops no duplicate in favor of a volume that has failed", storeDirectory + "reconcile.go",
-			"m.countHealthy() != healthyCount", "false",
+			"mutation.countHealthy() != healthyCount", "false",
 			"TestReconciliationKeepsCopiesOfDiskThatDies",
 		},
 		{

@@ -19,7 +19,7 @@ import (
 var (
 	ErrHoldersUnreachable = errors.New("too few fragment holders are reachable for a durable stripe")
 	ErrEncodingsDiffer    = errors.New("the regions' encodings differ")
-	ErrMarkNotDurable     = errors.New("too few replica candidates stored the committed mark")
+	ErrMarkerNotDurable   = errors.New("too few replica candidates stored the commit marker")
 	ErrReplicasRemain     = errors.New("some replicas could not be released")
 )
 
@@ -35,9 +35,9 @@ type demotion struct {
 
 	stalled     clustermap.SlotSet // Candidates without which a step went on.
 	diskStalled clustermap.SlotSet // Candidates that refused a step, because their disk is stalled.
-	marks       clustermap.SlotSet // Candidates that acknowledged the committed mark.
+	markers     clustermap.SlotSet // Candidates that acknowledged the commit marker.
 	replicas    clustermap.SlotSet // Candidates that had a replica then.
-	kept        clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
+	neededSlots clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
 }
 
 // coordinator runs one batch under one view.
@@ -68,7 +68,7 @@ func (demoter *Demoter) demoteBatch(ctx context.Context, videos []*demotion, isF
 	ownLease := demoter.Local.IssueLease()
 	coordinator.commitStripes(ctx, filterVideos(videos, func(*demotion) bool { return true }))
 	coordinator.releaseReplicas(ctx, ownLease, filterVideos(videos, func(video *demotion) bool {
-		return isForced || video.replicas&^video.kept != 0 || !view.IsActingPrimary(video.id.GetGroup())
+		return isForced || video.replicas&^video.neededSlots != 0 || !view.IsActingPrimary(video.id.GetGroup())
 	}))
 }
 
@@ -117,7 +117,7 @@ func listIDs(videos []*demotion) []videoid.ID {
 	return ids
 }
 
-// commitStripes persists the mark on the replica candidates, and collects their votes and leases.
+// commitStripes persists the commit marker on the replica candidates, and collects their votes and leases.
 func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*demotion) {
 	view := coordinator.view
 	batch := peer.Batch[wire.IDList, wire.CommitResponse, wire.Vote]{
@@ -138,24 +138,24 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		if coordinator.recordStatus(video, target.Slot, vote.Status); vote.Status != wire.StatusOK {
 			continue
 		}
-		video.marks = video.marks.With(target.Slot)
+		video.markers = video.markers.With(target.Slot)
 		if vote.HasReplica {
 			video.replicas = video.replicas.With(target.Slot)
 		}
 		if vote.KeepsReplica && !coordinator.isForced {
-			video.kept |= view.GetRegionSlots(target.Slot / view.Width)
+			video.neededSlots |= view.GetRegionSlots(target.Slot / view.Width)
 		}
 	}
 	for _, video := range videos {
-		if !view.AreReplicasDurable(video.id.GetGroup(), video.marks) {
-			coordinator.failVideo(video, view.GetCandidateSlots(), ErrMarkNotDurable)
+		if !view.AreReplicasDurable(video.id.GetGroup(), video.markers) {
+			coordinator.failVideo(video, view.GetCandidateSlots(), ErrMarkerNotDurable)
 		}
 	}
 }
 
 func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.CommitResponse, error) {
 	view, now := demoter.Network.GetView(), time.Now()
-	statuses := demoter.Local.Acknowledge(request.IDs, demoter.Local.PutMarks(request.IDs), origin.Epoch).Statuses
+	statuses := demoter.Local.AcknowledgeWrites(request.IDs, demoter.Local.PutCommitMarkers(request.IDs), origin.Epoch).Statuses
 	response := &wire.CommitResponse{Votes: make([]wire.Vote, len(request.IDs)), Lease: demoter.Local.IssueLease()}
 	for index, id := range request.IDs {
 		replica, hasReplica := demoter.Local.FindReplica(id)

@@ -3,7 +3,7 @@
 //	hot (replicas) --encode, commit--> promoted (stripe + replicas) <--promote / release--> cold (stripe)
 //
 // Invariant: an acknowledged video is readable after the loss of one region plus two machines. A
-// demotion therefore syncs a durable stripe, then a durable committed mark, and verifies the stripe
+// demotion therefore syncs a durable stripe, then a durable commit marker, and verifies the stripe
 // once more before any holder drops a replica. Every step is idempotent, and progress is derived
 // from what is on disk, so a crash or a second coordinator needs no recovery.
 package demotion

@@ -2,6 +2,7 @@ package demotion
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
@@ -65,7 +66,7 @@ func (coordinator *coordinator) mergeEncoding(video *demotion, slot int, encodin
 		coordinator.recordStatus(video, slot, encoding.Status)
 		video.excludedEncoders = video.excludedEncoders.With(slot)
 	case total.Status == wire.StatusOK && total.Fingerprint != encoding.Fingerprint:
-		video.err = ErrEncodingsDiffer
+		video.err = fmt.Errorf("%w: slot=%d fingerprint=%016x otherFingerprint=%016x", ErrEncodingsDiffer, slot, encoding.Fingerprint, total.Fingerprint)
 		coordinator.Logger.Error("the regions' encodings differ", "video", video.id.GetLabel())
 	default:
 		*total = wire.Encoding{Status: wire.StatusOK, Fingerprint: encoding.Fingerprint, Stored: total.Stored | encoding.Stored}

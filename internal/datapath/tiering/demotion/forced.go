@@ -130,7 +130,7 @@ func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 	}
 }
 
-// demoteForced returns nil for each video that a survey found cold after its demotion.
+// demoteForced returns nil for each video that an inspection found cold after its demotion.
 func (demoter *Demoter) demoteForced(ids []videoid.ID) []error {
 	videos := make([]*demotion, len(ids))
 	for index, id := range ids {
@@ -158,23 +158,23 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
 	}
-	censuses := peer.SurveyUntilSufficient(demoter.ctx, view, listIDs(videos), peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
+	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, listIDs(videos), peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
 	for index, video := range videos {
-		census, isLastAttempt := censuses[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
-		// The survey skips a lagging candidate, which may have a replica and is usually only busy.
-		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, video.id.GetGroup(), census)
-		if census.Replicas &^= video.diskStalled; isLastAttempt {
-			census.Replicas &^= video.stalled
+		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
+		// The inspection skips a lagging candidate, which may have a replica and is usually only busy.
+		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, video.id.GetGroup(), locations)
+		if locations.Replicas &^= video.diskStalled; isLastAttempt {
+			locations.Replicas &^= video.stalled
 		}
 		switch {
-		case census.IsDeleted:
+		case locations.IsDeleted:
 			video.err = videoid.ErrDeleted
-		case attemptCount > 0 && census.Marks != 0 && census.Replicas == 0 && !isCandidateBusy:
+		case attemptCount > 0 && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy:
 			video.err = nil
 		case isLastAttempt:
 			video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrReplicasRemain))
 		default:
-			*video = demotion{id: video.id, isCommitted: census.Marks != 0}
+			*video = demotion{id: video.id, isCommitted: locations.CommitMarkers != 0}
 			retried = append(retried, video)
 		}
 	}
@@ -195,9 +195,9 @@ func waitForBusyCandidates(ctx context.Context, view peer.View, videos []*demoti
 	}
 }
 
-// hasBusyCandidate reports whether census lacks a candidate that has lagged for less than stalledDuration.
-func hasBusyCandidate(view peer.View, group uint32, census peer.Census) bool {
-	for node, status := range census.Failures {
+// hasBusyCandidate reports whether locations lacks a candidate that has lagged for less than stalledDuration.
+func hasBusyCandidate(view peer.View, group uint32, locations peer.RecordLocations) bool {
+	for node, status := range locations.Failures {
 		slot, _ := view.FindSlot(group, node)
 		if status == wire.StatusStalled && view.GetSlotsLaggingFor(group, clustermap.SlotSet(0).With(slot), stalledDuration) == 0 {
 			return true

@@ -13,23 +13,24 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// releaseReplicas verifies the stripes, and hands that evidence to the holders, which decide for themselves.
+// releaseReplicas verifies the stripes, and sends each video's verified fragment set to its replicas' holders,
+// which check it themselves.
 func (coordinator *coordinator) releaseReplicas(ctx context.Context, ownLease uint64, videos []*demotion) {
 	view, ids := coordinator.view, listIDs(videos)
-	censuses := coordinator.verifyStripes(ctx, ids)
+	locationsByVideo := coordinator.verifyStripes(ctx, ids)
 	batch := peer.Batch[wire.ReleaseRequest, wire.StatusList, wire.Status]{
 		Method: wire.Release, IDs: ids, GetResults: peer.GetStatuses,
 		IsSufficient: hasOnePendingAtMost,
 		GetSlots: func(index int) clustermap.SlotSet {
 			if coordinator.isForced {
-				return videos[index].marks
+				return videos[index].markers
 			}
-			return videos[index].replicas &^ videos[index].kept
+			return videos[index].replicas &^ videos[index].neededSlots
 		},
 		BuildRequest: func(node clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.ReleaseRequest {
-			request := &wire.ReleaseRequest{Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Evidence: make([]wire.Evidence, len(targets))}
+			request := &wire.ReleaseRequest{Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets))}
 			for position, target := range targets {
-				request.Evidence[position] = wire.Evidence{ID: ids[position], Slots: censuses[target.Index].Fragments}
+				request.Verified[position] = wire.VerifiedFragments{ID: ids[position], Slots: locationsByVideo[target.Index].Fragments}
 			}
 			return request
 		},
@@ -48,17 +49,17 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, ownLease ui
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
 		}
 	}
-	var surplus []wire.Evidence
+	var misplaced []wire.VerifiedFragments
 	for index, video := range videos {
 		// Of racing coordinators, the one that dropped the replica in the lowest slot counts the demotion.
 		released := video.replicas &^ remaining[index]
 		if lowestReplica := released & -released; dropped[index]&lowestReplica != 0 &&
-			hasRegionalPair(view, video.replicas, video.marks) && !hasRegionalPair(view, remaining[index], video.marks) {
+			hasRegionalPair(view, video.replicas, video.markers) && !hasRegionalPair(view, remaining[index], video.markers) {
 			coordinator.demotionCount.Inc()
 		}
-		if !view.IsStripeDurable(video.id.GetGroup(), censuses[index].Fragments) {
-			video.failures = censuses[index].Failures
-			for slot := range (censuses[index].Answered &^ censuses[index].Fragments).All() {
+		if !view.IsStripeDurable(video.id.GetGroup(), locationsByVideo[index].Fragments) {
+			video.failures = locationsByVideo[index].Failures
+			for slot := range (locationsByVideo[index].Answered &^ locationsByVideo[index].Fragments).All() {
 				coordinator.recordStatus(video, slot, wire.StatusMissing)
 			}
 			coordinator.failVideo(video, view.GetAllSlots(), wire.ErrStripeNotDurable)
@@ -66,17 +67,18 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, ownLease ui
 			coordinator.failVideo(video, 0, ErrReplicasRemain)
 		}
 		if coordinator.Local.HasReplica(video.id) && !view.IsActingPrimary(video.id.GetGroup()) {
-			surplus = append(surplus, wire.Evidence{ID: video.id, Slots: censuses[index].Fragments})
+			misplaced = append(misplaced, wire.VerifiedFragments{ID: video.id, Slots: locationsByVideo[index].Fragments})
 		}
 	}
-	// A replica that does not belong on this node goes whatever its region's demand.
-	if len(surplus) > 0 {
-		coordinator.releaseOwnReplicas(ownLease, surplus, view.Epoch)
+	// This node is not an acting primary of the misplaced videos, so it releases their replicas regardless of
+	// heat.
+	if len(misplaced) > 0 {
+		coordinator.releaseOwnReplicas(ownLease, misplaced, view.Epoch)
 	}
 }
 
 // verifyStripes has the fragment holders read their fragments back.
-func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid.ID) []peer.Census {
+func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid.ID) []peer.RecordLocations {
 	view := coordinator.view
 	getSlots := func(index int) clustermap.SlotSet {
 		return view.GetResponsiveSlots(ids[index].GetGroup(), view.GetAllSlots())
@@ -84,15 +86,15 @@ func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.IsStripeDurable(ids[index].GetGroup(), acknowledged)
 	}
-	return peer.SurveyUntilSufficient(ctx, view, ids, getSlots, isSufficient, true, replicate.GetBulkOptions())
+	return peer.InspectRecordsUntilSufficient(ctx, view, ids, getSlots, isSufficient, true, replicate.GetBulkOptions())
 }
 
-// releaseOwnReplicas is localstore.Store.Release, and records why this node kept a replica.
-func (demoter *Demoter) releaseOwnReplicas(lease uint64, evidence []wire.Evidence, epoch clustermap.Epoch) []error {
-	errs := demoter.Local.Release(lease, evidence, epoch)
+// releaseOwnReplicas is localstore.Store.ReleaseReplicas, and records why this node kept a replica.
+func (demoter *Demoter) releaseOwnReplicas(lease uint64, verified []wire.VerifiedFragments, epoch clustermap.Epoch) []error {
+	errs := demoter.Local.ReleaseReplicas(lease, verified, epoch)
 	for index, err := range errs {
 		if err != nil && !errors.Is(err, wire.ErrMissing) && !errors.Is(err, videoid.ErrDeleted) {
-			demoter.Failures.RecordFailure(failurelog.Release, fmt.Errorf("release video=%s: %w", evidence[index].ID.GetLabel(), err))
+			demoter.Failures.RecordFailure(failurelog.Release, fmt.Errorf("release video=%s: %w", verified[index].ID.GetLabel(), err))
 		}
 	}
 	return errs
@@ -112,12 +114,12 @@ func hasRegionalPair(view peer.View, replicas, answered clustermap.SlotSet) bool
 
 func (demoter *Demoter) handleRelease(_ context.Context, origin peer.Origin, request *wire.ReleaseRequest) (*wire.StatusList, error) {
 	if request.ResetsHeat {
-		for _, evidence := range request.Evidence {
-			demoter.Heat.ResetHeat(evidence.ID)
-			demoter.DropRebuilt(evidence.ID)
+		for _, verified := range request.Verified {
+			demoter.Heat.ResetHeat(verified.ID)
+			demoter.DropRebuilt(verified.ID)
 		}
 	}
-	errs := demoter.releaseOwnReplicas(request.Lease, request.Evidence, origin.Epoch)
+	errs := demoter.releaseOwnReplicas(request.Lease, request.Verified, origin.Epoch)
 	response := &wire.StatusList{Statuses: make([]wire.Status, len(errs))}
 	for index, err := range errs {
 		response.Statuses[index] = wire.GetStatus(err)

@@ -18,18 +18,18 @@ import (
 const (
 	maxConcurrentBatches = 3
 	maxPacedBatchCount   = 96
-	// settleDelay lets the other holders of an upload, who stored it a moment later, agree that it is due.
-	settleDelay = 200 * time.Millisecond
+	// dueGracePeriod lets a replica become due on its other holders too, which stored it slightly later.
+	dueGracePeriod = 200 * time.Millisecond
 	// retryDelay follows an attempt that left the replica in place.
 	retryDelay = 2 * time.Second
 	// A batch costs about 160 messages and 100 fsyncs, however few videos it has. So a node spaces
-	// batches of fewer than minPromptBatchCount videos, by up to these limits.
-	minPromptBatchCount = 256
-	spacingHalfLives    = 4
-	maxSpacing          = 30 * time.Second
-	// A backlog of at least minPromptBatchCount replicas advances if minProgressCount go between two scans.
-	// Holders with later turns then wait, for at most maxDeferral. They would add no capacity, because
-	// the regions' owners encode for every coordinator.
+	// batches of fewer than minImmediateBatchCount videos, by up to these limits.
+	minImmediateBatchCount = 256
+	spacingHalfLives       = 4
+	maxSpacing             = 30 * time.Second
+	// A backlog of at least minImmediateBatchCount replicas advances if minProgressCount of them are released between
+	// two scans. Holders with a higher coordinator rank then wait, for at most maxDeferral. They would add no
+	// capacity, because the regions' owners encode for every coordinator.
 	minProgressCount = 16
 	maxDeferral      = 10 * time.Minute
 )
@@ -37,8 +37,8 @@ const (
 // scheduler finds the replicas that the policy no longer needs, and demotes them.
 type scheduler struct {
 	*Demoter
-	// startAt holds, for each due replica, when it is this node's turn to coordinate. It is keyed by
-	// ID.GetHash: a collision only moves a turn.
+	// startAt holds, for each due replica, the time from which this node coordinates its demotion. It is keyed by
+	// ID.GetHash: a collision only changes that time.
 	startAt     map[uint64]time.Time
 	spacing     time.Duration
 	nextBatchAt time.Time
@@ -58,9 +58,9 @@ func (demoter *Demoter) Run() {
 
 // scanReplicas demotes the due videos if they are worth a batch, or if the previous batch is long past.
 func (scheduler *scheduler) scanReplicas(now time.Time) {
-	ids := scheduler.selectOwnTurns(scheduler.listDueReplicas(now), now)
+	ids := scheduler.selectStartable(scheduler.listDueReplicas(now), now)
 	batch, rest := replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
-	if len(ids) == 0 || len(rest) == 0 && len(batch) < minPromptBatchCount && now.Before(scheduler.nextBatchAt) {
+	if len(ids) == 0 || len(rest) == 0 && len(batch) < minImmediateBatchCount && now.Before(scheduler.nextBatchAt) {
 		return
 	}
 	scheduler.nextBatchAt = now.Add(scheduler.spacing/2 + rand.N(scheduler.spacing/2+1))
@@ -73,30 +73,30 @@ func (scheduler *scheduler) scanReplicas(now time.Time) {
 // dueReplica is a replica that the policy no longer needs, and whose demotion can start.
 type dueReplica struct {
 	id   videoid.ID
-	turn int
+	rank int
 }
 
-// selectOwnTurns returns the videos for which it is this node's turn.
-func (scheduler *scheduler) selectOwnTurns(due []dueReplica, now time.Time) (ids []videoid.ID) {
-	turnDelay := scheduler.spacing + retryDelay
+// selectStartable returns the videos whose startAt has passed, unless their rank defers them.
+func (scheduler *scheduler) selectStartable(due []dueReplica, now time.Time) (ids []videoid.ID) {
+	rankDelay := scheduler.spacing + retryDelay
 	startAt := make(map[uint64]time.Time, len(due))
 	goneCount := len(scheduler.startAt)
 	for _, replica := range due {
-		turnAt, isKnown := scheduler.startAt[replica.id.GetHash()]
+		scheduledAt, isKnown := scheduler.startAt[replica.id.GetHash()]
 		if isKnown {
 			goneCount--
 		} else {
-			turnAt = now.Add(settleDelay + time.Duration(replica.turn)*turnDelay)
+			scheduledAt = now.Add(dueGracePeriod + time.Duration(replica.rank)*rankDelay)
 		}
-		startAt[replica.id.GetHash()] = turnAt
+		startAt[replica.id.GetHash()] = scheduledAt
 	}
-	if len(scheduler.startAt) >= minPromptBatchCount && goneCount >= minProgressCount {
+	if len(scheduler.startAt) >= minImmediateBatchCount && goneCount >= minProgressCount {
 		scheduler.advancedAt = now
 	}
 	scheduler.startAt = startAt
 	for _, replica := range due {
-		isDeferred := now.Sub(scheduler.advancedAt) < time.Duration(replica.turn)*turnDelay
-		if overdue := now.Sub(startAt[replica.id.GetHash()]); overdue >= 0 && !isDeferred || overdue > maxDeferral {
+		isDeferred := now.Sub(scheduler.advancedAt) < time.Duration(replica.rank)*rankDelay
+		if lateness := now.Sub(startAt[replica.id.GetHash()]); lateness >= 0 && !isDeferred || lateness > maxDeferral {
 			ids = append(ids, replica.id)
 		}
 	}
@@ -111,9 +111,9 @@ func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
 	for _, group := range scheduler.Local.ListReplicaGroups() {
 		isActingPrimary := view.IsActingPrimary(group)
 		canStart := !view.IsDemotionPaused && canHoldStripe(view, group)
-		turn := getTurn(view, group)
+		rank := getCoordinatorRank(view, group)
 		scheduler.Local.VisitReplicas(group, func(replica localstore.Replica) {
-			// A surplus replica without a stripe is left to the handoff.
+			// An over-replicated video without a stripe is left to the handoff.
 			if isActingPrimary && !scheduler.Heat.ShouldRelease(replica, now) || !isActingPrimary && !replica.IsCommitted {
 				return
 			}
@@ -122,10 +122,11 @@ func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
 				blocked = &demotion{id: replica.ID, err: describeUnreachableHolders(view, group)}
 			}
 			if canStart && replica.IsCommitted {
-				// With nothing to encode, a second region that starts too wastes little.
-				due = append(due, dueReplica{replica.ID, turn / clustermap.RegionCount})
+				// A committed video needs no encoding, so the three regions' holders share a rank: a duplicate batch costs
+				// little.
+				due = append(due, dueReplica{replica.ID, rank / clustermap.RegionCount})
 			} else if canStart {
-				due = append(due, dueReplica{replica.ID, turn})
+				due = append(due, dueReplica{replica.ID, rank})
 			}
 		})
 	}
@@ -134,17 +135,17 @@ func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
 	return due
 }
 
-// getTurn orders the six holders of a group, so that normally one coordinates a demotion: first the
+// getCoordinatorRank orders the six holders of a group, so that normally one coordinates a demotion: first the
 // regional owners, starting from a region that depends on the group, then the second replicas.
-func getTurn(view peer.View, group uint32) int {
+func getCoordinatorRank(view peer.View, group uint32) int {
 	if !view.IsActingPrimary(group) {
 		return 0
 	}
-	turn := (view.Region + int(group)) % clustermap.RegionCount
+	rank := (view.Region + int(group)) % clustermap.RegionCount
 	if !view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region)) {
-		turn += clustermap.RegionCount
+		rank += clustermap.RegionCount
 	}
-	return turn
+	return rank
 }
 
 func (scheduler *scheduler) demoteAll(ids []videoid.ID) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,7 +44,7 @@ func (tracker *Tracker) Explain(ctx context.Context, id videoid.ID) []RegionExpl
 
 func (tracker *Tracker) handleExplain(_ context.Context, _ peer.Origin, request *wire.IDList) (*wire.Document, error) {
 	if len(request.IDs) != 1 {
-		return nil, errors.New("explain takes exactly one video")
+		return nil, fmt.Errorf("explain takes exactly one video: videoCount=%d", len(request.IDs))
 	}
 	view := tracker.Network.GetView()
 	replica, hasReplica := tracker.Local.FindReplica(request.IDs[0])

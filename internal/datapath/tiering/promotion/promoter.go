@@ -162,5 +162,5 @@ func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, req
 	for _, err := range errs {
 		promoter.Failures.RecordFailure(failurelog.Promotion, err)
 	}
-	return promoter.Local.Acknowledge(request.IDs, errs, origin.Epoch), nil
+	return promoter.Local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }

@@ -27,33 +27,33 @@ type Write struct {
 }
 
 // runWrite runs apply under the mutex, between the two calls of OnWrite.
-func (s *Store) runWrite(write Write, apply func()) error {
-	if err := s.callHook(write); err != nil {
+func (store *Store) runWrite(write Write, apply func()) error {
+	if err := store.callHook(write); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	if !s.hasCrashed {
+	store.mutex.Lock()
+	if !store.hasCrashed {
 		apply()
 	}
-	s.mutex.Unlock()
+	store.mutex.Unlock()
 	write.IsApplied = true
-	return s.callHook(write)
+	return store.callHook(write)
 }
 
-func (s *Store) callHook(write Write) error {
-	if err := s.checkRunning(); err != nil || s.options.OnWrite == nil {
+func (store *Store) callHook(write Write) error {
+	if err := store.checkRunning(); err != nil || store.options.OnWrite == nil {
 		return err
 	}
-	if err := s.options.OnWrite(write); err != nil {
+	if err := store.options.OnWrite(write); err != nil {
 		return err
 	}
-	return s.checkRunning()
+	return store.checkRunning()
 }
 
-func (s *Store) checkRunning() error {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.hasCrashed {
+func (store *Store) checkRunning() error {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	if store.hasCrashed {
 		return errCrashed
 	}
 	return nil
@@ -61,53 +61,53 @@ func (s *Store) checkRunning() error {
 
 // Crash makes every later call fail with ErrUnavailable, so goroutines of a dead process cannot write.
 // Clone restarts from the content.
-func (s *Store) Crash() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.hasCrashed = true
+func (store *Store) Crash() {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.hasCrashed = true
 }
 
 // Clone returns a running store with a copy of the content: a restart, or a snapshot of an old disk.
-func (s *Store) Clone(options Options) *Store {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+func (store *Store) Clone(options Options) *Store {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
 	clone := New(options)
-	clone.values, clone.usage = maps.Clone(s.values), s.usage
-	for group, videos := range s.groups {
+	clone.values, clone.usage = maps.Clone(store.values), store.usage
+	for group, videos := range store.groups {
 		clone.groups[group] = maps.Clone(videos)
 	}
 	return clone
 }
 
 // Wipe loses all records and values, as when the disks fail under the store.
-func (s *Store) Wipe() {
-	s.mutex.Lock()
-	clear(s.groups)
-	clear(s.values)
-	s.usage = blobstore.Usage{}
-	s.mutex.Unlock()
-	if s.options.OnLoss != nil && s.checkRunning() == nil {
-		s.options.OnLoss(nil)
+func (store *Store) Wipe() {
+	store.mutex.Lock()
+	clear(store.groups)
+	clear(store.values)
+	store.usage = blobstore.Usage{}
+	store.mutex.Unlock()
+	if store.options.OnLoss != nil && store.checkRunning() == nil {
+		store.options.OnLoss(nil)
 	}
 }
 
 // Corrupt damages a record silently: it stays listed until it is read or verified.
 // It reports whether the record exists.
-func (s *Store) Corrupt(key blobstore.Key) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	records := slices.Clone(s.getRecords(key.ID))
+func (store *Store) Corrupt(key blobstore.Key) bool {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	records := slices.Clone(store.getRecords(key.ID))
 	index := findRecord(records, key)
 	if index >= 0 {
 		records[index].isCorrupt = true
-		s.setRecords(key.ID, records)
+		store.setRecords(key.ID, records)
 	}
 	return index >= 0
 }
 
-// GetIntactEntry is the truth for an invariant checker: it omits corrupt records and works after Crash.
-func (s *Store) GetIntactEntry(id videoid.ID) blobstore.Entry {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return buildEntry(id, slices.DeleteFunc(slices.Clone(s.getRecords(id)), func(stored record) bool { return stored.isCorrupt }))
+// GetIntactEntry is GetEntry for an invariant checker: it omits corrupt records and works after Crash.
+func (store *Store) GetIntactEntry(id videoid.ID) blobstore.Entry {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	return buildEntry(id, slices.DeleteFunc(slices.Clone(store.getRecords(id)), func(stored record) bool { return stored.isCorrupt }))
 }

@@ -19,31 +19,31 @@ type stagedReplica struct {
 }
 
 // StageReplica implements blobstore.Store.
-func (s *Store) StageReplica() (blobstore.Staged, error) {
-	if err := s.checkRunning(); err != nil {
+func (store *Store) StageReplica() (blobstore.Staged, error) {
+	if err := store.checkRunning(); err != nil {
 		return nil, err
 	}
-	return &stagedReplica{store: s, pieces: map[int64][]byte{}}, nil
+	return &stagedReplica{store: store, pieces: map[int64][]byte{}}, nil
 }
 
 // WriteAt implements blobstore.Staged.
-func (r *stagedReplica) WriteAt(data []byte, offset int64) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
 	switch {
-	case r.pieces == nil:
+	case staged.pieces == nil:
 		return errStagingEnded
 	case offset < 0 || offset%videoid.ChunkBytes != 0 || offset > blobstore.MaxPayloadBytes-int64(len(data)):
 		return fmt.Errorf("write staged replica: %w: offset=%d length=%d", blobstore.ErrInvalid, offset, len(data))
 	case len(data) > 0:
-		r.pieces[offset] = slices.Clone(data)
+		staged.pieces[offset] = slices.Clone(data)
 	}
-	return r.store.checkRunning()
+	return staged.store.checkRunning()
 }
 
 // Commit implements blobstore.Staged.
-func (r *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
-	pieces := r.takePieces()
+func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
+	pieces := staged.takePieces()
 	if pieces == nil {
 		return errStagingEnded
 	}
@@ -58,16 +58,16 @@ func (r *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 	for offset, data := range pieces {
 		copy(payload[offset:], data)
 	}
-	return r.store.Put([]blobstore.Record{{Key: blobstore.Key{ID: id}, Payload: append(payload, trailer...)}})[0]
+	return staged.store.Put([]blobstore.Record{{Key: blobstore.Key{ID: id}, Payload: append(payload, trailer...)}})[0]
 }
 
 // Abort implements blobstore.Staged.
-func (r *stagedReplica) Abort() { r.takePieces() }
+func (staged *stagedReplica) Abort() { staged.takePieces() }
 
-func (r *stagedReplica) takePieces() map[int64][]byte {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	pieces := r.pieces
-	r.pieces = nil
+func (staged *stagedReplica) takePieces() map[int64][]byte {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
+	pieces := staged.pieces
+	staged.pieces = nil
 	return pieces
 }

@@ -56,34 +56,34 @@ func New(options Options) *Store {
 	return &Store{options: options, groups: map[uint32]map[videoid.ID][]record{}, values: map[string][]byte{}}
 }
 
-func (s *Store) getRecords(id videoid.ID) []record { return s.groups[id.GetGroup()][id] }
+func (store *Store) getRecords(id videoid.ID) []record { return store.groups[id.GetGroup()][id] }
 
-func (s *Store) setRecords(id videoid.ID, records []record) {
-	s.accountRecords(s.getRecords(id), -1)
-	s.accountRecords(records, +1)
+func (store *Store) setRecords(id videoid.ID, records []record) {
+	store.accountRecords(store.getRecords(id), -1)
+	store.accountRecords(records, +1)
 	group := id.GetGroup()
-	if s.groups[group] == nil {
-		s.groups[group] = map[videoid.ID][]record{}
+	if store.groups[group] == nil {
+		store.groups[group] = map[videoid.ID][]record{}
 	}
-	if s.groups[group][id] = records; len(records) == 0 {
-		delete(s.groups[group], id)
+	if store.groups[group][id] = records; len(records) == 0 {
+		delete(store.groups[group], id)
 	}
-	if len(s.groups[group]) == 0 {
-		delete(s.groups, group)
+	if len(store.groups[group]) == 0 {
+		delete(store.groups, group)
 	}
 }
 
-func (s *Store) accountRecords(records []record, sign int64) {
+func (store *Store) accountRecords(records []record, sign int64) {
 	for _, stored := range records {
 		switch stored.kind {
 		case blobstore.KindReplica:
-			s.usage.ReplicaCount += sign
-			s.usage.ReplicaBytes += sign * int64(len(stored.payload))
+			store.usage.ReplicaCount += sign
+			store.usage.ReplicaBytes += sign * int64(len(stored.payload))
 		case blobstore.KindFragment:
-			s.usage.FragmentCount += sign
-			s.usage.FragmentBytes += sign * int64(len(stored.payload))
+			store.usage.FragmentCount += sign
+			store.usage.FragmentBytes += sign * int64(len(stored.payload))
 		case blobstore.KindTombstone:
-			s.usage.TombstoneCount += sign
+			store.usage.TombstoneCount += sign
 		}
 	}
 }
@@ -96,24 +96,24 @@ func isDeleted(records []record) bool {
 	return len(records) > 0 && records[0].kind == blobstore.KindTombstone
 }
 
-func (s *Store) removeRecord(key blobstore.Key) (isRemoved bool) {
-	records := s.getRecords(key.ID)
+func (store *Store) removeRecord(key blobstore.Key) (isRemoved bool) {
+	records := store.getRecords(key.ID)
 	index := findRecord(records, key)
 	if index >= 0 {
-		s.setRecords(key.ID, slices.Concat(records[:index], records[index+1:]))
+		store.setRecords(key.ID, slices.Concat(records[:index], records[index+1:]))
 	}
 	return index >= 0
 }
 
 // Put implements blobstore.Store.
-func (s *Store) Put(records []blobstore.Record) []error {
+func (store *Store) Put(records []blobstore.Record) []error {
 	errs, keys := make([]error, len(records)), make([]blobstore.Key, len(records))
 	for index := range records {
 		keys[index] = records[index].Key
 	}
-	writeErr := s.runWrite(Write{Operation: OperationPut, Keys: keys}, func() {
+	writeErr := store.runWrite(Write{Operation: OperationPut, Keys: keys}, func() {
 		for index := range records {
-			errs[index] = s.putRecord(&records[index])
+			errs[index] = store.putRecord(&records[index])
 		}
 	})
 	for index := range errs {
@@ -124,28 +124,28 @@ func (s *Store) Put(records []blobstore.Record) []error {
 	return errs
 }
 
-func (s *Store) putRecord(added *blobstore.Record) error {
+func (store *Store) putRecord(added *blobstore.Record) error {
 	if err := added.Validate(); err != nil {
 		return err
 	}
 	var kept []record
 	if added.Kind != blobstore.KindTombstone {
-		if isDeleted(s.getRecords(added.ID)) {
+		if isDeleted(store.getRecords(added.ID)) {
 			return blobstore.ErrDeleted
 		}
-		s.removeRecord(added.Key)
-		kept = slices.Clip(s.getRecords(added.ID))
+		store.removeRecord(added.Key)
+		kept = slices.Clip(store.getRecords(added.ID))
 	}
-	s.setRecords(added.ID, append(kept, record{kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Clone(added.Payload)}))
+	store.setRecords(added.ID, append(kept, record{kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Clone(added.Payload)}))
 	return nil
 }
 
-func (s *Store) getRecord(key blobstore.Key) (record, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	records := s.getRecords(key.ID)
+func (store *Store) getRecord(key blobstore.Key) (record, error) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	records := store.getRecords(key.ID)
 	switch index := findRecord(records, key); {
-	case s.hasCrashed:
+	case store.hasCrashed:
 		return record{}, errCrashed
 	case index >= 0:
 		return records[index], nil
@@ -157,8 +157,8 @@ func (s *Store) getRecord(key blobstore.Key) (record, error) {
 }
 
 // Read implements blobstore.Store.
-func (s *Store) Read(key blobstore.Key, profile uint32, offset, length int64) ([]byte, error) {
-	stored, err := s.getRecord(key)
+func (store *Store) Read(key blobstore.Key, profile uint32, offset, length int64) ([]byte, error) {
+	stored, err := store.getRecord(key)
 	if err != nil {
 		return nil, err
 	}
@@ -169,100 +169,100 @@ func (s *Store) Read(key blobstore.Key, profile uint32, offset, length int64) ([
 		return nil, err
 	}
 	if stored.isCorrupt && length > 0 {
-		return nil, s.reportCorruption(key)
+		return nil, store.reportCorruption(key)
 	}
 	return append([]byte{}, stored.payload[offset:offset+length]...), nil
 }
 
 // Verify implements blobstore.Store.
-func (s *Store) Verify(key blobstore.Key) error {
-	stored, err := s.getRecord(key)
+func (store *Store) Verify(key blobstore.Key) error {
+	stored, err := store.getRecord(key)
 	if err == nil && stored.isCorrupt {
-		return s.reportCorruption(key)
+		return store.reportCorruption(key)
 	}
 	return err
 }
 
-func (s *Store) reportCorruption(key blobstore.Key) error {
-	if err := s.discardRecord(key, func(stored record) bool { return stored.isCorrupt }); err != nil {
+func (store *Store) reportCorruption(key blobstore.Key) error {
+	if err := store.discardRecord(key, func(stored record) bool { return stored.isCorrupt }); err != nil {
 		return err
 	}
 	return fmt.Errorf("read record: %s: %w", key.GetLabel(), blobstore.ErrCorrupt)
 }
 
 // Discard implements blobstore.Store.
-func (s *Store) Discard(key blobstore.Key) error {
+func (store *Store) Discard(key blobstore.Key) error {
 	if err := key.Validate(); err != nil {
 		return err
 	}
-	return s.discardRecord(key, func(record) bool { return true })
+	return store.discardRecord(key, func(record) bool { return true })
 }
 
-func (s *Store) discardRecord(key blobstore.Key, isCorruptCopy func(record) bool) error {
+func (store *Store) discardRecord(key blobstore.Key, isCorruptCopy func(record) bool) error {
 	keys, isRemoved := []blobstore.Key{key}, false
-	err := s.runWrite(Write{Operation: OperationDiscard, Keys: keys}, func() {
-		records := s.getRecords(key.ID)
+	err := store.runWrite(Write{Operation: OperationDiscard, Keys: keys}, func() {
+		records := store.getRecords(key.ID)
 		if index := findRecord(records, key); index >= 0 && isCorruptCopy(records[index]) {
-			isRemoved = s.removeRecord(key)
+			isRemoved = store.removeRecord(key)
 		}
 		if isRemoved && key.Kind == blobstore.KindTombstone {
-			clear(s.values)
+			clear(store.values)
 		}
 	})
-	if isRemoved && s.options.OnLoss != nil {
-		s.options.OnLoss(keys)
+	if isRemoved && store.options.OnLoss != nil {
+		store.options.OnLoss(keys)
 	}
 	return err
 }
 
 // Drop implements blobstore.Store.
-func (s *Store) Drop(keys []blobstore.Key) error {
+func (store *Store) Drop(keys []blobstore.Key) error {
 	for _, key := range keys {
 		if err := key.Validate(); err != nil {
 			return err
 		}
 	}
-	return s.runWrite(Write{Operation: OperationDrop, Keys: keys}, func() {
+	return store.runWrite(Write{Operation: OperationDrop, Keys: keys}, func() {
 		for _, key := range keys {
-			s.removeRecord(key)
+			store.removeRecord(key)
 		}
 	})
 }
 
 // GetReplicaEntry implements blobstore.Store.
-func (s *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
-	entry, err := s.GetEntry(id)
+func (store *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
+	entry, err := store.GetEntry(id)
 	entry.Fragments = 0
 	return entry, err
 }
 
 // ListDisks implements blobstore.Store. There are none.
-func (s *Store) ListDisks() []blobstore.Disk { return nil }
+func (store *Store) ListDisks() []blobstore.Disk { return nil }
 
 // GetValue implements blobstore.Store.
-func (s *Store) GetValue(name string) ([]byte, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.hasCrashed {
+func (store *Store) GetValue(name string) ([]byte, error) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	if store.hasCrashed {
 		return nil, errCrashed
 	}
-	return slices.Clone(s.values[name]), nil
+	return slices.Clone(store.values[name]), nil
 }
 
 // SetValue implements blobstore.Store.
-func (s *Store) SetValue(name string, value []byte) error {
-	return s.runWrite(Write{Operation: OperationSetValue}, func() {
-		if s.values[name] = slices.Clone(value); len(value) == 0 {
-			delete(s.values, name)
+func (store *Store) SetValue(name string, value []byte) error {
+	return store.runWrite(Write{Operation: OperationSetValue}, func() {
+		if store.values[name] = slices.Clone(value); len(value) == 0 {
+			delete(store.values, name)
 		}
 	})
 }
 
 // GetUsage implements blobstore.Store. It counts payloads only.
-func (s *Store) GetUsage() blobstore.Usage {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	usage := s.usage
+func (store *Store) GetUsage() blobstore.Usage {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	usage := store.usage
 	usage.Fast, usage.Capacity = buildClassUsage(usage.ReplicaBytes), buildClassUsage(usage.FragmentBytes)
 	return usage
 }
@@ -278,7 +278,7 @@ func buildEntry(id videoid.ID, records []record) blobstore.Entry {
 	entry := blobstore.Entry{ID: id, IsDeleted: isDeleted(records)}
 	for _, stored := range records {
 		entry.HasReplica = entry.HasReplica || stored.kind == blobstore.KindReplica
-		entry.IsCommitted = entry.IsCommitted || stored.kind == blobstore.KindMark
+		entry.IsCommitted = entry.IsCommitted || stored.kind == blobstore.KindCommitMarker
 		if stored.kind == blobstore.KindFragment {
 			entry.Fragments |= 1 << stored.fragment
 		}
@@ -287,30 +287,30 @@ func buildEntry(id videoid.ID, records []record) blobstore.Entry {
 }
 
 // GetEntry implements blobstore.Store.
-func (s *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.hasCrashed {
+func (store *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	if store.hasCrashed {
 		return blobstore.Entry{ID: id}, errCrashed
 	}
-	return buildEntry(id, s.getRecords(id)), nil
+	return buildEntry(id, store.getRecords(id)), nil
 }
 
 // HasBytes implements blobstore.Store. A removed record leaves no bytes.
-func (s *Store) HasBytes(id videoid.ID) (bool, error) {
-	entry, err := s.GetEntry(id)
+func (store *Store) HasBytes(id videoid.ID) (bool, error) {
+	entry, err := store.GetEntry(id)
 	return entry.HasReplica || entry.Fragments != 0, err
 }
 
 // listMatches returns the sorted entries of the groups that satisfy isMatch.
-func (s *Store) listMatches(groups []uint32, isMatch func(*blobstore.Entry) bool) (entries []blobstore.Entry, err error) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.hasCrashed {
+func (store *Store) listMatches(groups []uint32, isMatch func(*blobstore.Entry) bool) (entries []blobstore.Entry, err error) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	if store.hasCrashed {
 		return nil, errCrashed
 	}
 	for _, group := range groups {
-		for id, records := range s.groups[group] {
+		for id, records := range store.groups[group] {
 			if entry := buildEntry(id, records); isMatch(&entry) {
 				entries = append(entries, entry)
 			}
@@ -321,39 +321,39 @@ func (s *Store) listMatches(groups []uint32, isMatch func(*blobstore.Entry) bool
 }
 
 // ListEntries implements blobstore.Store.
-func (s *Store) ListEntries(group uint32, after videoid.ID, limit int) ([]blobstore.Entry, error) {
-	entries, err := s.listMatches([]uint32{group}, func(entry *blobstore.Entry) bool { return bytes.Compare(entry.ID[:], after[:]) > 0 })
+func (store *Store) ListEntries(group uint32, after videoid.ID, limit int) ([]blobstore.Entry, error) {
+	entries, err := store.listMatches([]uint32{group}, func(entry *blobstore.Entry) bool { return bytes.Compare(entry.ID[:], after[:]) > 0 })
 	return entries[:min(max(limit, 0), len(entries))], err
 }
 
 // ListBucket implements blobstore.Store.
-func (s *Store) ListBucket(group uint32, bucket int) ([]blobstore.Entry, error) {
+func (store *Store) ListBucket(group uint32, bucket int) ([]blobstore.Entry, error) {
 	if bucket < 0 || bucket >= blobstore.BucketCount {
 		return nil, fmt.Errorf("%w: bucket=%d bucketCount=%d", blobstore.ErrInvalid, bucket, blobstore.BucketCount)
 	}
-	return s.listMatches([]uint32{group}, func(entry *blobstore.Entry) bool { return entry.ID.GetBucket() == bucket })
+	return store.listMatches([]uint32{group}, func(entry *blobstore.Entry) bool { return entry.ID.GetBucket() == bucket })
 }
 
 // ListReplicas implements blobstore.Store.
-func (s *Store) ListReplicas() ([]blobstore.Entry, error) {
-	return s.listMatches(s.ListGroups(), func(entry *blobstore.Entry) bool {
+func (store *Store) ListReplicas() ([]blobstore.Entry, error) {
+	return store.listMatches(store.ListGroups(), func(entry *blobstore.Entry) bool {
 		entry.Fragments = 0
 		return entry.HasReplica
 	})
 }
 
 // ListGroups implements blobstore.Store.
-func (s *Store) ListGroups() []uint32 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.Sorted(maps.Keys(s.groups))
+func (store *Store) ListGroups() []uint32 {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(store.groups))
 }
 
 // GetDigests implements blobstore.Store.
-func (s *Store) GetDigests(group uint32, kind blobstore.Kind) (digests [blobstore.BucketCount]blobstore.Digest) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for id, records := range s.groups[group] {
+func (store *Store) GetDigests(group uint32, kind blobstore.Kind) (digests [blobstore.BucketCount]blobstore.Digest) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	for id, records := range store.groups[group] {
 		if slices.ContainsFunc(records, func(stored record) bool { return stored.kind == kind }) {
 			digests[id.GetBucket()].Count++
 			digests[id.GetBucket()].Sum += id.GetHash()
@@ -363,10 +363,10 @@ func (s *Store) GetDigests(group uint32, kind blobstore.Kind) (digests [blobstor
 }
 
 // VerifyAll implements blobstore.Store.
-func (s *Store) VerifyAll(keys []blobstore.Key) []error {
+func (store *Store) VerifyAll(keys []blobstore.Key) []error {
 	errs := make([]error, len(keys))
 	for index, key := range keys {
-		errs[index] = s.Verify(key)
+		errs[index] = store.Verify(key)
 	}
 	return errs
 }

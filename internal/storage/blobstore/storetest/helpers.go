@@ -21,11 +21,11 @@ type T interface {
 	Fatalf(format string, arguments ...any)
 }
 
-// NewRecord returns a record of the video with the given number. Marks and tombstones get no payload.
+// NewRecord returns a record of the video with the given number. Commit markers and tombstones get no payload.
 func NewRecord(videoNumber int, kind blobstore.Kind, payloadBytes int) blobstore.Record {
 	id, _ := videotest.GenerateVideo(uint64(videoNumber), uint32(videoNumber%GroupCount), 1)
 	record := blobstore.Record{Key: blobstore.Key{ID: id, Kind: kind}}
-	if kind < blobstore.KindMark {
+	if kind < blobstore.KindCommitMarker {
 		var seed [32]byte
 		binary.BigEndian.PutUint64(seed[:], id.GetHash()+uint64(payloadBytes)<<2+uint64(kind))
 		record.Payload = make([]byte, payloadBytes)

@@ -25,7 +25,7 @@ func (d *distribution) getTotalWeight() float64 {
 	return d.cumulativeWeight[len(d.cumulativeWeight)-1]
 }
 
-func (d *distribution) drawIndex(random *rand.Rand) uint32 {
+func (d *distribution) sampleIndex(random *rand.Rand) uint32 {
 	position, _ := slices.BinarySearch(d.cumulativeWeight, random.Float64()*d.getTotalWeight())
 	return d.indexes[position]
 }
@@ -77,20 +77,20 @@ func (t *uploadTable) addRegion(m *Map, region int) {
 	}
 }
 
-// DrawUploadGroup draws the group of a new video that enters at gateway. Over
-// all gateways the draw is proportional to UploadWeight, and it stays in the
-// gateway's own cell as often as that allows. For NoNode it ignores cells.
-func (m *Map) DrawUploadGroup(gateway NodeIndex, random *rand.Rand) uint32 {
+// SampleUploadGroup samples the group of a new video that enters at gateway. Over all gateways the probability
+// is proportional to UploadWeight, and it stays in the gateway's own cell as often as that allows. For NoNode
+// it ignores cells.
+func (m *Map) SampleUploadGroup(gateway NodeIndex, random *rand.Rand) uint32 {
 	table := m.getUploadTable()
 	cells := &table.cells
 	if m.hasNode(gateway) {
 		node := &m.Nodes[gateway]
 		if random.Float64() < table.stayProbability[node.Region][node.Cell] {
-			return table.groupsByCell[node.Cell].drawIndex(random)
+			return table.groupsByCell[node.Cell].sampleIndex(random)
 		}
 		if overflow := &table.overflowCells[node.Region]; overflow.getTotalWeight() > 0 {
 			cells = overflow
 		}
 	}
-	return table.groupsByCell[cells.drawIndex(random)].drawIndex(random)
+	return table.groupsByCell[cells.sampleIndex(random)].sampleIndex(random)
 }

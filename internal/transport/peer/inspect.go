@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// RecordLocations is what the current holders of one video's slots reported, all under one slot list.
+type RecordLocations struct {
+	Answered           clustermap.SlotSet
+	Replicas           clustermap.SlotSet
+	CommitMarkers      clustermap.SlotSet
+	Fragments          clustermap.SlotSet // Slots that hold their own fragment.
+	MisplacedFragments clustermap.SlotSet // Slots whose holders still have the fragment of another slot.
+	IsDeleted          bool
+	Failures           Failures // The holders that gave no usable answer.
+}
+
+// InspectRecords asks the holders of the selected slots what they have on disk, and returns one RecordLocations per video.
+func InspectRecords(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet,
+	verifyFragments bool, options Options,
+) []RecordLocations {
+	return InspectRecordsUntilSufficient(ctx, view, ids, getSlots, nil, verifyFragments, options)
+}
+
+// InspectRecordsUntilSufficient is InspectRecords with Batch.IsSufficient.
+func InspectRecordsUntilSufficient(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet,
+	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool, verifyFragments bool, options Options,
+) []RecordLocations {
+	batch := Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding]{
+		Method: wire.Inspect, IDs: ids, GetSlots: getSlots, IsSufficient: isSufficient,
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.InspectRequest {
+			return &wire.InspectRequest{IDs: ids, VerifyFragments: verifyFragments}
+		},
+		GetResults: func(_ clustermap.NodeIndex, response *wire.InspectResponse) []wire.Holding { return response.Holdings },
+	}
+	locationsByVideo := make([]RecordLocations, len(ids))
+	for target, holding := range batch.Scatter(ctx, view, options) {
+		locations := &locationsByVideo[target.Index]
+		locations.IsDeleted = locations.IsDeleted || holding.Status == wire.StatusDeleted
+		if holding.Status != wire.StatusOK {
+			locations.Failures.SetStatus(view.GetNode(ids[target.Index].GetGroup(), target.Slot), holding.Status)
+			continue
+		}
+		locations.Answered = locations.Answered.With(target.Slot)
+		if holding.HasReplica {
+			locations.Replicas = locations.Replicas.With(target.Slot)
+		}
+		if holding.IsCommitted {
+			locations.CommitMarkers = locations.CommitMarkers.With(target.Slot)
+		}
+		if holding.Fragments.Has(target.Slot) {
+			locations.Fragments = locations.Fragments.With(target.Slot)
+		}
+		if holding.Fragments.Without(target.Slot) != 0 {
+			locations.MisplacedFragments = locations.MisplacedFragments.With(target.Slot)
+		}
+	}
+	return locationsByVideo
+}
+
+// FetchSummaries asks each node for the summaries of its groups as of now, and yields the complete answers.
+func FetchSummaries(ctx context.Context, view View, groupsByNode map[clustermap.NodeIndex][]uint32, now time.Time, options Options) iter.Seq2[clustermap.NodeIndex, []wire.Summary] {
+	requests := make(map[clustermap.NodeIndex]*wire.SummarizeRequest, len(groupsByNode))
+	for node, groups := range groupsByNode {
+		requests[node] = &wire.SummarizeRequest{Groups: groups, UnixMillis: now.UnixMilli()}
+	}
+	return func(yield func(clustermap.NodeIndex, []wire.Summary) bool) {
+		for reply := range Broadcast(ctx, view, wire.Summarize, requests, options) {
+			if reply.Err == nil && len(reply.Response.Summaries) == len(groupsByNode[reply.Node]) && !yield(reply.Node, reply.Response.Summaries) {
+				return
+			}
+		}
+	}
+}
