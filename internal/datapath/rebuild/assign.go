@@ -40,7 +40,7 @@ func (resolver *Resolver) assignResolver(origin peer.Origin, id videoid.ID) clus
 }
 
 // selectResolver prefers the first gateway that asks, which saves a transfer and a digest of every byte.
-// A gateway of another shard has no connections to the remote holders, so this node resolves for it.
+// A gateway of another cell has no connections to the remote holders, so this node resolves for it.
 func (resolver *Resolver) selectResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {
 	if resolver.Batcher.IsBatched(view, id) {
 		return resolver.Batcher.SelectResolver(view, id)

@@ -66,13 +66,13 @@ type manifestFile struct {
 }
 
 // Write implements vfs.File.
-func (f manifestFile) Write(data []byte) (int, error) {
-	writtenBytes, err := f.File.Write(slices.Clone(data)) // vfs.File may modify its argument.
+func (file manifestFile) Write(data []byte) (int, error) {
+	writtenBytes, err := file.File.Write(slices.Clone(data)) // vfs.File may modify its argument.
 	if !isOutOfSpace(err) {
 		return writtenBytes, err
 	}
-	f.database.onError(err)
-	remainingBytes, err := f.File.Write(data[writtenBytes:])
+	file.database.onError(err)
+	remainingBytes, err := file.File.Write(data[writtenBytes:])
 	return writtenBytes + remainingBytes, err
 }
 
