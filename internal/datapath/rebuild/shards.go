@@ -45,12 +45,13 @@ type shardFetch struct {
 	// wake fires only when run has something to decide, and not for each of many replies.
 	wake wait.Trigger
 
-	mutex       sync.Mutex
-	unasked     clustermap.SlotSet
-	pending     []*shardRead
-	fetched     fetchedShards
-	isDeleted   bool
-	hasAnswered [clustermap.RegionCount]bool
+	mutex         sync.Mutex
+	unasked       clustermap.SlotSet
+	pending       []*shardRead
+	fetched       fetchedShards
+	isDeleted     bool
+	hasAnswered   [clustermap.RegionCount]bool
+	failureCounts [clustermap.RegionCount]int
 	// bareCount counts the reads that leave the manifest out. It stays below requiredCount, so every
 	// sufficient set of replies has a manifest.
 	bareCount int
@@ -131,13 +132,16 @@ func (fetch *shardFetch) planReads(spareCount int) (reads []shardRead, checkDela
 	}
 	now := time.Now()
 	plan := shardPlan{requiredCount: fetch.requiredCount + spareCount, reliable: fetch.fetched.slots}
-	regions := fetch.regions
+	// If reads of the preferred remote region fail or are late, the cause may be its link or all of its disks.
+	isPreferredImpaired := fetch.failureCounts[fetch.regions[1]] > 0
 	for _, read := range fetch.pending {
 		outlook := read.classifyOutlook(now)
 		plan.addRead(read.slot, read.shards, outlook)
-		if outlook != outlookOnTime && read.slot/fetch.view.Width == fetch.regions[1] {
-			regions[1], regions[2] = fetch.regions[2], fetch.regions[1] // The cause may be that region's link.
-		}
+		isPreferredImpaired = isPreferredImpaired || outlook != outlookOnTime && read.slot/fetch.view.Width == fetch.regions[1]
+	}
+	regions := fetch.regions
+	if isPreferredImpaired {
+		regions[1], regions[2] = regions[2], regions[1]
 	}
 	for _, region := range regions {
 		for slot := range (fetch.unasked & fetch.view.GetRegionSlots(region)).All() {
@@ -278,6 +282,11 @@ func (read *shardRead) ReceiveShards(results []wire.ShardResult) {
 		fetch.fetched.addShard(read.slot, results[0])
 		for source := range read.shards.Without(read.slot).All() {
 			fetch.fetched.addShard(source, startShard)
+		}
+	} else if region := read.slot / fetch.view.Width; !fetch.isDeleted {
+		// More failures than the durability rule allows machines mean that the region cannot serve its share.
+		if fetch.failureCounts[region]++; fetch.failureCounts[region] > 2 {
+			read.getLink().RecordOutage()
 		}
 	}
 	if read.shards&^fetch.fetched.slots != 0 || fetch.fetched.slots.Count() >= fetch.requiredCount || len(fetch.pending) == 0 {

@@ -144,7 +144,7 @@ func orderRemoteRegions(view peer.View, chunkRange wire.ChunkRange, seed uint64)
 	// A link that is avoided yields no measurements, so it is tried again once they are old.
 	isFirstFull := firstLink.PredictLatency(shardBytes) > secondLink.GetLatencyLimit(shardBytes)+secondLink.RoundTrip &&
 		time.Since(firstLink.GetLastReadTime()) < health.DownTimeout
-	if isFirstFull && countUsable(second) == neededCount {
+	if (isFirstFull || firstLink.HasRecentOutage()) && !secondLink.HasRecentOutage() && countUsable(second) == neededCount {
 		return [2]int{second, first}
 	}
 	return [2]int{first, second}

@@ -145,3 +145,27 @@ func TestColdReadsAvoidACutRegionWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+func TestColdReadsAvoidARegionWhoseDisksFail(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.width, settings.machinesPerRegion = 7, 8 // A rebuild needs four remote shards.
+	runSimulation(t, settings, func(cluster *cluster) {
+		var colds []*video
+		for range 12 {
+			colds = append(colds, cluster.createColdVideoOfSize(100_000))
+		}
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards) && current.process.region == 1 })
+		slowCount := 0
+		for _, cold := range colds {
+			startedAt := time.Now()
+			requireReadWithin(cluster, cluster.getSpareNode(0), cold, 5*crossRegionRoundTrip/2)
+			if time.Since(startedAt) > 2*crossRegionRoundTrip {
+				slowCount++
+			}
+		}
+		if slowCount > 1 {
+			cluster.t.Errorf("slowCount=%d reads asked the failed region first", slowCount)
+		}
+	})
+}

@@ -259,3 +259,13 @@ func TestRefusalNamesNodesAndCause(t *testing.T) {
 		}
 	}
 }
+
+func TestShortUploadIsRefusedPromptlyWhenTwoRegionsStall(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.delaySteps(time.Minute, func(current step) bool { return current.write != nil && current.process.region != 0 })
+		startedAt := time.Now()
+		if _, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, 1000); err == nil || time.Since(startedAt) > 5*time.Second {
+			cluster.t.Errorf("err=%v duration=%v, expected a refusal within 5 s", err, time.Since(startedAt))
+		}
+	})
+}

@@ -51,7 +51,8 @@ func awaitDurability(ctx context.Context, network *peer.Network, finalStep *step
 	defer completion.watchPendingSlots()
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	for unblockedAt := time.Now(); !completion.progress.isDurable(completion.progress.stored); {
+	startedAt := time.Now()
+	for unblockedAt := startedAt; !completion.progress.isDurable(completion.progress.stored); {
 		select {
 		case received := <-completion.step.outcomes:
 			completion.recordOutcome(received)
@@ -65,7 +66,8 @@ func awaitDurability(ctx context.Context, network *peer.Network, finalStep *step
 			if !completion.progress.isBlocked(responsive, now) {
 				unblockedAt = now
 			}
-			if completion.progress.isExhausted() || now.Sub(unblockedAt) >= blockedTimeout {
+			isOverdue := finalStep.request.Step == wire.WriteStepWhole && now.Sub(startedAt) >= wholeVideoTimeout
+			if isOverdue || completion.progress.isExhausted() || now.Sub(unblockedAt) >= blockedTimeout {
 				return completion.describeRefusal(now)
 			}
 		}

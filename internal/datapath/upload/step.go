@@ -15,6 +15,8 @@ const (
 	// stepTimeout ends a call that makes no progress. An upload waits that long only for a target
 	// without which it cannot be durable, and that nothing else shows to be stalled.
 	stepTimeout = 20 * time.Second
+	// wholeVideoTimeout bounds the upload of a single short write, so that its refusal comes within 5 s.
+	wholeVideoTimeout = 4 * time.Second
 	// pollInterval is how often a waiting upload looks at its targets' health and at the map.
 	pollInterval = 100 * time.Millisecond
 )

@@ -19,6 +19,8 @@ type linkState struct {
 	latency health.Latency
 	// lastReadAt is the time of the latest response to a read, in Unix nanoseconds.
 	lastReadAt atomic.Int64
+	// outageAt is the latest call of RecordOutage, in Unix nanoseconds.
+	outageAt atomic.Int64
 }
 
 func (state *linkState) getLastReadTime() time.Time { return time.Unix(0, state.lastReadAt.Load()) }
@@ -47,6 +49,14 @@ func (link Link) RecordResponse(node clustermap.NodeIndex, sizeBytes int64, sent
 	link.network.getHistory(node).AddResponse(now.After(lateAt))
 	link.state.latency.AddSample(sizeBytes, now.Sub(sentAt)-link.RoundTrip)
 	link.state.lastReadAt.Store(now.UnixNano())
+}
+
+// RecordOutage takes the observation that the region answers, but that many of its peers cannot read.
+func (link Link) RecordOutage() { link.state.outageAt.Store(time.Now().UnixNano()) }
+
+// HasRecentOutage reports whether RecordOutage was called within health.DownTimeout.
+func (link Link) HasRecentOutage() bool {
+	return time.Since(time.Unix(0, link.state.outageAt.Load())) < health.DownTimeout
 }
 
 // RecordLateCall takes a read that was abandoned after its latency limit.
