@@ -80,6 +80,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 ## Runs
 
 - [Baseline](baseline.md)
+- [Changing load on fresh machines](changing-load.md)
 - [Runs behind the figures of release 0.1.0: one machine](runs-performance.md)
 - [Runs behind the figures of release 0.1.0: many machines, and real TCP](runs-scale.md)
 - [What failed at 600 and 2,400 nodes](scale.md)

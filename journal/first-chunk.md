@@ -117,3 +117,39 @@ The compaction of the emptied segments that follows is not paced. For some minut
 
 **Space.** 0.1.0 allocated 1.806 bytes per byte. After the backfill it was 1.865, with a few promoted replicas and segments that were not compacted yet. A new local cluster of 27 nodes on ext4
 allocated **1.858** for 600 videos with a mean of 8.31 MB, and 1.8602 for 200 with a mean of 8.09 MB. So the target has no margin for smaller videos, or for replicas.
+
+## Measured again, with one round trip less
+The first gateway now resolves a cold video itself. The setup is the same, except: 3 cores per machine, `heat.half_life=5s`, a 32 MiB cache,
+and 1,800 videos (14.9 GB) that the new code demoted. All views are full, and the client checks their length only. No video was promoted by them.
+The median round trip inside a region was 2.4 to 4.4 ms, with single ones up to 11 ms. A run takes 20 to 25 s, and its percentiles cover all regions.
+
+| Views a second | First 256 KiB: p50 | p99 per run | Over 40 ms | Device reads per view |
+| --- | --- | --- | --- | --- |
+| 30, six runs | 17 to 19 | 62, 104, 150, 76, 57, 106 | 4 to 8% | 21.3, 19.0, 20.1, 20.9, 20.1, 20.1 |
+| 10, two runs | 19 to 20 | 61, 91 | 4 to 7% | 20.3, 22.8 |
+| 30, a region down | 17 to 18 | 69, 86, 84 | 4 to 5% | 20.1, 20.0, 20.2 |
+| 30, from 1 to 10 s after a silent cut | 16 to 18 | 77, 78, 125; before it 103, 175, 168 | | |
+
+None of these views failed. A third run at 10 a second (p99 315 ms) is left out, because logs were copied from the capped disks during it.
+The first 10 s after the demotion had a p99 of 173 ms.
+
+**The 40 ms are missed at p99, and hold at about p95.** The median fell by a few milliseconds, and the tail is no better. Slow starts cluster on a
+few gateways, and the processors were 85% idle or more, so these machines' scheduling or tunnels are suspected. That was not shown.
+
+**The 19 reads are missed by the device counters.** The windows of these videos need 17.4 to 18.6. Without any view, the 27 disks read 698 times in the
+17 s after the page cache was dropped, which equals 1.2 per view at 30 a second. Whether the nodes or other programs made those reads is unknown.
+
+**Space** is 1.858 bytes per byte on the capacity disks, indexes included.
+
+**One bad disk.** `coralreel bench --size real` sent 10 hot reads, 5 cold reads and 2 uploads a second in each region, in three runs of 25 s per row. The fault lasted for
+the last 19 to 23 s. "Stalled" freezes one node's fast file system and caps its capacity disk at 10 operations a second; "slow" caps that disk at 15.
+A p99 is of 40 to 200 requests, so it is the largest or second largest. No request failed, and demotion kept its rate.
+
+| p99 (ms), in that node's region; in the others | Hot | Cold | Upload | `status` names the node after |
+| --- | --- | --- | --- | --- |
+| Healthy | 71 to 250; 29 to 168 | 85 to 143; 60 to 87 | 1,024 to 1,540; 909 to 2,818 | |
+| Stalled | 54 to 223; 29 to 52 | 124 to 143; 48 to 141 | 1,294 to 1,671; 844 to 1,851 | 3.4 to 4.3 s, as a stalled disk |
+| Slow | 60 to 211; 33 to 78 | 110 to 236; 52 to 82 | 1,262 to 1,507; 1,049 to 1,458 | 3.2 to 5.2 s, as a slow node |
+
+Hot p99 is above 50 ms here even without a fault; its median is 5 to 11 ms. Cold p99 was within twice the preceding healthy run's, except in one slow run (236 against 85).
+`status` also reported `Slow disks` on healthy nodes at times, perhaps because eight volumes share each capped disk.

@@ -57,6 +57,7 @@ its views start without a round trip.
 The price is 3.4 times the disk operations. That does not need a new format: a fragment's cells are
 already contiguous on disk, and a holder could read ahead once for the rest of a view. That is now built: see
 [first-chunk.md](first-chunk.md#one-disk-read-per-holder). It took a view from 50.6 device reads to about 19.
+A [later run](first-chunk.md#measured-again-with-one-round-trip-less) of full views counted 19.0 to 21.3, of which about 1.2 occur without any view, at 1.858 stored bytes per byte.
 
 ## Considered later, and not chosen: packing many videos into one stripe
 A stripe of many videos, with a code that needs only two holders per read, would by calculation cost 7 disk
