@@ -54,7 +54,7 @@ func New(capacityBytes int64) (*Cache, error) {
 	}
 	cache := &Cache{ghosts: ghostTable{windowBytes: capacityBytes}}
 	for shardIndex := range cache.shards {
-		cache.shards[shardIndex].entries = map[uint64]*entry{}
+		cache.shards[shardIndex].buckets = make([]*entry, 1)
 	}
 	cache.packedSegmentBytes = min(extentBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
 	cache.reserveLimitBytes = capacityBytes - cache.ghosts.getGhostCount()*ghostOverheadBytes
@@ -178,10 +178,8 @@ func (cache *Cache) GetUsedBytes() int64 { return cache.usedBytes.Load() }
 
 func (cache *Cache) removeAll() {
 	for shardIndex := range cache.shards {
-		for _, removed := range cache.shards[shardIndex].entries {
-			for ; removed != nil; removed = removed.next {
-				cache.removeEntry(removed)
-			}
+		for _, removed := range cache.shards[shardIndex].listEntries() {
+			cache.removeEntry(removed)
 		}
 	}
 }

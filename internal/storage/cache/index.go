@@ -17,7 +17,7 @@ const (
 type entry struct {
 	segment  *segment // nil once the entry is removed
 	data     []byte
-	next     *entry // with the same key
+	next     *entry // in its bucket
 	hitCount atomic.Int32
 	index    int32
 	id       videoid.ID
@@ -25,16 +25,27 @@ type entry struct {
 
 func (entry *entry) getKey() uint64 { return computeKey(&entry.id, int(entry.index)) }
 
-// shard is one part of the index.
+// shard is one part of the index: a chained hash table. A lookup touches three cache lines, and one in
+// a Go map six, most of which a process that shares its core has lost since the previous lookup.
 type shard struct {
-	mutex   sync.RWMutex
-	entries map[uint64]*entry // by computeKey, which takes a tenth of the memory of an ID
-	_       [32]byte          // fills the cache line
+	mutex      sync.RWMutex
+	buckets    []*entry // the length is a power of two
+	entryCount int
+	_          [8]byte // fills the cache line
+}
+
+func computeKey(id *videoid.ID, index int) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return id.GetHash() + uint64(index)*oddMultiplier
+}
+
+func (shard *shard) getBucket(key uint64) **entry {
+	return &shard.buckets[key/shardCount&uint64(len(shard.buckets)-1)]
 }
 
 // find needs the shard's lock or Cache.mutex.
 func (shard *shard) find(key uint64, id *videoid.ID, index int) *entry {
-	found := shard.entries[key]
+	found := *shard.getBucket(key)
 	for found != nil && (int(found.index) != index || found.id != *id) {
 		found = found.next
 	}
@@ -42,26 +53,35 @@ func (shard *shard) find(key uint64, id *videoid.ID, index int) *entry {
 }
 
 func (shard *shard) insert(inserted *entry) {
-	inserted.next = shard.entries[inserted.getKey()]
-	shard.entries[inserted.getKey()] = inserted
+	if shard.entryCount >= len(shard.buckets)/2 {
+		entries := shard.listEntries()
+		shard.buckets, shard.entryCount = make([]*entry, 2*len(shard.buckets)), 0
+		for _, moved := range entries {
+			shard.insert(moved)
+		}
+	}
+	bucket := shard.getBucket(inserted.getKey())
+	inserted.next, *bucket = *bucket, inserted
+	shard.entryCount++
 }
 
 func (shard *shard) remove(removed *entry) {
-	first := shard.entries[removed.getKey()]
-	link := &first
+	link := shard.getBucket(removed.getKey())
 	for *link != removed {
 		link = &(*link).next
 	}
-	if *link = removed.next; first == nil {
-		delete(shard.entries, removed.getKey())
-	} else {
-		shard.entries[removed.getKey()] = first
-	}
+	*link, removed.next = removed.next, nil
+	shard.entryCount--
 }
 
-func computeKey(id *videoid.ID, index int) uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	return id.GetHash() + uint64(index)*oddMultiplier
+func (shard *shard) listEntries() []*entry {
+	entries := make([]*entry, 0, shard.entryCount)
+	for _, member := range shard.buckets {
+		for ; member != nil; member = member.next {
+			entries = append(entries, member)
+		}
+	}
+	return entries
 }
 
 // ghostTable remembers recently evicted keys in a direct-mapped table, so that a chunk that returns

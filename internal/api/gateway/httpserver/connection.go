@@ -109,34 +109,42 @@ func (connection *connection) performHandshake(tlsConnection *tls.Conn) error {
 
 // serveRequests answers any number of plain reads and then one other request, or marks the connection as closing.
 func (connection *connection) serveRequests() {
-	connection.servePlainReads()
+	if socket, isRaw := connection.input.source.(*tcpSocket); !isRaw {
+		connection.servePlainReads()
+	} else if socket.runReadLoop(connection.servePlainReads) != nil {
+		connection.writer.isClosing = true
+	}
 	if !connection.writer.isClosing {
 		connection.serveGeneralRequest()
 		connection.markIdle()
 	}
 }
 
-// servePlainReads answers the requests that the fast parser accepts. When it returns, the
-// connection is closing, or is active with another request at the start of its input.
-func (connection *connection) servePlainReads() {
+// servePlainReads answers the requests that the fast parser accepts. It returns true if the input would
+// block. Otherwise the connection is closing, or is active with another request at the start of its input.
+func (connection *connection) servePlainReads() (wouldBlock bool) {
 	for !connection.writer.isClosing {
 		buffered, err := connection.waitForInput()
+		if errors.Is(err, errWouldBlock) {
+			return true
+		}
 		if err != nil || !connection.state.CompareAndSwap(stateIdle, stateActive) {
 			connection.writer.isClosing = true
-			return
+			return false
 		}
 		headerBytes := parseReadRequest(buffered, &connection.server.options, &connection.request)
 		if headerBytes == 0 {
-			return
+			return false
 		}
 		connection.serveRead()
 		_, _ = connection.reader.Discard(headerBytes)
 		connection.markIdle()
 	}
+	return false
 }
 
 // waitForInput returns the buffered input, after any empty lines that precede a request. Those are
-// limited to MaxHeaderBytes.
+// limited to MaxHeaderBytes, because runReadLoop sees a deadline or a Close only once its input is drained.
 func (connection *connection) waitForInput() ([]byte, error) {
 	for ; connection.emptyLineBytes <= MaxHeaderBytes; connection.emptyLineBytes++ {
 		first, err := connection.reader.Peek(1)

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"errors"
-	"io"
 	"net"
 	"os"
 	"syscall"
@@ -52,7 +51,10 @@ func newTCPSocket(connection *net.TCPConn, timeouts *Timeouts) (*tcpSocket, erro
 	socket.message.Iov = &socket.vectors[0]
 	socket.message.SetIovlen(len(socket.vectors))
 	setUnsentLimit(connection, initialUnsentBytes)
-	return socket, err
+	if err != nil {
+		return nil, err
+	}
+	return socket, socket.prepareReception()
 }
 
 // countRawCall precedes each raw system call. Unlike an ordinary call, a raw one does not wake the
@@ -63,43 +65,6 @@ func (socket *tcpSocket) countRawCall() {
 		socket.rawCallCount = 0
 		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
 	}
-}
-
-// reception is the state of a Read.
-type reception struct {
-	buffer    []byte
-	byteCount int
-	errno     unix.Errno
-}
-
-// Read blocks until there is input or the read deadline has passed.
-func (socket *tcpSocket) Read(buffer []byte) (int, error) {
-	socket.reception = reception{buffer: buffer}
-	err := socket.rawConnection.Read(socket.readHandler)
-	result := socket.reception
-	socket.reception.buffer = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case result.errno != 0:
-		return 0, result.errno
-	case result.byteCount == 0 && len(buffer) > 0:
-		return 0, io.EOF
-	}
-	return result.byteCount, nil
-}
-
-// continueReception returns false if the socket has no input. A non-blocking read is never interrupted.
-func (socket *tcpSocket) continueReception(descriptor uintptr) bool {
-	socket.countRawCall()
-	buffer := socket.reception.buffer
-	byteCount, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
-	if errno == unix.EAGAIN {
-		socket.rawCallCount = 0
-		return false
-	}
-	socket.reception.byteCount, socket.reception.errno = int(byteCount), errno
-	return true
 }
 
 func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (textBytes, chunkBytes int, err error) {

@@ -7,41 +7,60 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxEntryCount bounds the videos of one interval.
-const maxEntryCount = 1 << 16
+const (
+	// maxEntryCount bounds the videos of one interval.
+	maxEntryCount = 1 << 16
+	// maxLogLength is the number of reads that are merged together.
+	maxLogLength = 1024
+)
 
 type entry struct {
 	heat        wire.Heat
 	firstReadAt time.Time
 }
 
-// counter sums heat by video. The zero value is ready, and is safe for concurrent use.
+// counter sums heat by video. A read only appends to a log, because a lookup per read would wait for
+// main memory several times. The log is merged in batches, during which the table stays in the CPU
+// cache. The zero value is ready, and is safe for concurrent use.
 type counter struct {
 	mutex   sync.Mutex
+	log     []entry
 	indexes map[uint64]int // Into entries, by the ID's hash. A collision would only misattribute heat.
 	entries []entry
 }
 
 func (counter *counter) addHeat(heat *wire.Heat) {
+	firstReadAt := time.Now().Add(-time.Duration(heat.AgeMillis) * time.Millisecond)
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
-	hash := heat.ID.GetHash()
-	if index, isKnown := counter.indexes[hash]; isKnown {
-		counter.entries[index].heat.ReadCount += heat.ReadCount
-		counter.entries[index].heat.Views += heat.Views
-	} else if len(counter.entries) < maxEntryCount {
-		if counter.indexes == nil {
-			counter.indexes = map[uint64]int{}
-		}
-		counter.indexes[hash] = len(counter.entries)
-		counter.entries = append(counter.entries, entry{*heat, time.Now().Add(-time.Duration(heat.AgeMillis) * time.Millisecond)})
+	if counter.log = append(counter.log, entry{*heat, firstReadAt}); len(counter.log) == maxLogLength {
+		counter.mergeLogLocked()
 	}
+}
+
+func (counter *counter) mergeLogLocked() {
+	if counter.indexes == nil {
+		counter.indexes = map[uint64]int{}
+	}
+	for position := range counter.log {
+		logged := &counter.log[position]
+		hash := logged.heat.ID.GetHash()
+		if index, isKnown := counter.indexes[hash]; isKnown {
+			counter.entries[index].heat.ReadCount += logged.heat.ReadCount
+			counter.entries[index].heat.Views += logged.heat.Views
+		} else if len(counter.entries) < maxEntryCount {
+			counter.indexes[hash] = len(counter.entries)
+			counter.entries = append(counter.entries, *logged)
+		}
+	}
+	counter.log = counter.log[:0]
 }
 
 // drainEntries passes each video's sum to visit, which must not call the counter, and then forgets it.
 func (counter *counter) drainEntries(visit func(*entry)) {
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
+	counter.mergeLogLocked()
 	for index := range counter.entries {
 		visit(&counter.entries[index])
 	}

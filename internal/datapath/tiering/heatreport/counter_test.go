@@ -23,7 +23,7 @@ func TestCounterSumsEachIntervalOnce(t *testing.T) {
 		var sums counter
 		for range 3 {
 			expected, actual := map[videoid.ID]uint32{}, map[videoid.ID]uint32{}
-			for index := range rapid.IntRange(0, 3000).Draw(t, "readCount") {
+			for index := range rapid.IntRange(0, 3*maxLogLength).Draw(t, "readCount") {
 				id := ids[index*index%len(ids)]
 				sums.addHeat(&wire.Heat{ID: id, ReadCount: 2, Views: 1})
 				expected[id] += 2
@@ -43,7 +43,7 @@ func TestCounterSumsEachIntervalOnce(t *testing.T) {
 
 func TestCounterIsBounded(t *testing.T) {
 	var sums counter
-	for number := range uint64(maxEntryCount + 1) {
+	for number := range uint64(maxEntryCount + maxLogLength + 1) {
 		sums.addHeat(&wire.Heat{ID: newID(number), ReadCount: 1})
 	}
 	entryCount := 0
