@@ -49,7 +49,7 @@ A small hit now makes two receives (the second finds nothing) and one send, by `
 
 **Choice:** the own loop. Its parser accepts only a complete, plain `GET` or `HEAD` of a video, and is fuzzed against net/http. Anything else is parsed by `http.ReadRequest`, inside the same loop. To hand the connection to an `http.Server` instead would leave it on the slow path after its first upload, and would answer bad requests in plain text. The cost is about 1,200 lines and no HTTP/2.
 
-**Wrong guess:** that the empty receive matters. The whole loop ran inside one `RawConn.Read` callback, so that it could wait for the next edge without reading first, as nginx does. Shared: 42.6 (37.8-44.2) against 43.1 (30.1-44.9) µs. Saturated: 17.3 against 16.9. It also missed a FIN that arrived with a request. Removed. Release 0.1.0 had such a loop again, with `TCP_INQ`, for [2% of a profile](read-path.md#turns); it was [removed a second time](one-data-path.md).
+**Wrong guess:** that the empty receive matters. The whole loop ran inside one `RawConn.Read` callback, so that it could wait for the next edge without reading first, as nginx does. Shared: 42.6 (37.8-44.2) against 43.1 (30.1-44.9) µs. Saturated: 17.3 against 16.9. It also missed a FIN that arrived with a request. Removed. Release 0.1.0 had such a loop again, with `TCP_INQ`, for [2% of a profile](read-path.md#turns); it [remains](one-data-path.md#optimizations-within-the-noise).
 
 ## 2. Copy or sendfile
 
