@@ -72,3 +72,26 @@ func TestSlowEndOfBurstDoesNotCollapseTheLimit(t *testing.T) {
 		t.Errorf("limitBytes=%d initialLimitBytes=%d", limit.bytes, initialLimitBytes)
 	}
 }
+
+func TestCongestedWindowRefusesBehindStandingQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, finish := &Window{limit: byteLimit{bytes: 1}}, make(chan struct{})
+		defer close(finish)
+		outcomes := make(chan error, 4*minQueueLength)
+		startReads := func(count int) {
+			for range count {
+				go func() {
+					outcomes <- window.Run(t.Context(), Operation{Priority: wire.PriorityNew}, func() error { <-finish; return nil })
+				}()
+			}
+			synctest.Wait()
+		}
+		if startReads(3 * minQueueLength); len(outcomes) != 0 {
+			t.Fatalf("burst: refusedCount=%d expectedCount=0", len(outcomes))
+		}
+		time.Sleep(maxBurstDelay + time.Millisecond)
+		if startReads(1); len(outcomes) != 1 || !errors.Is(<-outcomes, wire.ErrOverloaded) {
+			t.Error("a read behind a standing queue was not refused with ErrOverloaded")
+		}
+	})
+}

@@ -17,10 +17,12 @@ const (
 	messageCostBytes = videoid.SmallBytes / 2
 	// maxQueueDelay leaves a new read half of its time for the rebuild itself.
 	maxQueueDelay = 2 * time.Second
-	// The queue of new reads holds twice the limit, and at least minQueueLength and minQueueBytes, which is
-	// about 200 small videos. Waiting requests hold their clients' connections, so a flood is refused at once.
+	// The queue of new reads holds twice the limit, and at least minQueueLength. Waiting requests hold
+	// connections that their clients need for hot reads, so a flood is refused at once.
 	minQueueLength = 32
-	minQueueBytes  = 8 << 20
+	// A burst may fill burstQueueBytes, about 200 small videos, until the front has waited for maxBurstDelay.
+	burstQueueBytes = 8 << 20
+	maxBurstDelay   = 500 * time.Millisecond
 	// maxQueueLength bounds the other queues, which the budgets of their callers normally keep far shorter.
 	maxQueueLength = 8192
 )
@@ -64,6 +66,7 @@ type priorityClass struct {
 
 type waiter struct {
 	operation Operation
+	queuedAt  time.Time
 	admitted  chan struct{}
 }
 
@@ -96,12 +99,11 @@ func (window *Window) acquire(ctx context.Context, operation Operation) error {
 		window.mutex.Unlock()
 		return nil
 	}
-	if length := class.queue.Len(); length >= maxQueueLength ||
-		operation.Priority == wire.PriorityNew && length >= minQueueLength && class.queuedBytes >= max(2*window.limit.bytes, minQueueBytes) {
+	if class.queue.Len() >= maxQueueLength || operation.Priority == wire.PriorityNew && window.isNewQueueFullLocked() {
 		window.mutex.Unlock()
 		return wire.ErrOverloaded
 	}
-	queued := waiter{operation: operation, admitted: make(chan struct{})}
+	queued := waiter{operation: operation, queuedAt: time.Now(), admitted: make(chan struct{})}
 	element := class.queue.PushBack(queued)
 	class.queuedBytes += operation.getCost()
 	class.virtualTime = max(class.virtualTime, window.virtualTime) // An idle class saves no credit.
@@ -127,6 +129,15 @@ func (window *Window) acquire(ctx context.Context, operation Operation) error {
 		class.queuedBytes -= operation.getCost()
 		return context.Cause(ctx)
 	}
+}
+
+func (window *Window) isNewQueueFullLocked() bool {
+	class := &window.classes[wire.PriorityNew]
+	if class.queue.Len() < minQueueLength || class.queuedBytes < 2*window.limit.bytes {
+		return false
+	}
+	front, _ := class.queue.Front().Value.(waiter)
+	return class.queuedBytes >= burstQueueBytes || time.Since(front.queuedAt) > maxBurstDelay
 }
 
 func (window *Window) getClientBytesLocked() int64 {
