@@ -29,11 +29,15 @@ the machine's noise. Small: 80,000 reads/s, at which 100 µs per read is saturat
 | `7f7e34b`, small, tmpfs, µs per read | 72.0, 74.5, 76.0 | 80.6, 78.6, 83.5 |
 | `7f7e34b`, small, `GOMAXPROCS=4`, 50,000 reads/s | 133, 130, 135 | 85, 82, 84 |
 | `7f7e34b`, real size, 400 reads/s, ms per read | 7.5, 6.9, 9.9 | 8.2, 8.3, 7.5 |
-| `6db94e9`, small, tmpfs, µs per read | 73.9, 77.3, 82.6, 85.3 | 81.2, then saturated: 96.8, 105.7, 110.4 |
+| `6db94e9`, small, tmpfs, 70,000 reads/s, library prepared in place | 75.2, 77.4, 69.6 | 78.9, 81.1, 70.3 |
+| `879f41d`, the same at 110,000 reads/s | 66.5, no failure | Saturated: 26,000 hot and 50,000 cold reads failed |
 
-**The target of at most 5% more is missed at the small size:** 5 to 12% where neither cluster saturates. The real size is within the noise.
-The last row includes flow control, start shards and the erasure of dead records. In its one unsaturated pair, hot p99 was 41 against 8 ms, and cold p99
-557 against 148 ms. **Once saturated, the generator could not send 20,000 to 170,000 of its hot reads**, where 0.1.0 on the same machine failed none.
+**At 70,000 reads/s the mix costs 1 to 5% more, but the peak rate is lower than in 0.1.0, so the target of 5% is missed there.** The real size is within the noise.
+Under overload, queued cold reads appear to use up the generator's requests in flight. Refusing behind a standing queue cut the failed hot reads from
+146,000 to 18,000 in one pair.
+
+Do not benchmark a copy of a cluster's directories: a node detects the copy and catches up. Four such runs at 80,000 reads/s gave 81.2 to 110.4 µs,
+three of them saturated, against 73.9 to 85.3 for 0.1.0. The direct pairs below were on copies too.
 
 Profiles attribute about 3% to erasing released replicas in place (on a disk), and the rest to the loss of huge pages (8% of user time), one more
 call per small cold read, the disk monitor and the timers of the peers' health checks.
