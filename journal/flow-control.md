@@ -11,7 +11,7 @@ asked for them again over the same link, and admission shed ranges of reads that
 | Question | Answer | Where |
 | --- | --- | --- |
 | When does a call fail? | Time in which its connection carries large messages does not count. A link that carries nothing makes the peer down. | `rpc/outbound.go` |
-| Who is refused? | Only a read that has sent nothing: after 2 s in a queue, or 4 s in all. | `read/stream.go` |
+| Who is refused? | Only a read that has sent nothing: after 2 s in a queue, or 4 s in all; at once behind a full or [standing](one-data-path.md#the-standard-mix) queue. | `read/stream.go`, `admission/window.go` |
 | How much is outstanding? | A window of bytes per resolver, which shrinks by Little's law when a quarter of its operations miss their latency target. | `admission/limit.go` |
 | Who goes first? | Fair queueing at 12 : 3 : 1 for streams, new reads and background work. A new read is charged its whole video. A read of a remote replica skips the window. | `admission/window.go` |
 | How far ahead? | One second at the stream's own rate, up to 12 MiB. | `read/lookahead.go` |

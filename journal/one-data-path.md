@@ -34,7 +34,15 @@ the machine's noise. Small: 80,000 reads/s, at which 100 µs per read is saturat
 
 **At 70,000 reads/s the mix costs 1 to 5% more, but the peak rate is lower than in 0.1.0, so the target of 5% is missed there.** The real size is within the noise.
 Under overload, queued cold reads appear to use up the generator's requests in flight. Refusing behind a standing queue cut the failed hot reads from
-146,000 to 18,000 in one pair.
+146,000 to 18,000 in one pair. It does not remove them. Single runs at 60,000 reads/s on a slower, shared machine, from copied directories:
+
+| Queue of new reads | Failed hot reads | Note |
+| --- | --- | --- |
+| At least 8 MiB | 134,000 | Demotion had nearly stopped, for an unknown reason |
+| At least 1 MiB | 0 | Demotion had nearly stopped here too. Not kept: a short queue refuses a burst of 128 readers |
+| 8 MiB until the front has waited 500 ms (kept) | 24,000 and 87,000 | Demotion ran, so these runs had more work |
+
+With the kept rule, `step` on 30 local nodes had a worst hot p99 of 2.0 ms at the small size and 23 ms at the real size, and no failure (one run each).
 
 Do not benchmark a copy of a cluster's directories: a node detects the copy and catches up. Four such runs at 80,000 reads/s gave 81.2 to 110.4 µs,
 three of them saturated, against 73.9 to 85.3 for 0.1.0. The direct pairs below were on copies too.

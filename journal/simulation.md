@@ -45,7 +45,7 @@ One check was wrong. Seeds 301 and 111 expected an empty repair queue and no wri
 Seeds from 1, in batches of 50 on 10 cores, built from commit 65a53b5 with any uncommitted work then in the tree: 10000 passed and 0 failed. They covered 172,230 acknowledged uploads, 1,275,611 successful reads, 32,986 deletes, 47,735 forced demotions, 266,642 slot moves, 232,181 crashes and 7,798 corruptions. A seed takes 0.2 to 0.4 s of CPU; `go test` runs 200, and `-seeds N` selects more.
 
 ## Removing each guard
-`go run ./internal/datapath/simulation/mutate` compiles the simulation without one guard at a time, through `go test -overlay`. All 23 mutants fail. "Promise" means that a promise or a rule of the oracle was broken. "Assertion" means that the scenario checks the guard's stated behavior directly, and says nothing about whether another guard would have prevented a loss.
+`go run ./internal/datapath/simulation/mutate` compiles the simulation without one guard at a time, through `go test -overlay`. All 43 mutants fail, those of the store included; the command prints the complete table. "Promise" means that a promise or a rule of the oracle was broken. "Assertion" means that the scenario checks the guard's stated behavior directly, and says nothing about whether another guard would have prevented a loss.
 
 | Guard removed | Test that fails | By |
 | --- | --- | --- |
