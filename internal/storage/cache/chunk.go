@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // Chunk is a verified chunk or manifest. Chunk{Data: data} is a valid chunk that pins nothing.
@@ -13,10 +14,17 @@ type Chunk struct {
 	Data []byte
 
 	segment *segment
+	buffer  *buffer.Buffer
 }
 
-// Release unpins the chunk. It must be called exactly once for a chunk that Get returned.
+// NewBufferedChunk returns an uncached chunk whose data lies in owner. It takes over one reference of owner.
+func NewBufferedChunk(data []byte, owner *buffer.Buffer) Chunk {
+	return Chunk{Data: data, buffer: owner}
+}
+
+// Release unpins the chunk. It must be called exactly once for a chunk that Get or NewBufferedChunk returned.
 func (chunk Chunk) Release() {
+	chunk.buffer.Release()
 	if chunk.segment != nil {
 		chunk.segment.release()
 	}
