@@ -42,6 +42,17 @@ A node of 0.1.0 cannot answer the pull and counts as silent, so an upgrade cause
 What remains is beyond the budget and involves no cut: the gateway and every holder that has the tombstone lose power in the 20 ms before their first announcement,
 and no other node has a record of the video. A node that has too few of them as senders then keeps its cached copy. Two regions that lose power are always noticed.
 
+### A maximum age
+
+A popular video is never evicted, so that copy had no bound. It now has one hour, the default `max-age` of a CDN. The costs are arithmetic.
+
+| Option | Verdict |
+| --- | --- |
+| A timestamp per entry, checked at each hit | A clock read per hit, and chunks cached together expire together |
+| Empty the cache every hour | A cold cache every hour |
+| Ask the holders about each cached video | No refetch, but one more protocol |
+| Each minute, drop the videos of one of 60 hash partitions | Chosen. A hit is unchanged, and a 2 GiB cache refetches at most 0.6 MB/s |
+
 ## An old map: what cannot be closed
 
 An acknowledged tombstone is on a durable set of candidates, so one of them is outside any region plus two machines. It has persisted the newer map, and slots never leave their cell.

@@ -150,6 +150,7 @@ func (node *Node) Run() {
 	loops.Go(func() { node.reporter.Run(node.ctx, heatreport.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
 	loops.Go(func() { wait.RunPeriodically(node.ctx, time.Second, node.Local.ExpireUploads) })
+	loops.Go(func() { wait.RunPeriodically(node.ctx, cache.ExpiryInterval, node.Cache.ExpireNextPartition) })
 	loops.Wait()
 }
 

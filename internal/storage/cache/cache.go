@@ -12,6 +12,7 @@ package cache
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,7 @@ type Cache struct {
 	limitBytes         int64 // bounds usedBytes after Add
 	reserveLimitBytes  int64 // one segment more, for relocation during eviction or the arena's spare extent
 	usedBytes          atomic.Int64
+	expiryCursor       atomic.Uint64
 
 	mutex     sync.Mutex // serializes every change; ordered before the shards' locks
 	arena     *arena     // nil if the cache is disabled
@@ -53,6 +55,7 @@ func New(capacityBytes int64) (*Cache, error) {
 		return nil, fmt.Errorf("create cache: capacityBytes=%d is negative", capacityBytes)
 	}
 	cache := &Cache{ghosts: ghostTable{windowBytes: capacityBytes}}
+	cache.expiryCursor.Store(rand.Uint64N(partitionCount)) // Nodes that start together expire a video at different times.
 	for shardIndex := range cache.shards {
 		cache.shards[shardIndex].buckets = make([]*entry, 1)
 	}
