@@ -98,7 +98,6 @@ func NewResolver(options Options) *Resolver {
 		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
 	}
 	peer.Handle(options.Network, wire.ReadChunks, resolver.handleReadChunks)
-	peer.Handle(options.Network, wire.RelayShards, resolver.handleRelayRequest)
 	return resolver
 }
 

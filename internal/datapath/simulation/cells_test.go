@@ -8,7 +8,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -85,21 +84,6 @@ func TestSmallRebuildsShareMessagesOnlyInSmallCell(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRelayServesTheShardsOfItsRegion(t *testing.T) {
-	t.Parallel()
-	simulateWideStripe(t, func(cluster *cluster) {
-		cold, running := cluster.createColdVideo(), cluster.getProcess(cluster.getSpareNode(0))
-		cluster.crashNodes(cluster.getHolder(6))
-		view := running.dataPath.Network.GetView()
-		request := &wire.RelayShardsRequest{Range: wire.ChunkRange{ID: cold.id, Count: 1}, Slots: view.GetRegionSlots(1), Count: 3}
-		response, err := peer.Call(running.ctx, view, view.GetNode(0, 5), wire.RelayShards, request, peer.Options{Timeout: time.Second})
-		cluster.requireSuccess(err)
-		if expected := clustermap.SlotSet(0).With(5).With(7).With(8); response.Found != expected || len(response.Shards) != 3 {
-			cluster.t.Errorf("found=%b expected=%b shardCount=%d", response.Found, expected, len(response.Shards))
-		}
-	})
 }
 
 func TestRequestedRoundsAreSpreadOnlyInLargeCell(t *testing.T) {
