@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,8 +12,8 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-// birthTimesName is the value that has the birth time of each volume, as ascending big-endian 64-bit
-// integers. Another format needs another name.
+// birthTimesName is the value in which release 0.2.0 keeps the birth time of each volume's identity file, as
+// big-endian 64-bit integers.
 const birthTimesName = "birth-times-1"
 
 // openStore formats what options allow, and opens the store. An empty directory is never formatted
@@ -55,40 +54,36 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 // recordOrigin records what this machine knows about lost writes: the operator's flag, and whether
 // the volumes are copies. What it cannot know, its peers detect (localstore.SequenceTable).
 func (process *process) recordOrigin(store *blobstore.DiskStore, options RunOptions) error {
-	birthTimes := encodeBirthTimes(store.ListHealthyDirectories())
 	recordedBirthTimes, err := store.GetValue(birthTimesName)
-	if err != nil {
-		return err
-	}
-	isRecorded := bytes.Equal(birthTimes, recordedBirthTimes)
 	switch {
+	case err != nil:
 	case options.Initialize:
 		err = localstore.MarkNew(store)
 	case options.Replace:
 		err = localstore.MarkUnsynced(store)
-	case recordedBirthTimes != nil && !isRecorded:
+	case store.HasCopiedVolume() || !hasBirthTimes(store.ListHealthyDirectories(), recordedBirthTimes):
 		process.logger.Warn("the storage directories are copies, so this node catches up before it counts")
-		err = localstore.MarkUnsynced(store)
+		err = localstore.MarkCopied(store)
 	}
-	if err == nil && !isRecorded {
+	// Without the value, a rollback to release 0.2.0 records it anew, and does not report an earlier copy again.
+	if err == nil && recordedBirthTimes != nil {
 		// A node with full disks must start. The next start tries again.
-		if err := store.SetValue(birthTimesName, birthTimes); err != nil {
-			process.logger.Warn("cannot record the birth times of the volumes", "error", err)
+		if err := store.SetValue(birthTimesName, nil); err != nil {
+			process.logger.Warn("cannot remove the recorded birth times of the volumes", "error", err)
 		}
 	}
 	return err
 }
 
-func encodeBirthTimes(directories []string) (encoded []byte) {
-	birthTimes := make([]int64, len(directories))
-	for index, directory := range directories {
-		birthTimes[index] = blobstore.GetBirthTime(directory)
+// hasBirthTimes reports whether each of encodedBirthTimes belongs to one of directories.
+func hasBirthTimes(directories []string, encodedBirthTimes []byte) bool {
+	for encoded := range slices.Chunk(encodedBirthTimes, 8) {
+		birthTime := int64(binary.BigEndian.Uint64(encoded))
+		if !slices.ContainsFunc(directories, func(directory string) bool { return blobstore.GetBirthTime(directory) == birthTime }) {
+			return false
+		}
 	}
-	slices.Sort(birthTimes)
-	for _, birthTime := range birthTimes {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(birthTime))
-	}
-	return encoded
+	return true
 }
 
 func formatStore(storeOptions blobstore.Options, options RunOptions) error {

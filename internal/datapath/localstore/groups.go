@@ -25,6 +25,8 @@ type SlotState struct {
 	// IsSynced means that the node has every tombstone that was ever acknowledged from this slot,
 	// so that its answer counts toward another node's quorum.
 	IsSynced bool `json:"is_synced"`
+	// WasSyncedWhenCopied is the IsSynced of the disks that this node's are a copy of, until it has caught up.
+	WasSyncedWhenCopied bool `json:"was_synced_when_copied,omitempty"`
 	// IsClean means that the node has no record left from another slot of the group.
 	IsClean bool `json:"is_clean"`
 	// MoveVersion is the group's version while the slot is moving to this node, and otherwise zero.
@@ -72,6 +74,35 @@ func MarkUnsynced(store blobstore.Store) error {
 	return nil
 }
 
+// MarkCopied records that store is a copy of unknown age. Its node counts once it has caught up, or once
+// an operator has confirmed that the copy is current.
+func MarkCopied(store blobstore.Store) error {
+	stored, err := loadGroups(store)
+	if err != nil || !stored.IsOriginal && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 {
+		return err
+	}
+	for group, state := range stored.Slots {
+		wasSynced := state.IsSynced || state.WasSyncedWhenCopied
+		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, MoveVersion: state.MoveVersion}
+	}
+	return saveGroups(store, storedGroups{Version: groupStateVersion, Slots: stored.Slots})
+}
+
+func loadGroups(store blobstore.Store) (storedGroups, error) {
+	stored := storedGroups{Version: groupStateVersion}
+	value, err := store.GetValue(groupStateName)
+	if err == nil && value != nil {
+		err = json.Unmarshal(value, &stored)
+	}
+	if err != nil {
+		return stored, fmt.Errorf("load group state: %w", err)
+	}
+	if stored.Version != groupStateVersion {
+		return stored, fmt.Errorf("load group state: formatVersion=%d expectedFormatVersion=%d", stored.Version, groupStateVersion)
+	}
+	return stored, nil
+}
+
 func saveGroups(store blobstore.Store, stored storedGroups) error {
 	value, err := json.Marshal(stored)
 	if err == nil {
@@ -84,18 +115,12 @@ func saveGroups(store blobstore.Store, stored storedGroups) error {
 }
 
 func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*GroupTable, error) {
-	table := &GroupTable{store: store, drops: drops, stored: storedGroups{Version: groupStateVersion}}
-	table.ready.Store(&map[uint32]struct{}{})
-	value, err := store.GetValue(groupStateName)
-	if err == nil && value != nil {
-		err = json.Unmarshal(value, &table.stored)
-	}
+	stored, err := loadGroups(store)
 	if err != nil {
-		return nil, fmt.Errorf("load group state: %w", err)
+		return nil, err
 	}
-	if table.stored.Version != groupStateVersion {
-		return nil, fmt.Errorf("load group state: formatVersion=%d expectedFormatVersion=%d", table.stored.Version, groupStateVersion)
-	}
+	table := &GroupTable{store: store, drops: drops, stored: stored}
+	table.ready.Store(&map[uint32]struct{}{})
 	table.FollowMap(view)
 	return table, nil
 }
@@ -126,7 +151,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 		} else if version := view.Groups[group].Version; version != state.MoveVersion {
 			// Under a map that this node never installed, another node may have held the slot and acknowledged tombstones
 			// for it.
-			state.IsSynced, state.MoveVersion = false, version
+			state.IsSynced, state.WasSyncedWhenCopied, state.MoveVersion = false, false, version
 			delete(ready, group)
 		}
 		slots[group] = state
@@ -178,6 +203,30 @@ func (table *GroupTable) reset() error {
 	return saveGroups(table.store, table.stored)
 }
 
+// IsUnconfirmedCopy reports whether confirmCopy would make a slot count.
+func (table *GroupTable) IsUnconfirmedCopy() bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, state := range table.stored.Slots {
+		if state.WasSyncedWhenCopied {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmCopy undoes MarkCopied. It has no effect once a peer has proved the copy old, which resets the table.
+func (table *GroupTable) confirmCopy() {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	slots := maps.Clone(table.stored.Slots)
+	for group, state := range slots {
+		state.IsSynced, state.WasSyncedWhenCopied = state.IsSynced || state.WasSyncedWhenCopied, false
+		slots[group] = state
+	}
+	table.replaceSlots(slots)
+}
+
 // markUnclean makes the handoff scan a group again.
 func (table *GroupTable) markUnclean(group uint32) {
 	table.mutex.Lock()
@@ -222,7 +271,7 @@ func (table *GroupTable) StartObservation(view peer.View) Observation {
 
 // MarkReady records that this node has pulled the groups' tombstones from a quorum of candidates.
 func (observation Observation) MarkReady(groups []uint32) {
-	observation.updateGroups(groups, true, func(state *SlotState) { state.IsSynced = true })
+	observation.updateGroups(groups, true, func(state *SlotState) { state.IsSynced, state.WasSyncedWhenCopied = true, false })
 }
 
 // MarkClean records that this node has no record left from other slots of the groups.

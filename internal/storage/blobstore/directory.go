@@ -110,6 +110,7 @@ func (directory directory) createDurably() error {
 }
 
 // writeDocument atomically and durably replaces a file with two lines: JSON, and its CRC-32C in hex.
+// document must encode as a nonempty object, to which the fields of documentStamp are added.
 func (directory directory) writeDocument(name string, document any) error {
 	line, err := json.Marshal(document)
 	if err != nil {
@@ -119,6 +120,8 @@ func (directory directory) writeDocument(name string, document any) error {
 	if err != nil {
 		return err
 	}
+	birthTime, _ := getFileTimes(directory.getPath(name + temporarySuffix))
+	line = fmt.Appendf(line[:len(line)-1], `,"birth_time":%d}`, birthTime)
 	_, err = fmt.Fprintf(file, "%s\n%s", line, formatChecksumLine(line))
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -41,6 +41,7 @@ type volumeSpec struct {
 	monitor       *diskmonitor.Monitor // of directory.fileSystem
 	limitBytes    int64                // 0: the size of the file system
 	residentLimit int
+	isCopy        bool // Set by loadCodec, before the store rewrites the state file.
 }
 
 // listVolumeSpecs returns the fast volumes, then the capacity volumes.
@@ -127,6 +128,7 @@ func CountFormatted(options Options) (int, error) {
 	return formattedCount, err
 }
 
+// loadCodec verifies the volume's identity, and finds out whether its files are copies.
 func (spec *volumeSpec) loadCodec() (*codec, error) {
 	var document identity
 	switch err := spec.readDocument(identityFileName, &document); {
@@ -137,5 +139,6 @@ func (spec *volumeSpec) loadCodec() (*codec, error) {
 	case document.owner != spec.owner || len(document.Secret) != secretBytes:
 		return nil, fmt.Errorf("%w: actual=%+v expected=%+v", ErrForeign, document.owner, spec.owner)
 	}
+	spec.isCopy = spec.isDocumentCopied(stateFileName)
 	return &codec{secret: [secretBytes]byte(document.Secret)}, nil
 }
