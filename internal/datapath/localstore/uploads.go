@@ -12,8 +12,6 @@ import (
 const (
 	// UploadLeaseDuration is how long staged chunks outlive the last append or renewal of their gateway.
 	UploadLeaseDuration = 10 * time.Second
-	// unrenewedLeaseDuration applies to the uploads of a gateway that sends no renewals: release 0.1.0.
-	unrenewedLeaseDuration = 2 * time.Minute
 	// endedUploadRetention is how long an ended upload refuses late appends. A still later append
 	// stages its chunk for one lease.
 	endedUploadRetention = time.Minute
@@ -103,13 +101,9 @@ func (upload *stagedUpload) discardChunks() {
 	}
 }
 
-// AppendUpload stages one chunk of an upload. isRenewed tells whether its gateway calls RenewUpload.
-func (local *Store) AppendUpload(key UploadKey, isRenewed bool, chunkIndex int, chunk []byte) error {
-	leaseDuration := unrenewedLeaseDuration
-	if isRenewed {
-		leaseDuration = UploadLeaseDuration
-	}
-	upload, err := local.uploads.openUpload(key, time.Now().Add(leaseDuration), local.StageReplica)
+// AppendUpload stages one chunk of an upload.
+func (local *Store) AppendUpload(key UploadKey, chunkIndex int, chunk []byte) error {
+	upload, err := local.uploads.openUpload(key, time.Now().Add(UploadLeaseDuration), local.StageReplica)
 	if err != nil {
 		return err
 	}

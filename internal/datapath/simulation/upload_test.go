@@ -12,9 +12,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -189,24 +187,6 @@ func TestChunksOfDeadGatewayEndWithTheirLease(t *testing.T) {
 		cluster.powerOffNodes(gateway)
 		time.Sleep(localstore.UploadLeaseDuration + time.Second)
 		cluster.requireStagedCount(0)
-	})
-}
-
-// Release 0.1.0 sends a batch, repeats it as a whole video if that fails, and expects one response per region.
-func TestTargetServesGatewayOfPreviousRelease(t *testing.T) {
-	const writeStepCollect, writeStepBatch = 4, 5
-	simulateScenario(t, func(cluster *cluster) {
-		forwarder, slow := cluster.getHolder(3), cluster.getHolder(4)
-		cluster.delaySteps(time.Second, func(current step) bool { return current.write != nil && current.process.node == slow })
-		view := cluster.getProcess(cluster.getSpareNode(0)).dataPath.Network.GetView()
-		id, content := videotest.GenerateVideo(1, 0, smallVideoBytes)
-		for writeStep, expectedCount := range map[wire.WriteStep]int{writeStepCollect: 0, writeStepBatch: 0, wire.WriteStepWhole: 2} {
-			request := &wire.WriteReplicaRequest{Step: writeStep, ID: id, Data: content, Forward: []clustermap.NodeIndex{slow.index}}
-			response, err := peer.Call(cluster.ctx, view, forwarder.index, wire.WriteReplica, request, peer.Options{Timeout: time.Minute})
-			if (err != nil) != (expectedCount == 0) || err == nil && len(response.Nodes) != expectedCount {
-				cluster.t.Errorf("step=%d: response=%v err=%v, expectedCount=%d", writeStep, response, err, expectedCount)
-			}
-		}
 	})
 }
 

@@ -38,7 +38,6 @@ type step struct {
 }
 
 func newStep(view peer.View, group uint32, request wire.WriteReplicaRequest) *step {
-	request.Version = wire.UploadVersion
 	shared, body := peer.EncodeShared(&request)
 	// A slot has at most one call outstanding, so a callback never blocks.
 	return &step{view: view, group: group, request: *shared, body: body, outcomes: make(chan outcome, view.GetCandidateSlots().Count())}

@@ -71,7 +71,7 @@ func (target *target) performStep(request *wire.WriteReplicaRequest) error {
 	case wire.WriteStepWhole:
 		return target.local.PutReplica(request.ID, request.Data)
 	case wire.WriteStepAppend:
-		return target.local.AppendUpload(request.UploadKey, request.Version >= wire.UploadVersion, request.ChunkIndex, request.Data)
+		return target.local.AppendUpload(request.UploadKey, request.ChunkIndex, request.Data)
 	case wire.WriteStepSeal:
 		return target.local.SealUpload(request.UploadKey, request.ID)
 	default:
@@ -116,7 +116,7 @@ func (target *target) forwardStep(view peer.View, origin peer.Origin, request *w
 			target.deferWrites(request, writes, response)
 			return response
 		}
-		if graceEnded == nil && len(response.Nodes) > 0 && request.Version >= wire.UploadVersion {
+		if graceEnded == nil && len(response.Nodes) > 0 {
 			graceEnded = time.After(forwardGracePeriod)
 		}
 	}

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -148,13 +146,9 @@ const (
 	WriteStepSeal
 	// WriteStepCancel discards the staged chunks.
 	WriteStepCancel
-	// Steps 4 and 5 are the batches of release 0.1.0, which repeats a refused batch as WriteStepWhole.
 )
 
-// UploadVersion is the version from which a gateway calls RenewUpload and AwaitWrite.
-const UploadVersion = 1
-
-// WriteReplicaRequest is one step of an upload.
+// WriteReplicaRequest is one step of an upload. Release 0.2.0 sends two more fields, an array and an integer.
 type WriteReplicaRequest struct {
 	Step       WriteStep
 	UploadKey  [16]byte
@@ -162,8 +156,6 @@ type WriteReplicaRequest struct {
 	ChunkIndex int
 	Data       []byte                 `msg:",zerocopy,limit=536870912"`
 	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
-	Reserved   []msgp.Raw             // The videos of a batch of release 0.1.0.
-	Version    uint8                  // The gateway's UploadVersion, or 0.
 }
 
 // NodeStatus is the outcome of a step on one node.

@@ -4068,8 +4068,8 @@ func (z Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, (z.UploadKey)[:])
 	o = msgp.AppendBytes(o, (z.ID)[:])
@@ -4079,15 +4079,6 @@ func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Forward {
 		o = msgp.AppendInt32(o, int32(z.Forward[za0003]))
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserved)))
-	for za0004 := range z.Reserved {
-		o, err = z.Reserved[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserved", za0004)
-			return
-		}
-	}
-	o = msgp.AppendUint8(o, z.Version)
 	return
 }
 
@@ -4184,39 +4175,6 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserved")
-			return
-		}
-		if zb0006 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Reserved) >= int(zb0006) {
-			z.Reserved = (z.Reserved)[:zb0006]
-		} else {
-			z.Reserved = make([]msgp.Raw, zb0006)
-		}
-		for za0004 := range z.Reserved {
-			bts, err = z.Reserved[za0004].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reserved", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4231,11 +4189,7 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReplicaRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
-	for za0004 := range z.Reserved {
-		s += z.Reserved[za0004].Msgsize()
-	}
-	s += msgp.Uint8Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size))
 	return
 }
 
