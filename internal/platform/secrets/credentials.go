@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -19,12 +21,16 @@ type Paths struct{ CACertificate, Certificate, Key string }
 type Credentials struct {
 	directory string
 	current   atomic.Pointer[snapshot]
+
+	listenersMutex sync.Mutex
+	listeners      []*listenerKeyPair // only appended to
 }
 
 // snapshot is one immutable, validated reading of a credentials directory.
 type snapshot struct {
 	sharedSecrets
 	certificate tls.Certificate
+	issuer      *x509.Certificate // the CA of certificate
 	roots       *x509.CertPool
 }
 
@@ -39,9 +45,23 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	return credentials, nil
 }
 
-// Reload rereads the certificates and tokens. Established connections are unaffected. After an
-// error, which includes a changed name or cluster key, the previous credentials stay in use.
+// Reload rereads the credentials directory and each listener's key pair. Established connections are
+// unaffected. Each of them keeps its previous value after an error, which includes an expired certificate.
 func (credentials *Credentials) Reload() error {
+	loaded, err := credentials.readReplacement()
+	if err != nil {
+		err = fmt.Errorf("reload credentials: directory=%q: %w", credentials.directory, err)
+	} else {
+		credentials.current.Store(loaded)
+	}
+	for _, listener := range credentials.getListeners() {
+		err = errors.Join(err, listener.reloadChain())
+	}
+	return err
+}
+
+// readReplacement is readSnapshot, and fails if the name or the cluster key has changed.
+func (credentials *Credentials) readReplacement() (*snapshot, error) {
 	loaded, err := credentials.readSnapshot()
 	switch {
 	case err != nil:
@@ -49,11 +69,8 @@ func (credentials *Credentials) Reload() error {
 		err = fmt.Errorf("certificateName=%q expectedName=%q", loaded.getName(), credentials.GetName())
 	case !bytes.Equal(loaded.clusterKey, credentials.GetClusterKey()):
 		err = errors.New("the cluster key has changed")
-	default:
-		credentials.current.Store(loaded)
-		return nil
 	}
-	return fmt.Errorf("reload credentials: directory=%q: %w", credentials.directory, err)
+	return loaded, err
 }
 
 func (credentials *Credentials) readSnapshot() (*snapshot, error) {
@@ -70,10 +87,15 @@ func (credentials *Credentials) readSnapshot() (*snapshot, error) {
 	if !roots.AppendCertsFromPEM(shared.caCertificatePEM) {
 		return nil, fmt.Errorf("parse CA: path=%q: the file has no PEM certificate", paths.CACertificate)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: ClusterServerName}); err != nil {
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: ClusterServerName})
+	if err != nil {
 		return nil, fmt.Errorf("verify certificate: path=%q: %w", paths.Certificate, err)
 	}
-	return &snapshot{sharedSecrets: shared, certificate: certificate, roots: roots}, nil
+	var issuers []*x509.Certificate // Several if a CA certificate was reissued for the same key.
+	for _, chain := range chains {
+		issuers = append(issuers, chain[len(chain)-1])
+	}
+	return &snapshot{sharedSecrets: shared, certificate: certificate, issuer: slices.MaxFunc(issuers, compareExpiry), roots: roots}, nil
 }
 
 func (loaded *snapshot) getName() string { return loaded.certificate.Leaf.Subject.CommonName }

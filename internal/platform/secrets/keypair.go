@@ -1,0 +1,88 @@
+package secrets
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// listenerKeyPair is the reloadable key pair of an HTTP listener.
+type listenerKeyPair struct {
+	use                      CertificateUse
+	certificatePath, keyPath string
+	current                  atomic.Pointer[certificateChain]
+}
+
+// certificateChain is a key pair with its parsed certificates, the leaf first.
+type certificateChain struct {
+	pair         tls.Certificate
+	certificates []*x509.Certificate
+}
+
+// LoadListenerTLSConfig returns the configuration of an HTTP listener, which follows Reload, or nil if
+// certificatePath is empty. Unlike Reload it accepts an expired certificate, because the node's peers
+// need its records; InspectCertificates reports it.
+func (credentials *Credentials) LoadListenerTLSConfig(use CertificateUse, certificatePath, keyPath string) (*tls.Config, error) {
+	if certificatePath == "" {
+		return nil, nil
+	}
+	listener := &listenerKeyPair{use: use, certificatePath: certificatePath, keyPath: keyPath}
+	chain, err := listener.readChain()
+	if err != nil {
+		return nil, err
+	}
+	listener.current.Store(chain)
+	credentials.listenersMutex.Lock()
+	defer credentials.listenersMutex.Unlock()
+	credentials.listeners = append(credentials.listeners, listener)
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &listener.current.Load().pair, nil },
+	}, nil
+}
+
+func (credentials *Credentials) getListeners() []*listenerKeyPair {
+	credentials.listenersMutex.Lock()
+	defer credentials.listenersMutex.Unlock()
+	return credentials.listeners
+}
+
+func (listener *listenerKeyPair) readChain() (chain *certificateChain, err error) {
+	chain = &certificateChain{}
+	if chain.pair, err = readKeyPair(listener.certificatePath, listener.keyPath); err == nil {
+		chain.certificates, err = x509.ParseCertificates(slices.Concat(chain.pair.Certificate...))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load %s.tls_certificate_file and %[1]s.tls_key_file: %w", listener.use, err)
+	}
+	return chain, nil
+}
+
+// readValidChain is readChain, and fails unless every certificate is valid now.
+func (listener *listenerKeyPair) readValidChain() (*certificateChain, error) {
+	chain, err := listener.readChain()
+	if err != nil {
+		return nil, err
+	}
+	for _, certificate := range chain.certificates {
+		if err := checkValidity(certificate, time.Now()); err != nil {
+			return nil, fmt.Errorf("%s.tls_certificate_file=%q: %w", listener.use, listener.certificatePath, err)
+		}
+	}
+	return chain, nil
+}
+
+func (listener *listenerKeyPair) reloadChain() error {
+	chain, err := listener.readValidChain()
+	if err == nil {
+		listener.current.Store(chain)
+	}
+	return err
+}
+
+func (chain *certificateChain) getExpiry() time.Time {
+	return slices.MinFunc(chain.certificates, compareExpiry).NotAfter
+}
