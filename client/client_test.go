@@ -32,7 +32,7 @@ func TestParseIDAcceptsPastedText(t *testing.T) {
 	id := parsed.String()
 	for _, text := range []string{
 		id, "  " + id + "\r\n", "\uFEFF" + id, "HTTPS://a.invalid/v1/videos/" + id + "?t=1#x",
-		"/v1/videos/" + id + "/", "a.invalid:7000/v1/videos/" + id,
+		"/v1/videos/" + id + "/", "a.invalid:7000/v1/videos/" + id, id + ".mp4", "https://a.invalid/v1/videos/" + id + ".MP4?t=1",
 	} {
 		if video, err := ParseID(text); err != nil || video.ID != id || video.SizeBytes != 1234 {
 			t.Errorf("text=%q: video=%+v err=%v", text, video, err)

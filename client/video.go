@@ -43,7 +43,8 @@ func parseID(text string) (videoid.ID, error) {
 			text = path.Base(parsed.Path)
 		}
 	}
-	id, err := videoid.Parse(text)
+	name, _, _ := strings.Cut(text, ".") // Nodes ignore an extension too.
+	id, err := videoid.Parse(name)
 	if err != nil {
 		reason := strings.TrimPrefix(err.Error(), videoid.ErrInvalid.Error()+": ")
 		return videoid.ID{}, fmt.Errorf("%w %.20q: %s", ErrInvalidID, text, reason)

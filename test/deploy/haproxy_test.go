@@ -37,6 +37,7 @@ func TestHAProxyStreamsAndFailsOver(t *testing.T) {
 	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true})
 	proxyURL := startHAProxy(t, cluster)
 	video := checkUploadIsStreamed(t, cluster, proxyURL)
+	checkExtensions(t, cluster, proxyURL, video)
 	checkRanges(t, cluster, proxyURL, video)
 
 	checkReads := func() {

@@ -53,6 +53,8 @@ func TestNginxCachesVideosButNoErrors(t *testing.T) {
 	expectRead(cached.ID, "0-1", http.StatusPartialContent, "MISS")
 	expectRead(cached.ID+"?bypass=1", "100-200", http.StatusPartialContent, "HIT")
 	expectRead(cached.ID, "3000000-3000001", http.StatusPartialContent, "MISS")
+	checkExtensions(t, cluster, proxyURL, cached) // Two of its seven slices are cached.
+	checkExtensions(t, cluster, proxyURL, cluster.Upload([]byte("no slice is cached")))
 	checkRanges(t, cluster, proxyURL, cached)
 
 	deleted := cluster.Upload([]byte("deleted"))
@@ -94,6 +96,7 @@ func TestNginxCachesVideosButNoErrors(t *testing.T) {
 	testcluster.Require(t, exec.Command(testcluster.GetSourcePath("deploy/nginx/purge.sh"), cached.ID, filepath.Join(cluster.Directory, "cache")).Run())
 	for _, byteRange := range []string{"0-", "3000000-", "-1"} {
 		expectRead(cached.ID, byteRange, http.StatusGone, "MISS")
+		expectRead(cached.ID+".mp4", byteRange, http.StatusGone, "MISS")
 		expectRead(cached.ID+"/manifest", byteRange, http.StatusGone, "MISS")
 	}
 	testcluster.Require(t, filepath.WalkDir(filepath.Join(cluster.Directory, "cache"), func(path string, entry fs.DirEntry, err error) error {

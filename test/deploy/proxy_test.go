@@ -104,6 +104,13 @@ func sumBlobBytes(cluster *testcluster.Cluster) (totalBytes int64) {
 	return totalBytes
 }
 
+// checkExtensions reads the whole video under several extensions.
+func checkExtensions(t *testing.T, cluster *testcluster.Cluster, proxyURL string, video testcluster.Video) {
+	for _, extension := range []string{".mp4", ".Other.1"} {
+		testcluster.Require(t, cluster.CheckVideo(proxyURL, testcluster.Video{ID: video.ID + extension, Content: video.Content}))
+	}
+}
+
 // checkRanges sends the requests of players through a proxy. The video has more than 2 MiB.
 func checkRanges(t *testing.T, cluster *testcluster.Cluster, proxyURL string, video testcluster.Video) {
 	read := func(expectedStatus int, header http.Header) testcluster.Response {

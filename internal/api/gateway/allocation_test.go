@@ -11,7 +11,7 @@ import (
 func TestCachedReadAllocatesNothing(t *testing.T) {
 	fixture := startFixture(t, Options{})
 	path, content := fixture.addVideo(8300)
-	request := []byte(formatRequest("GET", path))
+	request := []byte(formatRequest("GET", path+".mp4"))
 	client := fixture.dialRaw(string(request))
 	headerBytes := 0
 	for line := ""; line != "\r\n"; headerBytes += len(line) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -32,7 +33,9 @@ func getErrorStatus(err error) int {
 	return http.StatusServiceUnavailable
 }
 
-func (server *Server) authenticateID(text []byte) (videoid.ID, error) {
+// authenticateID ignores an extension of name, which players and CDNs use to recognize a video.
+func (server *Server) authenticateID(name []byte) (videoid.ID, error) {
+	text, _, _ := bytes.Cut(name, []byte("."))
 	id, err := server.options.Signer.Authenticate(text)
 	if err != nil {
 		return id, newRequestError(http.StatusNotFound, "%v", err)

@@ -62,3 +62,23 @@ func TestCrossOriginPlayer(t *testing.T) {
 		}
 	}
 }
+
+func TestExtensionIsIgnored(t *testing.T) {
+	fixture := startFixture(t, Options{})
+	path, content := fixture.addVideo(1000)
+	bare := fixture.sendRequest("GET", path, nil).Header
+	expectedFields := []string{"ETag: " + bare.Get("ETag"), "Content-Type: " + bare.Get("Content-Type")}
+	extensions := []string{".mp4", ".MP4", ".html", ".tar.gz", ".", ".mp4?t=1", "%2Emp4", ".m%C3%BC+4"}
+	for _, extension := range extensions {
+		expectStatus(t, fixture.sendRequest("HEAD", path+extension, nil), 200, expectedFields...)
+		actual := fixture.sendRequest("GET", path+extension, nil, "Range: bytes=10-")
+		if expectStatus(t, actual, 206, expectedFields...); string(actual.body) != string(content[10:]) {
+			t.Errorf("extension=%q: wrong bytes", extension)
+		}
+		expectProblem(t, fixture.sendRequest("GET", path+"A"+extension, nil), 404, "invalid video ID")
+	}
+	expectStatus(t, fixture.sendRequest("DELETE", path+".mp4", nil, adminAuthorization), 204)
+	for _, extension := range extensions {
+		expectProblem(t, fixture.sendRequest("GET", path+extension, nil), 410, "deleted")
+	}
+}

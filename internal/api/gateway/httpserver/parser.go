@@ -6,9 +6,10 @@ const requestLineSuffix = " HTTP/1.1\r\n"
 
 // Classes of bytes in byteClasses.
 const (
-	nameClass  = 1 << iota // base64url: a path segment or a field name
-	hostClass              // a host name or IP address, with a port
-	valueClass             // printable ASCII or a tab: a field value
+	nameClass    = 1 << iota // base64url: a field name
+	segmentClass             // base64url or a dot: a path segment
+	hostClass                // a host name or IP address, with a port
+	valueClass               // printable ASCII or a tab: a field value
 )
 
 // byteClasses is constant after initialization.
@@ -18,8 +19,9 @@ var byteClasses = func() (classes [256]uint8) {
 	}
 	classes['\t'] = valueClass
 	for _, character := range "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_" {
-		classes[character] |= nameClass | hostClass
+		classes[character] |= nameClass | segmentClass | hostClass
 	}
+	classes['.'] |= segmentClass
 	for _, character := range ".:[]" {
 		classes[character] |= hostClass
 	}
@@ -38,7 +40,7 @@ func parseReadRequest(input []byte, options *Options, request *ReadRequest) int 
 		}
 	}
 	if name, isRead := cutPrefix(remaining, options.ReadPrefix); isRead {
-		request.Name, remaining = cutClass(name, nameClass)
+		request.Name, remaining = cutClass(name, segmentClass)
 	} else if remaining, request.IsHealthCheck = cutPrefix(remaining, options.HealthPath); !request.IsHealthCheck {
 		return 0
 	}
