@@ -2,48 +2,51 @@ package admission
 
 import (
 	"context"
-	"math/rand/v2"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
-	// Background work is paced from minPacedDelay of scheduling delay, by gapPerDelay times the excess.
-	minPacedDelay = time.Millisecond
-	gapPerDelay   = 500
-	// maxGap guarantees its share: under any load a batch starts this often. At a hundred videos a batch,
-	// that is several times the uploads of a saturated node.
-	maxGap = 3 * time.Second
+	// Background work is unlimited up to minPacedDelay of scheduling delay. Its rate then falls, and from maxPacedDelay
+	// on it is minBytesPerSecond: 8 videos of the mean size, or 30 times a node's share of the fleet's demotions.
+	minPacedDelay     = time.Millisecond
+	maxPacedDelay     = 7 * time.Millisecond
+	minBytesPerSecond = 64 << 20
+	// videoCostBytes is charged for the messages and index entries of each video, so that a node handles at least
+	// 128 of the smallest ones a second.
+	videoCostBytes = 512 << 10
 )
 
-// Pacer spaces batches of background work while the process waits for cores. It is safe for concurrent use.
+// Pacer limits the rate of background work while the process waits for cores. It is safe for concurrent use.
 type Pacer struct {
 	getSchedulingDelay func() time.Duration
-	waiting            *semaphore.Weighted // Held during a gap, so that concurrent batches are spaced too.
+
+	mutex       sync.Mutex
+	nextStartAt time.Time
 }
 
 // NewPacer returns a Pacer.
 func NewPacer(getSchedulingDelay func() time.Duration) *Pacer {
-	return &Pacer{getSchedulingDelay: getSchedulingDelay, waiting: semaphore.NewWeighted(1)}
+	return &Pacer{getSchedulingDelay: getSchedulingDelay}
 }
 
 // IsActive reports whether batches are being paced, and so should be small.
-func (pacer *Pacer) IsActive() bool { return computeGap(pacer.getSchedulingDelay()) > 0 }
+func (pacer *Pacer) IsActive() bool { return pacer.getSchedulingDelay() > minPacedDelay }
 
-// Wait returns when the next batch may start.
-func (pacer *Pacer) Wait(ctx context.Context) {
-	if !pacer.IsActive() || pacer.waiting.Acquire(ctx, 1) != nil {
+// Wait returns when a batch of videoCount videos, which encodes or writes sizeBytes, may start. Its cost delays
+// the next batch.
+func (pacer *Pacer) Wait(ctx context.Context, videoCount int, sizeBytes int64) {
+	excessDelay := min(pacer.getSchedulingDelay(), maxPacedDelay) - minPacedDelay
+	if excessDelay <= 0 {
 		return
 	}
-	defer pacer.waiting.Release(1)
-	// Jitter keeps the batches of many nodes apart.
-	gap := computeGap(pacer.getSchedulingDelay())
-	wait.Sleep(ctx, gap/2+rand.N(gap/2+1))
-}
-
-func computeGap(schedulingDelay time.Duration) time.Duration {
-	return min(max(schedulingDelay-minPacedDelay, 0)*gapPerDelay, maxGap)
+	bytesPerSecond := minBytesPerSecond * float64(maxPacedDelay-minPacedDelay) / float64(excessDelay)
+	cost := time.Duration(float64(sizeBytes+int64(videoCount)*videoCostBytes) / bytesPerSecond * float64(time.Second))
+	pacer.mutex.Lock()
+	delay := max(time.Until(pacer.nextStartAt), 0)
+	pacer.nextStartAt = time.Now().Add(delay + cost)
+	pacer.mutex.Unlock()
+	wait.Sleep(ctx, delay)
 }

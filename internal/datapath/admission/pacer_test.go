@@ -7,18 +7,30 @@ import (
 	"time"
 )
 
-func TestPacerSpacesBatchesByTheSchedulingDelay(t *testing.T) {
-	const batchCount = 10
-	for delay, expectedGap := range map[time.Duration]time.Duration{0: 0, minPacedDelay: 0, 3 * time.Millisecond: time.Second, time.Hour: maxGap} {
+func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {
+	const batchCount = 11
+	testCases := map[string]struct {
+		schedulingDelay time.Duration
+		videoCount      int
+		sizeBytes       int64
+		expectedGap     time.Duration
+	}{
+		"idle":                 {0, 4, 30 << 20, 0},
+		"at the threshold":     {minPacedDelay, 4, 30 << 20, 0},
+		"busy":                 {(minPacedDelay + maxPacedDelay) / 2, 4, 30 << 20, time.Second / 4},
+		"saturated, real size": {time.Hour, 4, 30 << 20, time.Second / 2},
+		"saturated, tiny":      {time.Hour, 128, 128, time.Second},
+	}
+	for name, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, startedAt := NewPacer(func() time.Duration { return delay }), time.Now()
+			pacer, startedAt := NewPacer(func() time.Duration { return testCase.schedulingDelay }), time.Now()
 			var batches sync.WaitGroup
 			for range batchCount {
-				batches.Go(func() { pacer.Wait(t.Context()) })
+				batches.Go(func() { pacer.Wait(t.Context(), testCase.videoCount, testCase.sizeBytes) })
 			}
 			batches.Wait()
-			if gap := time.Since(startedAt) / batchCount; gap < expectedGap/2 || gap > expectedGap {
-				t.Errorf("delay=%v: gap=%v expectedGap=%v", delay, gap, expectedGap)
+			if gap := (time.Since(startedAt) / (batchCount - 1)).Round(time.Millisecond); gap != testCase.expectedGap {
+				t.Errorf("%s: gap=%v expectedGap=%v", name, gap, testCase.expectedGap)
 			}
 		})
 	}

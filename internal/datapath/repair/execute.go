@@ -86,7 +86,11 @@ func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, curr
 	if len(batch) == 0 {
 		return
 	}
-	repairer.Pacer.Wait(ctx)
+	var batchBytes int64
+	for _, item := range batch {
+		batchBytes += getRecordBytes(repairer.Local.Codec, item)
+	}
+	repairer.Pacer.Wait(ctx, len(batch), batchBytes)
 	write := repairer.rebuildFragments
 	if kind == blobstore.KindReplica {
 		write = repairer.restoreReplicas

@@ -90,12 +90,13 @@ func (repairer *Repairer) backfillGroupStartShards(ctx context.Context, group ui
 func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, slot int, ids []videoid.ID) (storedCount int, err error) {
 	for repairer.isBackfilling.Load() && wait.Sleep(ctx, retryDelay) {
 	}
-	repairer.Pacer.Wait(ctx)
-	local, startedAt := repairer.Local, time.Now()
+	local := repairer.Local
 	var batchBytes int64
 	for _, id := range ids {
 		batchBytes += local.Codec.GetFragmentBytes(id)
 	}
+	repairer.Pacer.Wait(ctx, len(ids), batchBytes)
+	startedAt := time.Now()
 	if batchBytes > local.Blobs.GetUsage().Capacity.AvailableBytes {
 		return 0, blobstore.ErrFull // The reserve is for demotion.
 	}

@@ -162,7 +162,11 @@ func (scheduler *scheduler) demoteAll(ids []videoid.ID) {
 		}
 		batch, _ := replicate.CutBatch(ids[:limit], func(id videoid.ID) videoid.ID { return id })
 		ids = ids[len(batch):]
-		scheduler.Pacer.Wait(scheduler.ctx)
+		var batchBytes int64
+		for _, id := range batch {
+			batchBytes += id.GetSizeBytes()
+		}
+		scheduler.Pacer.Wait(scheduler.ctx, len(batch), batchBytes)
 		batches.Go(func() error {
 			var videos []*demotion
 			for _, id := range batch {
