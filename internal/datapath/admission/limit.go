@@ -32,7 +32,7 @@ func (limit *byteLimit) addSample(operation Operation, latency time.Duration, ac
 		if limit.slowShare > maxSlowShare/4 {
 			increase = cost * cost / max(limit.bytes, cost)
 		}
-		// An unused limit proves nothing, and would admit the whole start of a flood.
+		// No latency was measured above activeBytes, and a limit far above it would admit the whole start of a flood.
 		limit.bytes = min(limit.bytes+increase, max(initialLimitBytes, 2*activeBytes), maxLimitBytes)
 		return
 	}

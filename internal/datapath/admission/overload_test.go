@@ -2,6 +2,7 @@ package admission
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,7 +76,7 @@ func TestSlowEndOfBurstDoesNotCollapseTheLimit(t *testing.T) {
 
 func TestCongestedWindowRefusesBehindStandingQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window, finish := &Window{limit: byteLimit{bytes: 1}}, make(chan struct{})
+		window, finish := &Window{limit: byteLimit{bytes: 1}, usedAt: time.Now()}, make(chan struct{})
 		defer close(finish)
 		outcomes := make(chan error, 4*minQueueLength)
 		startReads := func(count int) {
@@ -94,4 +95,31 @@ func TestCongestedWindowRefusesBehindStandingQueue(t *testing.T) {
 			t.Error("a read behind a standing queue was not refused with ErrOverloaded")
 		}
 	})
+}
+
+func TestEarlierTimeoutsShedNoRead(t *testing.T) {
+	for priority, idleTime := range map[wire.Priority]time.Duration{wire.PriorityBackground: 0, wire.PriorityStarted: 2 * idleTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			window := NewWindow()
+			runOperation := func(priority wire.Priority, latency time.Duration, err error) error {
+				operation := Operation{Priority: priority, SizeBytes: 256 << 10, TargetLatency: testTarget}
+				return window.Run(t.Context(), operation, func() error { time.Sleep(latency); return err })
+			}
+			for range 8 {
+				_ = runOperation(priority, 30*time.Second, wire.ErrFailed)
+				time.Sleep(time.Second)
+			}
+			_ = runOperation(wire.PriorityNew, 0, nil)
+			time.Sleep(idleTime)
+			var clients sync.WaitGroup
+			for range 50 {
+				clients.Go(func() {
+					if err := runOperation(wire.PriorityNew, testTarget, nil); err != nil {
+						t.Errorf("after timeouts of priority=%d and idleTime=%v: %v", priority, idleTime, err)
+					}
+				})
+			}
+			clients.Wait()
+		})
+	}
 }

@@ -25,6 +25,8 @@ const (
 	maxBurstDelay   = 500 * time.Millisecond
 	// maxQueueLength bounds the other queues, which the budgets of their callers normally keep far shorter.
 	maxQueueLength = 8192
+	// idleTimeout is the time without a client's operation after which a decreased limit is out of date.
+	idleTimeout = 5 * time.Second
 )
 
 // getWeight returns a priority's share of a full window. New reads get less than streams in progress,
@@ -51,10 +53,12 @@ func (operation Operation) getCost() int64 { return operation.SizeBytes + messag
 // disks and cores deliver without long queues, and shares them among the priorities by weighted fair
 // queueing. Only a new read is ever refused for waiting. It is safe for concurrent use.
 type Window struct {
-	mutex       sync.Mutex
-	limit       byteLimit
-	classes     [wire.PriorityCount]priorityClass
-	virtualTime int64 // The start time of the latest operation that left a queue.
+	mutex sync.Mutex
+	// Each limit follows the latency of its own operations, so slow background work never sheds a client's read.
+	limit, backgroundLimit byteLimit
+	classes                [wire.PriorityCount]priorityClass
+	virtualTime            int64     // The start time of the latest operation that left a queue.
+	usedAt                 time.Time // The end of the latest operation of a client.
 }
 
 type priorityClass struct {
@@ -71,7 +75,9 @@ type waiter struct {
 }
 
 // NewWindow returns a Window with no active operation.
-func NewWindow() *Window { return &Window{limit: byteLimit{bytes: initialLimitBytes}} }
+func NewWindow() *Window {
+	return &Window{limit: byteLimit{bytes: initialLimitBytes}, backgroundLimit: byteLimit{bytes: initialLimitBytes}}
+}
 
 // Run calls fetch once operation is admitted, or returns wire.ErrOverloaded or the error of ctx.
 func (window *Window) Run(ctx context.Context, operation Operation, fetch func() error) error {
@@ -82,9 +88,13 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 	err := fetch()
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
+	now, limit := time.Now(), &window.backgroundLimit
+	if operation.Priority != wire.PriorityBackground {
+		window.usedAt, limit = now, &window.limit
+	}
 	// A quick failure says nothing about the capacity, and neither does a quick local operation.
-	if latency := time.Since(startedAt); err == nil && !operation.IsLocal || latency > operation.TargetLatency {
-		window.limit.addSample(operation, latency, window.getClientBytesLocked()+window.classes[wire.PriorityBackground].activeBytes, time.Now())
+	if latency := now.Sub(startedAt); err == nil && !operation.IsLocal || latency > operation.TargetLatency {
+		limit.addSample(operation, latency, window.getClientBytesLocked()+window.classes[wire.PriorityBackground].activeBytes, now)
 	}
 	window.classes[operation.Priority].activeBytes -= operation.getCost()
 	window.dispatchLocked()
@@ -94,7 +104,10 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 func (window *Window) acquire(ctx context.Context, operation Operation) error {
 	class := &window.classes[operation.Priority]
 	window.mutex.Lock()
-	if window.hasRoomLocked(class) || operation.IsLocal && window.isUncongestedLocked() {
+	if window.getClientBytesLocked() == 0 && time.Since(window.usedAt) > idleTimeout {
+		window.limit = byteLimit{bytes: initialLimitBytes}
+	}
+	if window.hasRoomLocked(operation.Priority) || operation.IsLocal && window.isUncongestedLocked() {
 		class.activeBytes += operation.getCost()
 		window.mutex.Unlock()
 		return nil
@@ -146,8 +159,9 @@ func (window *Window) getClientBytesLocked() int64 {
 
 // hasRoomLocked admits one operation under any limit. Background work never holds up a client, because
 // it may wait far longer for a stalled peer.
-func (window *Window) hasRoomLocked(class *priorityClass) bool {
-	return max(window.getClientBytesLocked(), class.activeBytes) < window.limit.bytes
+func (window *Window) hasRoomLocked(priority wire.Priority) bool {
+	return window.getClientBytesLocked() < window.limit.bytes &&
+		(priority != wire.PriorityBackground || window.classes[priority].activeBytes < window.backgroundLimit.bytes)
 }
 
 // isUncongestedLocked reports whether the window only paces read-ahead, of which one fast stream can have
@@ -163,7 +177,7 @@ func (window *Window) dispatchLocked() {
 		var next *priorityClass
 		for index := range window.classes {
 			class := &window.classes[index]
-			if class.queue.Len() > 0 && window.hasRoomLocked(class) && (next == nil || class.virtualTime < next.virtualTime) {
+			if class.queue.Len() > 0 && window.hasRoomLocked(wire.Priority(index)) && (next == nil || class.virtualTime < next.virtualTime) {
 				next = class
 			}
 		}
