@@ -5,6 +5,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -51,6 +52,10 @@ func TestMain(m *testing.M) {
 type cluster struct {
 	*testing.T
 	directory string
+	// executable runs the commands, and so the processes that they start. Empty means this tree's.
+	executable string
+	// upArguments are further arguments of `dev up`.
+	upArguments []string
 }
 
 func reserveBasePort(t *testing.T) string {
@@ -65,13 +70,16 @@ func startCluster(t *testing.T, nodesPerRegion, stripeWidth int, settings ...str
 
 // startExclusiveCluster is for a test whose load would make the nodes of a concurrent test shed requests.
 func startExclusiveCluster(t *testing.T, nodesPerRegion, stripeWidth int, settings ...string) cluster {
-	c := cluster{T: t, directory: t.TempDir()}
-	arguments := []string{"dev", "up", "--detach", "--base-port", reserveBasePort(t), "--nodes-per-region", strconv.Itoa(nodesPerRegion)}
+	return cluster{T: t, directory: t.TempDir()}.createProcesses(nodesPerRegion, stripeWidth, settings...)
+}
+
+func (c cluster) createProcesses(nodesPerRegion, stripeWidth int, settings ...string) cluster {
+	arguments := []string{"dev", "up", "--detach", "--base-port", reserveBasePort(c.T), "--nodes-per-region", strconv.Itoa(nodesPerRegion)}
 	for _, setting := range slices.Concat([]string{"stripe.width=" + strconv.Itoa(stripeWidth), "http.drain_period=0s"}, settings) {
 		arguments = append(arguments, "--set", setting)
 	}
 	c.stopAtEnd()
-	c.runCommand(arguments...)
+	c.runCommand(append(arguments, c.upArguments...)...)
 	return c
 }
 
@@ -97,7 +105,7 @@ func (c cluster) runStep(name string, step func(cluster)) {
 }
 
 func (c cluster) newCommand(arguments ...string) *exec.Cmd {
-	return exec.Command(executable, append(arguments, "--dir", c.directory)...)
+	return exec.Command(cmp.Or(c.executable, executable), append(arguments, "--dir", c.directory)...)
 }
 
 // tryCommand returns the command's stdout, and an error that includes its stderr.
@@ -124,6 +132,13 @@ func (c cluster) runCommand(arguments ...string) string {
 func (c cluster) runDev(action string, targets ...string) {
 	c.Helper()
 	c.runCommand(append([]string{"dev", action}, targets...)...)
+}
+
+// signalNodes acts at once, whereas a dev command takes tens of milliseconds to start.
+func (c cluster) signalNodes(nodes []devcluster.NodeState, signal syscall.Signal) {
+	for _, node := range nodes {
+		c.requireSuccess(syscall.Kill(node.PID, signal))
+	}
 }
 
 func (c cluster) requireSuccess(err error) {
