@@ -5,11 +5,13 @@ package deploy
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -99,54 +101,100 @@ func TestMemoryStaysBounded(t *testing.T) {
 	}
 }
 
-// stallClients leaves the uploads one byte short and the readers without reading, all at the same
-// time. It compares the first bytes of each read, calls whileStalled, and then completes the uploads.
+// stallClients leaves the uploads one byte short and the readers without reading, all at the same time. A client that
+// gets 503 tries again, so all of them hold the node's memory while whileStalled runs. Then every upload must succeed.
 func stallClients(t *testing.T, node *testcluster.Process, token string, videos []testcluster.Video, whileStalled func()) {
-	var uploads []net.Conn
 	var writers sync.WaitGroup
 	content := testcluster.GenerateContent(uploadBytes)
-	for range *uploadCount {
+	uploads, readers := make([]net.Conn, *uploadCount), make([]net.Conn, *stalledReaderCount)
+	startUpload := func(index int) {
 		upload := sendRaw(t, node.Address, formatUploadHeader(token, fmt.Sprintf("Content-Length: %d", uploadBytes)))
-		uploads = append(uploads, upload)
+		uploads[index] = upload
 		writers.Go(func() { _, _ = upload.Write(content[1:]) }) // The response reports a failure.
 	}
-	readers := make([]net.Conn, *stalledReaderCount)
 	getOffset := func(index int) int {
 		return index / len(videos) * 37 % (largeVideoBytes/videoid.ChunkBytes - 8) * videoid.ChunkBytes
 	}
-	for index := range readers {
+	startRead := func(index int) {
 		readers[index] = sendRaw(t, node.Address, fmt.Sprintf("GET /v1/videos/%s HTTP/1.1\r\nHost: node\r\nRange: bytes=%d-\r\n\r\n",
 			videos[index%len(videos)].ID, getOffset(index)))
 	}
-	readStatuses, uploadStatuses := map[int]int{}, map[int]int{}
-	for index, connection := range readers {
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		testcluster.Require(t, err)
-		if readStatuses[response.StatusCode]++; response.StatusCode == http.StatusPartialContent {
-			prefix := make([]byte, 1000)
-			if _, err := io.ReadFull(response.Body, prefix); err != nil || !bytes.HasPrefix(videos[index%len(videos)].Content[getOffset(index):], prefix) {
-				t.Fatalf("readerIndex=%d got wrong bytes: err=%v", index, err)
-			}
-		}
+	for index := range uploads {
+		startUpload(index)
 	}
-	writers.Wait()
+	for index := range readers {
+		startRead(index)
+	}
+	retryShedClients(t, readers, startRead, func(index int) bool {
+		return isReadShed(t, readers[index], videos[index%len(videos)].Content[getOffset(index):])
+	})
+	retryShedClients(t, uploads, startUpload, func(index int) bool {
+		writers.Wait()
+		return isUploadShed(t, uploads[index])
+	})
 	whileStalled()
 	for _, upload := range uploads {
 		_, _ = upload.Write(content[:1])
 	}
-	for _, upload := range uploads {
+	for index, upload := range uploads {
 		response, err := http.ReadResponse(bufio.NewReader(upload), nil)
-		testcluster.Require(t, err)
-		uploadStatuses[response.StatusCode]++
+		if testcluster.Require(t, err); response.StatusCode != http.StatusCreated {
+			t.Errorf("uploadIndex=%d status=%d, expected 201", index, response.StatusCode)
+		}
 	}
-	t.Logf("readStatuses=%v uploadStatuses=%v", readStatuses, uploadStatuses)
-	expectSuccessOrShedding(t, readStatuses, http.StatusPartialContent, len(readers))
-	expectSuccessOrShedding(t, uploadStatuses, http.StatusCreated, len(uploads))
 }
 
-// expectSuccessOrShedding accepts 503, whose share depends on the machine's speed, but not for every request.
-func expectSuccessOrShedding(t *testing.T, statusCounts map[int]int, successStatus, requestCount int) {
-	if statusCounts[successStatus] == 0 || statusCounts[successStatus]+statusCounts[http.StatusServiceUnavailable] != requestCount {
-		t.Errorf("statusCounts=%v, expected only status %d and 503", statusCounts, successStatus)
+// retryShedClients restarts the clients for which isShed is true, until there is none. Each pass must admit one.
+func retryShedClients(t *testing.T, connections []net.Conn, restart func(index int), isShed func(index int) bool) {
+	isAdmitted := map[int]bool{}
+	for previousCount := -1; len(isAdmitted) < len(connections); {
+		if len(isAdmitted) == previousCount {
+			t.Fatalf("the node admits only admittedCount=%d of clientCount=%d", len(isAdmitted), len(connections))
+		}
+		previousCount = len(isAdmitted)
+		var shedIndexes []int
+		for index := range connections {
+			if !isAdmitted[index] && isShed(index) {
+				shedIndexes = append(shedIndexes, index)
+			} else {
+				isAdmitted[index] = true
+			}
+		}
+		if t.Logf("admittedCount=%d shedCount=%d", len(isAdmitted), len(shedIndexes)); len(shedIndexes) > 0 {
+			time.Sleep(time.Second) // Retry-After.
+		}
+		for _, index := range shedIndexes {
+			_ = connections[index].Close()
+			restart(index)
+		}
 	}
+}
+
+// isReadShed accepts 503, or a response that starts like expected.
+func isReadShed(t *testing.T, connection net.Conn, expected []byte) bool {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if testcluster.Require(t, err); response.StatusCode == http.StatusServiceUnavailable {
+		return true
+	}
+	prefix := make([]byte, 1000)
+	if _, err := io.ReadFull(response.Body, prefix); err != nil || !bytes.HasPrefix(expected, prefix) {
+		t.Fatalf("a reader got wrong bytes: status=%d err=%v", response.StatusCode, err)
+	}
+	return false
+}
+
+// isUploadShed accepts 503, or no response to the incomplete upload.
+func isUploadShed(t *testing.T, connection net.Conn) bool {
+	reader := bufio.NewReader(connection)
+	testcluster.Require(t, connection.SetReadDeadline(time.Now().Add(time.Millisecond)))
+	_, err := reader.Peek(1)
+	testcluster.Require(t, connection.SetReadDeadline(time.Now().Add(responseTimeout)))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	response, err := http.ReadResponse(reader, nil)
+	if testcluster.Require(t, err); response.StatusCode != http.StatusServiceUnavailable {
+		t.Fatalf("an incomplete upload got status=%d", response.StatusCode)
+	}
+	return true
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-var playerPause = flag.Duration("player-pause", 0, "run TestSlowClients, which takes 190 s or this long")
+var playerPause = flag.Duration("player-pause", 190*time.Second, "pause of the players in TestSlowClients, whose uploads take 190 s")
 
 // slowReader returns pieceBytes per second.
 type slowReader struct {
@@ -62,9 +62,6 @@ func exchangeSlowly(config *tls.Config, baseURL, header string, body io.Reader, 
 
 // TestSlowClients uses the real timeouts. The gateway's and the client's own tests scale them.
 func TestSlowClients(t *testing.T) {
-	if *playerPause == 0 {
-		t.Skip("pass -player-pause 6m")
-	}
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	for _, hasTLS := range []bool{false, true} {

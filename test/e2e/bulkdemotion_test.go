@@ -86,9 +86,7 @@ func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
 	})
 	rate := demotionCount / time.Since(startedAt).Seconds()
 	load.areVictimsKilled.Store(true)
-	for _, node := range victims { // A dev command takes too long to start.
-		c.requireSuccess(syscall.Kill(node.PID, syscall.SIGKILL))
-	}
+	c.signalNodes(victims, syscall.SIGKILL)
 	load.stop()
 	c.Logf("%.0f demotions/s before the kill; readVideoCount=%d unavailableReadCount=%d", rate, len(load.isRead), load.unavailableReadCount.Load())
 	return load

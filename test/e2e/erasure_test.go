@@ -8,33 +8,62 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/api/status"
 )
 
+const eraseWithin = 4 * time.Second
+
 // TestErasure deletes hot and cold videos among so many live ones that no segment is worth compacting.
 func TestErasure(t *testing.T) {
-	c := startCluster(t, 3, 3, "delete.erase_within=4s")
+	c := startCluster(t, 3, 3, "delete.erase_within="+eraseWithin.String())
 	kept := slices.Concat(c.uploadVideos(24, 200_000), c.demoteVideos(c.uploadVideos(6, 2<<20)))
-	deleted := slices.Concat(c.uploadVideos(1, 20_000), c.uploadVideos(1, 600_000), c.demoteVideos(c.uploadVideos(1, 20_000)), c.demoteVideos(c.uploadVideos(1, 600_000)))
-	for _, uploaded := range deleted {
-		c.expect(len(findFilesWithBytes(c, uploaded)) > 0, "the search misses a live video")
-	}
+	deleted := uploadVideosToErase(c)
+	c.deleteVideos(deleted, "east")
+	expectErasureByDeadline(c, deleted)
+
+	deleted = uploadVideosToErase(c)
 	c.runDev("kill", "west-0")
 	c.deleteVideos(deleted, "east")
 	erasure := explainErasure(c, deleted[0])
-	c.expect(!erasure.IsErased && slices.Contains(erasure.UnknownNodes, status.Location{Node: "west-0", Region: "west"}), "erasure=%+v with west-0 down", erasure)
+	c.expect(!erasure.IsErased && slices.Contains(erasure.UnknownNodes, status.Location{Node: "west-0", Region: "west"}),
+		"erasure=%+v with west-0 down", erasure)
 	c.runDev("restart", "west-0", "central")
-	for _, uploaded := range deleted {
+	c.waitUntil(func() error { // The deadline of west-0 starts when it has the tombstones.
+		return checkCondition(c.sumMetric("coralreel_unready_groups", "west-0") == 0, "west-0 has not caught up")
+	})
+	expectErasureByDeadline(c, deleted)
+	c.verifyAfterRestart(kept, "west-0", "central-0")
+}
+
+func uploadVideosToErase(c cluster) []video {
+	upload := func() []video { return slices.Concat(c.uploadVideos(1, 20_000), c.uploadVideos(1, 600_000)) }
+	videos := slices.Concat(upload(), c.demoteVideos(upload()))
+	for _, uploaded := range videos {
+		c.expect(len(findFilesWithBytes(c, uploaded)) > 0, "the search misses a live video")
+	}
+	return videos
+}
+
+// expectErasureByDeadline pauses the nodes after eraseWithin, so that the time of the search does not extend it.
+func expectErasureByDeadline(c cluster, deleted []video) {
+	c.Helper()
+	time.Sleep(eraseWithin)
+	c.signalNodes(c.getNodes(), syscall.SIGSTOP)
+	for _, target := range deleted {
+		paths := findFilesWithBytes(c, target)
+		c.expect(len(paths) == 0, "sizeBytes=%d: paths=%v have bytes after eraseWithin=%v", len(target.content), paths, eraseWithin)
+	}
+	c.signalNodes(c.getNodes(), syscall.SIGCONT)
+	for _, target := range deleted {
 		c.waitUntil(func() error {
-			erasure := explainErasure(c, uploaded)
+			erasure := explainErasure(c, target)
 			return checkCondition(erasure.IsErased, "erasure=%+v", erasure)
 		})
-		paths := findFilesWithBytes(c, uploaded)
-		c.expect(len(paths) == 0, "sizeBytes=%d: explain reports the erasure, but paths=%v have bytes", len(uploaded.content), paths)
 	}
-	c.verifyAfterRestart(kept, "west-0", "central-0")
 }
 
 func explainErasure(c cluster, deleted video) (erasure status.Erasure) {
