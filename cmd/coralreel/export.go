@@ -67,9 +67,6 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 		OnFailure: func(failure error) { fmt.Fprintln(progress.wrapOutput(command.ErrOrStderr()), "coralreel:", failure) },
 	})
 	progress.Close()
-	if summary.LacksTombstones {
-		fmt.Fprintln(command.ErrOrStderr(), "coralreel: warning: a node of release 0.1.0 cannot list the deleted videos, so the export may lack tombstones; run it again after the upgrade")
-	}
 	if err != nil && summary == (archive.Summary{}) {
 		return err
 	}

@@ -26,8 +26,7 @@ type mockCluster struct {
 	videos   map[videoid.ID][]byte
 	failures map[videoid.ID]error
 
-	listErr            error
-	lacksTombstoneList bool
+	listErr error
 }
 
 func newMockCluster(videoCount int) (*mockCluster, []videoid.ID) {
@@ -55,10 +54,6 @@ func (cluster *mockCluster) List(context.Context) iter.Seq2[client.Video, error]
 
 func (cluster *mockCluster) ListDeleted(context.Context) iter.Seq2[client.Video, error] {
 	return func(yield func(client.Video, error) bool) {
-		if cluster.lacksTombstoneList {
-			yield(client.Video{}, client.ErrNotFound)
-			return
-		}
 		for id, failure := range cluster.failures {
 			if errors.Is(failure, client.ErrDeleted) && !yield(client.Video{ID: id.String()}, nil) {
 				return

@@ -40,8 +40,6 @@ type Summary struct {
 	Failed  int64 `json:"failed"`
 	// Tombstones counts the deletions that the destination has from the source after the run.
 	Tombstones int64 `json:"tombstones"`
-	// LacksTombstones means that the exported cluster, which ran release 0.1.0, could not list its deletions.
-	LacksTombstones bool `json:"lacks_tombstones,omitempty"`
 }
 
 // copyFunction brings one video to the destination. isNew is false if it was there already.

@@ -22,7 +22,7 @@ import (
 type Source interface {
 	// List yields the videos in the byte order of their IDs.
 	List(ctx context.Context) iter.Seq2[client.Video, error]
-	// ListDeleted yields the deleted videos. A node of release 0.1.0 gives client.ErrNotFound.
+	// ListDeleted yields the deleted videos.
 	ListDeleted(ctx context.Context) iter.Seq2[client.Video, error]
 	// Download writes only verified bytes.
 	Download(ctx context.Context, id string, destination io.Writer) (int64, error)
@@ -47,15 +47,13 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	}
 	// Tombstones come first, so that even an interrupted export restores no video that was deleted before it.
 	summary, err := exportTombstones(ctx, options, parseIDs(source.ListDeleted(ctx)))
-	lacksTombstones := errors.Is(err, client.ErrNotFound)
-	if err != nil && !lacksTombstones {
+	if err != nil {
 		return summary, err
 	}
 	exporter := exporter{batch: newBatch(ctx, options), source: source}
 	if summary, err = exporter.waitForSummary(exporter.startCopies()); err != nil {
 		return summary, err
 	}
-	summary.LacksTombstones = lacksTombstones
 	if summary.Tombstones, err = countTombstones(options.Directory); err != nil {
 		return summary, err
 	}

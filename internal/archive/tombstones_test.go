@@ -55,8 +55,7 @@ func TestExportOfALiveVideoRemovesItsTombstone(t *testing.T) {
 func TestVersion1ImportsAndUpgrades(t *testing.T) {
 	h := harness{t, t.TempDir()}
 	source, ids := newMockCluster(5)
-	source.lacksTombstoneList = true
-	h.checkExport(source, Summary{Copied: 5, LacksTombstones: true}, "")
+	h.checkExport(source, Summary{Copied: 5}, "")
 	if err := errors.Join(os.Remove(filepath.Join(h.directory, tombstoneDirectoryName)),
 		os.Rename(getVideoPath(h.directory, ids[0]), filepath.Join(h.directory, deletedDirectoryName, ids[0].String()))); err != nil {
 		t.Fatal(err)
@@ -67,7 +66,7 @@ func TestVersion1ImportsAndUpgrades(t *testing.T) {
 	destination, _ := newMockCluster(0)
 	h.checkImport(destination, Summary{Copied: 4, Tombstones: 1}, "")
 	delete(source.videos, ids[0])
-	h.checkExport(source, Summary{Present: 4, Tombstones: 1, LacksTombstones: true}, "")
+	h.checkExport(source, Summary{Present: 4, Tombstones: 1}, "")
 }
 
 func TestDescendingOrderStartsWithTheHighestGroup(t *testing.T) {

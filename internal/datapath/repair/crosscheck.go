@@ -2,11 +2,9 @@ package repair
 
 import (
 	"context"
-	"errors"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/peer"
-	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -24,9 +22,7 @@ func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) cr
 	request := &wire.CrossCheckRequest{Groups: repairer.listGroups(view), DiskSequence: repairer.Local.Sequences.GetOwn()}
 	for reply := range peer.Broadcast(ctx, view, wire.CrossCheck, peer.BuildRequests(listCellMembers(view), request), peer.Options{Timeout: callTimeout}) {
 		if reply.Err != nil {
-			// Release 0.1.0 lacks the method. Its error counts as an empty answer.
-			_, hasAnswered := errors.AsType[*rpc.RemoteError](reply.Err)
-			result.isSilent[reply.Node] = !hasAnswered
+			result.isSilent[reply.Node] = true
 			continue
 		}
 		repairer.Local.MergeSequences(reply.Response.DiskSequences)

@@ -32,6 +32,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // Options are the dependencies of a Repairer.
@@ -86,6 +87,7 @@ func NewRepairer(options Options) *Repairer {
 		func() float64 { return float64(repairer.backlog.countMissingRecords(repairer.newOwnCounter())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_unready_groups", Help: "Groups that this node does not serve until it has their tombstones."},
 		func() float64 { return float64(repairer.countUnreadyGroups()) })
+	peer.Handle(options.Network, wire.ConfirmCopy, options.Local.HandleConfirmCopy)
 	return repairer
 }
 

@@ -40,7 +40,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		pulls.Go(func() error {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
 			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ bool) bool { return checked.isSilent[node] })
-			hasQuorum[index] = hasTombstoneQuorum(view.Map, group, pulled)
+			hasQuorum[index] = HasTombstoneQuorum(view.Map, group, pulled)
 			return nil
 		})
 	}
@@ -92,10 +92,10 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 	return pulled
 }
 
-// hasTombstoneQuorum reports whether the nodes in pulled, each with whether it was synced, must
+// HasTombstoneQuorum reports whether the nodes in pulled, each with whether it was synced, must
 // include a holder of every acknowledged tombstone. A tombstone survives the loss of any region plus
 // two machines, so it is enough that no more than those are missing.
-func hasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]bool) bool {
+func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]bool) bool {
 	var missing, silent clustermap.SlotSet
 	for slot := range clusterMap.GetCandidateSlots().All() {
 		holders := clusterMap.Groups[group].Slots[slot]

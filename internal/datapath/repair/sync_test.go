@@ -26,7 +26,7 @@ func TestHasTombstoneQuorum(t *testing.T) {
 				pulled[clusterMap.Groups[0].Slots[slot].Node] = answer == 's'
 			}
 		}
-		if actual := hasTombstoneQuorum(clusterMap, 0, pulled); actual != expected {
+		if actual := HasTombstoneQuorum(clusterMap, 0, pulled); actual != expected {
 			t.Errorf("answers=%s: actual=%t expected=%t", answers, actual, expected)
 		}
 	}

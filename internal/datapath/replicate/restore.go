@@ -15,6 +15,9 @@ import (
 const maxConcurrentRestores = 32
 
 func (replicator *Replicator) handleRestore(ctx context.Context, origin peer.Origin, request *wire.RestoreRequest) (*wire.StatusList, error) {
+	if err := replicator.Local.WaitUntilServing(ctx, request.IDs...); err != nil {
+		return nil, err
+	}
 	return replicator.Local.AcknowledgeWrites(request.IDs, replicator.RestoreReplicas(ctx, request), origin.Epoch), nil
 }
 

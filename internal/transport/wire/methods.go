@@ -36,6 +36,7 @@ const (
 	PullDeletions    Method[Empty, PulledDeletions]                  = 24
 	CrossCheck       Method[CrossCheckRequest, CrossCheckResponse]   = 25
 	ProbeNodes       Method[NodeList, NodeList]                      = 43
+	ConfirmCopy      Method[Empty, Empty]                            = 44
 )
 
 // FindBytes answers StatusOK if a disk has bytes of the video, and StatusMissing if none can have any.
