@@ -42,10 +42,11 @@ func (f *videoCommandFixture) checkOutput(commandLine string, expectedExitCode i
 
 func TestStatusOfLargeCluster(t *testing.T) {
 	current := &admin.Status{Cluster: status.Cluster{ReportedBy: "node-0", Videos: 3e9, DegradedVideos: 41e6, Regions: make([]status.Region, 3)}}
-	report := status.Report{FastLimitBytes: 2e12, CapacityLimitBytes: 3e13} // Of release 0.1.0, as is the absent health.
+	report := status.Report{FastLimitBytes: 2e12, CapacityLimitBytes: 3e13}
 	for index := range 2400 {
 		current.Nodes = append(current.Nodes, status.Node{Name: fmt.Sprintf("node-%d", index), IsReachable: index < 2360, IsSafeToStop: index >= 300, Report: report})
 	}
+	current.Health = status.DiagnoseHealth(&current.Cluster)
 	fixture := newAdminFixture(t, map[string]any{"/v1/status": current})
 	output := fixture.checkOutput("status", exitSuccess, "DEGRADED: 41,000,000 videos", "any one machine except node-0, ", "node-2360, ", "NO QUORUM", "First step: ")
 	if lineCount := strings.Count(output, "\n"); lineCount > 24 || len(output) > 2000 {

@@ -28,6 +28,7 @@ That command fails if the map has changed in between. --yes does both steps.`
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.AddCommand(
 		flags.newShowCommand(), flags.newAddCommand(), flags.newRebuildRegionCommand(), flags.newRecoverCommand(), flags.newSetURLsCommand(),
+		flags.newConfirmCopiesCommand(),
 		flags.newChangeCommand(&cobra.Command{
 			Use: "drain NODE...", Short: "Move all slots off nodes, which serve until they are empty", Args: cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster drain east-3\n  coralreel cluster drain east-3 --apply --epoch 17",

@@ -52,9 +52,6 @@ func runStatus(command *cobra.Command, flags *clientFlags, nodeName string) erro
 	if err != nil {
 		return err
 	}
-	if current.Health.Verdict == "" { // A node of release 0.1.0 sends no diagnosis.
-		current.Health = status.DiagnoseHealth(&current.Cluster)
-	}
 	if nodeName == "" {
 		return flags.printLine(command.OutOrStdout(), current, formatStatus(current))
 	}

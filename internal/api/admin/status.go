@@ -105,7 +105,7 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 		{"committed_videos", "Cold and promoted videos.", float64(current.CommittedVideos)},
 		{"degraded_videos", "Videos whose reachable holders fall short of the target layout.", float64(current.DegradedVideos)},
 		{"at_risk_videos", "Videos that would not survive the further loss of a region plus two machines.", float64(current.AtRiskVideos)},
-		{"unreadable_videos", "Videos with no replica and too few fragments on the reachable holders.", float64(*current.UnreadableVideos)},
+		{"unreadable_videos", "Videos with no replica and too few fragments on the reachable holders.", float64(current.UnreadableVideos)},
 		{"upload_groups", "Groups that are assigned uploads.", float64(current.UploadGroups)},
 		{"unwritable_groups", "Upload groups with too few reachable candidates that have a working disk with free space.", float64(current.UnwritableGroups)},
 		{"healthy", "1 if the verdict of the status is healthy.", convertFlag[current.Health.Verdict == status.VerdictHealthy]},

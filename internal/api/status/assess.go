@@ -19,6 +19,9 @@ type groupHealth struct {
 	critical clustermap.SlotSet
 	// silentCandidates gave no summary.
 	silentCandidates clustermap.SlotSet
+	blocked          clustermap.SlotSet // As in groupSummaries.
+	// unservedHotCount is a lower bound on the hot videos whose replicas are all on blocked or silent slots.
+	unservedHotCount int
 }
 
 // groupSummaries are the answers of one group's holders.
@@ -26,13 +29,16 @@ type groupSummaries struct {
 	current summaryRounds
 	// previous has the answers of the moving slots' previous holders, which keep each record until it is handed off.
 	previous summaryRounds
+	// blocked is the result of findBlockedSlots.
+	blocked clustermap.SlotSet
 }
 
 // assessGroup evaluates a group by its holders' summaries.
 func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummaries) (health groupHealth) {
 	rounds, allSlots, candidates := summaries.current, clusterMap.GetAllSlots(), clusterMap.GetCandidateSlots()
 	silent := rounds.findSilentSlots(allSlots)
-	health.silentCandidates = silent & candidates
+	health.silentCandidates, health.blocked = silent&candidates, summaries.blocked
+	serving := allSlots &^ silent &^ summaries.blocked
 	countExpected := func(slots clustermap.SlotSet, getDigest digestSelector) int {
 		return int(rounds.findExpected(slots, getDigest).Count)
 	}
@@ -53,7 +59,7 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 	stripes, stripeShortfalls := rounds.compare(markerSlots, getCommitted, getFragments), map[int]shortfall{}
 	for slot := range allSlots.All() {
 		missingCount := health.committedCount
-		if !silent.Has(slot) {
+		if serving.Has(slot) {
 			missingCount = stripes.countMissing(slot)
 		}
 		stripeShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getFragments)}
@@ -62,12 +68,16 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 	health.undecodableCount = countUndecodable(rounds, stripeShortfalls, health.committedCount, allSlots.Count()-clusterMap.GetDataFragmentCount())
 
 	replicas, replicaShortfalls := rounds.compare(candidates, getLive, getLive), map[int]shortfall{}
+	if summaries.blocked != 0 {
+		health.unservedHotCount = acknowledgedHotCount
+	}
 	for slot := range candidates.All() {
 		missingCount := health.hotCount
-		if !silent.Has(slot) {
+		if serving.Has(slot) {
 			missingCount = min(max(replicas.countMissing(slot), rounds.countHotShortfall(candidates, slot)), acknowledgedHotCount)
 		}
 		replicaShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getHot)}
+		health.unservedHotCount = min(health.unservedHotCount, missingCount)
 	}
 	health.addTier(replicaShortfalls, clusterMap.GetPrimarySlots(), func(slots clustermap.SlotSet) bool { return clusterMap.AreReplicasDurable(group, slots) })
 	return health
@@ -103,9 +113,9 @@ func countUndecodable(rounds summaryRounds, shortfalls map[int]shortfall, commit
 // countUnreadable leaves out the promotedCount videos that have a replica, if they are known to be among the undecodable ones.
 func (health *groupHealth) countUnreadable(promotedCount int) int {
 	if health.undecodableCount == health.committedCount {
-		return max(0, health.undecodableCount-promotedCount)
+		return health.unservedHotCount + max(0, health.undecodableCount-promotedCount)
 	}
-	return health.undecodableCount
+	return health.unservedHotCount + health.undecodableCount
 }
 
 // shortfall counts the videos of one tier that a slot lacks.

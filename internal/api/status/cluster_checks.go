@@ -8,6 +8,7 @@ import (
 
 func listClusterChecks() []check {
 	return []check{
+		{"blocked_groups", "Cannot catch up", detectBlockedGroups},
 		{"unreadable_videos", "Unreadable", detectUnreadableVideos},
 		{"unreachable_regions", "Region unreachable", detectUnreachableRegions},
 		{"unassessed_groups", "Not assessed", detectUnassessedGroups},
@@ -17,7 +18,6 @@ func listClusterChecks() []check {
 		{"degraded_videos", "Degraded", detectDegradedVideos},
 		{"no_quorum", "NO QUORUM", detectLostQuorum},
 		{"unreachable_controllers", "Controller unreachable", detectUnreachableControllers},
-		{"unchecked_links", "Link not checked", detectUncheckedLinks},
 	}
 }
 
@@ -35,12 +35,12 @@ func (cluster *Cluster) listUnreachableRegions() (names []string) {
 func (cluster *Cluster) isIsolated() bool { return len(cluster.listUnreachableRegions()) > 1 }
 
 func detectUnreadableVideos(cluster *Cluster) Finding {
-	if cluster.UnreadableVideos == nil || *cluster.UnreadableVideos == 0 || cluster.isIsolated() {
+	if cluster.UnreadableVideos == 0 || cluster.isIsolated() {
 		return Finding{}
 	}
 	finding := Finding{
 		Verdict: VerdictUnavailable,
-		Summary: fmt.Sprintf("%s cannot be read: %s reaches too few of their fragments.", formatQuantity(*cluster.UnreadableVideos, "video"), cluster.ReportedBy),
+		Summary: fmt.Sprintf("%s cannot be read: %s reaches too few of their records.", formatQuantity(cluster.UnreadableVideos, "video"), cluster.ReportedBy),
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = "Stop no node and wipe no disk. Bring back the unreachable nodes and the failed volumes with their data."
@@ -118,22 +118,20 @@ func detectRefusedUploads(cluster *Cluster) Finding {
 	if unreachableCount := len(cluster.selectNodeNames(func(node *Node) bool { return !node.IsReachable })); unreachableCount > 0 {
 		causes = append(causes, "no answer from "+formatQuantity(unreachableCount, "node"))
 	}
+	if cluster.BlockedGroups > 0 {
+		causes = append(causes, "holders that cannot catch up")
+	}
 	finding.Summary += ": " + strings.Join(causes, ", and ") + "."
 	return finding
 }
 
-// listLinks describes the links that have state. It omits those of skippedRegions.
-func (cluster *Cluster) listLinks(state string, skippedRegions []string) (descriptions []string) {
+func detectCutLinks(cluster *Cluster) Finding {
+	var links []string
 	for _, link := range cluster.Links {
-		if link.State == state && !slices.Contains(skippedRegions, link.Regions[0]) && !slices.Contains(skippedRegions, link.Regions[1]) {
-			descriptions = append(descriptions, "between "+link.Regions[0]+" and "+link.Regions[1])
+		if link.State == LinkCut {
+			links = append(links, "between "+link.Regions[0]+" and "+link.Regions[1])
 		}
 	}
-	return descriptions
-}
-
-func detectCutLinks(cluster *Cluster) Finding {
-	links := cluster.listLinks(LinkCut, nil)
 	if len(links) == 0 {
 		return Finding{}
 	}
@@ -142,14 +140,6 @@ func detectCutLinks(cluster *Cluster) Finding {
 		Summary:   "No traffic passes " + strings.Join(links, ", or ") + ", although both regions are running.",
 		FirstStep: "Repair the network " + strings.Join(links, ", and ") + ". Restarting nodes does not help.",
 	}
-}
-
-func detectUncheckedLinks(cluster *Cluster) Finding {
-	links := cluster.listLinks(LinkUnknown, cluster.listUnreachableRegions())
-	if len(links) == 0 {
-		return Finding{}
-	}
-	return Finding{Verdict: VerdictHealthy, Summary: "No node could check the link " + strings.Join(links, ", or ") + ". Nodes of release 0.1.0 cannot."}
 }
 
 func detectDegradedVideos(cluster *Cluster) Finding {

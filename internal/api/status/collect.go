@@ -60,6 +60,7 @@ func assessGroups(ctx context.Context, view peer.View, reachable nodeReports) []
 		}
 		collectRound(ctx, view, groups, reachable, summaries)
 		for _, group := range groups {
+			summaries[group].blocked = findBlockedSlots(view.Map, group, summaries[group], reachable)
 			healths[group] = assessGroup(view.Map, group, summaries[group])
 		}
 	}
@@ -83,7 +84,7 @@ func collectRound(ctx context.Context, view peer.View, groups []uint32, reachabl
 				addRequest(holders.Previous, &previous[slot])
 			}
 		}
-		summaries[group] = groupSummaries{append(summaries[group].current, current), append(summaries[group].previous, previous)}
+		summaries[group] = groupSummaries{current: append(summaries[group].current, current), previous: append(summaries[group].previous, previous)}
 	}
 	for node, answers := range peer.FetchSummaries(ctx, view, groupsByNode, time.Now(), getCollectOptions()) {
 		for index, destination := range destinations[node] {

@@ -24,7 +24,7 @@ func buildFailedReport() Report {
 // buildHealthyCluster returns the status that east-0 reports of 3 regions of nodesPerRegion nodes.
 func buildHealthyCluster(nodesPerRegion int) *Cluster {
 	cluster := &Cluster{
-		ReportedBy: "east-0", Videos: 100, UploadGroups: 36, UnreadableVideos: new(0),
+		ReportedBy: "east-0", Videos: 100, UploadGroups: 36,
 		Links:        []Link{{[2]string{"east", "central"}, LinkConnected}, {[2]string{"east", "west"}, LinkConnected}, {[2]string{"central", "west"}, LinkConnected}},
 		ControlPlane: membership.ControllerStatus{ReachableCount: 3, HasQuorum: true},
 	}
@@ -103,11 +103,11 @@ func TestDiagnose(t *testing.T) {
 		{"own region isolated", func(cluster *Cluster) {
 			cluster.disconnectRegion(1)
 			cluster.disconnectRegion(2)
-			cluster.UnassessedGroups, cluster.UnwritableGroups, cluster.UnreadableVideos, cluster.ControlPlane.HasQuorum = 36, 36, new(100), false
+			cluster.UnassessedGroups, cluster.UnwritableGroups, cluster.UnreadableVideos, cluster.ControlPlane.HasQuorum = 36, 36, 100, false
 		}, VerdictUnknown, "unreachable_regions unassessed_groups", "neither central nor west", "Restart no node"},
 		{"region silent and videos unreadable", func(cluster *Cluster) {
 			cluster.disconnectRegion(2)
-			cluster.UnassessedGroups, cluster.UnreadableVideos = 2, new(7)
+			cluster.UnassessedGroups, cluster.UnreadableVideos = 2, 7
 		}, VerdictUnavailable, "unreadable_videos unassessed_groups unreachable_regions at_risk_videos degraded_videos", "7 videos cannot be read", "Do not restart"},
 		{"other files fill two regions", func(cluster *Cluster) {
 			for index := 3; index < 9; index++ {
@@ -130,12 +130,14 @@ func TestDiagnose(t *testing.T) {
 			cluster.UnwritableGroups = 2
 		}, VerdictDegraded, "uploads_refused unreachable_nodes", "in 2 of 36 groups: no answer from 1 node.", "start the node"},
 		{"other files fill one tier", func(cluster *Cluster) { cluster.Nodes[0].Report = buildReport(0, 9e9) }, VerdictDegraded, "nearly_full_nodes", "east-0", "add nodes"},
-		{"nodes of release 0.1.0", func(cluster *Cluster) {
-			cluster.Nodes[5].FastAvailableBytes, cluster.Nodes[5].CapacityAvailableBytes, cluster.Links[2].State = nil, nil, LinkUnknown
-		}, VerdictHealthy, "unchecked_links unknown_free_space", "No video is degraded", ""},
-		{"node of release 0.1.0 at its limit", func(cluster *Cluster) {
-			cluster.Nodes[5].Report = Report{FastLimitBytes: 1e9, FastBytes: 95e7, CapacityLimitBytes: 1e10}
-		}, VerdictDegraded, "nearly_full_nodes unknown_free_space", "central-2", "add nodes"},
+		{"copied directories", func(cluster *Cluster) {
+			cluster.disconnectNode(8)
+			cluster.BlockedGroups, cluster.UnreadableVideos, cluster.Nodes[0].IsUnconfirmedCopy = 36, 100, true
+		}, VerdictUnavailable, "blocked_groups unreadable_videos unreachable_nodes", "only west-2", "coralreel cluster confirm-copies"},
+		{"replaced disks beyond the budget", func(cluster *Cluster) {
+			cluster.disconnectNode(8)
+			cluster.BlockedGroups = 2
+		}, VerdictAtRisk, "blocked_groups unreachable_nodes", "2 groups", "Start west-2"},
 		{"routine work", func(cluster *Cluster) {
 			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
 		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},
@@ -200,7 +202,7 @@ func TestCountUploadGroups(t *testing.T) {
 				}
 				reports[clustermap.NodeIndex(index)] = nodeReport{Report: report}
 			}
-			if groupCount, unwritableCount := countUploadGroups(clusterMap, reports); groupCount != len(clusterMap.Groups) || unwritableCount != expectedCount {
+			if groupCount, unwritableCount := countUploadGroups(clusterMap, reports, make([]groupHealth, len(clusterMap.Groups))); groupCount != len(clusterMap.Groups) || unwritableCount != expectedCount {
 				t.Errorf("fault=%s faultyRegionCount=%d: groupCount=%d unwritableCount=%d expectedCount=%d", fault, faultyRegionCount, groupCount, unwritableCount, expectedCount)
 			}
 		}

@@ -54,7 +54,7 @@ func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIn
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.ProbeNodes, requests, getCollectOptions()) {
 		if reply.Err != nil {
-			continue // A node of release 0.1.0 lacks the method.
+			continue
 		}
 		source := view.Nodes[reply.Node].Region
 		for _, target := range requests[reply.Node].Nodes {
@@ -67,11 +67,11 @@ func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIn
 }
 
 // selectSample returns one node on each of sampleMachineCount machines per region. It prefers nodes that
-// can probe, then those that answered, then those that should be running.
+// answered, then those that should be running.
 func selectSample(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports) (sample []clustermap.NodeIndex) {
 	getRank := func(node clustermap.NodeIndex) int {
-		report, isReachable := reports[node]
-		return slices.Index([]bool{report.CanProbe, isReachable, clusterMap.Nodes[node].State.IsServing(), true}, true)
+		_, isReachable := reports[node]
+		return slices.Index([]bool{isReachable, clusterMap.Nodes[node].State.IsServing(), true}, true)
 	}
 	var machinesByRegion [clustermap.RegionCount][]int
 	for _, member := range slices.SortedStableFunc(slices.Values(members), func(left, right clustermap.NodeIndex) int { return getRank(left) - getRank(right) }) {

@@ -33,17 +33,17 @@ func TestClassifyLinks(t *testing.T) {
 	}
 }
 
-func TestSampleIsBoundedAndPrefersProbers(t *testing.T) {
+func TestSampleIsBoundedAndPrefersReachableNodes(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 9, 100)
 	var members []clustermap.NodeIndex
 	reports := nodeReports{}
 	for index := range clustermap.NodeIndex(len(clusterMap.Nodes)) {
 		if members = append(members, index); index >= 50 {
-			reports[index] = nodeReport{CanProbe: index == 299}
+			reports[index] = nodeReport{}
 		}
 	}
 	sample := selectSample(clusterMap, members, reports)
-	if len(sample) != clustermap.RegionCount*sampleMachineCount || !slices.Contains(sample, 299) || slices.Min(sample) < 50 {
+	if len(sample) != clustermap.RegionCount*sampleMachineCount || slices.Min(sample) < 50 {
 		t.Errorf("sample=%v", sample)
 	}
 }

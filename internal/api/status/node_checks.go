@@ -51,10 +51,6 @@ func listNodeChecks() (checks []check) {
 			"draining_nodes", "Draining", VerdictHealthy, "Slots are moving away from %s.", "",
 			func(node *Node) bool { return node.State == clustermap.StateDraining.String() },
 		},
-		{
-			"unknown_free_space", "Free space unknown", VerdictHealthy, "Release 0.1.0 neither reports nor collects free space, so it is unknown for %s.", "",
-			func(node *Node) bool { return node.IsReachable && node.FastAvailableBytes == nil },
-		},
 	} {
 		checks = append(checks, check{condition.kind, condition.label, condition.detect})
 	}

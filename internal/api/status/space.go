@@ -60,7 +60,7 @@ func (report *Report) isFull() bool {
 
 // countUploadGroups returns the number of groups that take uploads, and of those in which the reachable
 // candidates that have a working disk with space would not make an upload durable.
-func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports) (groupCount, unwritableCount int) {
+func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports, healths []groupHealth) (groupCount, unwritableCount int) {
 	for index, group := range clusterMap.Groups {
 		if group.UploadWeight == 0 {
 			continue
@@ -72,7 +72,7 @@ func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports) (groupCo
 			}
 		}
 		groupCount++
-		if !clusterMap.AreReplicasDurable(uint32(index), writable) {
+		if !clusterMap.AreReplicasDurable(uint32(index), writable&^healths[index].blocked) {
 			unwritableCount++
 		}
 	}

@@ -32,8 +32,10 @@ type Cluster struct {
 	DegradedVideos int `json:"degraded_videos"`
 	// AtRiskVideos would not survive the further loss of a region plus two machines.
 	AtRiskVideos int `json:"at_risk_videos"`
-	// UnreadableVideos have no replica and too few fragments on the reachable holders. Release 0.1.0 omits it.
-	UnreadableVideos *int `json:"unreadable_videos,omitempty"`
+	// UnreadableVideos have no replica and too few fragments on the reachable holders.
+	UnreadableVideos int `json:"unreadable_videos"`
+	// BlockedGroups have running holders that cannot catch up, and so do not serve them. Their records count as missing.
+	BlockedGroups int `json:"blocked_groups"`
 	// UnassessedGroups have more than a region plus two machines of their candidates unreachable.
 	// They may hold videos that no count includes.
 	UnassessedGroups int `json:"unassessed_groups"`
@@ -64,6 +66,8 @@ type Node struct {
 	IsSafeToStop bool `json:"safe_to_stop"`
 	// IsSlow means that most of its neighbors get late answers to their reads.
 	IsSlow bool `json:"slow,omitempty"`
+	// IsUnconfirmedCopy means that its directories are copies, and that it has not caught up since.
+	IsUnconfirmedCopy bool `json:"unconfirmed_copy,omitempty"`
 	Report
 }
 
@@ -91,9 +95,10 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	cluster.CollectedAt = time.Now()
 	var probes sync.WaitGroup
 	probes.Go(func() { cluster.Links = probeLinks(ctx, view, members, reports) })
-	isMachineCritical := cluster.addGroups(view, assessGroups(ctx, view, reports), reports)
+	healths := assessGroups(ctx, view, reports)
+	isMachineCritical := cluster.addGroups(view, healths, reports)
 	probes.Wait()
-	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports)
+	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
 	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount())/float64(view.GetAllSlots().Count()) +
 		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots().Count())
@@ -133,14 +138,17 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 }
 
 func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth, reports nodeReports) (isMachineCritical map[int]bool) {
-	isMachineCritical, cluster.UnreadableVideos = map[int]bool{}, new(0)
+	isMachineCritical = map[int]bool{}
 	for group, health := range healths {
 		cluster.HotVideos += health.hotCount
 		cluster.CommittedVideos += health.committedCount
 		cluster.DeletedVideos += health.deletedCount
 		cluster.DegradedVideos += health.degradedCount
 		cluster.AtRiskVideos += health.atRiskCount
-		*cluster.UnreadableVideos += health.countUnreadable(reports.countPromoted(view.Map, uint32(group)))
+		cluster.UnreadableVideos += health.countUnreadable(reports.countPromoted(view.Map, uint32(group)))
+		if health.blocked != 0 {
+			cluster.BlockedGroups++
+		}
 		if !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
 		}

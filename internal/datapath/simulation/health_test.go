@@ -50,7 +50,7 @@ func TestStatusCountsUnreadableVideos(t *testing.T) {
 			cluster.crashNodes(cluster.getHolder(slot))
 			placement, err := status.FindPlacement(running.ctx, running.dataPath.Network.GetView(), cold.id)
 			expectedCount := max(0, dataCount-slot)
-			if actualCount := *cluster.collectStatus(gateway).UnreadableVideos; err != nil || actualCount != expectedCount ||
+			if actualCount := cluster.collectStatus(gateway).UnreadableVideos; err != nil || actualCount != expectedCount ||
 				(placement.UnreadableReason != "") != (expectedCount > 0) || len(placement.UnreachableFragments) != len(stopped) || len(placement.MissingFragments) != 0 {
 				cluster.t.Errorf("fragmentCount=%d: actualCount=%d expectedCount=%d placement=%+v err=%v", slot, actualCount, expectedCount, placement, err)
 			}

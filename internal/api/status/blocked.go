@@ -1,0 +1,53 @@
+package status
+
+import (
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/repair"
+)
+
+// findBlockedSlots returns the slots whose holders answer, but serve the group only after a tombstone quorum
+// that the reachable candidates cannot form.
+func findBlockedSlots(clusterMap *clustermap.Map, group uint32, summaries groupSummaries, reports nodeReports) (blocked clustermap.SlotSet) {
+	isSynced := map[clustermap.NodeIndex]bool{}
+	current, previous := summaries.current[len(summaries.current)-1], summaries.previous[len(summaries.previous)-1]
+	for slot, holders := range clusterMap.Groups[group].Slots {
+		if current[slot] != nil {
+			isSynced[holders.Node] = current[slot].IsSynced
+		}
+		if previous[slot] != nil {
+			isSynced[holders.Previous] = previous[slot].IsSynced
+		}
+		if reports[holders.Node].UnreadyGroups > 0 {
+			blocked = blocked.With(slot)
+		}
+	}
+	if repair.HasTombstoneQuorum(clusterMap, group, isSynced) {
+		return 0
+	}
+	return blocked
+}
+
+func detectBlockedGroups(cluster *Cluster) Finding {
+	if cluster.BlockedGroups == 0 || cluster.isIsolated() {
+		return Finding{}
+	}
+	unreachable := formatNames(cluster.selectNodeNames(func(node *Node) bool { return !node.IsReachable }))
+	finding := Finding{
+		Verdict: VerdictAtRisk, Nodes: cluster.selectNodeNames(func(node *Node) bool { return node.UnreadyGroups > 0 }),
+		Summary: fmt.Sprintf("Running nodes do not serve %s: they may have missed deletions that only %s can tell them.",
+			formatQuantity(cluster.BlockedGroups, "group"), unreachable),
+		FirstStep: fmt.Sprintf("Start %s, with --replace where the disks are lost.", unreachable),
+	}
+	if cluster.UnreadableVideos > 0 || cluster.UnwritableGroups == cluster.UploadGroups {
+		finding.Verdict = VerdictUnavailable
+	}
+	// In an unassessed group, the unreachable candidates alone prevent the quorum.
+	copies := cluster.selectNodeNames(func(node *Node) bool { return node.IsUnconfirmedCopy })
+	if len(copies) > 0 && cluster.UnassessedGroups < cluster.BlockedGroups {
+		finding.FirstStep = fmt.Sprintf("The directories of %s are copies. If each was made after its node last stopped, "+
+			"run 'coralreel cluster confirm-copies'. Otherwise start %s.", formatNames(copies), unreachable)
+	}
+	return finding
+}
