@@ -15,7 +15,7 @@ func (c *Client) List(ctx context.Context) iter.Seq2[Video, error] {
 	return c.listPages(ctx, videosPath)
 }
 
-// ListDeleted is List for the deleted videos. A node of release 0.1.0 gives ErrNotFound.
+// ListDeleted is List for the deleted videos.
 func (c *Client) ListDeleted(ctx context.Context) iter.Seq2[Video, error] {
 	return c.listPages(ctx, "/v1/tombstones")
 }
