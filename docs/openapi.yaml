@@ -557,6 +557,10 @@ components:
         failed_reads: *count
         uploads: *count
         served_bytes: *count
+        recent_requests:
+          type: object
+          description: One node's requests of the last 20 to 30 s by kind, and their failures by reason
+          additionalProperties: {type: object, properties: {total: *count, failed: {type: object, additionalProperties: *count}}}
         read_latency:
           type: object
           description: A histogram of the time to the first chunk

@@ -121,7 +121,7 @@ groups:
     rules:
       - alert: CoralreelRequestsFailing
         expr: |
-          sum by (region, kind) (rate(coralreel_http_requests_total{kind!="other", status="5xx"}[5m]))
+          sum by (region, kind) (rate(coralreel_http_failed_requests_total{kind!="other"}[5m]))
           / sum by (region, kind) (rate(coralreel_http_requests_total[5m])) > 0.001
         for: 5m
         labels: { severity: critical }

@@ -18,7 +18,8 @@ tests:
       - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 50x120 }
       - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x120 }
       - { series: 'coralreel_http_requests_total{region="east", kind="read", status="2xx"}', values: 0+10000x120 }
-      - { series: 'coralreel_http_requests_total{region="east", kind="read", status="5xx"}', values: 0+1x120 }
+      - { series: 'coralreel_http_requests_total{region="east", kind="read", status="5xx"}', values: 0+100x120 } # Mostly clients that left.
+      - { series: 'coralreel_http_failed_requests_total{region="east", kind="read", reason="overloaded"}', values: 0+1x120 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 2h, exp_samples: [] }
 
@@ -105,6 +106,7 @@ tests:
       - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="2xx"}', values: 0+100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="5xx"}', values: 0+1x400 }
+      - { series: 'coralreel_http_failed_requests_total{region="east", kind="upload", reason="overloaded"}', values: 0+1x400 }
       - { series: 'coralreel_http_read_latency_seconds_bucket{region="east", le="0.5"}', values: 0+100x400 }
       - { series: 'coralreel_http_read_latency_seconds_bucket{region="east", le="+Inf"}', values: 0+100x400 }
     promql_expr_test:

@@ -59,6 +59,8 @@ type process struct {
 	agent         *membership.Agent
 	transport     *rpc.Transport
 	hangups       chan os.Signal
+	// gatewayMetrics is the part of metrics that status.RequestWindow samples.
+	gatewayMetrics *prometheus.Registry
 	// dataPath is nil until the node is assembled, which the store's callback may precede.
 	dataPath atomic.Pointer[datapath.Node]
 }
@@ -71,11 +73,13 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	process := &process{configuration: configuration, logger: logger, metrics: prometheus.NewRegistry()}
+	process.gatewayMetrics = prometheus.NewRegistry()
 	// Until this call, SIGHUP would end the process. One that arrives while the store opens is handled afterwards.
 	process.hangups = make(chan os.Signal, 1)
 	signal.Notify(process.hangups, syscall.SIGHUP)
 	defer signal.Stop(process.hangups)
 	process.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	process.metrics.MustRegister(process.gatewayMetrics)
 	if process.credentials, err = secrets.LoadCredentials(configuration.CredentialsDirectory); err != nil {
 		return err
 	}
@@ -134,7 +138,8 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	if err != nil {
 		return err
 	}
-	status.RegisterHandler(dataPath, process.metrics)
+	requests := status.NewRequestWindow(process.gatewayMetrics)
+	status.RegisterHandler(dataPath, process.metrics, requests)
 	process.dataPath.Store(dataPath)
 	listeners, err := process.bindListeners()
 	if err != nil {
@@ -142,6 +147,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}
 	process.followMap(dataPath)
 	background.Go(dataPath.Run)
+	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() {
 		if err := process.scheduling.Run(dataPathCtx); err != nil {
 			process.logger.Warn("the scheduling delay is no longer measured", "error", err)

@@ -87,7 +87,7 @@ func (process *process) serveListeners(ctx context.Context, bound listeners) err
 		IsUploadToken: process.credentials.IsUploadToken, IsAdminToken: process.credentials.IsAdminToken,
 		GetDiscovery:   func() any { return admin.GetDiscovery(process.agent.GetMap()) },
 		MaxUploadBytes: configuration.Upload.MaxBytes, CacheMaxAge: configuration.HTTP.CacheMaxAge, MaxConnections: configuration.HTTP.MaxConnections,
-		TLSConfig: bound.publicCertificate.newTLSConfig(), Logger: process.logger, Registerer: process.metrics,
+		TLSConfig: bound.publicCertificate.newTLSConfig(), Logger: process.logger, Registerer: process.gatewayMetrics,
 	})
 	adminServer := &http.Server{
 		Handler: admin.NewHandler(admin.Options{

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"context"
+	"errors"
+	"net/http"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 type requestKind int
@@ -25,6 +29,7 @@ const (
 // metrics holds resolved counters, so that a request needs no label lookup.
 type metrics struct {
 	requests      [kindCount][statusClassCount]prometheus.Counter
+	failures      [kindCount]*prometheus.CounterVec
 	servedBytes   prometheus.Counter
 	uploadedBytes prometheus.Counter
 	abortedReads  prometheus.Counter
@@ -56,7 +61,13 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 		Name: "coralreel_http_requests_total",
 		Help: "Requests to the video API, by kind and status class.",
 	}, []string{"kind", "status"})
+	failures := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "coralreel_http_failed_requests_total",
+		Help: "Requests that the cluster refused, failed or aborted after their header, by kind and reason.",
+	}, []string{"kind", "reason"})
 	for kind, label := range [kindCount]string{kindRead: "read", kindUpload: "upload", kindDelete: "delete", kindOther: "other"} {
+		created.failures[kind] = failures.MustCurryWith(prometheus.Labels{"kind": label})
+		created.failures[kind].WithLabelValues(wire.StatusOverloaded.String()) // A node without failures exports 0.
 		for classIndex := range statusClassCount {
 			created.requests[kind][classIndex] = requests.WithLabelValues(label, strconv.Itoa(minStatusClass+classIndex)+"xx")
 		}
@@ -66,4 +77,16 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 
 func (metrics *metrics) countRequest(kind requestKind, status int) {
 	metrics.requests[kind][status/100-minStatusClass].Inc()
+}
+
+// countFailure ignores the errors that the client caused: an invalid request, a deleted video, or its own disconnection.
+func (metrics *metrics) countFailure(kind requestKind, err error) {
+	if getErrorStatus(err) != http.StatusServiceUnavailable || errors.Is(err, context.Canceled) {
+		return
+	}
+	reason := wire.GetStatus(err)
+	if reason == wire.StatusFailed && errors.Is(err, context.DeadlineExceeded) {
+		reason = wire.StatusStalled
+	}
+	metrics.failures[kind].WithLabelValues(reason.String()).Inc()
 }

@@ -109,6 +109,7 @@ func (read *videoRead) writeHeader(status int, ranges []byteRange) {
 func (read *videoRead) writeProblem(err error) {
 	status := getErrorStatus(err)
 	read.server.metrics.countRequest(kindRead, status)
+	read.server.metrics.countFailure(kindRead, err)
 	read.writer.WriteStatus(status)
 	if status == http.StatusRequestedRangeNotSatisfiable {
 		read.writer.WriteField("Content-Range", fmt.Sprintf("bytes */%d", read.id.GetSizeBytes()))

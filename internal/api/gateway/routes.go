@@ -75,6 +75,7 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		status := getErrorStatus(err)
 		server.metrics.countRequest(kind, status)
+		server.metrics.countFailure(kind, err)
 		httputil.WriteProblem(writer, status, err.Error())
 		return
 	}

@@ -47,6 +47,7 @@ func (read *videoRead) fetchLaterChunk(ctx context.Context, remaining byteRange)
 	chunk, err := read.fetchChunk(ctx, remaining)
 	if err != nil && ctx.Err() == nil {
 		read.server.metrics.abortedReads.Inc()
+		read.server.metrics.countFailure(kindRead, err)
 		read.server.options.Logger.Warn("read aborted after its header", "video", read.id.GetLabel(), "offset", remaining.start, "error", err)
 	}
 	return chunk, err

@@ -60,6 +60,7 @@ type check struct {
 func listChecks() []check {
 	return slices.Concat(listClusterChecks(), listNodeChecks(), []check{
 		{"stalled_disks", "Stalled disks", detectStalledDisks}, {"slow_disks", "Slow disks", detectSlowDisks},
+		{"failing_requests", "Requests failing", detectFailingRequests},
 	})
 }
 

@@ -55,6 +55,8 @@ type Report struct {
 	ServedBytes int64 `json:"served_bytes"`
 	// ReadLatency is the time from a request until its first chunk is in the gateway's memory.
 	ReadLatency Histogram `json:"read_latency,omitzero"`
+	// RecentRequests are those of the node's RequestWindow. They are absent in a sum.
+	RecentRequests Requests `json:"recent_requests,omitempty"`
 
 	Disks         []Disk                 `json:"disks,omitempty"` // Absent in a sum.
 	HottestVideos []heattracker.HotVideo `json:"hottest_videos,omitempty"`
@@ -150,13 +152,16 @@ func selectHottest(viewRates map[string]float64) (hottest []heattracker.HotVideo
 }
 
 // RegisterHandler makes node answer other nodes' requests for its Report, and for probes of links.
-func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer) {
+func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests *RequestWindow) {
 	peer.Handle(node.Network, wire.ProbeNodes, func(ctx context.Context, _ peer.Origin, request *wire.NodeList) (*wire.NodeList, error) {
 		return pingNodes(ctx, node.Network.GetView(), request)
 	})
 	peer.Handle(node.Network, wire.DescribeNode, func(context.Context, peer.Origin, *wire.Empty) (*wire.Document, error) {
 		report, err := describeNode(node, metrics)
 		if err != nil {
+			return nil, err
+		}
+		if report.RecentRequests, err = requests.getRecent(); err != nil {
 			return nil, err
 		}
 		document, err := json.Marshal(report)
@@ -206,12 +211,16 @@ func (report *Report) addMetrics(families []*dto.MetricFamily) {
 	}
 }
 
-func (report *Report) addRequests(metric *dto.Metric) {
+func getLabels(metric *dto.Metric) map[string]string {
 	labels := map[string]string{}
 	for _, label := range metric.GetLabel() {
 		labels[label.GetName()] = label.GetValue()
 	}
-	count := int64(metric.GetCounter().GetValue())
+	return labels
+}
+
+func (report *Report) addRequests(metric *dto.Metric) {
+	labels, count := getLabels(metric), int64(metric.GetCounter().GetValue())
 	switch kind, class := labels["kind"], labels["status"]; {
 	case kind == "read" && class == "5xx":
 		report.Reads += count

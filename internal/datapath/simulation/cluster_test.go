@@ -254,7 +254,7 @@ func (process *process) open(disk *memorystore.Store) {
 		}
 		return
 	}
-	status.RegisterHandler(dataPath, metrics)
+	status.RegisterHandler(dataPath, metrics, status.NewRequestWindow(prometheus.NewRegistry()))
 	process.dataPath, process.isPoweredOff = dataPath, false
 	cluster.caches = append(cluster.caches, dataPath.Cache)
 	cluster.handleTopologyChangeLocked()
