@@ -44,6 +44,7 @@ type settings struct {
 	groupCount        int // Far below a real map's, so that a few videos and moves meet in one group.
 	halfLife          time.Duration
 	cacheBytes        int64
+	schedulingDelay   time.Duration // How long each process seems to wait for a core.
 }
 
 // cluster is the simulated nodes, network and history of one run.
@@ -175,6 +176,10 @@ func (cluster *cluster) listNodes() []*node {
 	return cluster.selectNodes(func(*node) bool { return true })
 }
 
+func (cluster *cluster) listRunningNodes() []*node {
+	return cluster.selectNodes(func(candidate *node) bool { return candidate.process != nil })
+}
+
 func (cluster *cluster) listRegionNodes(region int) []*node {
 	return cluster.selectNodes(func(candidate *node) bool { return candidate.region == region })
 }
@@ -239,7 +244,7 @@ func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Stor
 func (process *process) open(disk *memorystore.Store) {
 	cluster, metrics := process.cluster, prometheus.NewRegistry()
 	dataPath, err := datapath.Open(process.ctx, datapath.Options{
-		GetSchedulingDelay: func() time.Duration { return 0 },
+		GetSchedulingDelay: func() time.Duration { return cluster.schedulingDelay },
 		Name:               process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,

@@ -42,7 +42,9 @@ func (cluster *cluster) pauseNode(target *node) (resume func()) {
 		cluster.withLock(func() {
 			if paused != nil {
 				cluster.traceLocked(nil, "%s: isPaused=%t", target.name, isPaused)
-				paused.isPaused = isPaused
+				if paused.isPaused = isPaused; isPaused {
+					cluster.counts["pauses"]++
+				}
 				cluster.handleTopologyChangeLocked()
 			}
 		})
@@ -63,6 +65,7 @@ func (cluster *cluster) cutLinks(region int, otherRegions ...int) (heal func()) 
 			cluster.handleTopologyChangeLocked()
 		})
 	}
+	cluster.countEvent("cuts")
 	addCuts(1)
 	return func() { addCuts(-1) }
 }

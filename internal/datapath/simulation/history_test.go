@@ -63,6 +63,8 @@ func (cluster *cluster) traceLocked(subject *video, format string, arguments ...
 	cluster.events = append(cluster.events, event{elapsed: time.Since(cluster.startedAt), video: subject, format: format, arguments: arguments})
 }
 
+func (cluster *cluster) countEvent(name string) { cluster.withLock(func() { cluster.counts[name]++ }) }
+
 // observeWriteLocked checks the promises for each video that a write has touched.
 func (cluster *cluster) observeWriteLocked(writer *node, write memorystore.Write) {
 	for _, key := range write.Keys {

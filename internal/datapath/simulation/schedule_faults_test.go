@@ -27,6 +27,7 @@ type stepFault struct {
 }
 
 func (schedule *schedule) stopController(random *rand.Rand) {
+	schedule.countEvent("stopped controller")
 	schedule.withLock(func() { schedule.isControllerDown = true })
 	sleepDuringFault(random)
 	schedule.withLock(func() { schedule.isControllerDown = false })
@@ -43,6 +44,7 @@ func (schedule *schedule) crashMachine(random *rand.Rand) {
 func (schedule *schedule) powerOffRegions(random *rand.Rand) {
 	regions := chooseElement(random, []int{0b001, 0b010, 0b100, 0b001, 0b010, 0b100, 0b011, 0b110, 0b111})
 	targets := schedule.selectNodes(func(candidate *node) bool { return regions&(1<<candidate.region) != 0 })
+	schedule.countEvent("stopped region")
 	schedule.powerOffNodes(targets...)
 	sleepDuringFault(random)
 	schedule.startNodes(targets...)
@@ -64,6 +66,7 @@ func (schedule *schedule) injectCut(random *rand.Rand) {
 
 // injectMessageFaults loses and stalls messages, and stalls writes. The fault lasts until the last stall ends.
 func (schedule *schedule) injectMessageFaults(random *rand.Rand) {
+	schedule.countEvent("message faults")
 	schedule.addMessageFaults(1, chooseElement(random, []float64{0, 0.02, 0.2}), chooseElement(random, []float64{0.02, 0.2}))
 	sleepDuringFault(random)
 	schedule.addMessageFaults(0, 0, 0)
@@ -91,6 +94,7 @@ func (schedule *schedule) injectFaults(current step) error {
 	}
 	for _, armed := range triggers {
 		if isProtocolStep(current) && armed.remainingCount.Add(-1) == 0 {
+			schedule.countEvent("fault at a step")
 			armed.inject(current.process)
 		}
 	}
@@ -100,6 +104,7 @@ func (schedule *schedule) injectFaults(current step) error {
 			continue
 		}
 		if fault.delay == 0 {
+			schedule.countEvent("failed step")
 			return errInjected
 		}
 		time.Sleep(fault.delay)
@@ -190,14 +195,16 @@ func (schedule *schedule) destroyRegion(random *rand.Rand) {
 	if !isAllowed {
 		return
 	}
-	targets := schedule.listRegionNodes(region)
-	schedule.wipeNodes(targets...)
+	schedule.countEvent("replaced region")
+	schedule.wipeNodes(schedule.listRegionNodes(region)...)
 	if current := schedule.getMap(); random.IntN(3) == 0 {
 		change := placement.Change{RebuildRegion: current.Regions[region]}
 		for index := range schedule.machinesPerRegion {
 			change.Add = append(change.Add, describeNode(change.RebuildRegion, 1000+index, 1000+index))
 		}
-		_ = schedule.changeMap(change)
+		if schedule.changeMap(change) == nil {
+			schedule.countEvent("rebuilt region")
+		}
 	}
 	sleepDuringFault(random)
 	schedule.startNodes(schedule.listRegionNodes(region)...)

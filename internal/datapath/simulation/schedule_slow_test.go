@@ -26,10 +26,12 @@ func (fault *diskFault) injectAtStep(current step) error {
 	switch {
 	case time.Now().After(fault.endsAt) || !isWrite && (!isRead || !fault.affectsReads):
 	case fault.delay > 0:
+		current.process.cluster.countEvent("slow disk operation")
 		time.Sleep(fault.delay)
 	case isWrite && time.Since(fault.startsAt) >= diskmonitor.StallTimeout: // The store has noticed the stall.
 		return blobstore.ErrStalled
 	default:
+		current.process.cluster.countEvent("stalled disk operation")
 		time.Sleep(time.Until(fault.endsAt))
 	}
 	return nil
@@ -59,6 +61,7 @@ func (schedule *schedule) stallDisk(random *rand.Rand) { schedule.injectDiskFaul
 // limitBandwidth limits the links between regions, down to a rate at which one chunk takes a second.
 func (schedule *schedule) limitBandwidth(random *rand.Rand) {
 	schedule.addMessageFaults(1, 0, 0)
+	schedule.countEvent("limited links")
 	schedule.limitLinks(chooseElement(random, []int64{256 << 10, 2 << 20, 25 << 20}))
 	sleepDuringFault(random)
 	schedule.limitLinks(0)

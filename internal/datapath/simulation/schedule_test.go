@@ -82,13 +82,17 @@ func (schedule *schedule) run(random *rand.Rand) {
 		schedule.runUpload(random)
 	}
 	for range actionCount {
-		action, actionRandom := chooseElement(random, choices), rand.New(rand.NewPCG(random.Uint64(), 0))
-		schedule.actions.Go(func() { action(actionRandom) })
+		schedule.startAction(random, chooseElement(random, choices))
 		// Some actions follow each other within a round trip.
 		time.Sleep(drawDuration(random, maxActionGap>>(3*random.IntN(2))) + maxActionGap/4*time.Duration(random.IntN(2)))
 	}
 	schedule.actions.Wait()
 	schedule.setInterceptor(nil)
+}
+
+func (schedule *schedule) startAction(random *rand.Rand, action func(*rand.Rand)) {
+	actionRandom := rand.New(rand.NewPCG(random.Uint64(), 0))
+	schedule.actions.Go(func() { action(actionRandom) })
 }
 
 func chooseElement[Item any](random *rand.Rand, items []Item) Item {
@@ -204,7 +208,9 @@ func (schedule *schedule) markDown(random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		schedule.powerOffNodes(target)
 	}
-	_ = schedule.changeMap(placement.Change{MarkDown: []string{target.name}})
+	if schedule.changeMap(placement.Change{MarkDown: []string{target.name}}) == nil {
+		schedule.countEvent("node marked down")
+	}
 	sleepDuringFault(random)
 	schedule.startNodes(target)
 	_ = schedule.changeMap(placement.Change{MarkUp: []string{target.name}})

@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	seedFlag      = flag.Uint64("seed", 0, "the first seed of TestSeeds; without -seeds, the only one")
-	seedCountFlag = flag.Uint64("seeds", 0, "the number of seeds of TestSeeds")
+	seedFlag      = flag.Uint64("seed", 0, "the first seed of a seeded test; without -seeds, the only one")
+	seedCountFlag = flag.Uint64("seeds", 0, "the number of seeds of a seeded test")
 )
 
 const defaultSeedCount = 200
@@ -28,15 +28,31 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
-	firstSeed, seedCount := max(*seedFlag, 1), max(*seedCountFlag, 1)
+	runSeeds(t, defaultSeedCount, runRandomSchedule, []string{
+		"crashes", "pauses", "cuts", "stopped region", "stopped controller", "node marked down", "slot moves", "message faults", "limited links",
+		"fault at a step", "failed step", "slow disk operation", "stalled disk operation", "corruptions", "old disk", "failed volume",
+		"replaced region", "rebuilt region", "wiped region", "restart of the survivors",
+		"upload succeeded", "read succeeded", "delete succeeded", "demotion succeeded", "pin succeeded", "list succeeded", "read after deletion",
+	})
+}
+
+// runSeeds runs scenario once per seed. The default seeds together must contain each of requiredEvents, so that
+// a change to a generator cannot remove a kind of fault unnoticed.
+func runSeeds(t *testing.T, defaultCount uint64, scenario func(*cluster, *rand.Rand), requiredEvents []string) {
+	testName, firstSeed, seedCount := t.Name(), max(*seedFlag, 1), max(*seedCountFlag, 1)
 	if *seedFlag == 0 && *seedCountFlag == 0 {
-		seedCount = defaultSeedCount
+		seedCount = defaultCount
 	}
 	var mutex sync.Mutex
-	totals := map[string]int{}
+	totals, endedCount := map[string]int{}, uint64(0)
 	t.Cleanup(func() {
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			t.Logf("total %s: %d", name, totals[name])
+		}
+		for _, name := range requiredEvents {
+			if endedCount >= defaultCount && totals[name] == 0 {
+				t.Errorf("none of seedCount=%d seeds has event=%q", endedCount, name)
+			}
 		}
 	})
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
@@ -44,12 +60,18 @@ func TestSeeds(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {
 				if t.Failed() {
-					t.Logf("replay: go test ./internal/datapath/simulation -run TestSeeds -seed %d -count 20", seed)
+					t.Logf("replay: go test ./internal/datapath/simulation -run %s -seed %d -count 20", testName, seed)
 				}
 			})
-			counts := runSeed(t, seed)
+			random := rand.New(rand.NewPCG(seed, 0))
+			var counts map[string]int
+			runSimulation(t, drawSettings(seed, random), func(cluster *cluster) {
+				scenario(cluster, random)
+				cluster.withLock(func() { counts = maps.Clone(cluster.counts) })
+			})
 			mutex.Lock()
 			defer mutex.Unlock()
+			endedCount++
 			for name, count := range counts {
 				totals[name] += count
 			}
@@ -63,6 +85,9 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 		halfLife:   chooseElement(random, []time.Duration{2 * time.Second, 4 * time.Second, longHalfLife}),
 		cacheBytes: chooseElement(random, []int64{0, 2 << 20}),
 	}
+	if seed%3 == 0 {
+		drawn.schedulingDelay = 10 * time.Millisecond // The pacer then delays demotion and repair.
+	}
 	if seed%50 == 0 {
 		drawn.width = 9
 	} else if drawn.width == 3 && random.IntN(5) == 0 {
@@ -72,25 +97,20 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 	return drawn
 }
 
-// runSeed runs the seed's schedule, heals the cluster, and checks it. It returns the counts of events.
-func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	runSimulation(t, drawSettings(seed, random), func(cluster *cluster) {
-		schedule := &schedule{cluster: cluster, isFaultFree: seed%8 == 0, hasMultiRangeVideos: seed%10 == 0, damagedRegion: -1}
-		schedule.run(random)
-		cluster.restoreNodes()
-		cluster.waitForConvergence(stableLayoutTime)
-		if cluster.hasViolation() {
-			return
-		}
-		cluster.resetFaultBudget()
-		cluster.checkStatus(chooseElement(random, cluster.listNodes()))
-		cluster.checkQuiescence(func() { flapLinks(cluster, random) })
-		checkCachesArePurged(cluster)
-		checkReadsAfterRegionLoss(schedule, random)
-		cluster.withLock(func() { counts = maps.Clone(cluster.counts) })
-	})
-	return counts
+// runRandomSchedule runs the seed's schedule, heals the cluster, and checks it.
+func runRandomSchedule(cluster *cluster, random *rand.Rand) {
+	schedule := &schedule{cluster: cluster, isFaultFree: cluster.seed%8 == 0, hasMultiRangeVideos: cluster.seed%10 == 0, damagedRegion: -1}
+	schedule.run(random)
+	cluster.restoreNodes()
+	cluster.waitForConvergence(stableLayoutTime)
+	if cluster.hasViolation() {
+		return
+	}
+	cluster.resetFaultBudget()
+	cluster.checkStatus(chooseElement(random, cluster.listNodes()))
+	cluster.checkQuiescence(func() { flapLinks(cluster, random) })
+	checkCachesArePurged(cluster)
+	checkReadsAfterRegionLoss(schedule, random)
 }
 
 func flapLinks(cluster *cluster, random *rand.Rand) {
@@ -143,13 +163,6 @@ func checkReadsAfterRegionLoss(schedule *schedule, random *rand.Rand) {
 		}
 		time.Sleep(drawDuration(random, 500*time.Millisecond))
 	}
-	cluster.wipeNodes(cluster.listRegionNodes(random.IntN(clustermap.RegionCount))...)
-	listSurvivors := func() []*node {
-		return cluster.selectNodes(func(candidate *node) bool { return candidate.process != nil })
-	}
-	for range 2 {
-		cluster.wipeNodes(cluster.listMachineNodes(chooseElement(random, listSurvivors()).machine)...)
-	}
-	time.Sleep(2 * downTimeout)
-	cluster.checkReads(chooseElement(random, listSurvivors()))
+	cluster.spendBudget(random, true)
+	cluster.checkSurvivors(random)
 }
