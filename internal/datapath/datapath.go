@@ -184,6 +184,12 @@ func (node *Node) HandleLoss(keys []blobstore.Key) {
 	node.repairer.RequestSync()
 }
 
+// HandleVolumeReturn must be called when the store reports that a volume has returned to service.
+func (node *Node) HandleVolumeReturn() {
+	node.Local.HandleVolumeReturn()
+	node.repairer.RequestSync()
+}
+
 func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.PingRequest) (*wire.Empty, error) {
 	if request.RequestsSync {
 		node.repairer.RequestSync()

@@ -28,7 +28,12 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
-		EraseWithin: configuration.Delete.EraseWithin, FileSystem: process.fileSystem,
+		EraseWithin: configuration.Delete.EraseWithin, MaxStallDuration: configuration.Repair.Delay, FileSystem: process.fileSystem,
+		OnReturn: func() {
+			if dataPath := process.dataPath.Load(); dataPath != nil {
+				dataPath.HandleVolumeReturn()
+			}
+		},
 		OnLoss: func(keys []blobstore.Key) {
 			if dataPath := process.dataPath.Load(); dataPath != nil {
 				dataPath.HandleLoss(keys)

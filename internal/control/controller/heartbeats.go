@@ -45,7 +45,7 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 	table.recordEpoch(peer, heartbeat.Epoch, current.Epoch)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if index, ok := current.FindNode(peer); ok {
+	if index, ok := current.FindNode(peer); ok && !heartbeat.CannotStore {
 		if table.nodes == nil {
 			table.nodes = map[clustermap.NodeIndex]heartbeatRecord{}
 		}

@@ -41,6 +41,7 @@ type Options struct {
 	// StateDirectories each receive a copy of the map; the newest valid copy is used at startup.
 	// A missing directory is created if its parent exists.
 	StateDirectories []string
+	CanStore         func() bool           // whether the node has a working capacity volume; nil: it has
 	FileSystem       vfs.FS                // holds StateDirectories; nil: the operating system's
 	Logger           *slog.Logger          // nil discards
 	Registerer       prometheus.Registerer // may be nil
@@ -48,11 +49,12 @@ type Options struct {
 
 // Agent is safe for concurrent use.
 type Agent struct {
-	name   string
-	index  clustermap.NodeIndex
-	region int
-	store  *mapstore.Store
-	logger *slog.Logger
+	name     string
+	index    clustermap.NodeIndex
+	region   int
+	store    *mapstore.Store
+	logger   *slog.Logger
+	canStore func() bool
 
 	caller    atomic.Pointer[rpc.Caller] // nil before Run
 	moveEnds  atomic.Pointer[[]placement.MoveEnd]
@@ -61,7 +63,7 @@ type Agent struct {
 
 // Open loads the newest valid map from disk. It uses no network and writes nothing.
 func Open(options Options) (*Agent, error) {
-	agent := &Agent{name: options.NodeName, logger: options.Logger}
+	agent := &Agent{name: options.NodeName, canStore: options.CanStore, logger: options.Logger}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
 	}

@@ -29,17 +29,19 @@ func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 		CommitMarkers: local.GetDigest(group, blobstore.KindCommitMarker),
 		Fragments:     local.GetDigest(group, blobstore.KindFragment),
 	}
-	local.VisitReplicas(group, func(replica Replica) {
-		if replica.IsCommitted {
-			return
-		}
-		summary.HotCount++
-		if !IsInFlight(replica.ID, now) {
-			summary.Hot.Count++
-			summary.Hot.Sum += replica.ID.GetHash()
-		}
-	})
+	local.VisitReplicas(group, func(replica Replica) { addReplica(&summary, replica, now) })
 	return summary
+}
+
+func addReplica(summary *wire.Summary, replica Replica, now time.Time) {
+	if replica.IsCommitted {
+		return
+	}
+	summary.HotCount++
+	if !IsInFlight(replica.ID, now) {
+		summary.Hot.Count++
+		summary.Hot.Sum += replica.ID.GetHash()
+	}
 }
 
 // IsInFlight reports whether a video's upload may still be in progress. The window is symmetric, so
@@ -49,8 +51,12 @@ func IsInFlight(id videoid.ID, now time.Time) bool {
 }
 
 // GetDigest returns the digest of this node's records of one kind in a group, without I/O.
-func (local *Store) GetDigest(group uint32, kind blobstore.Kind) (total wire.Digest) {
-	for _, digest := range local.Blobs.GetDigests(group, kind) {
+func (local *Store) GetDigest(group uint32, kind blobstore.Kind) wire.Digest {
+	return sumDigests(local.Blobs, group, kind)
+}
+
+func sumDigests(inventory blobstore.Inventory, group uint32, kind blobstore.Kind) (total wire.Digest) {
+	for _, digest := range inventory.GetDigests(group, kind) {
 		total.Count += digest.Count
 		total.Sum += digest.Sum
 	}
@@ -107,6 +113,7 @@ func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, reque
 	for index, group := range request.Groups {
 		isFenced := local.checkDropFence(group) != nil
 		summaries[index] = local.SummarizeGroup(group, time.UnixMilli(request.UnixMillis))
+		local.excludeStalledRecords(&summaries[index], group, time.UnixMilli(request.UnixMillis))
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{Summaries: summaries}, nil

@@ -23,7 +23,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// Options are the dependencies of a Holder.
+// Options are the dependencies of a Store.
 type Options struct {
 	Blobs   blobstore.Store
 	Network *peer.Network
@@ -65,6 +65,9 @@ func Open(options Options) (*Store, error) {
 	local.replicas = &replicaTable{store: options.Blobs}
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
+	}
+	if value, _ := options.Blobs.GetValue(blobstore.ReturnedValueName); value != nil { // Only a closed store fails.
+		local.HandleVolumeReturn()
 	}
 	peer.Handle(options.Network, wire.ReadShards, local.handleReadShards)
 	peer.Handle(options.Network, wire.ReportBadShard, local.handleBadShardReport)
@@ -135,6 +138,9 @@ func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request
 	holdings := make([]wire.Holding, len(request.IDs))
 	for index, id := range request.IDs {
 		entry, err := local.GetEntry(id)
+		if err == nil {
+			entry, err = local.getResponsiveEntry(entry)
+		}
 		holdings[index] = wire.Holding{Status: wire.GetStatus(err), HasReplica: entry.HasReplica, IsCommitted: entry.IsCommitted, Fragments: clustermap.SlotSet(entry.Fragments)}
 	}
 	if request.VerifyFragments {

@@ -11,7 +11,7 @@ func (monitor *Monitor) WrapFileSystem(fileSystem vfs.FS) vfs.FS {
 
 // RunWrite counts a system call on the descriptor of a file as a write.
 func (monitor *Monitor) RunWrite(call func() error) error {
-	defer monitor.writes.end(monitor.writes.begin(), false)
+	defer monitor.beginOperation(&monitor.writes).end(false)
 	return call()
 }
 
@@ -21,7 +21,7 @@ type monitoredFileSystem struct {
 }
 
 func (f monitoredFileSystem) openFile(class *operationClass, open func() (vfs.File, error)) (vfs.File, error) {
-	defer class.end(class.begin(), false)
+	defer f.monitor.beginOperation(class).end(false)
 	file, err := open()
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (f monitoredFileSystem) Remove(path string) error {
 }
 
 func (f monitoredFileSystem) Stat(path string) (vfs.FileInfo, error) {
-	defer f.monitor.reads.end(f.monitor.reads.begin(), false)
+	defer f.monitor.beginOperation(&f.monitor.reads).end(false)
 	return f.FS.Stat(path)
 }
 
@@ -76,22 +76,22 @@ func UnwrapFile(file vfs.File) vfs.File {
 }
 
 func (f *monitoredFile) Read(buffer []byte) (int, error) {
-	defer f.monitor.reads.end(f.monitor.reads.begin(), false)
+	defer f.monitor.beginOperation(&f.monitor.reads).end(false)
 	return f.File.Read(buffer)
 }
 
 func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	defer f.monitor.reads.end(f.monitor.reads.begin(), true)
+	defer f.monitor.beginOperation(&f.monitor.reads).end(true)
 	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *monitoredFile) Write(data []byte) (int, error) {
-	defer f.monitor.writes.end(f.monitor.writes.begin(), false)
+	defer f.monitor.beginOperation(&f.monitor.writes).end(false)
 	return f.File.Write(data)
 }
 
 func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
-	defer f.monitor.writes.end(f.monitor.writes.begin(), false)
+	defer f.monitor.beginOperation(&f.monitor.writes).end(false)
 	return f.File.WriteAt(data, offset)
 }
 
@@ -100,11 +100,11 @@ func (f *monitoredFile) Preallocate(offset, length int64) error {
 }
 
 func (f *monitoredFile) Sync() error {
-	defer f.monitor.syncs.end(f.monitor.syncs.begin(), true)
+	defer f.monitor.beginOperation(&f.monitor.syncs).end(true)
 	return f.File.Sync()
 }
 
 func (f *monitoredFile) SyncData() error {
-	defer f.monitor.syncs.end(f.monitor.syncs.begin(), true)
+	defer f.monitor.beginOperation(&f.monitor.syncs).end(true)
 	return f.File.SyncData()
 }

@@ -1,15 +1,15 @@
 // Package diskmonitor times the file operations on one disk, to tell whether it is stalled or slow.
-// It only observes: no operation fails or is delayed because of it.
+// It only observes: no operation fails or is delayed because of it. An idle disk runs no timer.
 //
 // Pebble's vfs.WithDiskHealthChecks does not serve here, because it ignores reads and does not report the end of a stall.
 package diskmonitor
 
 import (
 	"cmp"
-	"container/list"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,14 +30,25 @@ const (
 
 // Monitor is safe for concurrent use. The zero value is ready.
 type Monitor struct {
+	// OnStall, if set, is called every PollInterval while an operation is older than StallTimeout. duration is the sum
+	// of those intervals, so it leaves out the time for which the process was paused.
+	OnStall func(duration time.Duration)
+
+	mutex                sync.Mutex
 	reads, writes, syncs operationClass
+	timer                *time.Timer // runs checkPending
+	isTimerArmed         bool        // true whenever an operation is in progress
+	stallDuration        time.Duration
 }
 
 type operationClass struct {
-	mutex      sync.Mutex
-	pending    list.List // the start time of each operation in progress, oldest first
-	samples    [sampleCount]sample
-	endedCount uint64
+	startTimes   []time.Time // indexed by operation.slot; zero for a slot in freeSlots
+	freeSlots    []int
+	overdueCount int // of the operations in progress that started no later than overdueSince
+	overdueSince time.Time
+	isStalled    atomic.Bool
+	samples      [sampleCount]sample
+	endedCount   uint64
 }
 
 type sample struct {
@@ -45,36 +56,98 @@ type sample struct {
 	duration time.Duration
 }
 
-func (class *operationClass) begin() *list.Element {
-	class.mutex.Lock()
-	defer class.mutex.Unlock()
-	return class.pending.PushBack(time.Now())
+// operation is a file operation in progress.
+type operation struct {
+	monitor *Monitor
+	class   *operationClass
+	slot    int
 }
 
-func (class *operationClass) end(operation *list.Element, isSampled bool) {
-	class.mutex.Lock()
-	defer class.mutex.Unlock()
-	if startedAt, now := class.pending.Remove(operation).(time.Time), time.Now(); isSampled {
-		class.samples[class.endedCount%sampleCount] = sample{now, now.Sub(startedAt)}
+func (class *operationClass) updateStalled() {
+	if isStalled := class.overdueCount > 0 || len(class.startTimes)-len(class.freeSlots) >= MaxPendingCount; isStalled != class.isStalled.Load() {
+		class.isStalled.Store(isStalled)
+	}
+}
+
+func (monitor *Monitor) beginOperation(class *operationClass) operation {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	slot := len(class.startTimes)
+	if lastIndex := len(class.freeSlots) - 1; lastIndex >= 0 {
+		slot, class.freeSlots = class.freeSlots[lastIndex], class.freeSlots[:lastIndex]
+		class.startTimes[slot] = time.Now()
+	} else {
+		class.startTimes = append(class.startTimes, time.Now())
+	}
+	class.updateStalled()
+	if monitor.timer == nil {
+		monitor.timer = time.AfterFunc(StallTimeout, monitor.checkPending)
+	} else if !monitor.isTimerArmed {
+		monitor.timer.Reset(StallTimeout)
+	}
+	monitor.isTimerArmed = true
+	return operation{monitor, class, slot}
+}
+
+func (op operation) end(isSampled bool) {
+	op.monitor.mutex.Lock()
+	defer op.monitor.mutex.Unlock()
+	class, startedAt := op.class, op.class.startTimes[op.slot]
+	class.startTimes[op.slot], class.freeSlots = time.Time{}, append(class.freeSlots, op.slot)
+	if class.overdueCount > 0 && !startedAt.After(class.overdueSince) {
+		class.overdueCount--
+	}
+	class.updateStalled()
+	if isSampled {
+		duration := time.Since(startedAt)
+		class.samples[class.endedCount%sampleCount] = sample{startedAt.Add(duration), duration}
 		class.endedCount++
 	}
 }
 
-func (class *operationClass) checkProgress(name string) error {
-	class.mutex.Lock()
-	defer class.mutex.Unlock()
-	if class.pending.Len() == 0 {
-		return nil
+func (monitor *Monitor) checkPending() {
+	if stallDuration, isOverdue := monitor.countOverdueOperations(); isOverdue && monitor.OnStall != nil {
+		monitor.OnStall(stallDuration)
 	}
-	if age := time.Since(class.pending.Front().Value.(time.Time)); age >= StallTimeout || class.pending.Len() >= MaxPendingCount {
-		return fmt.Errorf("operation=%s pendingCount=%d oldestAge=%v", name, class.pending.Len(), age.Round(time.Millisecond))
+}
+
+// countOverdueOperations updates each overdueCount, and arms the timer for the time at which one can next rise.
+func (monitor *Monitor) countOverdueOperations() (stallDuration time.Duration, isOverdue bool) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	overdueSince, delay := time.Now().Add(-StallTimeout), StallTimeout
+	monitor.isTimerArmed = false
+	for _, class := range []*operationClass{&monitor.reads, &monitor.writes, &monitor.syncs} {
+		class.overdueCount, class.overdueSince = 0, overdueSince
+		for _, startedAt := range class.startTimes {
+			if startedAt.IsZero() {
+				continue
+			}
+			if monitor.isTimerArmed = true; startedAt.After(overdueSince) {
+				delay = min(delay, startedAt.Sub(overdueSince))
+			} else {
+				class.overdueCount, isOverdue = class.overdueCount+1, true
+			}
+		}
+		class.updateStalled()
+	}
+	if stallDuration, monitor.stallDuration = monitor.stallDuration, 0; isOverdue {
+		delay, monitor.stallDuration = PollInterval, stallDuration+PollInterval
+	}
+	if monitor.isTimerArmed {
+		monitor.timer.Reset(delay)
+	}
+	return stallDuration, isOverdue
+}
+
+func (class *operationClass) checkProgress(name string) error {
+	if class.isStalled.Load() {
+		return fmt.Errorf("operation=%s exceeds stallTimeout=%v or maxPendingCount=%d", name, StallTimeout, MaxPendingCount)
 	}
 	return nil
 }
 
 func (class *operationClass) getLatency() time.Duration {
-	class.mutex.Lock()
-	defer class.mutex.Unlock()
 	var durations []time.Duration
 	for _, recent := range class.samples {
 		if time.Since(recent.endedAt) <= maxSampleAge {
@@ -98,6 +171,8 @@ func (monitor *Monitor) CheckWrites() error {
 
 // GetLatencies returns the recent median durations of a read and of an fsync. Each is 0 if there were too few.
 func (monitor *Monitor) GetLatencies() (readLatency, syncLatency time.Duration) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
 	return monitor.reads.getLatency(), monitor.syncs.getLatency()
 }
 

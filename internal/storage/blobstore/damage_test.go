@@ -260,7 +260,10 @@ func TestReturningVolumeIsReconciled(t *testing.T) {
 	harness.restartWith(func() {
 		harness.expectSuccess(errors.Join(harness.memory.Rename("/second", "/data/second"), harness.memory.Rename("/fast", "/data/fast")))
 	})
-	harness.expectValue("")
+	harness.expectValue("degraded")
+	if value, err := harness.GetValue(blobstore.ReturnedValueName); err != nil || value == nil {
+		t.Errorf("value=%v err=%v, expected the return to be recorded", value, err)
+	}
 	expectSameContent(t, harness, model)
 	storetest.ExpectRecords(t, harness, slices.Concat(fragments[:20], others, fragments[30:])...)
 }

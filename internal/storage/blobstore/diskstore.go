@@ -5,17 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
-
-// maxRebuildCount bounds the index rebuilds of a running store. After that, corruption is the disk's fault.
-const maxRebuildCount = 8
 
 var errClosed = fmt.Errorf("store is closed: %w", ErrUnavailable)
 
@@ -55,10 +52,16 @@ func Open(options Options) (*DiskStore, error) {
 	if options.OnLoss == nil {
 		options.OnLoss = func([]Key) {}
 	}
+	if options.OnReturn == nil {
+		options.OnReturn = func() {}
+	}
 	store := &DiskStore{
 		options: options, specs: specs, locks: newVideoLocks(),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		blockCache: pebble.NewCache(blockCacheBytes),
+	}
+	for volumeIndex, spec := range specs {
+		spec.monitor.OnStall = func(duration time.Duration) { store.handleStall(volumeIndex, duration) }
 	}
 	store.metrics = newMetrics(store.GetUsage, store.ListDisks)
 	store.metrics.addGauge("erasure_overdue_volumes", "Volumes that may keep deleted bytes beyond delete.erase_within.", nil, store.countOverdueVolumes)
@@ -73,11 +76,7 @@ func Open(options Options) (*DiskStore, error) {
 	defer store.lifecycleMutex.Unlock()
 	store.isServing = true
 	for _, volume := range store.volumes.Load().volumes {
-		if failure := volume.checkHealthy(); failure == nil {
-			volume.maintenance.start(func() { store.runMaintenance(volume) })
-		} else if errors.Is(failure, errIndexCorrupt) { // Reconciliation found it.
-			store.failureHandlers.Go(func() { store.handleFailure(volume, failure) })
-		}
+		store.startVolume(volume)
 	}
 	return store, nil
 }
@@ -92,27 +91,33 @@ func (store *DiskStore) openVolumes() error {
 	openers.Wait()
 	store.volumes.Store(set)
 
+	store.state.loadDocument(set.listHealthy())
+
 	var failures []error
 	var suspectIDs []videoid.ID
 	hasLostRecords := false
 	for volumeIndex, volume := range set.volumes {
 		failures = append(failures, volume.checkHealthy())
 		suspectIDs = append(suspectIDs, recoveries[volumeIndex].suspectIDs...)
-		hasLostRecords = hasLostRecords || recoveries[volumeIndex].hasLostRecords || !volume.isHealthy()
+		hasLostRecords = hasLostRecords || recoveries[volumeIndex].hasLostRecords && store.state.isMember(volume)
 	}
 	if set.countHealthy() == 0 {
 		return fmt.Errorf("no usable volume: %w", errors.Join(failures...))
 	}
-	isStateIntact := store.state.loadDocument(set)
-	store.reconcileOrWarn(set, suspectIDs, !isStateIntact)
-	if hasLostRecords || !isStateIntact {
-		return store.state.resetValues(set)
+	if hasLostRecords {
+		if err := store.state.resetValues(); err != nil {
+			return err
+		}
 	}
-	return nil
+	store.reconcileOrWarn(set, suspectIDs, !store.state.isMembershipCurrent(set))
+	return store.state.recordMembership(set)
 }
 
 func (store *DiskStore) newVolume(volumeIndex int) *volume {
-	return &volume{volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, metrics: store.metrics, onFailure: store.startFailureHandler}
+	return &volume{
+		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, metrics: store.metrics,
+		onFailure: store.startFailureHandler, failed: make(chan struct{}),
+	}
 }
 
 // openVolume returns a failed volume if it cannot be opened.
@@ -155,46 +160,6 @@ func (store *DiskStore) reportLoss(keys []Key, cause error) {
 	store.metrics.corruptRecordCount.Add(float64(len(keys)))
 	store.logger.Warn("removed corrupt records", "record_count", len(keys), "first_record", keys[0].GetLabel(), "cause", cause)
 	store.options.OnLoss(keys)
-}
-
-// startFailureHandler uses a goroutine, because a volume can fail under any lock.
-func (store *DiskStore) startFailureHandler(volume *volume, cause error) {
-	store.logger.Error("volume failed", "directory", volume.path, "error", cause)
-	store.lifecycleMutex.Lock()
-	defer store.lifecycleMutex.Unlock()
-	if store.isServing && slices.Contains(store.volumes.Load().volumes, volume) {
-		store.failureHandlers.Go(func() { store.handleFailure(volume, cause) })
-	}
-}
-
-func (store *DiskStore) handleFailure(volume *volume, cause error) {
-	// An empty mutation records the change of membership. If it fails, the next one does.
-	_ = store.mutateVideos(nil, func(*mutation) error { return nil })
-	closeErr := volume.close()
-	store.options.OnLoss(nil)
-	if errors.Is(cause, errIndexCorrupt) && !errors.Is(closeErr, errIndexFatal) && store.rebuildCount.Add(1) <= maxRebuildCount {
-		store.rebuildVolume(slices.Index(store.volumes.Load().volumes, volume), cause)
-		store.options.OnLoss(nil) // The values have vanished again.
-	}
-}
-
-// rebuildVolume replaces a volume whose index is corrupt. The others serve meanwhile.
-func (store *DiskStore) rebuildVolume(volumeIndex int, cause error) {
-	rebuilt, _ := store.openVolume(volumeIndex, cause)
-	store.mutationGate.Lock()
-	defer store.mutationGate.Unlock()
-	set := *store.volumes.Load()
-	set.volumes = slices.Clone(set.volumes)
-	set.volumes[volumeIndex] = rebuilt
-	store.reconcileOrWarn(&set, nil, true)
-	if err := store.state.resetValues(&set); err != nil {
-		store.logger.Error("cannot return the rebuilt volume to service", "directory", rebuilt.path, "error", errors.Join(err, rebuilt.close()))
-		return
-	}
-	store.volumes.Store(&set)
-	if rebuilt.isHealthy() {
-		rebuilt.maintenance.start(func() { store.runMaintenance(rebuilt) })
-	}
 }
 
 // Close waits for writes in progress, writes a checkpoint and unlocks the directories.

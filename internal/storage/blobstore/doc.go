@@ -19,7 +19,7 @@
 //  5. Only bytes that proved wrong, absent or unreadable on a working disk (badsector.go) cost a
 //     record. Any other I/O error fails the volume and deletes nothing.
 //  6. A copy is dropped in favor of another only if that one was just fsynced or verified.
-//  7. A stalled volume (stall.go) still counts with all of its records. An operation that needs its disk
+//  7. A stalled volume (stall.go) hides no record until it fails. An operation that needs its disk
 //     returns ErrStalled, and no other operation waits for it.
 //
 // Lock order: DiskStore.mutationGate, video locks, the log, index.mutex.

@@ -121,8 +121,13 @@ func (set *volumeSet) listGroups() (groups []uint32) {
 }
 
 // GetDigests implements Store.
-func (store *DiskStore) GetDigests(group uint32, kind Kind) (digests [BucketCount]Digest) {
-	for _, volume := range store.volumes.Load().volumes {
+func (store *DiskStore) GetDigests(group uint32, kind Kind) [BucketCount]Digest {
+	return store.volumes.Load().volumes.GetDigests(group, kind)
+}
+
+// GetDigests implements Inventory.
+func (volumes volumeList) GetDigests(group uint32, kind Kind) (digests [BucketCount]Digest) {
+	for _, volume := range volumes {
 		if volume.isHealthy() && kind < KindCount {
 			volume.index.addDigests(&digests, group, kind)
 		}

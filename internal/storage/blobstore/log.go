@@ -107,7 +107,7 @@ func (log *segmentLog) runAsLeader(action func()) {
 // sealSegment ensures that the segment receives no more records.
 func (log *segmentLog) sealSegment(number uint32) {
 	log.runExclusively(func() {
-		if log.end.Segment == number {
+		if log.end.Segment == number && log.volume.isHealthy() { // Otherwise an abandoned call may be using the file.
 			log.closeSegment()
 		}
 	})
@@ -133,6 +133,10 @@ func (log *segmentLog) commitBatch(batch []*operation) {
 			return
 		}
 		log.volume.index.applyOperations(batch[:committedCount])
+		if err := log.volume.checkHealthy(); err != nil { // handleFailure may have found the volume empty.
+			failOperations(batch, err)
+			return
+		}
 		batch = batch[committedCount:]
 	}
 }
@@ -157,14 +161,14 @@ func (log *segmentLog) appendDurably(batch []*operation) (committedCount int, er
 	if err := log.writeRecords(batch[:committedCount]); err != nil {
 		return 0, log.undoWrite(err)
 	}
-	syncStart := time.Now()
 	// After a failed fsync the kernel may have dropped the dirty pages: no retry can be trusted.
-	if err := log.file.SyncData(); err != nil {
-		return 0, log.undoWrite(fmt.Errorf("fdatasync: path=%q: %w", log.path, err))
+	volume, file, path, syncStart := log.volume, log.file, log.path, time.Now()
+	if err := volume.runInterruptibly(file.SyncData); err != nil {
+		return 0, log.undoWrite(fmt.Errorf("fdatasync: path=%q: %w", path, err))
 	}
-	log.volume.metrics.syncSeconds.Observe(time.Since(syncStart).Seconds())
+	volume.metrics.syncSeconds.Observe(time.Since(syncStart).Seconds())
 	// Writes to an unlinked file succeed, but are not durable.
-	if _, err := log.volume.fileSystem.Stat(log.path); errors.Is(err, fs.ErrNotExist) {
+	if _, err := volume.fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		log.closeSegment()
 		log.volume.markSegmentDamaged(log.end.Segment)
 		return 0, fmt.Errorf("path=%q: %w", log.path, errFileDamaged)
@@ -181,45 +185,54 @@ func (log *segmentLog) prepareSegment() error {
 		return err
 	}
 	log.closeSegment()
-	if err := volume.checkExists(identityFileName); err != nil {
-		return err
-	}
 	name := fileName{number: volume.index.allocateFile()}
-	file, err := volume.createFile(name.String())
+	file, err := callInterruptibly(volume, func() (vfs.File, error) { return volume.createSegmentFile(name) })
 	if err != nil {
 		return err
-	}
-	if err := volume.syncEntries(); err != nil {
-		return errors.Join(err, file.Close(), volume.removeFile(name.String()))
 	}
 	log.file, log.path, log.end = file, volume.getPath(name.String()), position{Segment: name.number}
 	return nil
 }
 
-func (log *segmentLog) writeRecords(operations []*operation) (err error) {
+func (volume *volume) createSegmentFile(name fileName) (vfs.File, error) {
+	if err := volume.checkExists(identityFileName); err != nil {
+		return nil, err
+	}
+	file, err := volume.createFile(name.String())
+	if err != nil {
+		return nil, err
+	}
+	if err := volume.syncEntries(); err != nil {
+		return nil, errors.Join(err, file.Close(), volume.removeFile(name.String()))
+	}
+	return file, nil
+}
+
+func (log *segmentLog) writeRecords(operations []*operation) error {
 	pooled := acquireBuffer(0)
 	buffer, fileOffset := *pooled, int64(log.end.Offset)
-	flushFrom := func(minimumBytes int) {
-		if len(buffer) < minimumBytes {
-			return
-		}
-		if err == nil {
-			_, err = log.file.WriteAt(buffer, fileOffset)
-		}
-		buffer, fileOffset = buffer[:0], fileOffset+int64(len(buffer))
-	}
-	for _, op := range operations {
+	for index, op := range operations {
 		buffer = log.volume.codec.appendHeader(buffer, &op.header, op.at)
 		seed := log.volume.codec.computeInlineSeed(op.at, &op.Key, op.argument)
-		for offset := 0; offset < len(op.payload); offset += transferBytes {
-			buffer = appendBlocks(buffer, seed, int64(offset), op.payload[offset:min(offset+transferBytes, len(op.payload))])
-			flushFrom(transferBytes)
+		for offset := 0; offset == 0 || offset < len(op.payload); offset += transferBytes {
+			end := min(offset+transferBytes, len(op.payload))
+			buffer = appendBlocks(buffer, seed, int64(offset), op.payload[offset:end])
+			if len(buffer) >= transferBytes || index == len(operations)-1 && end == len(op.payload) {
+				if err := log.volume.writeInterruptibly(log.file, buffer, fileOffset); err != nil {
+					return err
+				}
+				buffer, fileOffset = buffer[:0], fileOffset+int64(len(buffer))
+			}
 		}
-		flushFrom(transferBytes)
 	}
-	flushFrom(1)
 	*pooled = buffer
 	releaseBuffer(pooled)
+	return nil
+}
+
+// writeInterruptibly may keep using data after an error.
+func (volume *volume) writeInterruptibly(file vfs.File, data []byte, offset int64) error {
+	_, err := callInterruptibly(volume, func() (int, error) { return file.WriteAt(data, offset) })
 	return err
 }
 

@@ -60,11 +60,12 @@ func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, 
 	if err := volume.checkReadable(); err != nil {
 		return destination, volume.ignoreFailure(err)
 	}
-	entry, err := volume.index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
+	key := encodeVideoKey(prefixEntry, id)
+	stored, err := callInterruptibly(volume, func() (locations, error) { return volume.index.database.appendLocations(nil, key) })
 	if err != nil {
 		return destination, volume.ignoreFailure(err)
 	}
-	return entry, nil
+	return append(destination, stored...), nil
 }
 
 // findRecord never reports ErrNotFound unless every volume has answered. By invariant 3, a record
@@ -111,24 +112,38 @@ func (store *DiskStore) withLocator(key *Key, profile uint32, read func(*volume,
 
 // GetEntry implements Store.
 func (store *DiskStore) GetEntry(id videoid.ID) (Entry, error) {
-	return store.getPartialEntry(&id, 1<<KindFragment)
+	set, err := store.getVolumes()
+	if err != nil {
+		return Entry{ID: id}, err
+	}
+	return set.volumes.GetEntry(id)
 }
 
 // GetReplicaEntry implements Store.
 func (store *DiskStore) GetReplicaEntry(id videoid.ID) (Entry, error) {
-	entry, err := store.getPartialEntry(&id, 0)
+	set, err := store.getVolumes()
+	if err != nil {
+		return Entry{ID: id}, err
+	}
+	return set.volumes.GetReplicaEntry(id)
+}
+
+// GetEntry implements Inventory.
+func (volumes volumeList) GetEntry(id videoid.ID) (Entry, error) {
+	return volumes.getPartialEntry(&id, 1<<KindFragment)
+}
+
+// GetReplicaEntry implements Inventory.
+func (volumes volumeList) GetReplicaEntry(id videoid.ID) (Entry, error) {
+	entry, err := volumes.getPartialEntry(&id, 0)
 	entry.Fragments = 0
 	return entry, err
 }
 
-func (store *DiskStore) getPartialEntry(id *videoid.ID, locatedKinds kindSet) (Entry, error) {
+func (volumes volumeList) getPartialEntry(id *videoid.ID, locatedKinds kindSet) (Entry, error) {
 	result := Entry{ID: *id}
-	set, err := store.getVolumes()
-	if err != nil {
-		return result, err
-	}
 	var buffer inlineRecords
-	for _, volume := range set.volumes {
+	for _, volume := range volumes {
 		entry, err := volume.appendPartialEntry(buffer[:0], id, locatedKinds)
 		if err != nil {
 			return Entry{ID: *id}, err

@@ -153,6 +153,6 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 // limitTail makes a writer that outruns the background checkpoint write one itself.
 func (volume *volume) limitTail() {
 	if usage := volume.index.getUsage(); usage.isTailLong(2) {
-		_ = volume.writeCheckpoint() // The records are durable, and maintenance retries.
+		_ = volume.runInterruptibly(volume.writeCheckpoint) // The records are durable, and maintenance retries.
 	}
 }

@@ -238,7 +238,7 @@ func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
 func (mutation *mutation) queueCopy(video *videoState, sourceVolumeIndex, targetVolumeIndex int, source location) (err error) {
 	var payload []byte
 	if source.blob == 0 {
-		payload, err = mutation.volumes[sourceVolumeIndex].readPayload(&video.id, source)
+		payload, err = mutation.volumes[sourceVolumeIndex].readInterruptibly(video.id, source, 0, int64(source.payloadBytes))
 	}
 	if err == nil {
 		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id), payload)

@@ -20,11 +20,15 @@ type Options struct {
 	NodeName           string
 	// EraseWithin bounds the time for which the payload of a removed record stays on disk. Zero is the default.
 	EraseWithin time.Duration
+	// MaxStallDuration is the time after which a stalled volume fails until its disk answers. Zero is no limit.
+	MaxStallDuration time.Duration
 	// FileSystem is the operating system's if nil.
 	FileSystem vfs.FS
-	// OnLoss receives the keys of records found corrupt, or nil when a volume fails.
+	// OnLoss receives the keys of records found corrupt, or nil when a volume with records fails.
 	// It is called without locks, and may call any method of the store except Close.
-	OnLoss     func(keys []Key)
+	OnLoss func(keys []Key)
+	// OnReturn is called like OnLoss, after a volume has returned to service.
+	OnReturn   func()
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 

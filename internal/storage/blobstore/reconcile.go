@@ -104,17 +104,21 @@ type recordCopy struct {
 	volumeIndex int
 }
 
-// listCopies returns the video's records of a kind in the order in which a read tries their volumes.
+// listCopies returns the video's records of a kind in the order in which a read tries their volumes. Those of a
+// returning volume come last, so that it takes nothing away if it fails again.
 func (mutation *mutation) listCopies(video *videoState, kind Kind) (copies []recordCopy) {
+	var returning []recordCopy
 	for rank := range mutation.volumes {
 		volumeIndex := mutation.getVolumeIndex(&video.id, kind, rank)
 		for _, record := range video.entries[volumeIndex] {
-			if record.kind == kind {
+			if record.kind == kind && mutation.store.state.isMember(mutation.volumes[volumeIndex]) {
 				copies = append(copies, recordCopy{record, volumeIndex})
+			} else if record.kind == kind {
+				returning = append(returning, recordCopy{record, volumeIndex})
 			}
 		}
 	}
-	return copies
+	return append(copies, returning...)
 }
 
 // mergeCopies verifies copies, which have one kind, and leaves one intact copy of each key on the first volume
@@ -131,6 +135,11 @@ func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy) (e
 	}
 	if len(intact) == 0 {
 		intact = copies[:1]
+	}
+	if copies[0].kind == KindTombstone && intact[0] != copies[0] { // The intact one may fail before it is a member.
+		if err := mutation.store.state.resetValues(); err != nil {
+			return err
+		}
 	}
 	keptVolumeIndex := intact[0].volumeIndex
 	var isKept [MaxFragmentCount]bool

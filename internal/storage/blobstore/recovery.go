@@ -43,6 +43,9 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 	if err := volume.syncEntries(); err != nil {
 		return result, fmt.Errorf("fsync the directory: %w", err)
 	}
+	if document := (&stateDocument{}); volume.readDocument(stateFileName, document) == nil {
+		volume.storedState = document
+	}
 	if indexErr == nil {
 		if result, err = volume.recoverIndex(); !errors.Is(err, errIndexCorrupt) {
 			return result, err

@@ -77,7 +77,7 @@ func (store *DiskStore) createBlobOn(volume *volume) (*blobWriter, error) {
 		return nil, err
 	}
 	name := fileName{number: volume.index.allocateFile(), isBlob: true}
-	file, err := volume.createFile(name.String())
+	file, err := callInterruptibly(volume, func() (vfs.File, error) { return volume.createFile(name.String()) })
 	if err != nil {
 		return nil, volume.handleError(err)
 	}
@@ -94,14 +94,14 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 	}
 	writer.pendingBytes += storedBytes
 	buffer := acquireBuffer(0)
-	defer releaseBuffer(buffer)
 	for piece := range slices.Chunk(data, transferBytes) {
 		*buffer = appendBlocks((*buffer)[:0], writer.seed, offset, piece)
-		if _, err := writer.file.WriteAt(*buffer, getStoredBytes(offset)); err != nil {
+		if err := volume.writeInterruptibly(writer.file, *buffer, getStoredBytes(offset)); err != nil {
 			return volume.handleError(err)
 		}
 		offset += int64(len(piece))
 	}
+	releaseBuffer(buffer)
 	return nil
 }
 
@@ -111,7 +111,7 @@ func (writer *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry 
 	if err := volume.checkWritable(); err != nil {
 		return err
 	}
-	if err := errors.Join(writer.file.SyncData(), volume.syncEntries()); err != nil {
+	if err := volume.runInterruptibly(func() error { return errors.Join(writer.file.SyncData(), volume.syncEntries()) }); err != nil {
 		return volume.handleError(err)
 	}
 	if err := volume.checkExists(writer.name.String()); err != nil {
@@ -129,7 +129,7 @@ func (writer *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry 
 }
 
 func (writer *blobWriter) close(shouldRemove bool) {
-	if writer.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
+	if !writer.volume.isHealthy() || writer.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
 		go writer.closeFile(shouldRemove)
 	} else {
 		writer.closeFile(shouldRemove)
@@ -137,6 +137,9 @@ func (writer *blobWriter) close(shouldRemove bool) {
 }
 
 func (writer *blobWriter) closeFile(shouldRemove bool) {
+	if !writer.volume.isHealthy() {
+		writer.volume.waitForAbandonedCalls()
+	}
 	closeQuietly(writer.file)
 	writer.volume.space.pendingBytes.Add(-writer.pendingBytes)
 	if shouldRemove && writer.volume.isHealthy() { // Otherwise the next Open removes it, unless it is linked.

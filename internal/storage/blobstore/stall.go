@@ -1,15 +1,84 @@
 package blobstore
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
-// A system call on a stalled disk cannot be interrupted, so the operations that have begun one stay
-// blocked. Every other operation on that volume returns ErrStalled until they have ended.
+// A system call on a stalled disk cannot be interrupted, so the operations that have begun one stay blocked. Every
+// other operation on that volume returns ErrStalled until they have ended. After Options.MaxStallDuration the volume
+// fails, and the blocked operations abandon their system calls and release their locks.
+
+var errStallTimeout = errors.New("the disk is stalled for too long")
+
+// handleStall fails a volume so that its records are rebuilt on the others. The last working volume stays, because its
+// failure would gain nothing.
+func (store *DiskStore) handleStall(volumeIndex int, duration time.Duration) {
+	set, maxDuration := store.volumes.Load(), store.options.MaxStallDuration
+	if set != nil && maxDuration > 0 && duration >= maxDuration && len(set.listResponsive()) > 0 {
+		_ = set.volumes[volumeIndex].markFailed(fmt.Errorf("%w: maxStallDuration=%v", errStallTimeout, maxDuration)) // It is logged.
+	}
+}
+
+// callInterruptibly runs call, which does I/O on volume, on another goroutine, and abandons it if the volume fails.
+// So call must use no memory that the caller uses after an error.
+func callInterruptibly[Result any](volume *volume, call func() (Result, error)) (result Result, err error) {
+	if !volume.callGate.TryRLock() {
+		return result, volume.checkHealthy()
+	}
+	var callResult Result
+	done := make(chan error, 1)
+	go func() {
+		defer volume.callGate.RUnlock()
+		err := volume.checkHealthy()
+		if err == nil {
+			callResult, err = call()
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return callResult, err
+	case <-volume.failed:
+		return result, volume.checkHealthy()
+	}
+}
+
+// waitForAbandonedCalls needs a volume that is no longer healthy, so that no new call starts.
+func (volume *volume) waitForAbandonedCalls() {
+	volume.callGate.Lock()
+	defer volume.callGate.Unlock()
+}
+
+// runInterruptibly is callInterruptibly without a result.
+func (volume *volume) runInterruptibly(call func() error) error {
+	_, err := callInterruptibly(volume, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+// listResponsive returns the healthy volumes that are not stalled.
+func (set *volumeSet) listResponsive() []*volume {
+	return slices.DeleteFunc(set.listHealthy(), func(volume *volume) bool { return volume.checkWritable() != nil })
+}
+
+// GetResponsiveInventory implements Store.
+func (store *DiskStore) GetResponsiveInventory() Inventory {
+	set := store.volumes.Load()
+	if !slices.ContainsFunc(set.volumes, func(volume *volume) bool { return volume.isHealthy() && volume.checkWritable() != nil }) {
+		return nil
+	}
+	return volumeList(set.listResponsive())
+}
+
+// CanStoreFragments reports whether a capacity volume is neither failed nor stalled.
+func (store *DiskStore) CanStoreFragments() bool {
+	return slices.ContainsFunc(store.volumes.Load().listResponsive(), func(volume *volume) bool { return volume.Class == classCapacity })
+}
 
 func (volume *volume) wrapStall(err error) error {
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
@@ -179,4 +180,45 @@ func TestCheckpointDuringBlockedDropKeepsDeletion(t *testing.T) {
 	resume()
 	harness.restartFrom(image)
 	storetest.ExpectError(t, harness.Verify(replica.Key), blobstore.ErrDeleted)
+}
+
+func TestLongStallFailsVolumeUntilDiskAnswers(t *testing.T) {
+	t.Parallel()
+	disk, losses, returns := &observedDisk{}, make(chan []blobstore.Key, 1), make(chan struct{}, 1)
+	harness := newMemoryHarness(t, disk.wrapFileSystem, withSecondCapacityVolume, func(options *blobstore.Options) {
+		options.MaxStallDuration = 2 * time.Second
+		options.OnLoss, options.OnReturn = func(keys []blobstore.Key) { losses <- keys }, func() { returns <- struct{}{} }
+	})
+	fragments, replicas := storetest.NewRecords(0, 40, blobstore.KindFragment, 100), storetest.NewRecords(100, 20, blobstore.KindReplica, 100)
+	tombstones, model := storetest.NewRecords(100, 20, blobstore.KindTombstone, 0), memorystore.New(memorystore.Options{})
+	storetest.PutRecords(t, harness, slices.Concat(fragments, replicas)...)
+	if harness.GetResponsiveInventory() != nil {
+		t.Fatal("a volume counts as stalled")
+	}
+	resume, blockedErrs := disk.stallDirectory(t, secondDirectory, true), make(chan error, 1)
+	go func() { blockedErrs <- errors.Join(harness.Put(tombstones)...) }()
+	harness.waitUntilStalledCount(1)
+	responsive := harness.GetResponsiveInventory()
+
+	// The blocked Put moves on to another volume, and the lost fragments can be stored again.
+	harness.expectSuccess(<-blockedErrs)
+	if keys := <-losses; keys != nil {
+		t.Fatalf("lostKeys=%v, expected the loss of a volume", keys)
+	}
+	if count := harness.GetUsage().FragmentCount; count == 0 || count == int64(len(fragments)) ||
+		responsive.GetDigests(0, blobstore.KindFragment) != harness.GetDigests(0, blobstore.KindFragment) {
+		t.Fatalf("fragmentCount=%d, expected those of the responsive volume", count)
+	}
+	deletions := storetest.NewRecords(0, 10, blobstore.KindTombstone, 0)
+	storetest.PutRecords(t, harness, slices.Concat(fragments[20:], deletions)...)
+	harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+
+	resume()
+	<-returns
+	storetest.PutRecords(t, model, slices.Concat(fragments, tombstones, deletions)...)
+	for range 2 {
+		harness.expectValue("caught up")
+		expectSameContent(t, harness, model)
+		harness.crashAndRestart()
+	}
 }

@@ -15,6 +15,9 @@ const (
 	MaxFragmentCount = 64
 	// MaxPayloadBytes bounds the payload of a record.
 	MaxPayloadBytes = 3 << 29
+	// ReturnedValueName is a value that the store sets when a volume returns with records that the other values do not
+	// describe. The caller removes it.
+	ReturnedValueName = "returned-volume"
 )
 
 var (
@@ -142,8 +145,19 @@ type Disk struct {
 	ReadLatency, SyncLatency time.Duration
 }
 
+// Inventory tells which records exist.
+type Inventory interface {
+	// GetEntry returns the entry of a video, with zero flags if it has no record.
+	GetEntry(id videoid.ID) (Entry, error)
+	// GetReplicaEntry is GetEntry without Entry.Fragments. It reads no disk, except just after a start.
+	GetReplicaEntry(id videoid.ID) (Entry, error)
+	// GetDigests returns the inventory digests of a group without I/O.
+	GetDigests(group uint32, kind Kind) [BucketCount]Digest
+}
+
 // Store holds the records of one node. All methods are safe for concurrent use.
 type Store interface {
+	Inventory
 	// Put returns one error per record, nil only once the record is fsynced. It is idempotent, and a
 	// different payload replaces the old one. A tombstone removes the video's other records, and
 	// later Puts of them return ErrDeleted. Put does not retain the payloads.
@@ -162,10 +176,6 @@ type Store interface {
 	Discard(key Key) error
 	// Drop durably removes records. Missing records are ignored, and so are those of a failed volume.
 	Drop(keys []Key) error
-	// GetEntry returns the entry of a video, with zero flags if it has no record.
-	GetEntry(id videoid.ID) (Entry, error)
-	// GetReplicaEntry is GetEntry without Entry.Fragments. It reads no disk, except just after a start.
-	GetReplicaEntry(id videoid.ID) (Entry, error)
 	// HasBytes reports whether any file holds payload bytes of a video, in a live record or an unerased
 	// dead one. It returns ErrUnavailable if it finds none but cannot rule them out. It ignores a Staged.
 	HasBytes(id videoid.ID) (bool, error)
@@ -177,10 +187,10 @@ type Store interface {
 	ListReplicas() ([]Entry, error)
 	// ListGroups returns the groups with any record in ascending order.
 	ListGroups() []uint32
-	// GetDigests returns the inventory digests of a group without I/O.
-	GetDigests(group uint32, kind Kind) [BucketCount]Digest
-	// GetValue returns a value, or nil if it is absent. All values vanish when a volume fails, is
-	// missing or is replaced, and when a tombstone is found corrupt.
+	// GetResponsiveInventory leaves out the records of stalled volumes. It returns nil if no volume is stalled.
+	GetResponsiveInventory() Inventory
+	// GetValue returns a value, or nil if it is absent. All values vanish when a volume with records fails or is first
+	// found missing, and when a tombstone is found corrupt.
 	GetValue(name string) ([]byte, error)
 	// SetValue durably stores a small value. An empty value removes the name.
 	SetValue(name string, value []byte) error

@@ -23,14 +23,20 @@ type volume struct {
 	metrics    *metrics
 	onFailure  func(*volume, error) // called once, possibly under locks
 
-	failure    atomic.Pointer[error]
-	lock       io.Closer
-	codec      *codec
-	index      *index
-	files      fileCache
-	badSectors *badSectorTracker
-	log        segmentLog
-	space      spaceBudget
+	failure     atomic.Pointer[error]
+	failed      chan struct{} // closed by markFailed
+	handlerOnce sync.Once     // starts DiskStore.handleFailure
+	// callGate is shared by the calls of callInterruptibly, so that close can wait for those that were abandoned.
+	callGate sync.RWMutex
+
+	storedState *stateDocument // as open found it; nil if it was missing or unreadable
+	lock        io.Closer
+	codec       *codec
+	index       *index
+	files       fileCache
+	badSectors  *badSectorTracker
+	log         segmentLog
+	space       spaceBudget
 
 	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
 	erasureDueSince atomic.Pointer[time.Time]
@@ -42,6 +48,10 @@ type volume struct {
 
 func (volume *volume) isHealthy() bool { return volume.failure.Load() == nil }
 
+func (volume *volume) hasRecords() bool {
+	return volume.index.getUsage().RecordCounts != [KindCount]int64{}
+}
+
 func (volume *volume) checkHealthy() error {
 	if failure := volume.failure.Load(); failure != nil {
 		return *failure
@@ -52,6 +62,7 @@ func (volume *volume) checkHealthy() error {
 func (volume *volume) markFailed(cause error) error {
 	failure := fmt.Errorf("volume failed: directory=%q: %w: %w", volume.path, ErrUnavailable, cause)
 	if volume.failure.CompareAndSwap(nil, &failure) {
+		close(volume.failed)
 		volume.markErasureDue() // Later deletes cannot reach its bytes.
 		volume.onFailure(volume, cause)
 	}
@@ -123,8 +134,9 @@ func (volume *volume) readRange(id *videoid.ID, record location, offset, length 
 	return data, volume.handleError(err)
 }
 
-func (volume *volume) readPayload(id *videoid.ID, record location) ([]byte, error) {
-	return volume.readRange(id, record, 0, int64(record.payloadBytes))
+// readInterruptibly is readRange for a caller that holds locks.
+func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, length int64) ([]byte, error) {
+	return callInterruptibly(volume, func() ([]byte, error) { return volume.readRange(&id, record, offset, length) })
 }
 
 // handleOpenError distinguishes one missing file, which is corruption, from an unmounted or wiped directory.
@@ -154,6 +166,7 @@ func (volume *volume) writeCheckpoint() error {
 func (volume *volume) close() error {
 	closed := fmt.Errorf("volume is closed: directory=%q: %w", volume.path, ErrUnavailable)
 	volume.failure.CompareAndSwap(nil, &closed)
+	volume.waitForAbandonedCalls()
 	volume.maintenance.stop()
 	volume.checkpointMutex.Lock()
 	defer volume.checkpointMutex.Unlock()

@@ -2,10 +2,13 @@ package blobstore
 
 import "github.com/coralreel/coralreel/internal/core/videoid"
 
+// volumeList is the Inventory of some volumes.
+type volumeList []*volume
+
 // volumeSet is an immutable list of the configured volumes, failed ones included: fast, then capacity. A
 // volumeIndex is a position in it.
 type volumeSet struct {
-	volumes   []*volume
+	volumes   volumeList
 	fastCount int
 }
 

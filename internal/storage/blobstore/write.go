@@ -29,8 +29,7 @@ func (store *DiskStore) Put(records []Record) []error {
 			ids[position] = records[index].ID
 		}
 		if err := store.mutateAvailableVideos(ids, func(mutation *mutation) error {
-			batch := putBatch{mutation: mutation, refusals: refusals, errs: errs, files: reopenedFiles{}}
-			defer batch.files.releaseAll()
+			batch := putBatch{mutation: mutation, refusals: refusals, errs: errs}
 			remaining = batch.putRecords(records, remaining)
 			return nil
 		}); err != nil {
@@ -51,7 +50,6 @@ type putBatch struct {
 
 	freeSpaces []*freeSpace // per volume, measured on first use
 	planned    []plannedPut
-	files      reopenedFiles // for the records that are stored already
 	failed     []int
 }
 
@@ -138,12 +136,13 @@ func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *Reco
 	stored, isFound := video.entries[volumeIndex].findRecord(record.Kind, record.Fragment)
 	// A refused drop of the stored record may take effect after a crash until its removal from the log is durable.
 	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile || int(stored.payloadBytes) != len(record.Payload) ||
-		volume.verifyRecord(batch.files, &video.id, stored) != nil {
+		volume.runInterruptibly(func() error { return volume.verifyRecord(nil, &video.id, stored) }) != nil {
 		return false
 	}
 	for offset := 0; offset < len(record.Payload); offset += transferBytes {
 		expected := record.Payload[offset:min(offset+transferBytes, len(record.Payload))]
-		if actual, err := volume.readRange(&video.id, stored, int64(offset), int64(len(expected))); err != nil || !bytes.Equal(actual, expected) {
+		actual, err := volume.readInterruptibly(video.id, stored, int64(offset), int64(len(expected)))
+		if err != nil || !bytes.Equal(actual, expected) {
 			return false
 		}
 	}
@@ -220,7 +219,7 @@ func (store *DiskStore) removeCorruptRecord(key Key, cause error, isCorruptCopy 
 				continue
 			}
 			if key.Kind == KindTombstone {
-				if err := store.state.resetValues(mutation.volumeSet); err != nil {
+				if err := store.state.resetValues(); err != nil {
 					return err
 				}
 			}

@@ -53,6 +53,8 @@ type Recovery struct {
 type Heartbeat struct {
 	Epoch    clustermap.Epoch    `json:"epoch"`
 	MoveEnds []placement.MoveEnd `json:"move_ends,omitempty"`
+	// CannotStore is true if the node has no working capacity volume. It then counts as silent, so that its slots move.
+	CannotStore bool `json:"cannot_store,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.

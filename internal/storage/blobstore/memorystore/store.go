@@ -236,6 +236,9 @@ func (store *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	return entry, err
 }
 
+// GetResponsiveInventory implements blobstore.Store. No volume stalls.
+func (store *Store) GetResponsiveInventory() blobstore.Inventory { return nil }
+
 // ListDisks implements blobstore.Store. There are none.
 func (store *Store) ListDisks() []blobstore.Disk { return nil }
 

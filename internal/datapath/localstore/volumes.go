@@ -1,0 +1,69 @@
+package localstore
+
+import (
+	"maps"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// HandleVolumeReturn takes note of the records of a volume that has returned to service. The node has lost
+// nothing, so it stays synced.
+func (local *Store) HandleVolumeReturn() {
+	if local.Groups.recheckAll() == nil {
+		_ = local.Blobs.SetValue(blobstore.ReturnedValueName, nil) // After a failure, the next start repeats this.
+	}
+	if err := local.replicas.reload(); err != nil {
+		local.Logger.Error("reload the replica table", "error", err)
+	}
+}
+
+// recheckAll makes the handoff scan every group again. A group without a slot here must also pull its tombstones
+// again, because it pulled only those of the records that it had.
+func (table *GroupTable) recheckAll() error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.generation++
+	slots, ready := map[uint32]SlotState{}, maps.Clone(*table.ready.Load())
+	for group, state := range table.stored.Slots {
+		state.IsClean = false
+		slots[group] = state
+	}
+	maps.DeleteFunc(ready, func(group uint32, _ struct{}) bool {
+		_, hasSlot := slots[group]
+		return !hasSlot
+	})
+	table.ready.Store(&ready)
+	table.stored.Slots = slots
+	return saveGroups(table.store, table.stored)
+}
+
+// excludeStalledRecords removes the records of stalled volumes from a summary, so that they count as missing. It
+// keeps their tombstones, without which the summary must not count toward a quorum.
+func (local *Store) excludeStalledRecords(summary *wire.Summary, group uint32, now time.Time) {
+	responsive := local.Blobs.GetResponsiveInventory()
+	if responsive == nil {
+		return
+	}
+	summary.CommitMarkers = sumDigests(responsive, group, blobstore.KindCommitMarker)
+	summary.Fragments = sumDigests(responsive, group, blobstore.KindFragment)
+	summary.Hot, summary.HotCount = wire.Digest{}, 0
+	var replicas []Replica
+	local.VisitReplicas(group, func(replica Replica) { replicas = append(replicas, replica) })
+	for _, replica := range replicas {
+		if entry, err := responsive.GetReplicaEntry(replica.ID); err == nil && entry.HasReplica {
+			addReplica(summary, replica, now)
+		}
+	}
+}
+
+// getResponsiveEntry returns wire.ErrDiskStalled, with the other records, if a record of entry is on a stalled volume.
+func (local *Store) getResponsiveEntry(entry blobstore.Entry) (blobstore.Entry, error) {
+	if responsive := local.Blobs.GetResponsiveInventory(); responsive != nil {
+		if remaining, _ := responsive.GetEntry(entry.ID); remaining != entry { // It is empty after an error.
+			return remaining, wire.ErrDiskStalled
+		}
+	}
+	return entry, nil
+}

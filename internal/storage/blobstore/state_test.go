@@ -1,0 +1,91 @@
+package blobstore_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+const secondDirectory = "/data/capacity-2"
+
+func withSecondCapacityVolume(options *blobstore.Options) {
+	options.CapacityDirectories = append(options.CapacityDirectories, secondDirectory)
+}
+
+func (harness *harness) restartWithRename(oldPath, newPath string) {
+	harness.t.Helper()
+	harness.restartWith(func() { harness.expectSuccess(harness.memory.Rename(oldPath, newPath)) })
+}
+
+func TestMissingVolumeClearsValuesOnlyOnce(t *testing.T) {
+	harness := newMemoryHarness(t, withSecondCapacityVolume)
+	harness.expectSuccess(harness.SetValue("name", []byte("whole")))
+	harness.restartWithRename(secondDirectory, "/unmounted")
+	harness.expectValue("")
+	harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+	harness.restartWith(func() {})
+	harness.expectValue("caught up")
+
+	// The volume that returns does not stand in for the member that leaves.
+	harness.restartWith(func() {
+		harness.expectSuccess(harness.memory.Rename("/unmounted", secondDirectory))
+		harness.expectSuccess(harness.memory.Rename("/data/capacity", "/unmounted"))
+	})
+	harness.expectValue("")
+}
+
+func TestVolumesThatServedApartClearValues(t *testing.T) {
+	harness := newMemoryHarness(t)
+	harness.restartWithRename("/data/fast", "/fast")
+	harness.expectSuccess(harness.SetValue("name", []byte("capacity")))
+	harness.restartWith(func() {
+		harness.expectSuccess(harness.memory.Rename("/fast", "/data/fast"))
+		harness.expectSuccess(harness.memory.Rename("/data/capacity", "/capacity"))
+	})
+	harness.expectSuccess(harness.SetValue("name", []byte("fast")))
+	harness.restartWithRename("/capacity", "/data/capacity")
+	harness.expectValue("")
+}
+
+// The disk opens at each start, and then fails its first commit.
+func TestRepairedVolumeThatFailsAgainLosesNothing(t *testing.T) {
+	var isFailing atomic.Bool
+	losses := make(chan []blobstore.Key, 4)
+	harness := newMemoryHarness(t, withSecondCapacityVolume, withInjector(func(op errorfs.Op) error {
+		if isFailing.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasPrefix(op.Path, secondDirectory+"/0") {
+			return syscall.EIO
+		}
+		return nil
+	}), func(options *blobstore.Options) { options.OnLoss = func(keys []blobstore.Key) { losses <- keys } })
+	records := append(storetest.NewRecords(0, 20, blobstore.KindFragment, 100), storetest.NewRecords(20, 20, blobstore.KindTombstone, 0)...)
+	failVolume := func(firstVideo int) {
+		isFailing.Store(true)
+		storetest.PutRecords(t, harness, storetest.NewRecords(firstVideo, 20, blobstore.KindCommitMarker, 0)...)
+		isFailing.Store(false)
+		harness.expectFailedVolumeCount(1)
+	}
+	storetest.PutRecords(t, harness, records...)
+	failVolume(100)
+	<-losses
+	storetest.PutRecords(t, harness, records...)
+	harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+
+	harness.restartWith(func() {})
+	harness.expectFailedVolumeCount(0)
+	if value, err := harness.GetValue(blobstore.ReturnedValueName); err != nil || value != nil {
+		t.Errorf("value=%v err=%v, expected the volume to return without records", value, err)
+	}
+	failVolume(200)
+	storetest.ExpectRecords(t, harness, records...)
+	harness.restartWith(func() {})
+	harness.expectValue("caught up")
+	if len(losses) != 0 {
+		t.Errorf("lossCount=%d after the repair, expected 0", len(losses))
+	}
+}
