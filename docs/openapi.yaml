@@ -589,6 +589,7 @@ components:
         age_seconds: {type: number, description: The time from collected_at to the response}
         health: {$ref: "#/components/schemas/Health"}
         links: {type: array, items: {type: object, properties: {regions: *names, state: {type: string, enum: [connected, cut, unknown]}}}}
+        blocked_groups: {type: integer, description: Groups that cannot serve until enough candidates confirm their tombstones}
         unassessed_groups: {type: integer, description: Groups with too few reachable candidates to count their videos}
         storage_ratio: {type: number}
         totals: {$ref: "#/components/schemas/Report"}
@@ -613,7 +614,17 @@ components:
                   state: &state {type: string, enum: [active, draining, down, removed]}
                   admin_url: {type: string}
                   reachable: {type: boolean}
-                  safe_to_stop: {type: boolean, description: No video is at risk without this machine}
+                  safe_to_stop: {type: boolean, description: "No video is at risk without this machine, and the node can restart"}
+                  unsafe_to_stop_reason: {type: string, description: Why the node could not serve after a restart}
+                  certificates: &certificates
+                    type: array
+                    items:
+                      type: object
+                      required: [use, expires_at]
+                      properties:
+                        use: {type: string, enum: [process, ca, http, admin]}
+                        expires_at: {type: string, format: date-time}
+                        restart_error: {type: string, description: What is wrong with the files on the disk}
                   slow: {type: boolean, description: Most nodes of its region and cell get late answers from it}
     Health:
       type: object
@@ -652,6 +663,7 @@ components:
               leader: {type: string}
               problem: {type: string, description: Why the controller refuses changes}
               needs_recovery: {type: boolean}
+              certificates: *certificates
               silent_nodes: *names
               mass_failure_regions: *names
     Map:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,8 +23,8 @@ durable), AT RISK, UNKNOWN, or UNAVAILABLE (reads or uploads fail).
 
 A video is degraded if its reachable holders fall short of the target layout, and
 at risk if it would not survive the further loss of a region plus two machines.
-A node is safe to stop if no video is at risk without its machine; the answer
-holds for one machine at a time.
+A node is safe to stop if no video is at risk without its machine, and its
+certificates allow a restart; the answer holds for one machine at a time.
 
 The exit code is 0 whenever the cluster answers, however unhealthy it is. With
 --node it is 0 only if that node is safe to stop.`,
@@ -64,5 +65,5 @@ func runStatus(command *cobra.Command, flags *clientFlags, nodeName string) erro
 	if err := flags.printLine(command.OutOrStdout(), current, formatNodeStatus(current, node)); err != nil || node.IsSafeToStop {
 		return err
 	}
-	return fmt.Errorf("node %s is not safe to stop: %s", node.Name, current.Health.UnsafeToStopReason)
+	return fmt.Errorf("node %s is not safe to stop: %s", node.Name, cmp.Or(node.UnsafeToStopReason, current.Health.UnsafeToStopReason))
 }

@@ -110,6 +110,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Node {{ $labels.instance }} has found corrupt records in the last hour.
+      - alert: CoralreelCertificateExpiring
+        # ACME clients renew 30 days before the expiry.
+        expr: min by (use) (coralreel_certificate_expiry_timestamp_seconds) - time() < 28 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A {{ $labels.use }} certificate expires in {{ $value | humanizeDuration }}; 'coralreel status' names its processes.
+      - alert: CoralreelCertificateInvalid
+        expr: max(coralreel_cluster_finding{kind="invalid_certificates"}) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: A certificate has expired, or would fail a restart; 'coralreel status' names it.
       - alert: CoralreelDiskNearlyFull
         expr: 1 - coralreel_storage_available_bytes / coralreel_storage_limit_bytes > 0.9
         for: 15m

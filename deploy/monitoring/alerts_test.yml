@@ -101,6 +101,9 @@ tests:
       - { series: 'coralreel_storage_stalled_volumes{instance="a", class="fast"}', values: 1x400 }
       - { series: 'coralreel_storage_erasure_overdue_volumes{instance="a"}', values: 1x400 }
       - { series: 'coralreel_cluster_finding{instance="a", kind="slow_disks"}', values: 1x400 }
+      - { series: 'coralreel_cluster_finding{instance="a", kind="invalid_certificates"}', values: 1x400 }
+      - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="process"}', values: 2000000x400 }
+      - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="ca"}', values: 3000000x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
       - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 5x400 }
       - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x400 }
@@ -113,6 +116,8 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 400m
         exp_samples:
+          - { labels: '{alertname="CoralreelCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="CoralreelCertificateInvalid"}', value: 1 }
           - { labels: '{alertname="CoralreelControllerOutsideQuorum"}', value: 1 }
           - { labels: '{alertname="CoralreelCorruptRecords"}', value: 1 }
           - { labels: '{alertname="CoralreelDemotionPaused"}', value: 1 }

@@ -86,6 +86,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	if name := process.credentials.GetName(); name != configuration.Name {
 		return fmt.Errorf("credentials_directory=%q was issued to %q, not to name=%q", configuration.CredentialsDirectory, name, configuration.Name)
 	}
+	process.metrics.MustRegister(process.credentials.NewExpiryCollector())
 	process.signer = videoid.NewSigner(process.credentials.GetClusterKey())
 	if process.fileSystem, err = process.openFileSystem(); err != nil {
 		return err
@@ -139,7 +140,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		return err
 	}
 	requests := status.NewRequestWindow(process.gatewayMetrics)
-	status.RegisterHandler(dataPath, process.metrics, requests)
+	status.RegisterHandler(dataPath, process.metrics, requests, process.credentials.InspectCertificates)
 	process.dataPath.Store(dataPath)
 	listeners, err := process.bindListeners()
 	if err != nil {

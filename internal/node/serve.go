@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/platform/scheduling"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
 const (
@@ -30,8 +31,8 @@ const (
 )
 
 type listeners struct {
-	peers, public, admin                net.Listener
-	publicCertificate, adminCertificate *certificate // Nil for plain HTTP.
+	peers, public, admin net.Listener
+	publicTLS, adminTLS  *tls.Config // Nil for plain HTTP.
 }
 
 // backend adds the process's own state to the data path.
@@ -56,10 +57,11 @@ func (backend *backend) CheckHealth() error {
 // bindListeners binds every address, so that a busy one fails the start before anything is served.
 func (process *process) bindListeners() (bound listeners, err error) {
 	configuration := process.configuration
-	if bound.publicCertificate, err = loadCertificate(configuration.HTTP.TLSCertificateFile, configuration.HTTP.TLSKeyFile); err != nil {
+	loadTLSConfig := process.credentials.LoadListenerTLSConfig
+	if bound.publicTLS, err = loadTLSConfig(secrets.UseHTTP, configuration.HTTP.TLSCertificateFile, configuration.HTTP.TLSKeyFile); err != nil {
 		return bound, err
 	}
-	if bound.adminCertificate, err = loadCertificate(configuration.Admin.TLSCertificateFile, configuration.Admin.TLSKeyFile); err != nil {
+	if bound.adminTLS, err = loadTLSConfig(secrets.UseAdmin, configuration.Admin.TLSCertificateFile, configuration.Admin.TLSKeyFile); err != nil {
 		return bound, err
 	}
 	for _, binding := range []struct {
@@ -87,7 +89,7 @@ func (process *process) serveListeners(ctx context.Context, bound listeners) err
 		IsUploadToken: process.credentials.IsUploadToken, IsAdminToken: process.credentials.IsAdminToken,
 		GetDiscovery:   func() any { return admin.GetDiscovery(process.agent.GetMap()) },
 		MaxUploadBytes: configuration.Upload.MaxBytes, CacheMaxAge: configuration.HTTP.CacheMaxAge, MaxConnections: configuration.HTTP.MaxConnections,
-		TLSConfig: bound.publicCertificate.newTLSConfig(), Logger: process.logger, Registerer: process.gatewayMetrics,
+		TLSConfig: bound.publicTLS, Logger: process.logger, Registerer: process.gatewayMetrics,
 	})
 	adminServer := &http.Server{
 		Handler: admin.NewHandler(admin.Options{
@@ -98,8 +100,8 @@ func (process *process) serveListeners(ctx context.Context, bound listeners) err
 		ErrorLog: slog.NewLogLogger(process.logger.Handler(), slog.LevelDebug),
 	}
 	adminListener := netutil.LimitListener(bound.admin, maxAdminConnections)
-	if bound.adminCertificate != nil {
-		adminListener = tls.NewListener(adminListener, bound.adminCertificate.newTLSConfig())
+	if bound.adminTLS != nil {
+		adminListener = tls.NewListener(adminListener, bound.adminTLS)
 	}
 
 	failures := make(chan error, 3)
@@ -111,7 +113,7 @@ func (process *process) serveListeners(ctx context.Context, bound listeners) err
 	for err == nil && ctx.Err() == nil {
 		select {
 		case <-process.hangups:
-			process.reloadSecrets(bound)
+			process.reloadSecrets()
 		case err = <-failures:
 		case <-ctx.Done():
 			// Load balancers need a moment to see /healthz fail before the listener closes.
@@ -128,8 +130,8 @@ func (process *process) serveListeners(ctx context.Context, bound listeners) err
 	return errors.Join(err, adminServer.Close())
 }
 
-func (process *process) reloadSecrets(bound listeners) {
-	if err := errors.Join(process.credentials.Reload(), bound.publicCertificate.reload(), bound.adminCertificate.reload()); err != nil {
+func (process *process) reloadSecrets() {
+	if err := process.credentials.Reload(); err != nil {
 		process.logger.Error("reload failed; what did not load keeps its previous value", "error", err)
 		return
 	}

@@ -46,6 +46,7 @@ export interface NodeStatus extends Report {
   state: string;
   reachable: boolean;
   safe_to_stop: boolean;
+  unsafe_to_stop_reason?: string;
 }
 
 export interface RegionStatus extends Report {

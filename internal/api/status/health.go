@@ -34,7 +34,7 @@ type Health struct {
 	FirstStep string `json:"first_step,omitempty"`
 	// SafeToStop says which reachable nodes may be stopped.
 	SafeToStop string `json:"safe_to_stop"`
-	// UnsafeToStopReason applies to every node whose IsSafeToStop is false.
+	// UnsafeToStopReason applies to every node that is not safe to stop and has no reason of its own.
 	UnsafeToStopReason string    `json:"unsafe_to_stop_reason,omitempty"`
 	Findings           []Finding `json:"findings"` // The most severe first.
 }
@@ -60,6 +60,8 @@ type check struct {
 func listChecks() []check {
 	return slices.Concat(listClusterChecks(), listNodeChecks(), []check{
 		{"stalled_disks", "Stalled disks", detectStalledDisks}, {"slow_disks", "Slow disks", detectSlowDisks},
+		{"invalid_certificates", "Invalid certificates", detectInvalidCertificates},
+		{"expiring_certificates", "Expiring certificates", detectExpiringCertificates},
 		{"failing_requests", "Requests failing", detectFailingRequests},
 	})
 }
@@ -110,8 +112,8 @@ func describeSafeNodes(cluster *Cluster) string {
 
 func explainUnsafeStop(cluster *Cluster) string {
 	switch {
-	case !slices.ContainsFunc(cluster.Nodes, func(node Node) bool { return !node.IsSafeToStop }):
-		return ""
+	case !slices.ContainsFunc(cluster.Nodes, func(node Node) bool { return !node.IsSafeToStop && node.UnsafeToStopReason == "" }):
+		return cluster.findNodeUnsafeToStopReason()
 	case cluster.UnassessedGroups > 0:
 		return "the state of " + formatQuantity(cluster.UnassessedGroups, "group") + " is unknown"
 	case cluster.AtRiskVideos > 0:

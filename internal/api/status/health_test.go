@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
 func buildReport(fastAvailableBytes, capacityAvailableBytes int64) Report {
@@ -138,6 +139,12 @@ func TestDiagnose(t *testing.T) {
 			cluster.disconnectNode(8)
 			cluster.BlockedGroups = 2
 		}, VerdictAtRisk, "blocked_groups unreachable_nodes", "2 groups", "Start west-2"},
+		{"certificates", func(cluster *Cluster) {
+			cluster.Nodes[1].Certificates = []secrets.CertificateStatus{{ExpiresAt: cluster.CollectedAt.AddDate(0, 0, 1), RestartError: "no key"}}
+		}, VerdictDegraded, "invalid_certificates expiring_certificates", "on east-1: no key", "secrets renew"},
+		{"failing reads", func(cluster *Cluster) {
+			cluster.Nodes[1].RecentRequests = Requests{"read": {Total: 224, Failed: map[string]int64{"overloaded": 105}}}
+		}, VerdictUnavailable, "failing_requests", "105 of 224 reads in east", "links"},
 		{"routine work", func(cluster *Cluster) {
 			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
 		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},

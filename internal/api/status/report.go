@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -58,8 +59,9 @@ type Report struct {
 	// RecentRequests are those of the node's RequestWindow. They are absent in a sum.
 	RecentRequests Requests `json:"recent_requests,omitempty"`
 
-	Disks         []Disk                 `json:"disks,omitempty"` // Absent in a sum.
-	HottestVideos []heattracker.HotVideo `json:"hottest_videos,omitempty"`
+	Disks         []Disk                      `json:"disks,omitempty"` // Absent in a sum, as is Certificates.
+	Certificates  []secrets.CertificateStatus `json:"certificates,omitempty"`
+	HottestVideos []heattracker.HotVideo      `json:"hottest_videos,omitempty"`
 
 	addedCount int // The reports in a sum.
 }
@@ -152,7 +154,9 @@ func selectHottest(viewRates map[string]float64) (hottest []heattracker.HotVideo
 }
 
 // RegisterHandler makes node answer other nodes' requests for its Report, and for probes of links.
-func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests *RequestWindow) {
+func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests *RequestWindow,
+	inspectCertificates func() []secrets.CertificateStatus,
+) {
 	peer.Handle(node.Network, wire.ProbeNodes, func(ctx context.Context, _ peer.Origin, request *wire.NodeList) (*wire.NodeList, error) {
 		return pingNodes(ctx, node.Network.GetView(), request)
 	})
@@ -164,6 +168,7 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 		if report.RecentRequests, err = requests.getRecent(); err != nil {
 			return nil, err
 		}
+		report.Certificates = inspectCertificates()
 		document, err := json.Marshal(report)
 		return &wire.Document{JSON: document}, err
 	})

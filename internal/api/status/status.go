@@ -62,8 +62,11 @@ type Node struct {
 	AdminURL    string `json:"admin_url,omitempty"`
 	State       string `json:"state"`
 	IsReachable bool   `json:"reachable"`
-	// IsSafeToStop means that every video still satisfies the durability rule without this machine.
+	// IsSafeToStop means that every video still satisfies the durability rule without this machine, and that
+	// the node can serve again afterwards.
 	IsSafeToStop bool `json:"safe_to_stop"`
+	// UnsafeToStopReason is set if the node could not serve again. Otherwise that of Health applies.
+	UnsafeToStopReason string `json:"unsafe_to_stop_reason,omitempty"`
 	// IsSlow means that most of its neighbors get late answers to their reads.
 	IsSlow bool `json:"slow,omitempty"`
 	// IsUnconfirmedCopy means that its directories are copies, and that it has not caught up since.
@@ -100,6 +103,7 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	probes.Wait()
 	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
+	cluster.markUnrestartableNodes()
 	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount())/float64(view.GetAllSlots().Count()) +
 		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots().Count())
 	if videoBytes > 0 {

@@ -196,7 +196,9 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 			return c.handleHeartbeat(incoming.Peer, heartbeat), nil
 		})
 	case protocol.MethodGetState:
-		return protocol.Serve(incoming, func(struct{}) (protocol.ControllerState, error) { return c.getState(), nil })
+		return protocol.Serve(incoming, func(struct{}) (protocol.StateReply, error) {
+			return protocol.StateReply{ControllerState: c.getState(), Certificates: c.credentials.InspectCertificates()}, nil
+		})
 	case protocol.MethodChange:
 		return protocol.Serve(incoming, func(request protocol.ChangeRequest) (protocol.ChangeReply, error) {
 			return c.handleChange(ctx, request), nil

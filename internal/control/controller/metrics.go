@@ -49,6 +49,7 @@ func (c *controller) serveMetrics(ctx context.Context) error {
 func (c *controller) newMetricsRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	registry.MustRegister(c.credentials.NewExpiryCollector())
 	addGauge := func(name, help string, getValue func(protocol.ControllerState) float64) {
 		options := prometheus.GaugeOpts{Name: "coralreel_controller_" + name, Help: help}
 		promauto.With(registry).NewGaugeFunc(options, func() float64 { return getValue(c.getState()) })

@@ -25,7 +25,7 @@ type ControllerReport struct {
 	Name        string `json:"name"`
 	Region      string `json:"region"`
 	IsReachable bool   `json:"is_reachable"`
-	protocol.ControllerState
+	protocol.StateReply
 }
 
 // GetControllerStatus asks every controller for its state. It returns within 1.5 s.
@@ -55,7 +55,7 @@ func (a *Agent) requestReport(ctx context.Context, current *clustermap.Map, cont
 	report := ControllerReport{Name: controller.Name, Region: current.Regions[controller.Region]}
 	caller, err := a.getCaller()
 	if err == nil {
-		report.ControllerState, err = protocol.Call[protocol.ControllerState](ctx, caller, controller.Name, protocol.MethodGetState, statusTimeout, struct{}{})
+		report.StateReply, err = protocol.Call[protocol.StateReply](ctx, caller, controller.Name, protocol.MethodGetState, statusTimeout, struct{}{})
 	}
 	if err != nil {
 		report.Problem = err.Error()

@@ -22,6 +22,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -259,7 +260,8 @@ func (process *process) open(disk *memorystore.Store) {
 		}
 		return
 	}
-	status.RegisterHandler(dataPath, metrics, status.NewRequestWindow(prometheus.NewRegistry()))
+	status.RegisterHandler(dataPath, metrics, status.NewRequestWindow(prometheus.NewRegistry()),
+		func() []secrets.CertificateStatus { return nil })
 	process.dataPath, process.isPoweredOff = dataPath, false
 	cluster.caches = append(cluster.caches, dataPath.Cache)
 	cluster.handleTopologyChangeLocked()

@@ -161,7 +161,7 @@ function createRegionFigures(region, nodes, describeNode, sample) {
 /** @param {NodeStatus} node @param {Status} status @param {boolean} isCurrent */
 function describeStop(node, status, isCurrent) {
   if (!isCurrent) return "unknown";
-  return node.safe_to_stop ? "yes" : `no: ${status.health.unsafe_to_stop_reason}`;
+  return node.safe_to_stop ? "yes" : `no: ${node.unsafe_to_stop_reason ?? status.health.unsafe_to_stop_reason}`;
 }
 
 /** @param {NodeStatus} node @param {NodeDescriber} describeNode @param {string} stopText @param {Sample | undefined} sample */
