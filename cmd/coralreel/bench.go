@@ -23,6 +23,7 @@ const (
 	// its peak to keep a video hot.
 	defaultSmallPeakRate, defaultSmallBaseShare = 18000.0, 0.1
 	defaultRealPeakRate, defaultRealBaseShare   = 120.0, 0.25
+	defaultOverloadFactor                       = 1.2
 )
 
 // benchRunFlags are the flags of `coralreel bench` itself.
@@ -31,6 +32,7 @@ type benchRunFlags struct {
 	workload             loadgen.Workload
 	pattern, startAt     string
 	faultName, coreList  string
+	proxyURL             string
 	shouldSearchPeakRate bool
 	isBrief              bool
 }
@@ -42,25 +44,33 @@ func newBenchCommand() *cobra.Command {
 		Long: `Measure a cluster under open-loop load, and verify every byte.
 
 Without --library, bench first uploads a modest library; a local cluster keeps it for later runs.
-It fails if a read returns wrong bytes or 404, if a mix of at least 1m is not steady, or if a step,
-ramp or move workload misses a limit. A missed limit of another workload is only reported.`,
+It fails if a read returns wrong bytes or 404, if a view is truncated, if a mix of at least 1m is
+not steady, or if a transient workload misses a limit. Any other missed limit is only reported.`,
 		Example: `  coralreel bench
   coralreel bench --workload viral --viral-rate 20000 --viral-ramp 0s
   coralreel bench --workload move --size real
+  coralreel bench --workload feed --region east --proxy http://127.0.0.1:8080
   coralreel bench --pin-cores 0-3 --fault kill --find-peak`,
 		Args: cobra.NoArgs,
 	}
 	flags := &benchRunFlags{benchFlags: addBenchFlags(command)}
 	flagSet := command.Flags()
-	flagSet.StringVar(&flags.pattern, "workload", string(loadgen.PatternMix), "`NAME`: mix, hot, cold, uploads, viral, or the transient step, ramp or move")
-	flagSet.Float64Var(&flags.workload.Rate, "rate", 0, "reads (or uploads) per second over all shards (default 3000 for small videos, 30 for real size; transient: 18000 and 120)")
-	flagSet.Float64Var(&flags.workload.BaseRate, "base-rate", 0, "reads per second of a transient workload outside its peak (default a tenth of --rate for small videos, a quarter for real size)")
-	flagSet.DurationVar(&flags.workload.Duration, "duration", 2*loadgen.WindowLength, "length of the measured interval; step and ramp default to 50s, move to 80s, and --find-peak on the mix to 1m")
+	flagSet.StringVar(&flags.pattern, "workload", string(loadgen.PatternMix),
+		"`NAME`: mix, feed, hot, cold, uploads, viral, or the transient step, ramp, move or overload")
+	flagSet.Float64Var(&flags.workload.Rate, "rate", 0,
+		"reads (or uploads) per second over all shards (default 3000 for small videos, 30 for real size; transient: 18000 and 120)")
+	flagSet.Float64Var(&flags.workload.BaseRate, "base-rate", 0, "reads per second of a transient workload outside its peak "+
+		"(default a tenth of --rate for small videos, a quarter for real size; overload: --rate / 1.2)")
+	flagSet.DurationVar(&flags.workload.Duration, "duration", 2*loadgen.WindowLength,
+		"length of the measured interval; step and ramp default to 50s, move to 80s, overload to 110s, and --find-peak on the mix to 1m")
 	flagSet.DurationVar(&flags.workload.WarmUp, "warm-up", loadgen.HotAge, "unmeasured load before it; a transient workload defaults to 0s")
-	flagSet.Float64Var(&flags.workload.Viral.Rate, "viral-rate", 0, "final reads per second of viral videos, on top of the workload (default --rate for the viral and ramp workloads)")
+	flagSet.Float64Var(&flags.workload.Viral.Rate, "viral-rate", 0,
+		"final reads per second of viral videos, on top of the workload (default --rate for the viral and ramp workloads)")
 	flagSet.IntVar(&flags.workload.Viral.VideoCount, "viral-videos", 1, "number of videos that share --viral-rate")
 	flagSet.DurationVar(&flags.workload.Viral.Ramp, "viral-ramp", 0, "length of the rise to --viral-rate; 0s is a step (default: until the end)")
+	flagSet.DurationVar(&flags.workload.Viral.Delay, "viral-delay", 0, "time from the start of the measured interval to the viral reads")
 	flagSet.BoolVar(&flags.workload.Viral.IsLargest, "viral-largest", false, "make the library's largest reserve videos viral")
+	flagSet.StringVar(&flags.proxyURL, "proxy", "", "send the requests of one --region through the proxy at this `URL`")
 	flagSet.StringVar(&flags.startAt, "start-at", "", "common start `TIME` of several instances, in Unix seconds or RFC 3339")
 	flagSet.StringVar(&flags.faultName, "fault", "", "`kill|pause` the busiest node of a local cluster 10 s into the measured interval")
 	flagSet.StringVar(&flags.coreList, "pin-cores", "", "pin a local cluster's nodes and controllers to a `LIST` such as 0-3")
@@ -77,6 +87,10 @@ func (flags *benchRunFlags) runBenchmark(command *cobra.Command) error {
 	setup, err := flags.resolveSetup(command.Context())
 	if err != nil {
 		return err
+	}
+	setup.target.ProxyURL = strings.TrimSpace(flags.proxyURL)
+	if setup.target.ProxyURL != "" && len(setup.target.ClientRegions) != 1 {
+		return newUsageError("--proxy needs one --region: that of the nodes behind the proxy")
 	}
 	options := loadgen.Options{Target: setup.target, Shard: setup.shard, Logger: setup.logger}
 	local, err := flags.parseLocalOptions(setup.directory)
@@ -125,6 +139,9 @@ func (flags *benchRunFlags) resolveWorkload(command *cobra.Command, setup benchS
 	if workload.Pattern, err = loadgen.ParsePattern(flags.pattern); err != nil {
 		return nil, workload, newUsageError("%v", err)
 	}
+	if workload.Pattern == loadgen.PatternFeed && !setup.isSizeGiven {
+		setup.size = loadgen.SizeReal
+	}
 	library, isUploaded, err := setup.findLibrary(workload.Pattern)
 	if err != nil {
 		return nil, workload, err
@@ -134,7 +151,7 @@ func (flags *benchRunFlags) resolveWorkload(command *cobra.Command, setup benchS
 		return nil, workload, newUsageError("--find-peak varies a constant --rate, which workload=%s does not have", workload.Pattern)
 	}
 	if workload.BaseRate != 0 && !workload.Pattern.IsTransient() {
-		return nil, workload, newUsageError("--base-rate needs --workload step, ramp or move")
+		return nil, workload, newUsageError("--base-rate needs --workload step, ramp, move or overload")
 	}
 	if err := workload.Validate(library.GetShape()); err != nil {
 		return nil, workload, newUsageError("%v", err)
@@ -148,11 +165,14 @@ func (flags *benchRunFlags) resolveWorkload(command *cobra.Command, setup benchS
 // applyDefaults sets the values that depend on the pattern and on the size of the videos.
 func (flags *benchRunFlags) applyDefaults(workload *loadgen.Workload, size loadgen.SizeClass, isFlagGiven func(name string) bool) {
 	rate, warmUp, duration := selectBySize(size, defaultSmallRate, float64(defaultRealRate)), workload.WarmUp, workload.Duration
+	baseShare := selectBySize(size, defaultSmallBaseShare, defaultRealBaseShare)
 	if workload.Pattern.IsTransient() {
 		rate, warmUp, duration = selectBySize(size, defaultSmallPeakRate, defaultRealPeakRate), 0, loadgen.QuietLength+3*loadgen.WindowLength
 	}
 	if workload.Pattern == loadgen.PatternMove { // Two windows for each region.
 		duration = loadgen.QuietLength + 6*loadgen.WindowLength
+	} else if workload.Pattern == loadgen.PatternOverload {
+		duration, baseShare = loadgen.RecoveredOffset+2*loadgen.WindowLength, 1/defaultOverloadFactor
 	} else if workload.Pattern == loadgen.PatternMix && flags.shouldSearchPeakRate {
 		duration = loadgen.MinSteadyLength
 	}
@@ -166,7 +186,7 @@ func (flags *benchRunFlags) applyDefaults(workload *loadgen.Workload, size loadg
 		workload.Duration = duration
 	}
 	if !isFlagGiven("base-rate") && workload.Pattern.IsTransient() {
-		workload.BaseRate = workload.Rate * selectBySize(size, defaultSmallBaseShare, defaultRealBaseShare)
+		workload.BaseRate = workload.Rate * baseShare
 	}
 	if !isFlagGiven("viral-ramp") {
 		workload.Viral.Ramp = max(0, workload.Duration-workload.GetViralDelay())

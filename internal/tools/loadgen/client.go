@@ -46,12 +46,9 @@ func newClient(target Target, library *Library) (*client, error) {
 		c.authorizationHeader = "Authorization: Bearer " + target.Token + "\r\n"
 	}
 	for _, name := range regionNames {
-		r := &region{name: name}
-		for _, node := range target.Nodes {
-			if node.Region != name {
-				continue
-			}
-			pool, err := newConnectionPool(node.URL, &c.idleConnectionCount)
+		r := &region{name: name, isProxy: target.ProxyURL != ""}
+		for _, entryURL := range target.listEntryURLs(name) {
+			pool, err := newConnectionPool(entryURL, &c.idleConnectionCount)
 			if err != nil {
 				return nil, err
 			}
@@ -88,9 +85,10 @@ type operation struct {
 	client      *client
 	region      *region
 	video       *Video
-	lengthBytes int64
+	startOffset int64
+	lengthBytes int64 // execute sets it, unless isRange
+	isRange     bool
 	isUpload    bool
-	isPrefix    bool
 	canHedge    bool
 	deadline    time.Time
 	onDone      func(id videoid.ID, err error) // called exactly once, by the deadline
@@ -107,9 +105,8 @@ type operation struct {
 
 // execute returns when the original request ends. A hedge may have called onDone earlier or may do so later.
 func (o *operation) execute() {
-	o.lengthBytes = o.client.content.GetSizeBytes(o.video.Index)
-	if o.isPrefix {
-		o.lengthBytes /= prefixDivisor
+	if !o.isRange {
+		o.lengthBytes = o.client.content.GetSizeBytes(o.video.Index)
 	}
 	o.client.hedgeBudget.recordRequest()
 	o.client.probeBudget.recordRequest()
@@ -146,7 +143,7 @@ func (o *operation) hedgeIfUnresponsive() {
 func (o *operation) sendWithFailover(e *endpoint) {
 	for attemptCount := 1; ; attemptCount++ {
 		id, err := o.sendOnce(e)
-		if !isConnectionError(err) || !time.Now().Before(o.deadline) {
+		if !isConnectionError(err) || o.region.isProxy || !time.Now().Before(o.deadline) {
 			o.endAttempts(id, err)
 			return
 		}

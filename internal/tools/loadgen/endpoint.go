@@ -25,6 +25,7 @@ type endpoint struct {
 type region struct {
 	name      string
 	endpoints []*endpoint
+	isProxy   bool // The only endpoint is a proxy. Failover is its job, so a request has one attempt.
 }
 
 // selectEndpoint draws uniformly among the region's endpoints, avoiding ejected ones and excluded.

@@ -85,10 +85,7 @@ func (c *client) startProbe(e *endpoint, minInterval time.Duration) <-chan struc
 func (c *client) isServing(e *endpoint) bool {
 	var status int
 	err := c.withConnection(e, time.Now().Add(probeTimeout), func(connection net.Conn, _ *buffers) (bool, error) {
-		if _, err := connection.Write([]byte("GET /healthz HTTP/1.1\r\nHost: " + e.host + "\r\n\r\n")); err != nil {
-			return false, err
-		}
-		response, err := readSmallResponse(connection)
+		response, err := e.requestHealth(connection)
 		status = response.status
 		return response.isReusable, err
 	})
@@ -97,4 +94,11 @@ func (c *client) isServing(e *endpoint) bool {
 	}
 	c.recordResponse(e)
 	return status != http.StatusServiceUnavailable
+}
+
+func (e *endpoint) requestHealth(connection net.Conn) (smallResponse, error) {
+	if _, err := connection.Write([]byte("GET /healthz HTTP/1.1\r\nHost: " + e.host + "\r\n\r\n")); err != nil {
+		return smallResponse{}, err
+	}
+	return readSmallResponse(connection)
 }

@@ -15,17 +15,18 @@ const (
 	coldLatencyLimit Milliseconds = 200
 	maxFailureShare               = 0.001
 	// MinSteadyLength is the shortest measured interval of a standard mix that counts.
-	MinSteadyLength = time.Minute
-	steadyTolerance = 0.1
+	MinSteadyLength  = time.Minute
+	steadyTolerance  = 0.1
+	replicasPerVideo = 6 // The demotion queue counts replicas.
 )
 
 // CheckOutcome returns an error for the results that fail a command: wrong bytes or a 404, a transient
-// workload outside its limits, and a standard mix that is measurably unsteady.
+// workload outside its limits, a truncated view, and a standard mix that is measurably unsteady.
 func (result *Result) CheckOutcome() error {
 	if err := result.CheckIntegrity(); err != nil {
 		return err
 	}
-	failures := listSteadyStateViolations(result, result.Summary.Servers)
+	failures := slices.Concat(listTruncatedViews(result), listSteadyStateViolations(result, result.Summary.Servers))
 	if result.Workload.Pattern.IsTransient() {
 		failures = result.Summary.Violations
 	}
@@ -41,21 +42,52 @@ func listViolations(result *Result, summary *Summary) (violations []string) {
 	}
 	kinds := summary.Kinds
 	violations = slices.Concat(violations, listSlowWindows(kinds, KindHot), listSlowWindows(kinds, KindHeld))
-	if result.Workload.Pattern.IsTransient() {
-		violations = append(violations, listWindowsWithoutHotReads(result.Workload, kinds[KindHot.String()])...)
-	} else {
-		violations = append(violations, listSlowWindows(kinds, KindViral)...)
-		if worst := kinds[KindCold.String()].GetWorstRegionP99(); worst >= coldLatencyLimit {
-			violations = append(violations, fmt.Sprintf("cold p99 is %s in the worst region; the limit is %s", worst, coldLatencyLimit))
-		}
+	switch pattern := result.Workload.Pattern; {
+	case pattern == PatternOverload:
+		return slices.Concat(violations, listWindowsWithoutHotReads(result.Workload, kinds), listOverloadViolations(result, kinds))
+	case pattern.IsTransient():
+		return slices.Concat(violations, listWindowsWithoutHotReads(result.Workload, kinds), listFailingKinds(kinds))
 	}
+	return slices.Concat(violations, listSlowWindows(kinds, KindViral), listSlowColdReads(kinds), listFailingKinds(kinds),
+		listTruncatedViews(result), listSteadyStateViolations(result, summary.Servers))
+}
+
+// listOverloadViolations lets the cluster shed any request but a hot read, until RecoveredOffset.
+func listOverloadViolations(result *Result, kinds map[string]KindSummary) (violations []string) {
+	if failureCount := kinds[KindHot.String()].FailureCount; failureCount > 0 {
+		violations = append(violations, fmt.Sprintf("%d hot reads failed; an overload must fail none", failureCount))
+	}
+	recovered := summarizeKinds(slices.DeleteFunc(slices.Clone(result.Series), func(series Series) bool {
+		return series.WindowIndex < int(RecoveredOffset/WindowLength)
+	}))
+	for _, violation := range slices.Concat(listSlowColdReads(recovered), listFailingKinds(recovered)) {
+		violations = append(violations, fmt.Sprintf("from %s after the overload on, %s", WindowLength, violation))
+	}
+	return violations
+}
+
+func listSlowColdReads(kinds map[string]KindSummary) []string {
+	if worst := kinds[KindCold.String()].GetWorstRegionP99(); worst >= coldLatencyLimit {
+		return []string{fmt.Sprintf("cold p99 is %s in the worst region; the limit is %s", worst, coldLatencyLimit)}
+	}
+	return nil
+}
+
+func listFailingKinds(kinds map[string]KindSummary) (violations []string) {
 	for kind := range kindCount {
 		requests := kinds[kind.String()]
 		if share := divideOrZero(float64(requests.FailureCount), float64(requests.RequestCount)); share >= maxFailureShare {
 			violations = append(violations, fmt.Sprintf("%.2f%% of %s requests failed; the limit is %g%%", 100*share, kind, 100*maxFailureShare))
 		}
 	}
-	return append(violations, listSteadyStateViolations(result, summary.Servers)...)
+	return violations
+}
+
+func listTruncatedViews(result *Result) []string {
+	if count := result.Failures[errViewTruncated.Error()].Count; count > 0 {
+		return []string{fmt.Sprintf("%d views were truncated; a view must be refused at its first slice, or complete", count)}
+	}
+	return nil
 }
 
 func listSlowWindows(kinds map[string]KindSummary, kind Kind) (violations []string) {
@@ -69,7 +101,8 @@ func listSlowWindows(kinds map[string]KindSummary, kind Kind) (violations []stri
 }
 
 // listWindowsWithoutHotReads keeps a transient workload from passing because it measured nothing.
-func listWindowsWithoutHotReads(workload Workload, hot KindSummary) (violations []string) {
+func listWindowsWithoutHotReads(workload Workload, kinds map[string]KindSummary) (violations []string) {
+	hot := kinds[KindHot.String()]
 	for offset := HotAge; offset+WindowLength <= workload.Duration; offset += WindowLength {
 		if !slices.ContainsFunc(hot.Windows, func(window WindowSummary) bool { return window.WindowIndex == int(offset/WindowLength) }) {
 			violations = append(violations, fmt.Sprintf("no read was hot from %s on: baseRate=%g is too low for the hot set", offset, workload.BaseRate))
@@ -96,8 +129,9 @@ func listSteadyStateViolations(result *Result, servers Usage) (violations []stri
 		violations = append(violations, fmt.Sprintf("the mix is not steady: demotions=%.0f do not match uploads=%.0f within %g%%",
 			servers.DemotionCount, uploadCount, 100*steadyTolerance))
 	}
-	// The margin applies to a queue that starts almost empty, whose length fluctuates by more than a tenth.
-	if startLength := servers.QueueLength - servers.QueueGrowth; servers.QueueGrowth > max(steadyTolerance*startLength, margin) {
+	// Demotion runs in batches, so a queue that is almost empty fluctuates by the replicas of a second's uploads.
+	batchLength := replicasPerVideo * max(1, uploadCount/result.Workload.Duration.Seconds())
+	if startLength := servers.QueueLength - servers.QueueGrowth; servers.QueueGrowth > max(steadyTolerance*startLength, batchLength) {
 		violations = append(violations, fmt.Sprintf("the mix is not steady: the demotion queue grew from %.0f to %.0f", startLength, servers.QueueLength))
 	}
 	return violations

@@ -75,10 +75,10 @@ func (r *run) observeServers(ctx context.Context, set *hotSet) error {
 // computeSampleLead returns how long before the measured interval its first sample starts. A viral video
 // is rebuilt in the interval's first milliseconds, so that sample must have ended by then on every instance.
 func (r *run) computeSampleLead(sampleLength time.Duration) time.Duration {
-	if r.Workload.Viral.Rate == 0 || r.Workload.GetViralDelay() > 0 {
+	if r.Workload.Viral.Rate == 0 {
 		return 0
 	}
-	return 2*sampleLength + maxClockSkew
+	return max(0, 2*sampleLength+maxClockSkew-r.Workload.GetViralDelay())
 }
 
 func (r *run) getClientStatistics() ClientStatistics {

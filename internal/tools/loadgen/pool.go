@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,9 @@ import (
 const (
 	// maxIdleConnectionCount applies to all pools of a client together.
 	maxIdleConnectionCount = 8192
-	dialTimeout            = 5 * time.Second
+	// One request in rotationInterval takes the connection that has been idle longest, so the server closes none.
+	rotationInterval = 64
+	dialTimeout      = 5 * time.Second
 )
 
 // connectionPool holds keep-alive connections to one node.
@@ -32,6 +35,7 @@ type connectionPool struct {
 	mutex           sync.Mutex
 	idleConnections []net.Conn        // empty while any request waits
 	waiters         []chan dialResult // oldest first; each buffers its one result
+	acquiredCount   int
 	isDialing       bool
 	isClosed        bool
 }
@@ -61,9 +65,12 @@ func newConnectionPool(nodeURL string, totalIdleCount *atomic.Int64) (*connectio
 // acquireConnection fails at the deadline, or when a dial fails. ctx bounds a dial that it starts.
 func (pool *connectionPool) acquireConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
 	pool.mutex.Lock()
-	if lastIndex := len(pool.idleConnections) - 1; lastIndex >= 0 {
-		connection := pool.idleConnections[lastIndex]
-		pool.idleConnections = pool.idleConnections[:lastIndex]
+	if index := len(pool.idleConnections) - 1; index >= 0 {
+		if pool.acquiredCount++; pool.acquiredCount%rotationInterval == 0 {
+			index = 0
+		}
+		connection := pool.idleConnections[index]
+		pool.idleConnections = slices.Delete(pool.idleConnections, index, index+1)
 		pool.mutex.Unlock()
 		pool.totalIdleCount.Add(-1)
 		return connection, nil

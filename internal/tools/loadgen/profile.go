@@ -1,10 +1,20 @@
 package loadgen
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // QuietLength is the time for which a transient workload keeps every region at Workload.BaseRate. The
 // most read videos become hot in its first window, and its second shows their latency before the change.
 const QuietLength = HotAge + WindowLength
+
+const (
+	// OverloadLength is the time for which PatternOverload sends Workload.Rate.
+	OverloadLength = time.Minute
+	// RecoveredOffset is the time in its measured interval from which every limit must hold again.
+	RecoveredOffset = QuietLength + OverloadLength + WindowLength
+)
 
 // clientRegions locates the regions that an instance sends from among all regions of the cluster, so
 // that instances with different regions agree on where the peak is.
@@ -29,6 +39,8 @@ func newRateProfile(workload Workload, regionIndex, regionCount int) rateProfile
 	switch workload.Pattern {
 	case PatternStep:
 		profile.peakStartSeconds, profile.peakEndSeconds = startSeconds, math.Inf(1)
+	case PatternOverload:
+		profile.peakStartSeconds, profile.peakEndSeconds = startSeconds, startSeconds+OverloadLength.Seconds()
 	case PatternMove:
 		peakSeconds := (workload.Duration - QuietLength).Seconds() / float64(regionCount)
 		profile.peakStartSeconds = startSeconds + float64(regionIndex)*peakSeconds

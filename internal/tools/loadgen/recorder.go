@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -23,6 +24,8 @@ func getFailureCause(err error) string {
 	switch {
 	case errors.Is(err, errWrongBytes):
 		return causeWrongBytes
+	case errors.Is(err, errViewTruncated) && getStatus(err) != http.StatusNotFound:
+		return errViewTruncated.Error()
 	case errors.Is(err, errNotSent):
 		return errNotSent.Error()
 	case getStatus(err) != 0:
@@ -80,10 +83,9 @@ func (r *recorder) recordRequest(request arrival, outcome measurement) {
 		return
 	}
 	r.lag.addLatency(outcome.lag)
-	seriesByKind := &r.series[(request.offset-r.warmUp)/WindowLength][request.regionIndex]
-	seriesByKind[request.kind].addMeasurement(outcome)
+	r.getSeries(request, request.kind).addMeasurement(outcome)
 	if request.subset != request.kind {
-		seriesByKind[request.subset].addMeasurement(outcome)
+		r.getSeries(request, request.subset).addMeasurement(outcome)
 	}
 	if outcome.err != nil {
 		failure := r.failures[cause]
@@ -92,6 +94,19 @@ func (r *recorder) recordRequest(request arrival, outcome measurement) {
 		}
 		r.failures[cause] = failure
 	}
+}
+
+// recordPart adds a measurement to the series of kind only. recordRequest counts the request that it belongs to.
+func (r *recorder) recordPart(request arrival, kind Kind, outcome measurement) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if request.offset >= r.warmUp {
+		r.getSeries(request, kind).addMeasurement(outcome)
+	}
+}
+
+func (r *recorder) getSeries(request arrival, kind Kind) *Series {
+	return &r.series[(request.offset-r.warmUp)/WindowLength][request.regionIndex][kind]
 }
 
 func (r *recorder) getCompletedWork() Work {

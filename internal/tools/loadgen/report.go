@@ -26,7 +26,12 @@ func FormatReport(result *Result) string {
 		fmt.Fprintf(&text, "Fault: %s %s at %s; it held %d hot videos, whose reads in its region are listed as \"held\"\n",
 			fault.Name, fault.Node, time.Duration(fault.WindowIndex)*WindowLength, fault.HeldVideoCount)
 	}
-	for _, rows := range [][]string{formatKindRows(summary), formatBreakdownRows(summary), formatUsageRows(result)} {
+	tables := [][]string{formatKindRows(summary), formatBreakdownRows("p99", summary.Kinds)}
+	if result.KindsWithoutLagging != nil {
+		title := fmt.Sprintf("p99 without %d lagging instances", result.LaggingCount)
+		tables = append(tables, formatBreakdownRows(title, result.KindsWithoutLagging))
+	}
+	for _, rows := range append(tables, formatUsageRows(result)) {
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		_, _ = fmt.Fprintf(table, "\n%s\n", strings.Join(rows, "\n")) // a strings.Builder never fails
 		_ = table.Flush()
@@ -63,6 +68,9 @@ func FormatBriefReport(result *Result) string {
 	}
 	line += fmt.Sprintf(" | cold_p99_ms=%.0f failed=%d cpu_us_per_read=%.0f lag_p99_ms=%.1f",
 		summary.Kinds[KindCold.String()].GetWorstRegionP99(), failureCount, summary.MicrosecondsPerRead, summary.LagP99)
+	if result.Workload.Pattern == PatternMix {
+		line += fmt.Sprintf(" steady=%t", summary.IsSteady)
+	}
 	return strings.Join(append([]string{line}, summary.Violations...), " | ") + "\n"
 }
 
@@ -78,12 +86,11 @@ func formatKindRows(summary *Summary) []string {
 }
 
 // formatBreakdownRows has a column of p99 per kind, and a row per region and per window.
-func formatBreakdownRows(summary *Summary) []string {
-	header := "p99"
+func formatBreakdownRows(header string, summaries map[string]KindSummary) []string {
 	var kinds []KindSummary
 	regionNames, windowIndexes := map[string]bool{}, map[int]bool{}
 	for kind := range kindCount {
-		if requests, ok := summary.Kinds[kind.String()]; ok {
+		if requests, ok := summaries[kind.String()]; ok {
 			header, kinds = header+"\t"+kind.String(), append(kinds, requests)
 			for name := range requests.Regions {
 				regionNames[name] = true
@@ -141,6 +148,13 @@ func formatUsageRows(result *Result) []string {
 	crossRegion := fmt.Sprintf("Cross-region\t%s/s", humanize.Bytes(uint64(servers.CrossRegionBytes/seconds)))
 	if coldBytes := summary.Kinds[KindCold.String()].Bytes; result.Workload.Pattern == PatternCold && coldBytes > 0 {
 		crossRegion += fmt.Sprintf(", %.3f bytes per cold byte served", servers.CrossRegionBytes/float64(coldBytes))
+	}
+	if result.Workload.Pattern == PatternMix && !result.IsPartial {
+		rows = append(rows, fmt.Sprintf("Steady state\t%t: %s demotions for %s uploads in %s", summary.IsSteady,
+			formatCount(servers.DemotionCount), formatCount(float64(client.Completed.UploadCount)), result.Workload.Duration))
+	}
+	if result.LaggingCount > 0 {
+		rows = append(rows, fmt.Sprintf("Lagging instances\t%d of %d had over %s of lag at p99", result.LaggingCount, result.InstanceCount, maxLag))
 	}
 	return append(rows, crossRegion,
 		fmt.Sprintf("Moves\t%s demotions, %s promotions, %s repaired records",

@@ -27,6 +27,10 @@ type Result struct {
 	SampleLead time.Duration `json:"sample_lead_ns,omitempty"`
 	// IsPartial marks one instance of a run with a common start time. A merged result is not partial.
 	IsPartial bool `json:"partial,omitempty"`
+	// LaggingCount is the number of merged instances whose scheduling lag exceeded maxLag at p99.
+	LaggingCount int `json:"lagging_instances,omitempty"`
+	// KindsWithoutLagging is Summary.Kinds without those instances. It is nil unless they are at most a tenth of all.
+	KindsWithoutLagging map[string]KindSummary `json:"kinds_without_lagging,omitempty"`
 	// UnsampledProcesses missed at least one sample, so their usage may be incomplete.
 	UnsampledProcesses []string `json:"unsampled_processes,omitempty"`
 	Series             []Series `json:"series"`
@@ -118,12 +122,21 @@ func MergeResults(results []*Result) (*Result, error) {
 		Workload: first.Workload, Size: first.Size, Library: first.Library, StartAt: first.StartAt,
 		Failures: map[string]Failure{}, Processes: map[string]Usage{},
 	}
+	var seriesWithoutLagging []Series
 	for index, result := range results {
 		if !result.StartAt.Equal(first.StartAt) || result.Workload.WarmUp != first.Workload.WarmUp ||
 			result.Workload.Duration != first.Workload.Duration || result.Size != first.Size {
 			return nil, fmt.Errorf("merge results: resultIndex=%d has %s, but resultIndex=0 has %s", index, result.formatInterval(), first.formatInterval())
 		}
 		merged.addResult(result)
+		if result.Client.Lag.GetQuantile(0.99) > maxLag {
+			merged.LaggingCount += result.InstanceCount
+		} else {
+			seriesWithoutLagging = append(seriesWithoutLagging, result.Series...)
+		}
+	}
+	if merged.LaggingCount > 0 && 10*merged.LaggingCount <= merged.InstanceCount {
+		merged.KindsWithoutLagging = summarizeKinds(seriesWithoutLagging)
 	}
 	merged.UnsampledProcesses = slices.Compact(slices.Sorted(slices.Values(merged.UnsampledProcesses)))
 	merged.Series = groupSeries(merged.Series, func(*Series) {})

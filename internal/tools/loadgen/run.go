@@ -76,6 +76,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := r.demoteViralVideos(ctx, requests.viral); err != nil {
 		return nil, err
 	}
+	if r.Target.Protocol == nil && r.Target.ProxyURL == "" { // Another server may close idle connections within the run.
+		r.client.openConnections(r.Workload.estimateInFlightCount() / float64(r.Shard.Count))
+	}
 	sampledAt := time.Now()
 	r.meter.sampleProcesses(ctx, "")
 	r.result.SampleLead, r.result.IsPartial = r.computeSampleLead(time.Since(sampledAt)), !options.StartAt.IsZero()
@@ -193,7 +196,7 @@ func (r *run) sendRequest(request arrival) {
 	lag := r.client.getElapsed() - scheduledTime
 	o := &operation{
 		client: r.client, region: r.client.regions[request.regionIndex], video: request.video,
-		isUpload: request.kind == KindUpload, isPrefix: request.isPrefix, canHedge: true,
+		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: true,
 		deadline: r.client.createdAt.Add(scheduledTime + r.timeout),
 	}
 	switch {
@@ -204,12 +207,20 @@ func (r *run) sendRequest(request arrival) {
 	case request.subset == KindHot && r.victim.Load().hasReplica(o.region.name, o.video):
 		request.subset = KindHeld
 	}
+	if request.isPrefix {
+		o.lengthBytes = r.client.content.GetSizeBytes(o.video.Index) / prefixDivisor
+	} else if o.isRange {
+		o.lengthBytes = min(r.client.content.GetSizeBytes(o.video.Index), request.prefixBytes)
+	}
 	o.onDone = func(id videoid.ID, err error) {
 		if o.isUpload && err == nil {
 			r.recentUploads.addVideo(&Video{o.video.Index, id})
 		}
-		latency := time.Duration(o.responseTime.Load()) - scheduledTime
-		r.recorder.recordRequest(request, measurement{latency, lag, o.lengthBytes, err})
+		outcome := measurement{time.Duration(o.responseTime.Load()) - scheduledTime, lag, o.lengthBytes, err}
+		if request.isView {
+			outcome = r.finishView(request, o, outcome)
+		}
+		r.recorder.recordRequest(request, outcome)
 		r.inFlightCount.Add(-1)
 		r.inFlight.Done()
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -262,5 +263,22 @@ func TestSlowReadsCauseFewProbes(t *testing.T) {
 	// The burst is 500. The margin covers the probes of nodes that a stall of this process ejects.
 	if result := runWorkload(t, options); result.Client.ProbeCount > 800 {
 		t.Errorf("report:\n%s", loadgen.FormatReport(result))
+	}
+}
+
+func TestConnectionsAreOpenBeforeTheFirstRead(t *testing.T) {
+	f := newSmallFixture(t)
+	var addresses sync.Map
+	var earlyConnectionCount atomic.Int64
+	node := f.Nodes[0]
+	node.Intercept(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
+		if _, isKnown := addresses.LoadOrStore(request.RemoteAddr, true); !isKnown && node.ReadCount.Load() == 0 {
+			earlyConnectionCount.Add(1)
+		}
+		next.ServeHTTP(w, request)
+	})
+	runWorkload(t, f.getOptions(loadgen.PatternCold, 300))
+	if count := earlyConnectionCount.Load(); count < 15 { // 100 reads a second of 150 ms each
+		t.Errorf("earlyConnectionCount=%d, expected at least 15", count)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Kind classifies a request by the schedule alone.
 type Kind uint8
 
-// Every request has exactly one of the first four kinds. The others are subsets of the reads.
+// Every request has exactly one of the first four kinds. The others are subsets or parts of the reads.
 const (
 	KindHot        Kind = iota // scheduled at least twice a second in its region for the last 10 s
 	KindWarm                   // neither hot nor cold: the hot set's tail and new members, recent uploads
@@ -20,11 +20,13 @@ const (
 	KindViralStart             // reads of viral videos in their first second
 	KindViral                  // reads of viral videos after their first second
 	KindHeld                   // hot reads of videos that had a replica on the failed node
+	KindView                   // the feed's views, with the latency to their last byte
+	KindSlice                  // the ranges of those views after the first
 	kindCount
 )
 
 func (kind Kind) String() string {
-	return [kindCount]string{"hot", "warm", "cold", "upload", "viral_start", "viral", "held"}[kind]
+	return [kindCount]string{"hot", "warm", "cold", "upload", "viral_start", "viral", "held", "view", "slice"}[kind]
 }
 
 // arrival is one scheduled request.
@@ -35,7 +37,9 @@ type arrival struct {
 	subset      Kind   // equal to kind if the request is in no subset
 	video       *Video // for a read of a recent upload: the substitute until an upload is acknowledged
 	isRecent    bool
-	isPrefix    bool
+	isPrefix    bool  // the read asks for the first eighth
+	prefixBytes int64 // in the feed: the length of the first range
+	isView      bool  // in the feed: the other ranges follow
 }
 
 // schedule produces one shard's requests as three merged Poisson processes: reads, uploads and viral
@@ -60,7 +64,7 @@ func newSchedule(workload Workload, library *Library, regions clientRegions, sha
 	if workload.Pattern.hasMixShares() {
 		hotRate *= mixHotShare
 	}
-	if workload.Pattern == PatternMix {
+	if workload.Pattern.hasDrift() {
 		// Each region promotes each new hot video once, so one region's reads set the drift.
 		stepRate = regionRate * mixPromotionsPerRead
 	}
@@ -154,7 +158,11 @@ func (s *schedule) drawRead(seconds, sustainedShare float64) arrival {
 		quantile := s.random.Float64()
 		isCold = quantile >= mixHotShare+mixRecentShare
 		read.isRecent = quantile >= mixHotShare && !isCold
-		read.isPrefix = s.random.Float64() < mixPrefixShare
+		if s.workload.Pattern == PatternFeed {
+			s.drawFeedRange(&read)
+		} else {
+			read.isPrefix = s.random.Float64() < mixPrefixShare
+		}
 	}
 	if isCold {
 		read.kind, read.video = KindCold, &s.cold[s.random.IntN(len(s.cold))]

@@ -78,16 +78,6 @@ func (kind KindSummary) GetWorstRegionP99() (worst Milliseconds) {
 	return worst
 }
 
-// GetWorstWindow returns the region and window with the highest p99.
-func (kind KindSummary) GetWorstWindow() (worst WindowSummary) {
-	for _, window := range kind.Windows {
-		if window.P99 > worst.P99 {
-			worst = window
-		}
-	}
-	return worst
-}
-
 // Summarize derives the reported figures from a result's raw fields.
 func Summarize(result *Result) Summary {
 	summary := Summary{Kinds: summarizeKinds(result.Series), LagP99: result.Client.Lag.GetQuantile(0.99)}

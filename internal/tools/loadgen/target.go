@@ -24,6 +24,8 @@ type Target struct {
 	Token string
 	// ClientRegions lists the regions that send requests. Empty means all.
 	ClientRegions []string
+	// ProxyURL, if not empty, receives the video requests instead of the nodes. It needs one client region.
+	ProxyURL string
 	// Protocol is nil for Coralreel.
 	Protocol Protocol
 	// ProcessIDs names local processes whose CPU time counts as cost but that have no /metrics.
@@ -70,6 +72,9 @@ func (target Target) getClientRegions() ([]string, error) {
 	if len(allRegions) == 0 {
 		return nil, fmt.Errorf("the target has nodeCount=%d", len(target.Nodes))
 	}
+	if target.ProxyURL != "" && len(target.ClientRegions) != 1 {
+		return nil, fmt.Errorf("a proxy serves one region, which must be named: proxy=%q regions=%q", target.ProxyURL, target.ClientRegions)
+	}
 	if len(target.ClientRegions) == 0 {
 		return allRegions, nil
 	}
@@ -81,4 +86,17 @@ func (target Target) getClientRegions() ([]string, error) {
 		selectedRegions = append(selectedRegions, allRegions[index])
 	}
 	return slices.Compact(slices.Sorted(slices.Values(selectedRegions))), nil
+}
+
+// listEntryURLs returns the servers that the clients of a region send their requests to.
+func (target Target) listEntryURLs(regionName string) (urls []string) {
+	if target.ProxyURL != "" {
+		return []string{target.ProxyURL}
+	}
+	for _, node := range target.Nodes {
+		if node.Region == regionName {
+			urls = append(urls, node.URL)
+		}
+	}
+	return urls
 }

@@ -37,8 +37,9 @@ func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers)
 	request := o.client.protocol.AppendReadPath(append(memory.transfer[:0], "GET "...), o.video)
 	request = append(append(request, " HTTP/1.1\r\nHost: "...), e.host...)
 	expectedStatus := http.StatusOK
-	if o.isPrefix {
-		request = strconv.AppendInt(append(request, "\r\nRange: bytes=0-"...), o.lengthBytes-1, 10)
+	if o.isRange {
+		request = strconv.AppendInt(append(request, "\r\nRange: bytes="...), o.startOffset, 10)
+		request = strconv.AppendInt(append(request, '-'), o.startOffset+o.lengthBytes-1, 10)
 		expectedStatus = http.StatusPartialContent
 	}
 	if _, err := connection.Write(append(request, "\r\n\r\n"...)); err != nil {
@@ -70,8 +71,8 @@ func (o *operation) verifyBody(e *endpoint, connection net.Conn, data []byte, me
 	for offset := int64(0); ; {
 		arrivalTime := o.client.recordResponse(e)
 		endOffset := offset + int64(len(data))
-		if endOffset > o.lengthBytes || !o.client.content.isEqual(data, o.video.Index, offset, memory.scratch[:]) {
-			return fmt.Errorf("%w: videoIndex=%#x offset=%d length=%d", errWrongBytes, o.video.Index, offset, len(data))
+		if endOffset > o.lengthBytes || !o.client.content.isEqual(data, o.video.Index, o.startOffset+offset, memory.scratch[:]) {
+			return fmt.Errorf("%w: videoIndex=%#x offset=%d length=%d", errWrongBytes, o.video.Index, o.startOffset+offset, len(data))
 		}
 		if offset = endOffset; offset >= min(o.lengthBytes, latencyBytes) {
 			o.responseTime.CompareAndSwap(0, int64(arrivalTime))

@@ -111,3 +111,22 @@ func TestMixMustBeSteady(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadMayShedOnlyColdReadsUntilTheRecovery(t *testing.T) {
+	for expectedText, series := range map[string]Series{
+		"":                   newSeries(KindCold, "west", 8, time.Second, 10, 90),
+		"1 hot reads failed": newSeries(KindHot, "west", 3, time.Millisecond, 1e6, 1),
+		"from 10s after the overload on, cold p99":      newSeries(KindCold, "west", 9, time.Second, 100, 0),
+		"from 10s after the overload on, 0.50% of warm": newSeries(KindWarm, "west", 9, time.Millisecond, 199, 1),
+	} {
+		result := &Result{Workload: Workload{Pattern: PatternOverload, Duration: 100 * time.Second}, Series: []Series{series}}
+		for windowIndex := range 10 {
+			result.Series = append(result.Series, newSeries(KindHot, "west", windowIndex, time.Millisecond, 100, 0))
+		}
+		checkOutcome(t, result, expectedText)
+	}
+	profile := newRateProfile(Workload{Pattern: PatternOverload, Rate: 100, BaseRate: 50}, 0, 3)
+	for seconds, expectedShare := range map[float64]float64{19: 0.5, 21: 1, 79: 1, 81: 0.5} {
+		checkNear(t, "share of the overload's rate", profile.getMinShare(seconds, seconds), expectedShare, 0)
+	}
+}

@@ -13,24 +13,31 @@ type Pattern string
 // The patterns.
 const (
 	PatternMix     Pattern = "mix"     // the standard mix
+	PatternFeed    Pattern = "feed"    // the videos of the standard mix, as prefetches and sliced views
 	PatternHot     Pattern = "hot"     // whole reads of a fixed hot set
 	PatternCold    Pattern = "cold"    // whole reads, uniform over the cold videos
 	PatternUploads Pattern = "uploads" // uploads only
 	PatternViral   Pattern = "viral"   // no traffic besides Workload.Viral
 
-	// The transient patterns send the standard mix, without drift, at Workload.BaseRate for QuietLength.
-	PatternStep Pattern = "step" // then every region rises to its share of Workload.Rate at once
-	PatternRamp Pattern = "ramp" // then Workload.Viral starts
-	PatternMove Pattern = "move" // then one region after the other has its share of Workload.Rate
+	// The transient patterns send the standard mix at Workload.BaseRate for QuietLength.
+	PatternStep     Pattern = "step"     // then every region rises to its share of Workload.Rate at once
+	PatternRamp     Pattern = "ramp"     // then Workload.Viral starts
+	PatternMove     Pattern = "move"     // then one region after the other has its share of Workload.Rate
+	PatternOverload Pattern = "overload" // then Workload.Rate lasts for OverloadLength, and the base rate returns
 )
 
 // IsTransient reports whether the pattern measures a change of load.
 func (pattern Pattern) IsTransient() bool {
-	return pattern == PatternStep || pattern == PatternRamp || pattern == PatternMove
+	return pattern == PatternStep || pattern == PatternRamp || pattern == PatternMove || pattern == PatternOverload
 }
 
 // hasMixShares reports whether requests are drawn with the shares of the standard mix.
-func (pattern Pattern) hasMixShares() bool { return pattern == PatternMix || pattern.IsTransient() }
+func (pattern Pattern) hasMixShares() bool { return pattern.hasDrift() || pattern.IsTransient() }
+
+// hasDrift reports whether reserve videos replace those of the hot set.
+func (pattern Pattern) hasDrift() bool {
+	return pattern == PatternMix || pattern == PatternFeed || pattern == PatternOverload
+}
 
 // The standard mix.
 const (
@@ -65,10 +72,10 @@ const (
 // ParsePattern accepts the name of a pattern.
 func ParsePattern(text string) (Pattern, error) {
 	switch pattern := Pattern(strings.ToLower(strings.TrimSpace(text))); pattern {
-	case PatternMix, PatternHot, PatternCold, PatternUploads, PatternViral, PatternStep, PatternRamp, PatternMove:
+	case PatternMix, PatternFeed, PatternHot, PatternCold, PatternUploads, PatternViral, PatternStep, PatternRamp, PatternMove, PatternOverload:
 		return pattern, nil
 	default:
-		return "", fmt.Errorf("unknown workload=%q: expected mix, hot, cold, uploads, viral, step, ramp or move", text)
+		return "", fmt.Errorf("unknown workload=%q: expected mix, feed, hot, cold, uploads, viral, step, ramp, move or overload", text)
 	}
 }
 
@@ -83,12 +90,13 @@ type Workload struct {
 	Duration time.Duration `json:"duration_ns"`
 }
 
-// Viral describes cold videos that become popular when the measured interval starts, or
-// QuietLength later in a transient pattern.
+// Viral describes cold videos that become popular Delay after the start of the measured interval, or
+// after the QuietLength of a transient pattern.
 type Viral struct {
 	VideoCount int           `json:"videos"`
 	Rate       float64       `json:"rate"`    // final reads per second, over all the videos; 0 disables
 	Ramp       time.Duration `json:"ramp_ns"` // length of the linear rise from 0; 0 is a step
+	Delay      time.Duration `json:"delay_ns,omitempty"`
 	IsLargest  bool          `json:"largest"` // use the largest reserve videos
 }
 
@@ -109,11 +117,15 @@ func (workload Workload) Validate(shape LibraryShape) error {
 		return fmt.Errorf("baseRate=%g must be above 0 and at most rate=%g", workload.BaseRate, workload.Rate)
 	case workload.Pattern.IsTransient() && workload.Duration < QuietLength+WindowLength:
 		return fmt.Errorf("duration=%s must be at least %s: the load changes after %s", workload.Duration, QuietLength+WindowLength, QuietLength)
+	case workload.Pattern == PatternOverload && workload.Duration < RecoveredOffset+WindowLength:
+		return fmt.Errorf("duration=%s must be at least %s to include the recovery", workload.Duration, RecoveredOffset+WindowLength)
+	case viral.Delay < 0 || workload.GetViralDelay() >= workload.Duration:
+		return fmt.Errorf("viralDelay=%s must not be negative, and must end within duration=%s", viral.Delay, workload.Duration)
 	case needsHot && shape.HotCount == 0:
 		return errors.New("the workload needs hot videos, and the library has none")
 	case needsCold && shape.ColdCount == 0:
 		return errors.New("the workload needs cold videos, and the library has none")
-	case workload.Pattern == PatternMix && shape.ReserveCount == 0:
+	case workload.Pattern.hasDrift() && shape.ReserveCount == 0:
 		return errors.New("the hot set drifts onto reserve videos, and the library has none")
 	case viral.Rate > 0 && (viral.VideoCount < 1 || viral.VideoCount > shape.ReserveCount):
 		return fmt.Errorf("viralVideos=%d must be between 1 and the library's reserveVideos=%d", viral.VideoCount, shape.ReserveCount)
@@ -126,9 +138,9 @@ func isValidRate(rate float64) bool { return rate > 0 && rate <= maxRate }
 // GetViralDelay returns the time from the start of the measured interval to the start of the viral reads.
 func (workload Workload) GetViralDelay() time.Duration {
 	if workload.Pattern.IsTransient() {
-		return QuietLength
+		return QuietLength + workload.Viral.Delay
 	}
-	return 0
+	return workload.Viral.Delay
 }
 
 func (workload Workload) getReadRate() float64 {
