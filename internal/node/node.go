@@ -110,7 +110,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}
 	if process.agent, err = membership.Open(membership.Options{
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, StateDirectories: mapDirectories,
-		FileSystem: process.fileSystem, Logger: process.logger, Registerer: process.metrics,
+		CanStore: store.CanStoreFragments, FileSystem: process.fileSystem, Logger: process.logger, Registerer: process.metrics,
 	}); err != nil {
 		return err
 	}
