@@ -72,7 +72,7 @@ func (store *Store) Clone(options Options) *Store {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
 	clone := New(options)
-	clone.values, clone.usage = maps.Clone(store.values), store.usage
+	clone.values, clone.usage, clone.volumes = maps.Clone(store.values), store.usage, store.volumes
 	for group, videos := range store.groups {
 		clone.groups[group] = maps.Clone(videos)
 	}
@@ -86,9 +86,7 @@ func (store *Store) Wipe() {
 	clear(store.values)
 	store.usage = blobstore.Usage{}
 	store.mutex.Unlock()
-	if store.options.OnLoss != nil && store.checkRunning() == nil {
-		store.options.OnLoss(nil)
-	}
+	store.reportVolumeLoss()
 }
 
 // Corrupt damages a record silently: it stays listed until it is read or verified.
@@ -105,9 +103,11 @@ func (store *Store) Corrupt(key blobstore.Key) bool {
 	return index >= 0
 }
 
-// GetIntactEntry is GetEntry for an invariant checker: it omits corrupt records and works after Crash.
+// GetIntactEntry is GetEntry for an invariant checker: it omits corrupt and stalled records, and works after Crash.
 func (store *Store) GetIntactEntry(id videoid.ID) blobstore.Entry {
 	store.mutex.RLock()
 	defer store.mutex.RUnlock()
-	return buildEntry(id, slices.DeleteFunc(slices.Clone(store.getRecords(id)), func(stored record) bool { return stored.isCorrupt }))
+	return buildEntry(id, slices.DeleteFunc(slices.Clone(store.getRecords(id)), func(stored record) bool {
+		return stored.isCorrupt || store.isStalled(stored)
+	}))
 }

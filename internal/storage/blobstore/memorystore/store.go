@@ -1,6 +1,6 @@
 // Package memorystore is a blobstore.Store in memory, with fault injection, for simulations.
 //
-// It behaves like a store with one healthy, unlimited volume per class, and passes the same
+// It behaves like a store with one fast and two capacity volumes of unlimited size, and passes the same
 // conformance suite. Every completed write is durable. It starts no goroutine and uses no clock or
 // randomness, so it is deterministic.
 package memorystore
@@ -38,15 +38,17 @@ type Store struct {
 	groups     map[uint32]map[videoid.ID][]record // the slices and payloads are immutable
 	values     map[string][]byte
 	usage      blobstore.Usage
+	volumes    [VolumeCount]volumeState
 	hasCrashed bool
 }
 
 type record struct {
-	kind      blobstore.Kind
-	fragment  uint8
-	profile   uint32
-	payload   []byte
-	isCorrupt bool
+	kind        blobstore.Kind
+	fragment    uint8
+	profile     uint32
+	payload     []byte
+	isCorrupt   bool
+	volumeIndex int
 }
 
 var _ blobstore.Store = (*Store)(nil)
@@ -128,15 +130,25 @@ func (store *Store) putRecord(added *blobstore.Record) error {
 	if err := added.Validate(); err != nil {
 		return err
 	}
+	volumeIndex, err := store.selectVolume(added.Key)
+	if err != nil {
+		return err
+	}
 	var kept []record
 	if added.Kind != blobstore.KindTombstone {
-		if isDeleted(store.getRecords(added.ID)) {
+		records := store.getRecords(added.ID)
+		if isDeleted(records) {
 			return blobstore.ErrDeleted
+		}
+		if index := findRecord(records, added.Key); index >= 0 && store.isStalled(records[index]) {
+			return blobstore.ErrStalled
 		}
 		store.removeRecord(added.Key)
 		kept = slices.Clip(store.getRecords(added.ID))
 	}
-	store.setRecords(added.ID, append(kept, record{kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Clone(added.Payload)}))
+	store.setRecords(added.ID, append(kept, record{
+		kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Clone(added.Payload), volumeIndex: volumeIndex,
+	}))
 	return nil
 }
 
@@ -147,6 +159,8 @@ func (store *Store) getRecord(key blobstore.Key) (record, error) {
 	switch index := findRecord(records, key); {
 	case store.hasCrashed:
 		return record{}, errCrashed
+	case index >= 0 && store.isStalled(records[index]):
+		return record{}, blobstore.ErrStalled
 	case index >= 0:
 		return records[index], nil
 	case isDeleted(records):
@@ -235,9 +249,6 @@ func (store *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	entry.Fragments = 0
 	return entry, err
 }
-
-// GetResponsiveInventory implements blobstore.Store. No volume stalls.
-func (store *Store) GetResponsiveInventory() blobstore.Inventory { return nil }
 
 // ListDisks implements blobstore.Store. There are none.
 func (store *Store) ListDisks() []blobstore.Disk { return nil }

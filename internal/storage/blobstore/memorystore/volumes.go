@@ -1,0 +1,102 @@
+package memorystore
+
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+// VolumeCount is the number of volumes of a store. Index 0 is the fast one, and the others are capacity volumes.
+const VolumeCount = 3
+
+type volumeState uint8
+
+const (
+	volumeHealthy volumeState = iota
+	volumeStalled
+	volumeFailed
+)
+
+// selectVolume prefers the kind's own class, rotated by the video's hash, as the disk store does.
+func (store *Store) selectVolume(key blobstore.Key) (volumeIndex int, err error) {
+	firstIndex := 1 + int(key.ID.GetHash()>>40)%2
+	order := []int{firstIndex, VolumeCount - firstIndex, 0}
+	switch key.Kind {
+	case blobstore.KindReplica:
+		slices.Reverse(order)
+	case blobstore.KindFragment:
+		order = order[:2]
+	}
+	for _, volumeIndex := range order {
+		if store.volumes[volumeIndex] == volumeHealthy {
+			return volumeIndex, nil
+		}
+	}
+	return 0, blobstore.ErrUnavailable
+}
+
+func (store *Store) isStalled(stored record) bool {
+	return store.volumes[stored.volumeIndex] == volumeStalled
+}
+
+// StallVolume makes every read and rewrite of a volume's records fail with ErrStalled, also after Clone. They stay listed.
+func (store *Store) StallVolume(volumeIndex int) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	store.volumes[volumeIndex] = max(store.volumes[volumeIndex], volumeStalled)
+}
+
+// GetResponsiveInventory implements blobstore.Store. It returns a snapshot.
+func (store *Store) GetResponsiveInventory() blobstore.Inventory {
+	if !slices.Contains(store.listVolumeStates(), volumeStalled) {
+		return nil
+	}
+	responsive := store.Clone(Options{})
+	responsive.removeMatches(responsive.isStalled)
+	return responsive
+}
+
+func (store *Store) listVolumeStates() []volumeState {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	return slices.Clone(store.volumes[:])
+}
+
+// FailVolume loses a volume's records, and all values if it had any. The volume takes no further record, also after Clone.
+func (store *Store) FailVolume(volumeIndex int) {
+	store.mutex.Lock()
+	store.volumes[volumeIndex] = volumeFailed
+	hasLoss := store.removeMatches(func(stored record) bool { return stored.volumeIndex == volumeIndex })
+	if hasLoss {
+		clear(store.values)
+	}
+	store.mutex.Unlock()
+	if hasLoss {
+		store.reportVolumeLoss()
+	}
+}
+
+// FailStalledVolumes does what the disk store does after Options.MaxStallDuration.
+func (store *Store) FailStalledVolumes() {
+	for volumeIndex, state := range store.listVolumeStates() {
+		if state == volumeStalled {
+			store.FailVolume(volumeIndex)
+		}
+	}
+}
+
+func (store *Store) reportVolumeLoss() {
+	if store.options.OnLoss != nil && store.checkRunning() == nil {
+		store.options.OnLoss(nil)
+	}
+}
+
+func (store *Store) removeMatches(isMatch func(record) bool) (hasMatch bool) {
+	for _, videos := range store.groups {
+		for id, records := range videos {
+			hasMatch = hasMatch || slices.ContainsFunc(records, isMatch)
+			store.setRecords(id, slices.DeleteFunc(slices.Clone(records), isMatch))
+		}
+	}
+	return hasMatch
+}
