@@ -56,7 +56,7 @@ func (source *mapSource) CatchUp(_ context.Context, name string, epoch clusterma
 		return nil
 	}
 	owner, cluster := source.process, source.process.cluster
-	time.Sleep(owner.GetRoundTrip(name) + cluster.drawDiskLatency())
+	time.Sleep(owner.GetPeer(name).GetRoundTrip() + cluster.drawDiskLatency())
 	var fetched *clustermap.Map
 	cluster.withLock(func() {
 		if supplier := owner.findNodeLocked(name); cluster.isReachableLocked(owner.node, supplier) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -19,11 +18,14 @@ const (
 	crossRegionRoundTrip = 80 * time.Millisecond
 	// frameBytes is the unit in which concurrent messages share a limited link.
 	frameBytes = 64 << 10
-	maxStall   = 15 * time.Second
+	// maxSmallBytes is the largest message whose transfer time counts toward timeouts.
+	maxSmallBytes = 16 << 10
+	maxStall      = 15 * time.Second
 	// The response timeouts after which package rpc changes a peer's health, beyond the round trip.
 	suspectTimeout      = 30 * time.Millisecond
 	unresponsiveTimeout = 300 * time.Millisecond
 	downTimeout         = 3 * time.Second
+	timeoutResolution   = 8 * time.Millisecond
 	maxProbeDelay       = 500 * time.Millisecond
 )
 
@@ -56,19 +58,44 @@ type step struct {
 	isResponse bool
 }
 
-// peerState is one process's failure detector for one peer.
+// peerState is one process's connections to one peer, and its failure detector. It implements rpc.Peer.
 type peerState struct {
+	process     *process
+	target      *node
 	health      health.State
 	isMonitored bool
 	calls       []*call
+	connections [2]connection // By rpc.Class.
+}
+
+// connection measures the time during which a large message is under way on a limited link.
+type connection struct {
+	transferCount int
+	transferTime  time.Duration
+	measuredAt    time.Time
+}
+
+func (connection *connection) getTransferTimeLocked() time.Duration {
+	if connection.transferCount > 0 {
+		connection.transferTime += time.Since(connection.measuredAt)
+	}
+	connection.measuredAt = time.Now()
+	return connection.transferTime
+}
+
+func (connection *connection) addTransfersLocked(count int) {
+	connection.getTransferTimeLocked()
+	connection.transferCount += count
 }
 
 type call struct {
-	done       func(rpc.Response) // Nil once the call has ended.
-	timeout    time.Duration
-	timer      *time.Timer
-	cancels    rpc.CancelTable
-	isCanceled atomic.Bool
+	rpc.Cancellation
+	done             func(rpc.Response) // Nil once the call has ended.
+	connection       *connection
+	sentAt           time.Time
+	expiry           health.CallTimer // Its origin is sentAt.
+	timer            *time.Timer
+	handlerStartedAt time.Time // Zero unless the handler is running.
 }
 
 func (cluster *cluster) setInterceptor(interceptor func(step) error) {
@@ -147,7 +174,7 @@ func (cluster *cluster) handleTopologyChangeLocked() {
 
 func (process *process) getPeerLocked(target *node) *peerState {
 	if process.peers[target] == nil {
-		process.peers[target] = &peerState{}
+		process.peers[target] = &peerState{process: process, target: target}
 	}
 	return process.peers[target]
 }
@@ -157,45 +184,61 @@ func (process *process) findNodeLocked(name string) *node {
 	return process.cluster.nodes[index]
 }
 
-// GetHealth implements rpc.Caller.
-func (process *process) GetHealth(name string) health.State {
+// GetPeer implements rpc.Directory.
+func (process *process) GetPeer(name string) rpc.Peer {
 	process.cluster.mutex.Lock()
 	defer process.cluster.mutex.Unlock()
-	return process.getPeerLocked(process.findNodeLocked(name)).health
+	return process.getPeerLocked(process.findNodeLocked(name))
 }
 
-// GetRoundTrip implements rpc.Caller.
-func (process *process) GetRoundTrip(name string) time.Duration {
-	process.cluster.mutex.Lock()
-	defer process.cluster.mutex.Unlock()
-	return getRoundTrip(process.node, process.findNodeLocked(name))
+func (state *peerState) GetHealth() health.State {
+	state.process.cluster.mutex.Lock()
+	defer state.process.cluster.mutex.Unlock()
+	return state.health
 }
 
-// Send implements rpc.Caller.
-func (process *process) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
+func (state *peerState) GetRoundTrip() time.Duration {
+	return getRoundTrip(state.process.node, state.target)
+}
+
+func (state *peerState) GetVersion() rpc.Version { return rpc.CurrentVersion }
+
+func (state *peerState) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
+	process := state.process
 	process.cluster.mutex.Lock()
-	target := process.findNodeLocked(request.Peer)
-	state := process.getPeerLocked(target)
 	if process.ctx.Err() != nil || state.health == health.Down {
 		process.cluster.mutex.Unlock()
 		done(rpc.Response{Err: rpc.ErrPeerDown})
 		return func() {}
 	}
-	started := &call{done: done, timeout: request.Timeout}
-	started.timer = time.AfterFunc(request.Timeout, func() { process.endCall(state, started, rpc.Response{Err: rpc.ErrTimeout}) })
+	started := &call{done: done, connection: &state.connections[request.Class], sentAt: time.Now()}
+	started.expiry = health.StartCallTimer(request.Timeout, 0, started.connection.getTransferTimeLocked())
+	started.timer = time.AfterFunc(request.Timeout, func() { state.checkTimeout(started) })
 	state.calls = append(state.calls, started)
-	process.startMonitorLocked(target)
-	server := target.process
+	process.startMonitorLocked(state.target)
+	server := state.target.process
 	process.cluster.mutex.Unlock()
 	go func() {
 		if response, isAnswered := process.exchange(server, started, request); isAnswered {
 			process.endCall(state, started, response)
 		}
 	}()
-	return func() {
-		started.isCanceled.Store(true)
-		started.cancels.Cancel(0)
-		process.endCall(state, started, rpc.Response{Err: context.Canceled})
+	return func() { process.endCall(state, started, rpc.Response{Err: context.Canceled}) }
+}
+
+// checkTimeout applies the rule of package rpc. The server answers its part at once.
+func (state *peerState) checkTimeout(pending *call) {
+	isExpired := false
+	state.process.cluster.withLock(func() {
+		now, transferTime := time.Since(pending.sentAt), pending.connection.getTransferTimeLocked()
+		isExpired = pending.expiry.IsExpired(now, transferTime) || pending.expiry.StartHandlerCheck(now) &&
+			!pending.handlerStartedAt.IsZero() && time.Since(pending.handlerStartedAt) >= pending.expiry.Timeout
+		if !isExpired && pending.done != nil {
+			pending.timer.Reset(max(pending.expiry.GetNextCheck(transferTime)-now, timeoutResolution))
+		}
+	})
+	if isExpired {
+		state.process.endCall(state, pending, rpc.Response{Err: rpc.ErrTimeout})
 	}
 }
 
@@ -207,6 +250,7 @@ func (process *process) endCall(state *peerState, ended *call, response rpc.Resp
 	process.cluster.mutex.Unlock()
 	if done != nil {
 		ended.timer.Stop()
+		ended.Cancel()
 		done(response)
 	}
 }
@@ -223,16 +267,19 @@ func (process *process) exchange(server *process, started *call, request rpc.Req
 	if server == nil || !cluster.transmit(process, server, started, len(request.Body)) {
 		return rpc.Response{}, false
 	}
+	cluster.withLock(func() { started.handlerStartedAt = time.Now() })
 	if err := cluster.intercept(step{process: server, method: request.Method}); err != nil {
 		return rpc.Response{Err: err}, true
 	}
 	if !cluster.waitUntilRunning(server) {
 		return rpc.Response{}, false
 	}
+	defer context.AfterFunc(process.ctx, started.Cancel)() // A crash closes the connection.
 	response.Body, response.Err = server.dataPath.Network.HandleRPC(server.ctx, rpc.Incoming{
 		Peer: process.name, Method: request.Method, Class: request.Class, Epoch: request.Epoch, Body: request.Body,
-		Cancellation: rpc.Cancellation{Table: &started.cancels},
+		Cancellation: &started.Cancellation,
 	})
+	cluster.withLock(func() { started.handlerStartedAt = time.Time{} })
 	if response.Epoch = uint64(server.maps.GetMap().Epoch); response.Err != nil {
 		response.Err = &rpc.RemoteError{Message: response.Err.Error()}
 	}
@@ -271,17 +318,18 @@ func (cluster *cluster) transmit(sender, receiver *process, current *call, sizeB
 }
 
 // occupyLink takes the time that a message needs on a limited link, and reports false if its call was
-// canceled first. As in package rpc, that time does not expire the call.
+// canceled first.
 func (cluster *cluster) occupyLink(source, target *node, current *call, sizeBytes int) bool {
 	var bytesPerSecond int64
 	cluster.withLock(func() { bytesPerSecond = cluster.linkBytesPerSecond })
 	if bytesPerSecond == 0 || source.region == target.region {
 		return true
 	}
-	if current.timer.Stop() {
-		defer current.timer.Reset(current.timeout)
+	if sizeBytes > maxSmallBytes {
+		cluster.withLock(func() { current.connection.addTransfersLocked(1) })
+		defer cluster.withLock(func() { current.connection.addTransfersLocked(-1) })
 	}
-	for ; sizeBytes > 0 && !current.isCanceled.Load(); sizeBytes -= frameBytes {
+	for ; sizeBytes > 0 && !current.IsCanceled(); sizeBytes -= frameBytes {
 		cluster.mutex.Lock()
 		idleAt, sentBytes := &cluster.linkIdleAt[source.region][target.region], int64(min(sizeBytes, frameBytes))
 		delay := max(time.Until(*idleAt), 0) + time.Duration(sentBytes*int64(time.Second)/bytesPerSecond)

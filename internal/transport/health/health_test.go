@@ -87,15 +87,6 @@ func TestLatencyFollowsTheMajorityOfResponses(t *testing.T) {
 	}
 }
 
-func TestPeerIsSlowOnlyAfterConsecutiveLateResponses(t *testing.T) {
-	var history ResponseHistory
-	for index, step := range []struct{ isLate, expectsSlow bool }{{true, false}, {false, false}, {true, false}, {true, true}, {true, true}, {false, false}} {
-		if history.AddResponse(step.isLate); history.IsSlow() != step.expectsSlow {
-			t.Errorf("index=%d step=%+v", index, step)
-		}
-	}
-}
-
 func TestHedgeBudgetAllowsABurstAndThenAShare(t *testing.T) {
 	const requestCount = 10_000
 	var budget HedgeBudget

@@ -13,8 +13,6 @@ const (
 	// The estimates start here, and reach any real value within about fifty responses.
 	initialDelay      = 10 * time.Millisecond
 	initialTimePerMiB = 64 * time.Millisecond
-	// slowLateCount is the number of consecutive late responses that make a peer slow.
-	slowLateCount = 2
 )
 
 // Latency estimates how long the peers of one region take to answer reads, as
@@ -66,19 +64,3 @@ func (median *median) addSample(sample, initial time.Duration) {
 	step := value / 16
 	median.nanoseconds.Store(int64(max(min(max(sample, value-step), value+step), time.Microsecond)))
 }
-
-// ResponseHistory records whether one peer's latest responses were late. The zero value is ready, and is
-// safe for concurrent use.
-type ResponseHistory struct{ lateCount atomic.Int32 }
-
-// AddResponse takes the outcome of one call.
-func (history *ResponseHistory) AddResponse(isLate bool) {
-	if !isLate {
-		history.lateCount.Store(0)
-	} else if !history.IsSlow() {
-		history.lateCount.Add(1)
-	}
-}
-
-// IsSlow reports whether the peer answers pings, but not reads in the time that its region needs.
-func (history *ResponseHistory) IsSlow() bool { return history.lateCount.Load() >= slowLateCount }

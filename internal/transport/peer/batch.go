@@ -29,6 +29,8 @@ type Batch[Request, Response any, Result wire.Result[Result]] struct {
 	// IsSufficient, if set, reports whether IDs[index] can proceed with the slots that have answered
 	// StatusOK, and without the pending ones.
 	IsSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool
+	// AsksStalled sends to the stalled holders too, although the others suffice. They get no grace period.
+	AsksStalled bool
 	// ExtraGracePeriod lengthens the wait for the pending nodes after IsSufficient.
 	ExtraGracePeriod time.Duration
 }

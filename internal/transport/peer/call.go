@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 // Options control one call.
 type Options struct {
 	Class       rpc.Class
-	Timeout     time.Duration
+	Timeout     time.Duration // Optional only in a call to this node.
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
@@ -29,7 +30,7 @@ type Origin struct {
 	Name  string
 	Epoch clustermap.Epoch
 	Class rpc.Class
-	rpc.Cancellation
+	*rpc.Cancellation
 }
 
 // handler serves one method: from another node through serve, and from this node through function.
@@ -92,11 +93,14 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 	if options.Body == nil {
 		options.Body = encodeMessage(request)
 	}
-	return network.caller.Send(rpc.Request{
-		Peer: name, Method: uint8(method), Class: options.Class, Epoch: uint64(view.Epoch),
+	return view.getPeer(node).Send(rpc.Request{
+		Method: uint8(method), Class: options.Class, Epoch: uint64(view.Epoch),
 		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Body: options.Body,
 	}, func(response rpc.Response) {
 		if response.Err != nil {
+			if errors.Is(response.Err, rpc.ErrTimeout) {
+				view.RecordStatus(node, wire.StatusStalled)
+			}
 			done(nil, fmt.Errorf("call node=%s: %w", name, response.Err))
 			return
 		}
@@ -123,22 +127,31 @@ func EncodeShared[Request any](request *Request) (shared *Request, body []byte) 
 func startLocally[Request, Response any](view View, method wire.Method[Request, Response],
 	request *Request, options Options, done func(*Response, error),
 ) (cancel func()) {
-	origin := Origin{Name: view.Nodes[view.Self].Name, Epoch: view.Epoch, Class: options.Class, Cancellation: rpc.Cancellation{Table: &rpc.CancelTable{}}}
+	origin := Origin{Name: view.Nodes[view.Self].Name, Epoch: view.Epoch, Class: options.Class, Cancellation: &rpc.Cancellation{}}
 	var hasEnded atomic.Bool
 	end := func(response *Response, err error) {
 		if !hasEnded.Swap(true) {
 			done(response, err)
 		}
 	}
-	timer := time.AfterFunc(options.Timeout, func() { end(nil, fmt.Errorf("call node=%s: %w", origin.Name, rpc.ErrTimeout)) })
+	var timer *time.Timer
+	if options.Timeout > 0 {
+		timer = time.AfterFunc(options.Timeout, func() {
+			view.RecordStatus(view.Self, wire.StatusStalled)
+			end(nil, fmt.Errorf("call node=%s: %w", origin.Name, rpc.ErrTimeout))
+			origin.Cancel()
+		})
+	}
 	function := view.network.handlers[method].function.(func(context.Context, Origin, *Request) (*Response, error))
 	view.network.Workers.Go(func() {
-		defer timer.Stop()
+		if timer != nil {
+			defer timer.Stop()
+		}
 		end(function(view.network.ctx, origin, request))
 	})
 	return func() {
 		end(nil, context.Canceled)
-		origin.Table.Cancel(origin.CallID)
+		origin.Cancel()
 	}
 }
 

@@ -7,15 +7,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
-// LagTimeout is the least time that a node may take beyond the nodes that received the same write and
-// suffice for it.
-const LagTimeout = time.Second
-
-// GetGracePeriod returns how long to wait for the remaining nodes of a write that began at startedAt
-// and has just reached enough of them. It grows with the write's own latency, so that a full link or
-// general overload makes no node lag.
-func GetGracePeriod(startedAt time.Time) time.Duration { return max(LagTimeout, time.Since(startedAt)) }
-
 // lagTable holds the nodes with outstanding calls that have exceeded LagTimeout. A stalled disk
 // answers pings, so the failure detector does not see it.
 type lagTable struct {

@@ -46,7 +46,7 @@ func (link Link) GetLastReadTime() time.Time { return link.state.getLastReadTime
 // RecordResponse takes the response of node to a read that was sent at sentAt, and was late from lateAt.
 func (link Link) RecordResponse(node clustermap.NodeIndex, sizeBytes int64, sentAt, lateAt time.Time) {
 	now := time.Now()
-	link.network.getHistory(node).AddResponse(now.After(lateAt))
+	link.network.GetView().RecordResponse(node, now.After(lateAt))
 	link.state.latency.AddSample(sizeBytes, now.Sub(sentAt)-link.RoundTrip)
 	link.state.lastReadAt.Store(now.UnixNano())
 }
@@ -60,22 +60,4 @@ func (link Link) HasRecentOutage() bool {
 }
 
 // RecordLateCall takes a read that was abandoned after its latency limit.
-func (view View) RecordLateCall(node clustermap.NodeIndex) {
-	view.network.getHistory(node).AddResponse(true)
-}
-
-// IsSlow reports whether the latest reads from node were late. Callers still ask such a node, which
-// shows when it has recovered, but do not count on its answer.
-func (view View) IsSlow(node clustermap.NodeIndex) bool {
-	return view.network.getHistory(node).IsSlow()
-}
-
-// getHistory forgets all histories when the map has grown, which costs a slow peer two more hedges.
-func (network *Network) getHistory(node clustermap.NodeIndex) *health.ResponseHistory {
-	histories := network.histories.Load()
-	if histories == nil || int(node) >= len(*histories) {
-		histories = new(make([]health.ResponseHistory, len(network.maps.GetMap().Nodes)))
-		network.histories.Store(histories)
-	}
-	return &(*histories)[node]
-}
+func (view View) RecordLateCall(node clustermap.NodeIndex) { view.RecordResponse(node, true) }

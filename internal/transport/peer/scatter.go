@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -23,8 +24,8 @@ type scatter[Request, Response any, Result wire.Result[Result]] struct {
 // Scatter runs the batch, and yields one result per target. A failed call yields its GetCallStatus.
 //
 // With IsSufficient it does not wait for the slowest node. Once every video can proceed, the other
-// nodes get GetGracePeriod. They then yield wire.StatusStalled, and later batches skip them until
-// those calls end.
+// nodes get GetGracePeriod. They then yield wire.StatusStalled, and later batches skip them
+// wherever the others suffice.
 func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view View, options Options) iter.Seq2[Target, Result] {
 	run := &scatter[Request, Response, Result]{
 		Batch: batch, view: view, targetsByNode: map[clustermap.NodeIndex][]Target{},
@@ -53,12 +54,11 @@ func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view 
 
 func (run *scatter[Request, Response, Result]) addVideo(index int, group uint32) {
 	slots := run.GetSlots(index)
-	if run.IsSufficient != nil {
-		if lagging := run.view.GetLaggingSlots(group, slots); lagging != 0 && run.IsSufficient(index, slots&^lagging, lagging) {
-			slots &^= lagging
-			for slot := range lagging.All() {
-				run.skippedTargets = append(run.skippedTargets, Target{Index: index, Slot: slot})
-			}
+	if run.IsSufficient != nil && !run.AsksStalled {
+		selected := slots
+		slots = run.view.SkipStalled(group, selected, func(rest clustermap.SlotSet) bool { return run.IsSufficient(index, rest, selected&^rest) })
+		for slot := range (selected &^ slots).All() {
+			run.skippedTargets = append(run.skippedTargets, Target{Index: index, Slot: slot})
 		}
 	}
 	run.pending[index] = slots
@@ -93,6 +93,10 @@ func (run *scatter[Request, Response, Result]) yieldUntilSufficient(calls iter.S
 		for sufficientCount < len(run.IDs) && run.canProceed(sufficientCount) {
 			sufficientCount++
 		}
+		if sufficientCount == len(run.IDs) && run.arePendingNodesStalled() {
+			run.skipPendingNodes(replies)
+			break
+		}
 		if graceEnded == nil && sufficientCount == len(run.IDs) {
 			graceEnded = time.After(GetGracePeriod(startedAt) + run.ExtraGracePeriod)
 		}
@@ -102,6 +106,9 @@ func (run *scatter[Request, Response, Result]) yieldUntilSufficient(calls iter.S
 				return
 			}
 		case <-graceEnded:
+			for node := range run.targetsByNode {
+				run.view.RecordStatus(node, wire.StatusStalled)
+			}
 			run.skipPendingNodes(replies)
 		}
 	}
@@ -112,7 +119,16 @@ func (run *scatter[Request, Response, Result]) canProceed(index int) bool {
 	return run.pending[index] == 0 || run.IsSufficient(index, run.acknowledged[index], run.pending[index])
 }
 
-// skipPendingNodes counts the pending nodes as lagging until their replies arrive.
+func (run *scatter[Request, Response, Result]) arePendingNodesStalled() bool {
+	for node := range run.targetsByNode {
+		if !run.view.IsStalled(node) {
+			return false
+		}
+	}
+	return true
+}
+
+// skipPendingNodes stops waiting for the pending nodes. Their replies still show whether they have recovered.
 func (run *scatter[Request, Response, Result]) skipPendingNodes(replies <-chan Reply[Response]) {
 	view, nodeCount := run.view, len(run.targetsByNode)
 	for node, targets := range run.targetsByNode {
@@ -122,7 +138,11 @@ func (run *scatter[Request, Response, Result]) skipPendingNodes(replies <-chan R
 	clear(run.targetsByNode)
 	go func() {
 		for range nodeCount {
-			view.EndLag((<-replies).Node)
+			reply := <-replies
+			view.EndLag(reply.Node)
+			if reply.Err == nil {
+				view.RecordStatus(reply.Node, wire.StatusOK)
+			}
 		}
 	}()
 }
@@ -133,7 +153,18 @@ func (run *scatter[Request, Response, Result]) yieldReply(reply Reply[Response],
 	if reply.Err != nil {
 		return run.yieldResults(targets, nil, GetCallStatus(reply.Err), yield)
 	}
-	return run.yieldResults(targets, run.GetResults(reply.Node, reply.Response), wire.StatusFailed, yield)
+	results := run.GetResults(reply.Node, reply.Response)
+	run.recordResults(reply.Node, results)
+	return run.yieldResults(targets, results, wire.StatusFailed, yield)
+}
+
+// recordResults ends a stall only in a batch with IsSufficient, because the others may not touch a disk.
+func (run *scatter[Request, Response, Result]) recordResults(node clustermap.NodeIndex, results []Result) {
+	if slices.ContainsFunc(results, func(result Result) bool { return result.GetStatus() == wire.StatusDiskStalled }) {
+		run.view.RecordStatus(node, wire.StatusDiskStalled)
+	} else if run.IsSufficient != nil && len(results) > 0 {
+		run.view.RecordStatus(node, results[0].GetStatus())
+	}
 }
 
 // yieldResults yields absentStatus for the targets beyond the end of results.

@@ -7,6 +7,7 @@ package peer
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,16 +34,26 @@ type Network struct {
 	ctx       context.Context
 	self      clustermap.NodeIndex
 	maps      MapSource
-	caller    rpc.Caller
+	directory rpc.Directory
 	lags      lagTable
 	handlers  [256]handler // Written only before the node serves.
 	links     [clustermap.RegionCount]linkState
-	histories atomic.Pointer[[]health.ResponseHistory] // By node.
+
+	peersMutex sync.Mutex                                  // Serializes the writers of peers.
+	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.
+}
+
+// peerState is what this node knows of another one.
+type peerState struct {
+	rpc.Peer
+	health.Record
+	name string
 }
 
 // NewNetwork returns the network of node self. Calls that it makes to itself end with ctx.
-func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, caller rpc.Caller) *Network {
-	network := &Network{ctx: ctx, self: self, maps: maps, caller: caller}
+func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, directory rpc.Directory) *Network {
+	network := &Network{ctx: ctx, self: self, maps: maps, directory: directory}
+	network.peers.Store(new([]atomic.Pointer[peerState]))
 	context.AfterFunc(ctx, network.Workers.Close)
 	return network
 }
@@ -67,6 +78,33 @@ func (network *Network) newView(current *clustermap.Map) View {
 	return View{Map: current, Self: network.self, Region: current.Nodes[network.self].Region, network: network}
 }
 
+func (view View) getPeer(node clustermap.NodeIndex) *peerState {
+	if peers := *view.network.peers.Load(); int(node) < len(peers) {
+		if known := peers[node].Load(); known != nil && known.name == view.Nodes[node].Name {
+			return known
+		}
+	}
+	return view.addPeer(node)
+}
+
+func (view View) addPeer(node clustermap.NodeIndex) *peerState {
+	network, name := view.network, view.Nodes[node].Name
+	added := &peerState{Peer: network.directory.GetPeer(name), name: name}
+	network.peersMutex.Lock()
+	defer network.peersMutex.Unlock()
+	peers := *network.peers.Load()
+	if int(node) >= len(peers) {
+		grown := make([]atomic.Pointer[peerState], len(view.Nodes))
+		for index := range peers {
+			grown[index].Store(peers[index].Load())
+		}
+		peers = grown
+		network.peers.Store(&grown)
+	}
+	peers[node].Store(added)
+	return added
+}
+
 // HasGroup reports whether the map has the group. An ID can name a group of a newer map.
 func (view View) HasGroup(group uint32) bool { return int(group) < len(view.Groups) }
 
@@ -87,27 +125,6 @@ func (view View) HoldsSlotIn(group uint32, slots clustermap.SlotSet) bool {
 	}
 	slot, isHolder := view.FindSlot(group, view.Self)
 	return isHolder && slots.Has(slot)
-}
-
-// GetHealth returns how a node has been answering.
-func (view View) GetHealth(node clustermap.NodeIndex) health.State {
-	if node == view.Self {
-		return health.Responsive
-	}
-	if view.Nodes[node].State == clustermap.StateRemoved {
-		return health.Down
-	}
-	return view.network.caller.GetHealth(view.Nodes[node].Name)
-}
-
-// IsResponsive reports whether a node is worth waiting for. A node that is only suspect still is.
-func (view View) IsResponsive(node clustermap.NodeIndex) bool {
-	return view.GetHealth(node) < health.Unresponsive
-}
-
-// GetRoundTrip returns the network round trip to a node, or 0 if it is unknown.
-func (view View) GetRoundTrip(node clustermap.NodeIndex) time.Duration {
-	return view.network.caller.GetRoundTrip(view.Nodes[node].Name)
 }
 
 // GetCrossRegionRoundTrip returns the longer of the round trips to the other regions' first slots.

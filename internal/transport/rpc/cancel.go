@@ -3,51 +3,41 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
-// methodCancel is the method of a request that cancels the call with the same call ID. It has no
-// response. A peer that lacks cancellation answers with an error, which the caller ignores.
+// methodCancel is the method of a request that cancels the call with the same call ID. It has no response.
 const methodCancel = 255
 
-// CancelTable connects the handlers that watch for cancellation to their callers. The zero value is
-// ready, and is safe for concurrent use.
-type CancelTable struct {
-	mutex    sync.Mutex
-	watchers map[uint64]context.CancelFunc
-}
-
-// Cancel ends the context of the call's handler, if it is watching.
-func (table *CancelTable) Cancel(callID uint64) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if cancel := table.watchers[callID]; cancel != nil {
-		cancel()
-	}
-}
-
-// Cancellation identifies one call in a CancelTable.
+// Cancellation tells a handler that nobody waits for its response any more: the caller has canceled the call, the
+// call has timed out, or its connection has closed. The zero value is ready, and is safe for concurrent use.
 type Cancellation struct {
-	Table  *CancelTable
-	CallID uint64
+	isCanceled atomic.Bool
+	mutex      sync.Mutex
+	endContext context.CancelFunc
 }
 
-// WatchCancel returns a context that also ends if the caller cancels the call from now on. The handler
-// must call stop before it returns.
-func (call Cancellation) WatchCancel(ctx context.Context) (watched context.Context, stop func()) {
+// Cancel ends the context of WatchCancel, even if that is called later.
+func (cancellation *Cancellation) Cancel() {
+	cancellation.mutex.Lock()
+	defer cancellation.mutex.Unlock()
+	if cancellation.isCanceled.Store(true); cancellation.endContext != nil {
+		cancellation.endContext()
+	}
+}
+
+// IsCanceled reports whether Cancel has been called.
+func (cancellation *Cancellation) IsCanceled() bool { return cancellation.isCanceled.Load() }
+
+// WatchCancel returns a context that also ends with the call. A handler calls it at most once, and calls stop before it returns.
+func (cancellation *Cancellation) WatchCancel(ctx context.Context) (watched context.Context, stop func()) {
 	watched, cancel := context.WithCancel(ctx)
-	table := call.Table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if table.watchers == nil {
-		table.watchers = map[uint64]context.CancelFunc{}
-	}
-	table.watchers[call.CallID] = cancel
-	return watched, func() {
+	cancellation.mutex.Lock()
+	defer cancellation.mutex.Unlock()
+	if cancellation.endContext = cancel; cancellation.IsCanceled() {
 		cancel()
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		delete(table.watchers, call.CallID)
 	}
+	return watched, cancel
 }
 
 // cancelCall ends a call that is still outstanding, and tells the server to drop its work and its response.
@@ -55,13 +45,22 @@ func (target *outbound) cancelCall(callID uint64) {
 	target.peer.mutex.Lock()
 	canceled, isOutstanding := target.calls[callID]
 	if isOutstanding {
-		delete(target.calls, callID)
-		target.dropMessage(callID)
-		target.enqueueControl(header{frameType: frameRequest, method: methodCancel, callID: callID})
+		target.abandonCallLocked(callID)
 	}
 	target.peer.mutex.Unlock()
 	if isOutstanding {
 		target.flush()
 		canceled.done(Response{Err: context.Canceled})
 	}
+}
+
+// abandonCallLocked removes a call on both sides. The caller must flush the connection.
+func (target *outbound) abandonCallLocked(callID uint64) {
+	delete(target.calls, callID)
+	target.dropMessage(callID)
+	target.enqueueCancel(callID)
+}
+
+func (target *outbound) enqueueCancel(callID uint64) {
+	target.enqueueControl(header{frameType: frameRequest, method: methodCancel, callID: callID})
 }

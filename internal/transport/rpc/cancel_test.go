@@ -59,3 +59,77 @@ func TestTransferTimeDoesNotCountTowardTimeout(t *testing.T) {
 	testsupport.RequireSuccess(t, callServer(client, nil).Err)
 	testsupport.RequireSuccess(t, Call(t.Context(), client, Request{Peer: "server", Timeout: 2 * time.Second, Body: make([]byte, 8<<20)}).Err)
 }
+
+// startBlockingServer has a handler that blocks for method 1, and reports when it starts and when it is canceled.
+func startBlockingServer(cluster *testCluster) (started, canceled <-chan struct{}) {
+	starts, cancellations := make(chan struct{}, 1), make(chan struct{}, 1)
+	cluster.startTransport("server", Options{Handler: func(ctx context.Context, request Incoming) ([]byte, error) {
+		if request.Method != 1 {
+			return make([]byte, 280_000), nil
+		}
+		ctx, stop := request.WatchCancel(ctx)
+		defer stop()
+		starts <- struct{}{}
+		<-ctx.Done()
+		cancellations <- struct{}{}
+		return nil, ctx.Err()
+	}})
+	return starts, cancellations
+}
+
+func receiveWithinTimeout[Value any](t *testing.T, values <-chan Value) (value Value) {
+	t.Helper()
+	select {
+	case value = <-values:
+	case <-time.After(testTimeout):
+		t.Fatalf("no value within testTimeout=%v", testTimeout)
+	}
+	return value
+}
+
+func TestTimeoutCancelsABlockedHandler(t *testing.T) {
+	for name, transferCount := range map[string]int{"idle connection": 0, "busy connection": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t)
+			_, canceled := startBlockingServer(cluster)
+			cluster.insertLink("server", 10*time.Millisecond)
+			client := cluster.startTransport("client", Options{})
+			testsupport.RequireSuccess(t, callServer(client, nil).Err)
+			var repeatTransfer func(Response)
+			repeatTransfer = func(response Response) {
+				if response.Err == nil {
+					client.Send(Request{Peer: "server", Timeout: testTimeout}, repeatTransfer)
+				}
+			}
+			for range transferCount {
+				repeatTransfer(Response{})
+			}
+			responses := sendAsynchronously(client, Request{Peer: "server", Method: 1, Timeout: 500 * time.Millisecond})
+			if err := receiveWithinTimeout(t, responses).Err; !errors.Is(err, ErrTimeout) {
+				t.Errorf("err=%v, expected ErrTimeout", err)
+			}
+			receiveWithinTimeout(t, canceled)
+		})
+	}
+}
+
+func TestClosedConnectionCancelsItsHandlers(t *testing.T) {
+	cluster := newTestCluster(t)
+	started, canceled := startBlockingServer(cluster)
+	client := cluster.startTransport("client", Options{})
+	sendAsynchronously(client, Request{Peer: "server", Method: 1, Timeout: time.Hour})
+	receiveWithinTimeout(t, started)
+	testsupport.RequireSuccess(t, client.Close())
+	receiveWithinTimeout(t, canceled)
+}
+
+func TestCancellationBeforeWatchCancelIsKept(t *testing.T) {
+	var cancellation Cancellation
+	cancellation.Cancel()
+	ctx, stop := cancellation.WatchCancel(t.Context())
+	defer stop()
+	if ctx.Err() == nil {
+		t.Error("the context is active")
+	}
+}

@@ -11,8 +11,9 @@ import (
 
 // session is an authenticated TLS connection and the socket below it.
 type session struct {
-	tls    *tls.Conn
-	socket *socket
+	tls     *tls.Conn
+	socket  *socket
+	version Version
 }
 
 // receiver consumes the input of a connection, on its reading goroutine.

@@ -36,16 +36,17 @@ func (transport *Transport) runHandshake(ctx context.Context, raw net.Conn, isCr
 	if isCrossRegion {
 		below.markCrossRegion()
 	}
-	configuration.NextProtos = []string{ProtocolName}
+	configuration.NextProtos = transport.protocolNames
 	secured := newTLS(below, configuration)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	if actual := secured.ConnectionState().NegotiatedProtocol; actual != ProtocolName {
+	actual := secured.ConnectionState().NegotiatedProtocol
+	if parseVersion(actual) == 0 {
 		return nil, fmt.Errorf("%w: protocol=%q expectedProtocol=%q", errProtocol, actual, ProtocolName)
 	}
 	below.startBuffering()
-	return &session{tls: secured, socket: below}, nil
+	return &session{tls: secured, socket: below, version: parseVersion(actual)}, nil
 }
 
 // dial connects until ctx ends. It also returns the duration of the TLS handshake, which is an upper bound of the round trip.
@@ -100,7 +101,7 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 		return nil, ErrClosed
 	}
 	peer.connections[class], peer.isCrossRegion = opened, route.IsCrossRegion
-	opened.startResponseTimerLocked(now, health.GetHandshakeAllowance(peer.getRoundTrip(), route.IsCrossRegion))
+	opened.startResponseTimerLocked(now, health.GetHandshakeAllowance(peer.GetRoundTrip(), route.IsCrossRegion))
 	return opened, nil
 }
 
@@ -123,6 +124,9 @@ func (peer *peer) installSession(target *outbound, established *session, roundTr
 		peer.lowerRoundTripLocked(roundTrip)
 		// In TLS 1.3 the server checks the client last, so only the pong proves that calls will work.
 		target.enqueuePingLocked(now)
+		if established.version == Version1 {
+			target.enqueueCancel(releaseCheckCallID)
+		}
 		isInstalled = peer.transport.startGoroutine(target.run)
 	}
 	peer.mutex.Unlock()

@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-// Wire format, version 1. TLS negotiates the version through ALPN and protects every byte. Inside
+// Wire format. TLS negotiates the Version and protects every byte. Inside
 // TLS, each direction is a sequence of frames: a header, integers big-endian, then the payload.
 //
 //	offset size
@@ -17,7 +17,7 @@ import (
 //	     4    4  payload bytes, at most maxPayloadBytes
 //	     8    4  message bytes, at most MaxMessageBytes
 //	    12    8  call ID, unique on the connection; in a ping and its pong, the sender's timestamp
-//	    20    8  the sender's map epoch; in a pong, its incarnation
+//	    20    8  the sender's map epoch; in a pong, its incarnation; in a frameExpire, the call's timeout in nanoseconds
 //
 // A message with more bytes than its first payload continues in frameContinuation frames of the
 // same call ID, between which frames of other messages may appear.
@@ -27,9 +27,6 @@ const (
 	// maxPartialBytes bounds the incomplete messages of a connection. A sendQueue stays within it.
 	maxPartialBytes = maxQueuedLargeBytes + MaxMessageBytes
 )
-
-// ProtocolName is the version of the framing, which TLS negotiates through ALPN.
-const ProtocolName = "coralreel-rpc/1"
 
 type frameType uint8
 
@@ -41,6 +38,7 @@ const (
 	framePong                   // with a timestamp of -T, it is unsolicited: large requests have been arriving for T more
 	frameContinuation           // the next payload of an incomplete message
 	frameAbort                  // discards an incomplete message
+	frameExpire                 // cancels a call if its handler has run for the timeout, which the server confirms with the same frame
 )
 
 var errProtocol = errors.New("protocol violation")
@@ -79,7 +77,7 @@ func parseHeader(encoded *[headerBytes]byte) (header, error) {
 		callID:       binary.BigEndian.Uint64(encoded[12:]),
 		epoch:        binary.BigEndian.Uint64(encoded[20:]),
 	}
-	if parsed.frameType < frameRequest || parsed.frameType > frameAbort || parsed.class >= classCount || encoded[3] != 0 ||
+	if parsed.frameType < frameRequest || parsed.frameType > frameExpire || parsed.class >= classCount || encoded[3] != 0 ||
 		uint(parsed.payloadBytes) > maxPayloadBytes || uint(parsed.messageBytes) > MaxMessageBytes {
 		return header{}, fmt.Errorf("%w: header=%x", errProtocol, encoded[:])
 	}
@@ -145,7 +143,7 @@ func (decoder *decoder) startFrame() error {
 		return err
 	}
 	switch parsed.frameType {
-	case framePing, framePong:
+	case framePing, framePong, frameExpire:
 		decoder.current = partialMessage{message: message{header: parsed}}
 	case frameContinuation, frameAbort:
 		err = decoder.resumeMessage(parsed)

@@ -54,7 +54,7 @@ func TestDecoderRejectsProtocolViolations(t *testing.T) {
 	start := header{frameType: frameRequest, payloadBytes: maxPayloadBytes, messageBytes: maxPayloadBytes + 1}
 	for name, headers := range map[string][]header{
 		"zero type":            {{}},
-		"unknown type":         {{frameType: frameAbort + 1}},
+		"unknown type":         {{frameType: frameExpire + 1}},
 		"unknown class":        {{frameType: frameRequest, class: classCount}},
 		"oversized message":    {{frameType: frameRequest, payloadBytes: maxPayloadBytes, messageBytes: MaxMessageBytes + 1}},
 		"short first payload":  {{frameType: frameRequest, payloadBytes: 1, messageBytes: 2}},

@@ -149,30 +149,37 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 
 // expireCallsLocked fails the calls that are past their deadline, and returns when to ping.
 func (target *outbound) expireCallsLocked(state *inspection) (pingAt instant) {
-	pingAt, roundTrip := never, target.peer.getRoundTrip()
+	pingAt, roundTrip := never, target.peer.GetRoundTrip()
 	for callID, pending := range target.calls {
-		if deadline := target.getDeadlineLocked(pending); deadline > state.now {
-			state.nextCheckAt = min(state.nextCheckAt, deadline)
+		if !pending.timer.IsExpired(state.now, target.transferTime) {
+			if pending.timer.StartHandlerCheck(state.now) {
+				target.calls[callID] = pending
+				target.enqueueHandlerCheckLocked(callID, pending)
+				state.unflushed[target.class] = target
+			}
+			state.nextCheckAt = min(state.nextCheckAt, pending.timer.GetNextCheck(target.transferTime))
 			pingAt = min(pingAt, health.GetPingDeadline(pending.dueAt, target.lastReceivedAt, roundTrip))
 			continue
 		}
-		delete(target.calls, callID)
-		if pending.isLarge {
-			target.dropMessage(callID)
-			state.unflushed[target.class] = target
-		}
+		target.abandonCallLocked(callID)
+		state.unflushed[target.class] = target
 		if target.lastReceivedAt <= pending.sentAt {
 			pingAt = state.now // otherwise calls with very short timeouts would never reveal a silent peer
 		}
-		state.failures = append(state.failures, failure{pending.done, fmt.Errorf("%w: peer=%q method=%d timeout=%v",
-			ErrTimeout, target.peer.name, pending.method, pending.timeout)})
+		state.failures = append(state.failures, failure{pending.done, target.newTimeoutError(pending.method, pending.timer.Timeout)})
 	}
 	return pingAt
 }
 
+func (target *outbound) enqueueHandlerCheckLocked(callID uint64, pending call) {
+	if target.session != nil && target.session.version >= Version2 {
+		target.enqueueControl(header{frameType: frameExpire, method: pending.method, callID: callID, epoch: uint64(pending.timer.Timeout)})
+	}
+}
+
 func (target *outbound) checkResponseTimeoutLocked(state *inspection) {
 	peer := target.peer
-	verdict, untilNextCheck := health.ClassifyWait(target.measureResponseWaitLocked(state.now), peer.getRoundTrip())
+	verdict, untilNextCheck := health.ClassifyWait(target.measureResponseWaitLocked(state.now), peer.GetRoundTrip())
 	isOtherConnectionAlive := peer.lastReceivedAt > target.askedAt
 	switch {
 	case verdict <= peer.getHealth() && verdict != health.Down:

@@ -73,7 +73,7 @@ func TestInboundConnectionTriggersProbe(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
 	server, client := cluster.startTransport("server", Options{}), cluster.startTransport("client", Options{})
-	known := client.addPeer("server")
+	known := client.getPeer("server")
 	known.mutex.Lock()
 	known.nextProbeAt = time.Hour
 	known.markDownLocked(errResponseTimeout, nil)
@@ -189,10 +189,10 @@ func TestProbesOfPeerOutsideCellAreSpreadInLargeRegion(t *testing.T) {
 	const peerCount, probeCount = 800, 50
 	client := newTestCluster(t).startTransport("client", Options{})
 	for index := range peerCount {
-		client.addPeer(fmt.Sprint("node-", index))
+		client.getPeer(fmt.Sprint("node-", index))
 	}
 	for _, isPersistent := range []bool{false, true} {
-		known, probeTimes := client.addPeer("node-0"), map[instant]bool{}
+		known, probeTimes := client.getPeer("node-0"), map[instant]bool{}
 		known.mutex.Lock()
 		known.isPersistent = isPersistent
 		for range probeCount {

@@ -16,14 +16,11 @@ const (
 )
 
 type call struct {
-	done    func(Response)
-	method  uint8
-	isLarge bool
-	sentAt  instant
-	dueAt   instant // sentAt plus the request's handler time
-	timeout time.Duration
-	// priorTransferTime is the connection's transferTime at sentAt.
-	priorTransferTime time.Duration
+	done   func(Response)
+	method uint8
+	sentAt instant
+	dueAt  instant // sentAt plus the request's handler time
+	timer  health.CallTimer
 }
 
 // failure is a call that has ended with an error. Its callback runs after the peer's mutex is released.
@@ -85,31 +82,36 @@ func (target *outbound) addCallLocked(request *message, timeout, handlerTime tim
 	}
 	isBurst = len(target.calls) > 0 && now-target.usedAt < burstInterval
 	added := call{
-		done: done, method: request.method, isLarge: len(request.body) > maxSmallBytes,
-		sentAt: now, dueAt: now + handlerTime, timeout: min(timeout, never/2), priorTransferTime: target.transferTime,
+		done: done, method: request.method, sentAt: now, dueAt: now + handlerTime,
+		timer: health.StartCallTimer(min(timeout, never/2), now, target.transferTime),
 	}
 	target.calls[request.callID], target.usedAt = added, now
-	target.peer.scheduleCheckLocked(min(target.getDeadlineLocked(added), health.GetPingDeadline(added.dueAt, now, target.peer.getRoundTrip())))
+	pingAt := health.GetPingDeadline(added.dueAt, now, target.peer.GetRoundTrip())
+	target.peer.scheduleCheckLocked(min(added.timer.GetNextCheck(target.transferTime), pingAt))
 	return isBurst, nil
-}
-
-// getDeadlineLocked returns the instant at which a call expires, unless large messages move before then.
-func (target *outbound) getDeadlineLocked(pending call) instant {
-	return pending.sentAt + pending.timeout + target.transferTime - pending.priorTransferTime
 }
 
 func (target *outbound) handleMessage(incoming message) error {
 	switch incoming.frameType {
 	case frameResponse:
 		target.completeCall(incoming.callID, Response{Body: incoming.body, Epoch: incoming.epoch})
+	case frameExpire:
+		target.completeCall(incoming.callID, Response{Err: target.newTimeoutError(incoming.method, time.Duration(incoming.epoch))})
 	case frameError:
+		if incoming.callID == releaseCheckCallID {
+			return target.peer.refuse()
+		}
 		target.completeCall(incoming.callID, Response{Epoch: incoming.epoch, Err: &RemoteError{Message: string(incoming.body)}})
 	case framePong:
-		target.handlePong(instant(incoming.callID), incoming.epoch)
+		return target.handlePong(instant(incoming.callID), incoming.epoch)
 	default:
 		return fmt.Errorf("%w: frameType=%d from a server", errProtocol, incoming.frameType)
 	}
 	return nil
+}
+
+func (target *outbound) newTimeoutError(method uint8, timeout time.Duration) error {
+	return fmt.Errorf("%w: peer=%q method=%d timeout=%v", ErrTimeout, target.peer.name, method, timeout)
 }
 
 // completeCall ignores the response to a call that has timed out.
@@ -128,22 +130,27 @@ func (target *outbound) completeCall(callID uint64, response Response) {
 	}
 }
 
-func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) {
+func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error {
 	now, peer := target.transport.readClock(), target.peer
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if pingSentAt > 0 {
 		queueDelay := peer.getQueueDelayLocked()
-		queueDelay.Store(int64(health.QueueDelay(queueDelay.Load()).AddSample(now - pingSentAt - peer.getRoundTrip())))
-		peer.roundTrip.Store(int64(health.UpdateRoundTrip(peer.getRoundTrip(), now-pingSentAt)))
+		queueDelay.Store(int64(health.QueueDelay(queueDelay.Load()).AddSample(now - pingSentAt - peer.GetRoundTrip())))
+		peer.roundTrip.Store(int64(health.UpdateRoundTrip(peer.GetRoundTrip(), now-pingSentAt)))
 	} else {
 		target.transferTime -= pingSentAt
 	}
 	if peer.incarnation != 0 && peer.incarnation != incarnation {
 		peer.isRecoveryDue = true
+		peer.isRefused.Store(false)
 	}
-	peer.incarnation = incarnation
+	if peer.incarnation = incarnation; peer.isRefused.Load() {
+		return errUnsupportedRelease
+	}
+	peer.version.Store(uint32(target.session.version))
 	target.recordAnswerLocked(now)
+	return nil
 }
 
 func (target *outbound) handleProgress(transferTime time.Duration) {
@@ -176,6 +183,9 @@ func (target *outbound) handleFailure(cause error) {
 // removeLocked closes the connection and appends its calls to failures.
 func (target *outbound) removeLocked(cause error, failures []failure) []failure {
 	target.peer.connections[target.class] = nil
+	if target.peer.connections == [classCount]*outbound{} {
+		target.peer.version.Store(0) // the next connection may reach another process
+	}
 	_ = target.close(cause)
 	if target.cancelDial != nil {
 		target.cancelDial()
@@ -195,7 +205,7 @@ func (target *outbound) enqueuePingLocked(now instant) {
 func (target *outbound) startResponseTimerLocked(now instant, allowance time.Duration) {
 	target.isAwaitingAnswer, target.askedAt, target.waitingSince, target.allowance = true, now, now, allowance
 	target.countedPauses = target.transport.monitor.getPauseTotal()
-	_, untilNextCheck := health.ClassifyWait(-allowance, target.peer.getRoundTrip())
+	_, untilNextCheck := health.ClassifyWait(-allowance, target.peer.GetRoundTrip())
 	target.peer.scheduleCheckLocked(now + untilNextCheck)
 }
 

@@ -19,8 +19,10 @@ type peer struct {
 	// Written under mutex, and read without it.
 	health    atomic.Uint32
 	roundTrip atomic.Int64
+	version   atomic.Uint32
 	checkAt   atomic.Int64 // the instant at which the monitor must call check, besides its sweeps
 
+	isRefused atomic.Bool // the process that answered last is of release 0.1.0
 	// neededAt is the instant of the latest call or health query while the peer was down.
 	neededAt atomic.Int64
 	// answerDueAt is the instant until which probes wait for a handshake in progress or for the timed-out
@@ -57,17 +59,45 @@ func (peer *peer) getQueueDelayLocked() *atomic.Int64 {
 
 func (peer *peer) getHealth() health.State { return health.State(peer.health.Load()) }
 
-func (peer *peer) getRoundTrip() time.Duration { return time.Duration(peer.roundTrip.Load()) }
+// GetHealth implements Peer. A peer that is down is probed for as long as it is persistent, called or
+// queried. A minute later it counts as never contacted.
+func (peer *peer) GetHealth() health.State {
+	state := peer.getHealth()
+	if state == health.Down {
+		peer.neededAt.Store(int64(peer.transport.readClock()))
+	}
+	return state
+}
+
+// GetVersion implements Peer.
+func (peer *peer) GetVersion() Version { return Version(peer.version.Load()) }
+
+// GetRoundTrip implements Peer.
+func (peer *peer) GetRoundTrip() time.Duration { return time.Duration(peer.roundTrip.Load()) }
 
 // lowerRoundTripLocked takes a sample that includes more than the network's time.
 func (peer *peer) lowerRoundTripLocked(upperBound time.Duration) {
-	if estimate := peer.getRoundTrip(); estimate == 0 || upperBound < estimate {
+	if estimate := peer.GetRoundTrip(); estimate == 0 || upperBound < estimate {
 		peer.roundTrip.Store(int64(max(upperBound, 1)))
 	}
 }
 
+// Send implements Peer.
+func (peer *peer) Send(request Request, done func(Response)) (cancel func()) {
+	cancel, err := peer.startCall(&request, done)
+	if err != nil {
+		done(Response{Err: err})
+		return func() {}
+	}
+	return cancel
+}
+
 // startCall returns an error only if done will never run.
 func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(), err error) {
+	if request.Timeout <= 0 || request.Method == methodCancel || request.Class >= classCount || len(request.Body) > MaxMessageBytes {
+		return nil, fmt.Errorf("%w: timeout=%v (must be positive) method=%d class=%d bodyBytes=%d (at most %d)",
+			ErrInvalidRequest, request.Timeout, request.Method, request.Class, len(request.Body), MaxMessageBytes)
+	}
 	outgoing := message{
 		header{frameType: frameRequest, method: request.Method, class: request.Class, epoch: request.Epoch},
 		request.Body,

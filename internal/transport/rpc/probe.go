@@ -48,9 +48,7 @@ func (peer *peer) markTimedOutLocked(state *inspection) {
 	state.failures = peer.markDownLocked(errResponseTimeout, state.failures)
 	peer.connections[ClassInteractive], peer.timedOut = interactive, interactive
 	for callID, pending := range interactive.calls {
-		if pending.isLarge {
-			interactive.dropMessage(callID)
-		}
+		interactive.abandonCallLocked(callID)
 		state.failures = append(state.failures, failure{pending.done, peer.downErr})
 	}
 	interactive.calls = nil

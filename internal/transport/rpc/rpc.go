@@ -64,8 +64,7 @@ type Request struct {
 	Class  Class
 	// Epoch is the caller's map epoch.
 	Epoch uint64
-	// Timeout is required. Time during which the connection carries large messages does not count, so a
-	// call never expires because of a full link. A link that carries nothing makes the peer down instead.
+	// Timeout is required, and health.CallTimer defines it. A link that carries nothing makes the peer down instead.
 	Timeout time.Duration
 	// HandlerTime is how long the handler is expected to take. The peer is not pinged before then.
 	HandlerTime time.Duration
@@ -91,8 +90,8 @@ type Incoming struct {
 	Epoch  uint64
 	// Body is owned by the handler.
 	Body []byte
-	// Cancellation lets a long handler stop when its caller cancels.
-	Cancellation
+	// Cancellation lets a long handler stop when its caller no longer waits.
+	*Cancellation
 }
 
 // Handler answers a request. It may block, and ctx ends only at shutdown. The returned bytes must
@@ -113,6 +112,22 @@ type Caller interface {
 	GetHealth(peer string) health.State
 	// GetRoundTrip estimates the minimum network round trip, or returns 0 if it is unknown.
 	GetRoundTrip(peer string) time.Duration
+}
+
+// Peer is the Caller for one peer, which needs no lookup by name. Its queries are atomic loads.
+type Peer interface {
+	// Send ignores request.Peer.
+	Send(request Request, done func(Response)) (cancel func())
+	GetHealth() health.State
+	GetRoundTrip() time.Duration
+	// GetVersion returns 0 unless the peer has answered on a connection that is still open.
+	GetVersion() Version
+}
+
+// Directory finds peers.
+type Directory interface {
+	// GetPeer opens no connection. Its result stays valid.
+	GetPeer(name string) Peer
 }
 
 // Call sends request and waits for its response. It cancels the call if ctx ends first.

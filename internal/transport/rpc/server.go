@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,16 +17,12 @@ const (
 	// maxHandshakeCount and handshakeTimeout bound what unauthenticated clients can hold.
 	maxHandshakeCount = 1024
 	handshakeTimeout  = 20 * time.Second
-	// maxHandlerCount bounds the requests that a process handles at once.
-	maxHandlerCount = 1 << 15
 	// acceptRetryInterval is the pause after a failed accept, for example without free descriptors.
 	acceptRetryInterval = 100 * time.Millisecond
 	// progressInterval is how often the arrival of a large request is reported to its sender, whose
 	// pings wait behind that request in the network.
 	progressInterval = 10 * time.Millisecond
 )
-
-var errOverloaded = fmt.Errorf("peer is overloaded: maxHandlerCount=%d", maxHandlerCount)
 
 // Serve accepts TCP connections on listener and closes it. It returns nil after Close.
 func (transport *Transport) Serve(listener net.Listener) error {
@@ -66,23 +63,29 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 		transport.options.Logger.Debug("inbound RPC handshake failed", "address", accepted.RemoteAddr(), "error", err)
 		return
 	}
-	source := &inbound{connection: newConnection(transport), peerName: secrets.GetPeerName(established.tls.ConnectionState())}
+	source := &inbound{
+		connection: newConnection(transport), peer: transport.getPeer(secrets.GetPeerName(established.tls.ConnectionState())),
+		handlers: map[uint64]*runningHandler{},
+	}
 	source.attachSession(established)
 	source.resolveRegion()
 	// A new goroutine, because the handshake has grown the stack of this one.
 	if !transport.startGoroutine(source.run) {
 		_ = accepted.Close()
 	}
-	if known := transport.findPeer(source.peerName); known != nil {
-		known.probeIfDown()
+	if source.peer.probeIfDown(); established.version == Version1 {
+		source.peer.checkRelease()
 	}
 }
 
 // inbound is the server side of a connection.
 type inbound struct {
 	*connection
-	peerName       string
-	cancels        CancelTable
+	peer *peer
+
+	handlerMutex sync.Mutex
+	handlers     map[uint64]*runningHandler // by call ID
+
 	unstartedCount atomic.Int32 // requests whose worker has not run yet
 	// State of the reading goroutine.
 	isRegionKnown  bool
@@ -95,8 +98,9 @@ func (source *inbound) run() {
 	defer transport.metrics.connections.Dec()
 	defer context.AfterFunc(transport.networkContext, func() { _ = source.close(ErrClosed) })()
 	if err := source.receiveMessages(source); errors.Is(err, errProtocol) {
-		transport.options.Logger.Warn("inbound RPC connection failed", "peer", source.peerName, "error", err)
+		transport.options.Logger.Warn("inbound RPC connection failed", "peer", source.peer.name, "error", err)
 	}
+	source.cancelHandlers()
 }
 
 // resolveRegion is repeated at every ping, because a new node may call before it is in the local map.
@@ -104,7 +108,7 @@ func (source *inbound) resolveRegion() {
 	if source.isRegionKnown {
 		return
 	}
-	route, ok := source.transport.options.Resolve(source.peerName)
+	route, ok := source.transport.options.Resolve(source.peer.name)
 	source.isRegionKnown = ok
 	if ok && route.IsCrossRegion {
 		source.session.socket.markCrossRegion()
@@ -115,11 +119,16 @@ func (source *inbound) handleMessage(incoming message) error {
 	switch incoming.frameType {
 	case frameRequest:
 		if incoming.method == methodCancel {
-			source.cancels.Cancel(incoming.callID)
+			source.cancelHandler(incoming.callID, 0)
 			source.dropMessage(incoming.callID)
 			return nil
 		}
 		source.startHandler(incoming)
+	case frameExpire:
+		if source.cancelHandler(incoming.callID, time.Duration(incoming.epoch)) {
+			source.enqueueControl(incoming.header)
+			source.flush()
+		}
 	case framePing:
 		source.resolveRegion()
 		source.sendPong(incoming.callID)
@@ -139,51 +148,4 @@ func (source *inbound) handleProgress(transferTime time.Duration) {
 func (source *inbound) sendPong(timestamp uint64) {
 	source.enqueueControl(header{frameType: framePong, callID: timestamp, epoch: source.transport.incarnation})
 	source.flush()
-}
-
-func (source *inbound) startHandler(request message) {
-	transport := source.transport
-	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
-		transport.handlerCount.Add(-1)
-		source.sendResponse(&request.header, nil, errOverloaded)
-		return
-	}
-	source.unstartedCount.Add(1)
-	transport.workers.Go(func() {
-		defer transport.goroutines.Done()
-		defer transport.handlerCount.Add(-1)
-		source.answerRequest(request)
-	})
-}
-
-func (source *inbound) answerRequest(request message) {
-	source.unstartedCount.Add(-1)
-	transport := source.transport
-	body, err := transport.options.Handler(transport.handlerContext, Incoming{
-		Peer: source.peerName, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body,
-		Cancellation: Cancellation{Table: &source.cancels, CallID: request.callID},
-	})
-	if transport.networkContext.Err() != nil {
-		return // the caller sees a broken connection, not the handler's reaction to shutdown
-	}
-	if len(body) > MaxMessageBytes {
-		err = fmt.Errorf("response is too large: bodyBytes=%d maxMessageBytes=%d", len(body), MaxMessageBytes)
-	}
-	source.sendResponse(&request.header, body, err)
-}
-
-func (source *inbound) sendResponse(request *header, body []byte, err error) {
-	response := message{header{frameType: frameResponse, callID: request.callID, epoch: source.transport.options.GetEpoch()}, body}
-	if err == nil {
-		err = source.enqueueMessage(&response)
-	}
-	if err != nil {
-		text := err.Error()
-		response.frameType, response.body = frameError, []byte(text[:min(len(text), maxSmallBytes)])
-		if err := source.enqueueMessage(&response); err != nil {
-			_ = source.close(err) // the caller does not read its responses
-			return
-		}
-	}
-	source.scheduleFlush(source.unstartedCount.Load() > 0)
 }

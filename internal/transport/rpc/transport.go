@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -16,14 +15,15 @@ import (
 
 // Transport implements Caller, and serves the calls of other processes. It is safe for concurrent use.
 type Transport struct {
-	options     Options
-	origin      time.Time
-	incarnation uint64 // random and not 0; a change tells peers that this process has restarted
-	metrics     metrics
-	buffers     bufferPool
-	yielder     pollYielder
-	workers     workers.Pool
-	monitor     monitor
+	options       Options
+	origin        time.Time
+	protocolNames []string // in order of preference
+	incarnation   uint64   // random and not 0; a change tells peers that this process has restarted
+	metrics       metrics
+	buffers       bufferPool
+	yielder       pollYielder
+	workers       workers.Pool
+	monitor       monitor
 
 	// networkContext ends before handlerContext, so that no handler's shutdown error is sent.
 	networkContext, handlerContext context.Context
@@ -46,11 +46,12 @@ var _ Caller = (*Transport)(nil)
 // NewTransport returns a Transport that can send at once. The caller must Close it.
 func NewTransport(options Options) *Transport {
 	transport := &Transport{
-		options:     applyDefaults(options),
-		origin:      time.Now(),
-		incarnation: rand.Uint64() | 1,
-		metrics:     newMetrics(options.Registerer),
-		peersByName: make(map[string]*peer),
+		options:       applyDefaults(options),
+		origin:        time.Now(),
+		protocolNames: []string{ProtocolName, previousProtocolName},
+		incarnation:   rand.Uint64() | 1,
+		metrics:       newMetrics(options.Registerer),
+		peersByName:   make(map[string]*peer),
 	}
 	transport.networkContext, transport.stopNetwork = context.WithCancel(context.Background())
 	transport.handlerContext, transport.stopHandlers = context.WithCancel(context.Background())
@@ -75,51 +76,22 @@ func applyDefaults(options Options) Options {
 	return options
 }
 
+// GetPeer implements Directory.
+func (transport *Transport) GetPeer(name string) Peer { return transport.getPeer(name) }
+
 // Send implements Caller.
 func (transport *Transport) Send(request Request, done func(Response)) (cancel func()) {
-	cancel, err := transport.startCall(&request, done)
-	if err != nil {
-		done(Response{Err: err})
-		return func() {}
-	}
-	return cancel
+	return transport.getPeer(request.Peer).Send(request, done)
 }
 
-func (transport *Transport) startCall(request *Request, done func(Response)) (cancel func(), err error) {
-	if request.Timeout <= 0 || request.Method == methodCancel || request.Class >= classCount || len(request.Body) > MaxMessageBytes {
-		return nil, fmt.Errorf("%w: timeout=%v (must be positive) method=%d class=%d bodyBytes=%d (at most %d)",
-			ErrInvalidRequest, request.Timeout, request.Method, request.Class, len(request.Body), MaxMessageBytes)
-	}
-	target := transport.findPeer(request.Peer)
-	if target == nil {
-		if _, ok := transport.options.Resolve(request.Peer); !ok {
-			return nil, fmt.Errorf("%w: peer=%q", ErrUnknownPeer, request.Peer)
-		}
-		target = transport.addPeer(request.Peer)
-	}
-	return target.startCall(request, done)
-}
-
-// GetHealth implements Caller. A peer that is down is probed for as long as it is persistent, called or
-// queried. A minute later it counts as never contacted.
+// GetHealth implements Caller.
 func (transport *Transport) GetHealth(peerName string) health.State {
-	known := transport.findPeer(peerName)
-	if known == nil {
-		return health.Responsive
-	}
-	peerHealth := known.getHealth()
-	if peerHealth == health.Down {
-		known.neededAt.Store(int64(transport.readClock()))
-	}
-	return peerHealth
+	return transport.getPeer(peerName).GetHealth()
 }
 
 // GetRoundTrip implements Caller.
 func (transport *Transport) GetRoundTrip(peerName string) time.Duration {
-	if known := transport.findPeer(peerName); known != nil {
-		return known.getRoundTrip()
-	}
-	return 0
+	return transport.getPeer(peerName).GetRoundTrip()
 }
 
 // KeepConnected replaces the set of peers whose interactive connection is opened now and stays open.
@@ -129,7 +101,7 @@ func (transport *Transport) KeepConnected(peerNames []string) {
 	defer transport.persistentMutex.Unlock()
 	isPersistent := make(map[*peer]bool, len(peerNames))
 	for _, name := range peerNames {
-		isPersistent[transport.addPeer(name)] = true
+		isPersistent[transport.getPeer(name)] = true
 	}
 	for _, known := range transport.listPeers() {
 		known.setPersistent(isPersistent[known])
@@ -166,8 +138,11 @@ func (transport *Transport) listPeers() []*peer {
 	return transport.peers
 }
 
-// addPeer returns the existing peer of that name, if there is one.
-func (transport *Transport) addPeer(name string) *peer {
+// getPeer adds the peer if it is new.
+func (transport *Transport) getPeer(name string) *peer {
+	if known := transport.findPeer(name); known != nil {
+		return known
+	}
 	transport.mutex.Lock()
 	defer transport.mutex.Unlock()
 	if transport.peersByName[name] == nil {

@@ -202,7 +202,7 @@ func TestServerRejectsClientsWithoutCredentials(t *testing.T) {
 		"TLS 1.2": func(configuration *tls.Config) {
 			configuration.MinVersion, configuration.MaxVersion = 0, tls.VersionTLS12
 		},
-		"other version": func(configuration *tls.Config) { configuration.NextProtos = []string{"coralreel-rpc/2"} },
+		"other version": func(configuration *tls.Config) { configuration.NextProtos = []string{"coralreel-rpc/200"} },
 		"no version":    func(configuration *tls.Config) { configuration.NextProtos = nil },
 	}
 	for name, modify := range modifications {

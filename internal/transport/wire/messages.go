@@ -14,7 +14,7 @@ import (
 //msgp:replace clustermap.NodeIndex with:int32
 //msgp:replace Status with:uint8
 //msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
-//msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse RelayShardsRequest RelayShardsResponse BadShardReport
+//msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse BadShardReport
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
 //msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
@@ -76,12 +76,13 @@ const (
 
 // ReadChunksRequest asks for verified chunks.
 type ReadChunksRequest struct {
-	Range         ChunkRange
-	Mode          ReadMode
-	CanJoinTree   bool // The sender caches the chunks for others, and follows a redirect.
-	Priority      Priority
-	IsCommitted   bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
-	NeedsResolver bool // The sender is a gateway, and asks a candidate to name the resolver of a cold video.
+	Range           ChunkRange
+	Mode            ReadMode
+	CanJoinTree     bool // The sender caches the chunks for others, and follows a redirect.
+	Priority        Priority
+	IsCommitted     bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
+	NeedsResolver   bool // The sender is a gateway, and asks a candidate to name the resolver of a cold video.
+	FollowingChunks int  // The chunks that the sender's client wants after Range.
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.
@@ -90,8 +91,10 @@ type ReadChunksResponse struct {
 	Manifest []byte   `msg:",zerocopy,limit=536870912"`
 	Chunks   [][]byte `msg:",zerocopy,limit=536870912"`
 	// Target is the node to ask next: the parent with StatusRedirect, and the resolver with HasResolver.
-	Target      clustermap.NodeIndex
-	HasResolver bool
+	Target              clustermap.NodeIndex
+	HasResolver         bool
+	RepeatedEnd         int
+	IsStripeUnreachable bool
 }
 
 // ShardRange is the part of one fragment that encodes a range of chunks. For chunk 0 of a fragment of another
@@ -112,20 +115,6 @@ type ShardResult struct {
 
 // ReadShardsResponse answers a ReadShardsRequest.
 type ReadShardsResponse struct{ Results []ShardResult }
-
-// RelayShardsRequest asks a node to collect shards from any Count of the given slots of its region.
-type RelayShardsRequest struct {
-	Range ChunkRange
-	Slots clustermap.SlotSet
-	Count int
-}
-
-// RelayShardsResponse carries the shards of the slots in Found, in ascending order.
-type RelayShardsResponse struct {
-	Status Status
-	Found  clustermap.SlotSet
-	Shards [][]byte `msg:",zerocopy,limit=536870912"`
-}
 
 // BadShardReport tells a holder what one of its shards must hash to.
 type BadShardReport struct {

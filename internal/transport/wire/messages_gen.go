@@ -2419,8 +2419,8 @@ func (z *PutFragmentsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -2431,6 +2431,7 @@ func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Priority))
 	o = msgp.AppendBool(o, z.IsCommitted)
 	o = msgp.AppendBool(o, z.NeedsResolver)
+	o = msgp.AppendInt(o, z.FollowingChunks)
 	return
 }
 
@@ -2499,6 +2500,14 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FollowingChunks, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FollowingChunks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2513,15 +2522,15 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
@@ -2530,6 +2539,8 @@ func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt32(o, int32(z.Target))
 	o = msgp.AppendBool(o, z.HasResolver)
+	o = msgp.AppendInt(o, z.RepeatedEnd)
+	o = msgp.AppendBool(o, z.IsStripeUnreachable)
 	return
 }
 
@@ -2629,6 +2640,22 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RepeatedEnd, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RepeatedEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsStripeUnreachable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStripeUnreachable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2647,7 +2674,7 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += msgp.BytesPrefixSize + len(z.Chunks[za0001])
 	}
-	s += msgp.Int32Size + msgp.BoolSize
+	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -2960,180 +2987,6 @@ func (z *RecordList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecordList) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *RelayShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Range.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	o = msgp.AppendUint64(o, uint64(z.Slots))
-	o = msgp.AppendInt(o, z.Count)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RelayShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Range.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Range")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Slots")
-				return
-			}
-			z.Slots = clustermap.SlotSet(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Count, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Count")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RelayShardsRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint64Size + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *RelayShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, uint8(z.Status))
-	o = msgp.AppendUint64(o, uint64(z.Found))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-	for za0001 := range z.Shards {
-		o = msgp.AppendBytes(o, z.Shards[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *RelayShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Status")
-				return
-			}
-			z.Status = Status(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Found")
-				return
-			}
-			z.Found = clustermap.SlotSet(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shards")
-			return
-		}
-		if zb0004 > 536870912 {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Shards) >= int(zb0004) {
-			z.Shards = (z.Shards)[:zb0004]
-		} else {
-			z.Shards = make([][]byte, zb0004)
-		}
-		for za0001 := range z.Shards {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadBytesHeader(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shards", za0001)
-				return
-			}
-			if zb0005 > 536870912 {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if uint32(len(bts)) < zb0005 {
-				err = msgp.ErrShortBytes
-				return
-			}
-			z.Shards[za0001] = bts[:zb0005]
-			bts = bts[zb0005:]
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *RelayShardsResponse) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Shards {
-		s += msgp.BytesPrefixSize + len(z.Shards[za0001])
-	}
 	return
 }
 

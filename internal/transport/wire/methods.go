@@ -8,42 +8,35 @@ package wire
 // Method binds an RPC method number to its request and response types.
 type Method[Request, Response any] uint8
 
-// The methods of the data path. The control plane uses the numbers from 100.
+// The methods of the data path. The control plane uses the numbers from 100, and 4 must not be reused.
 const (
-	Ping             Method[PingRequest, Empty]                      = 1
-	ReadChunks       Method[ReadChunksRequest, ReadChunksResponse]   = 2
-	ReadShards       Method[ReadShardsRequest, ReadShardsResponse]   = 3
-	RelayShards      Method[RelayShardsRequest, RelayShardsResponse] = 4
-	ReportBadShard   Method[BadShardReport, Empty]                   = 5
-	WriteReplica     Method[WriteReplicaRequest, WriteResponse]      = 6
-	Restore          Method[RestoreRequest, StatusList]              = 7
-	PutFragments     Method[PutFragmentsRequest, StatusList]         = 8
-	PutCommitMarkers Method[IDList, StatusList]                      = 9
-	PutTombstones    Method[IDList, StatusList]                      = 10
-	Inspect          Method[InspectRequest, InspectResponse]         = 11
-	Encode           Method[IDList, EncodeResponse]                  = 12
-	Commit           Method[IDList, CommitResponse]                  = 13
-	Release          Method[ReleaseRequest, StatusList]              = 14
-	ReportHeat       Method[HeatReport, Empty]                       = 15
-	Pin              Method[PinRequest, StatusList]                  = 16
-	Explain          Method[IDList, Document]                        = 17
-	Summarize        Method[SummarizeRequest, SummarizeResponse]     = 18
-	ListRecords      Method[ListRecordsRequest, RecordList]          = 19
-	DigestBuckets    Method[DigestBucketsRequest, DigestList]        = 20
-	ListVideos       Method[ListVideosRequest, ListVideosResponse]   = 21
-	Announce         Method[Announcement, Empty]                     = 22
-	DescribeNode     Method[Empty, Document]                         = 23
-	PullDeletions    Method[Empty, PulledDeletions]                  = 24
-	CrossCheck       Method[CrossCheckRequest, CrossCheckResponse]   = 25
-	ProbeNodes       Method[NodeList, NodeList]                      = 43
-	ConfirmCopy      Method[Empty, Empty]                            = 44
-)
-
-// FindBytes answers StatusOK if a disk has bytes of the video, and StatusMissing if none can have any.
-const FindBytes Method[IDList, StatusList] = 30
-
-// The further methods of an upload.
-const (
-	AwaitWrite  Method[AwaitWriteRequest, WriteResponse] = 33
-	RenewUpload Method[RenewUploadRequest, Empty]        = 34
+	Ping             Method[PingRequest, Empty]                    = 1
+	ReadChunks       Method[ReadChunksRequest, ReadChunksResponse] = 2
+	ReadShards       Method[ReadShardsRequest, ReadShardsResponse] = 3
+	ReportBadShard   Method[BadShardReport, Empty]                 = 5
+	WriteReplica     Method[WriteReplicaRequest, WriteResponse]    = 6
+	Restore          Method[RestoreRequest, StatusList]            = 7
+	PutFragments     Method[PutFragmentsRequest, StatusList]       = 8
+	PutCommitMarkers Method[IDList, StatusList]                    = 9
+	PutTombstones    Method[IDList, StatusList]                    = 10
+	Inspect          Method[InspectRequest, InspectResponse]       = 11
+	Encode           Method[IDList, EncodeResponse]                = 12
+	Commit           Method[IDList, CommitResponse]                = 13
+	Release          Method[ReleaseRequest, StatusList]            = 14
+	ReportHeat       Method[HeatReport, Empty]                     = 15
+	Pin              Method[PinRequest, StatusList]                = 16
+	Explain          Method[IDList, Document]                      = 17
+	Summarize        Method[SummarizeRequest, SummarizeResponse]   = 18
+	ListRecords      Method[ListRecordsRequest, RecordList]        = 19
+	DigestBuckets    Method[DigestBucketsRequest, DigestList]      = 20
+	ListVideos       Method[ListVideosRequest, ListVideosResponse] = 21
+	Announce         Method[Announcement, Empty]                   = 22
+	DescribeNode     Method[Empty, Document]                       = 23
+	PullDeletions    Method[Empty, PulledDeletions]                = 24
+	CrossCheck       Method[CrossCheckRequest, CrossCheckResponse] = 25
+	FindBytes        Method[IDList, StatusList]                    = 30 // StatusOK if a disk has bytes of the video, StatusMissing if none can.
+	AwaitWrite       Method[AwaitWriteRequest, WriteResponse]      = 33
+	RenewUpload      Method[RenewUploadRequest, Empty]             = 34
+	ProbeNodes       Method[NodeList, NodeList]                    = 43
+	ConfirmCopy      Method[Empty, Empty]                          = 44
 )

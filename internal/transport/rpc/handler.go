@@ -1,0 +1,96 @@
+package rpc
+
+import (
+	"fmt"
+	"time"
+)
+
+// maxHandlerCount bounds the requests that a process handles at once.
+const maxHandlerCount = 1 << 15
+
+var errOverloaded = fmt.Errorf("peer is overloaded: maxHandlerCount=%d", maxHandlerCount)
+
+// runningHandler is one request from its arrival until its handler returns.
+type runningHandler struct {
+	Cancellation
+	source    *inbound
+	request   message
+	startedAt instant
+}
+
+func (source *inbound) startHandler(request message) {
+	transport := source.transport
+	if source.session.version == Version1 && source.peer.isRefused.Load() {
+		source.sendResponse(&request.header, nil, errUnsupportedRelease)
+		return
+	}
+	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
+		transport.handlerCount.Add(-1)
+		source.sendResponse(&request.header, nil, errOverloaded)
+		return
+	}
+	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
+	source.handlerMutex.Lock()
+	source.handlers[request.callID] = handler
+	source.handlerMutex.Unlock()
+	source.unstartedCount.Add(1)
+	transport.workers.Go(handler.run)
+}
+
+func (handler *runningHandler) run() {
+	source, request, transport := handler.source, &handler.request, handler.source.transport
+	defer transport.goroutines.Done()
+	defer transport.handlerCount.Add(-1)
+	source.unstartedCount.Add(-1)
+	body, err := transport.options.Handler(transport.handlerContext, Incoming{
+		Peer: source.peer.name, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body,
+		Cancellation: &handler.Cancellation,
+	})
+	source.handlerMutex.Lock()
+	delete(source.handlers, request.callID)
+	source.handlerMutex.Unlock()
+	// At shutdown the caller sees a broken connection, not the handler's reaction.
+	if handler.IsCanceled() || transport.networkContext.Err() != nil {
+		return
+	}
+	if len(body) > MaxMessageBytes {
+		err = fmt.Errorf("response is too large: bodyBytes=%d maxMessageBytes=%d", len(body), MaxMessageBytes)
+	}
+	source.sendResponse(&request.header, body, err)
+}
+
+// cancelHandler cancels a handler that has been running for at least minDuration, and reports whether there was one.
+func (source *inbound) cancelHandler(callID uint64, minDuration time.Duration) bool {
+	source.handlerMutex.Lock()
+	defer source.handlerMutex.Unlock()
+	handler := source.handlers[callID]
+	if handler == nil || source.transport.readClock()-handler.startedAt < minDuration {
+		return false
+	}
+	handler.Cancel()
+	return true
+}
+
+func (source *inbound) cancelHandlers() {
+	source.handlerMutex.Lock()
+	defer source.handlerMutex.Unlock()
+	for _, handler := range source.handlers {
+		handler.Cancel()
+	}
+}
+
+func (source *inbound) sendResponse(request *header, body []byte, err error) {
+	response := message{header{frameType: frameResponse, callID: request.callID, epoch: source.transport.options.GetEpoch()}, body}
+	if err == nil {
+		err = source.enqueueMessage(&response)
+	}
+	if err != nil {
+		text := err.Error()
+		response.frameType, response.body = frameError, []byte(text[:min(len(text), maxSmallBytes)])
+		if err := source.enqueueMessage(&response); err != nil {
+			_ = source.close(err) // the caller does not read its responses
+			return
+		}
+	}
+	source.scheduleFlush(source.unstartedCount.Load() > 0)
+}
