@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -43,11 +44,12 @@ type network struct {
 	// Each message is lost with lossRate, and each message or write is stalled with stallRate.
 	lossRate, stallRate float64
 	messageFaultCount   int
+	bodies              *buffer.Pool
 	lastLossAt          time.Time
 	changed             chan struct{} // Closed and replaced whenever a link or a process changes state.
 }
 
-func newNetwork() network { return network{changed: make(chan struct{})} }
+func newNetwork() network { return network{bodies: &buffer.Pool{}, changed: make(chan struct{})} }
 
 // step is a point at which a test can delay, fail or crash a process: before or after a write, after
 // it has received a request, or before it receives a response.
@@ -218,8 +220,10 @@ func (state *peerState) Send(request rpc.Request, done func(rpc.Response)) (canc
 	process.startMonitorLocked(state.target)
 	server := state.target.process
 	process.cluster.mutex.Unlock()
+	var vector buffer.Vector
+	request.Encode(&vector)
 	go func() {
-		if response, isAnswered := process.exchange(server, started, request); isAnswered {
+		if response, isAnswered := process.exchange(server, started, request, &vector); isAnswered {
 			process.endCall(state, started, response)
 		}
 	}()
@@ -262,9 +266,9 @@ func (process *process) failCallsLocked(state *peerState) {
 }
 
 // exchange carries one call. Without an answer, the call ends by its timeout or the failure detector.
-func (process *process) exchange(server *process, started *call, request rpc.Request) (response rpc.Response, isAnswered bool) {
+func (process *process) exchange(server *process, started *call, request rpc.Request, vector *buffer.Vector) (response rpc.Response, isAnswered bool) {
 	cluster := process.cluster
-	if server == nil || !cluster.transmit(process, server, started, len(request.Body)) {
+	if server == nil || !cluster.transmit(process, server, started, vector.GetSizeBytes()) {
 		return rpc.Response{}, false
 	}
 	cluster.withLock(func() { started.handlerStartedAt = time.Now() })
@@ -275,21 +279,32 @@ func (process *process) exchange(server *process, started *call, request rpc.Req
 		return rpc.Response{}, false
 	}
 	defer context.AfterFunc(process.ctx, started.Cancel)() // A crash closes the connection.
-	response.Body, response.Err = server.dataPath.Network.HandleRPC(server.ctx, rpc.Incoming{
-		Peer: process.name, Method: request.Method, Class: request.Class, Epoch: request.Epoch, Body: request.Body,
-		Cancellation: &started.Cancellation,
+	received := cluster.receiveBody(vector)
+	_, response.Err = server.dataPath.Network.HandleRPC(server.ctx, rpc.Incoming{
+		Peer: process.name, Method: request.Method, Class: request.Class, Epoch: request.Epoch, Body: received.Bytes(),
+		Owner: received, Response: vector, Cancellation: &started.Cancellation,
 	})
 	cluster.withLock(func() { started.handlerStartedAt = time.Time{} })
 	if response.Epoch = uint64(server.maps.GetMap().Epoch); response.Err != nil {
 		response.Err = &rpc.RemoteError{Message: response.Err.Error()}
 	}
-	if !cluster.transmit(server, process, started, len(response.Body)) {
+	if !cluster.transmit(server, process, started, vector.GetSizeBytes()) {
 		return rpc.Response{}, false
 	}
+	response.Owner = cluster.receiveBody(vector)
+	response.Body = response.Owner.Bytes()
 	if err := cluster.intercept(step{process: process, method: request.Method, isResponse: true}); err != nil {
 		return rpc.Response{Err: fmt.Errorf("%w: %w", rpc.ErrPeerDown, err)}, true
 	}
 	return response, cluster.waitUntilRunning(process)
+}
+
+// receiveBody reads the sender's payloads as late as possible, so a test sees one that was freed too early.
+func (cluster *cluster) receiveBody(vector *buffer.Vector) *buffer.Buffer {
+	defer vector.Reset()
+	received := cluster.bodies.Get(vector.GetSizeBytes())
+	vector.ReadFull(received.Bytes())
+	return received
 }
 
 // waitUntilRunning outlasts a pause, and reports false if the process has crashed.

@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -21,7 +22,7 @@ type Options struct {
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
-	// Body, unless it is nil, is the request as EncodeShared has encoded it.
+	// Body is ignored.
 	Body []byte
 }
 
@@ -35,7 +36,7 @@ type Origin struct {
 
 // handler serves one method: from another node through serve, and from this node through function.
 type handler struct {
-	serve            func(ctx context.Context, origin Origin, body []byte) (response any, err error)
+	serve            func(ctx context.Context, origin Origin, incoming rpc.Incoming) (response any, err error)
 	function         any
 	isMapIndependent bool
 }
@@ -44,8 +45,8 @@ type handler struct {
 func Handle[Request, Response any](network *Network, method wire.Method[Request, Response],
 	function func(ctx context.Context, origin Origin, request *Request) (*Response, error),
 ) {
-	network.handlers[method] = handler{function: function, serve: func(ctx context.Context, origin Origin, body []byte) (any, error) {
-		request, err := decodeMessage[Request](body)
+	network.handlers[method] = handler{function: function, serve: func(ctx context.Context, origin Origin, incoming rpc.Incoming) (any, error) {
+		request, err := decodeMessage[Request](incoming.Body, incoming.Owner)
 		if err != nil {
 			return nil, err
 		}
@@ -73,11 +74,13 @@ func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]
 			return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
 		}
 	}
-	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class, Cancellation: request.Cancellation}, request.Body)
+	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class, Cancellation: request.Cancellation}, request)
 	if err != nil {
 		return nil, err
 	}
-	return encodeMessage(response), nil
+	rpc.EncodeMessage(request.Response, response)
+	releasePayloads(response)
+	return nil, nil
 }
 
 // Start calls a method on node, which may be this node, and passes the outcome to done exactly
@@ -90,12 +93,9 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 		return startLocally(view, method, request, options, done)
 	}
 	network, name := view.network, view.Nodes[node].Name
-	if options.Body == nil {
-		options.Body = encodeMessage(request)
-	}
 	return view.getPeer(node).Send(rpc.Request{
 		Method: uint8(method), Class: options.Class, Epoch: uint64(view.Epoch),
-		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Body: options.Body,
+		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Message: request,
 	}, func(response rpc.Response) {
 		if response.Err != nil {
 			if errors.Is(response.Err, rpc.ErrTimeout) {
@@ -108,20 +108,12 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 			// A failure is harmless: the next response triggers another attempt.
 			go func() { _ = network.maps.CatchUp(network.ctx, name, epoch) }()
 		}
-		done(decodeMessage[Response](response.Body))
+		done(decodeMessage[Response](response.Body, response.Owner))
 	})
 }
 
-// EncodeShared returns a body that several calls can send, and an equal request whose zero-copy fields
-// refer to that body. So the payload is in memory once, however many calls wait to be sent.
-func EncodeShared[Request any](request *Request) (shared *Request, body []byte) {
-	body = encodeMessage(request)
-	shared, err := decodeMessage[Request](body)
-	if err != nil {
-		panic(err) // The body has just been encoded.
-	}
-	return shared, body
-}
+// EncodeShared returns request. Calls share its payloads anyway.
+func EncodeShared[Request any](request *Request) (shared *Request, body []byte) { return request, nil }
 
 // startLocally runs the handler without encoding, under the same timeout and cancellation as a remote one.
 func startLocally[Request, Response any](view View, method wire.Method[Request, Response],
@@ -132,7 +124,12 @@ func startLocally[Request, Response any](view View, method wire.Method[Request, 
 	end := func(response *Response, err error) {
 		if !hasEnded.Swap(true) {
 			done(response, err)
+		} else if response != nil {
+			releasePayloads(response)
 		}
+	}
+	if payloads, hasPayloads := any(request).(wire.PayloadRequest); hasPayloads {
+		payloads.Retain()
 	}
 	var timer *time.Timer
 	if options.Timeout > 0 {
@@ -170,18 +167,21 @@ func Call[Request, Response any](ctx context.Context, view View, node clustermap
 	return response, err
 }
 
-func encodeMessage(message any) []byte {
-	body, err := message.(msgp.Marshaler).MarshalMsg(nil)
-	if err != nil {
-		panic(fmt.Sprintf("encode message: type=%T: %v", message, err))
-	}
-	return body
-}
-
-func decodeMessage[Message any](body []byte) (*Message, error) {
+// decodeMessage takes over the reference to owner, which holds body.
+func decodeMessage[Message any](body []byte, owner *buffer.Buffer) (*Message, error) {
+	defer owner.Release()
 	message := new(Message)
 	if _, err := any(message).(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
 		return nil, fmt.Errorf("decode message: type=%T: %w", message, err)
 	}
+	if payloads, hasPayloads := any(message).(wire.PayloadMessage); hasPayloads {
+		payloads.SetOwner(owner)
+	}
 	return message, nil
+}
+
+func releasePayloads(message any) {
+	if payloads, hasPayloads := message.(wire.PayloadMessage); hasPayloads {
+		payloads.Release()
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // session is an authenticated TLS connection and the socket below it.
@@ -50,19 +52,20 @@ func (connection *connection) attachSession(established *session) {
 	connection.session = established
 }
 
-// enqueueMessage adds a message that one of the flush methods will send.
-func (connection *connection) enqueueMessage(outgoing *message) error {
+// enqueueMessage adds a message that one of the flush methods will send. It takes over body, also if it fails.
+func (connection *connection) enqueueMessage(messageHeader header, body *buffer.Vector) error {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	if connection.closeErr != nil {
+		connection.transport.buffers.putVector(body)
 		return nil // the owner fails every call of a closed connection
 	}
-	return connection.queue.push(outgoing)
+	return connection.queue.push(messageHeader, body)
 }
 
-// enqueueControl adds a ping or a pong. A full queue drops it: the peer is not reading.
+// enqueueControl adds a frame without a body. A full queue drops it: the peer is not reading.
 func (connection *connection) enqueueControl(control header) {
-	_ = connection.enqueueMessage(&message{header: control})
+	_ = connection.enqueueMessage(control, connection.transport.buffers.getVector())
 }
 
 // dropMessage discards the unsent part of a large message.
@@ -188,7 +191,7 @@ func (connection *connection) close(cause error) error {
 
 // receiveMessages passes messages to target until the connection ends, closes the socket and returns the cause.
 func (connection *connection) receiveMessages(target receiver) error {
-	var input decoder
+	input := decoder{bodies: &connection.transport.buffers.bodies}
 	err := connection.session.socket.runReadLoop(func() error { return connection.decodeAvailable(&input, target) })
 	err = connection.close(err)
 	_ = connection.session.socket.Close() // err already explains the end of the connection

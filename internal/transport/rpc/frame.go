@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // Wire format. TLS negotiates the Version and protects every byte. Inside
@@ -53,10 +55,11 @@ type header struct {
 	epoch        uint64
 }
 
-// message is a header and the whole body. The header's byte counts follow from the body.
+// message is a received header and the whole body.
 type message struct {
 	header
-	body []byte
+	body  []byte
+	owner *buffer.Buffer
 }
 
 func (header *header) appendTo(buffer []byte) []byte {
@@ -84,7 +87,7 @@ func parseHeader(encoded *[headerBytes]byte) (header, error) {
 	return parsed, nil
 }
 
-// partialMessage is a message whose first offset bytes have been sent or received.
+// partialMessage is a message whose first offset bytes have been received.
 type partialMessage struct {
 	message
 	offset int
@@ -95,6 +98,7 @@ func (partial *partialMessage) getRemainingBytes() int { return len(partial.body
 // decoder reassembles messages from a byte stream. The reader fills getBuffer and calls advance,
 // so a payload is copied once, straight into the body that the receiver will own.
 type decoder struct {
+	bodies        *buffer.Pool
 	encodedHeader [headerBytes]byte
 	headerOffset  int // headerBytes while a payload is being read
 	current       partialMessage
@@ -170,7 +174,8 @@ func (decoder *decoder) startMessage(parsed header) error {
 	}
 	decoder.current = partialMessage{message: message{header: parsed}}
 	if parsed.messageBytes > 0 {
-		decoder.current.body = make([]byte, parsed.messageBytes)
+		decoder.current.owner = decoder.bodies.Get(parsed.messageBytes)
+		decoder.current.body = decoder.current.owner.Bytes()
 	}
 	return nil
 }

@@ -10,11 +10,13 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 // decodeStream feeds stream to input in reads of at most readBytes.
 func decodeStream(input *decoder, stream []byte, readBytes int) (messages []message, err error) {
+	input.bodies = new(buffer.Pool)
 	for len(stream) > 0 {
 		byteCount := copy(input.getBuffer(), stream[:min(readBytes, len(stream))])
 		if byteCount == 0 {
@@ -30,6 +32,16 @@ func decodeStream(input *decoder, stream []byte, readBytes int) (messages []mess
 		}
 	}
 	return messages, nil
+}
+
+// splitBody returns body in parts of partBytes, each of which is a field of one byte and a payload.
+func splitBody(body []byte, partBytes int) *buffer.Vector {
+	vector := new(buffer.Vector)
+	for part := range slices.Chunk(body, partBytes) {
+		vector.Fields = append(vector.Fields, part[0])
+		vector.AppendPayload(part[1:], nil)
+	}
+	return vector
 }
 
 func encodeFrames(headers ...header) (stream []byte) {
@@ -81,7 +93,8 @@ func TestQueuedMessagesArriveIntactUnlessCanceled(t *testing.T) {
 		expectedBodies := map[uint64][]byte{}
 		for callID := range rapid.Uint64Range(1, 20).Draw(t, "messageCount") {
 			expectedBodies[callID] = content[callID:][:rapid.SampledFrom(sizes).Draw(t, "bodyBytes")]
-			err := queue.push(&message{header{frameType: frameRequest, callID: callID}, expectedBodies[callID]})
+			partBytes := rapid.SampledFrom([]int{550, minDirectBytes, 17_000, 1 << 20}).Draw(t, "partBytes")
+			err := queue.push(header{frameType: frameRequest, callID: callID}, splitBody(expectedBodies[callID], partBytes))
 			if rapid.Bool().Draw(t, "shouldWrite") {
 				err = errors.Join(err, queue.writeBatch(stream))
 			}
@@ -112,7 +125,8 @@ func TestQueuedMessagesArriveIntactUnlessCanceled(t *testing.T) {
 func TestShorterMessagesOvertakeLongerOnes(t *testing.T) {
 	queue, stream := sendQueue{buffers: new(bufferPool)}, new(bytes.Buffer)
 	for _, bodyBytes := range []int{4 << 20, 100_000, 100} {
-		testsupport.RequireSuccess(t, queue.push(&message{header{frameType: frameRequest, callID: uint64(bodyBytes)}, make([]byte, bodyBytes)}))
+		body := splitBody(make([]byte, bodyBytes), bodyBytes)
+		testsupport.RequireSuccess(t, queue.push(header{frameType: frameRequest, callID: uint64(bodyBytes)}, body))
 	}
 	testsupport.RequireSuccess(t, queue.writeBatch(stream))
 	messages, err := decodeStream(new(decoder), stream.Bytes(), maxPayloadBytes)

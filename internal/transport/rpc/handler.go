@@ -3,6 +3,8 @@ package rpc
 import (
 	"fmt"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // maxHandlerCount bounds the requests that a process handles at once.
@@ -21,12 +23,12 @@ type runningHandler struct {
 func (source *inbound) startHandler(request message) {
 	transport := source.transport
 	if source.session.version == Version1 && source.peer.isRefused.Load() {
-		source.sendResponse(&request.header, nil, errUnsupportedRelease)
+		source.sendError(request.callID, errUnsupportedRelease)
 		return
 	}
 	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
 		transport.handlerCount.Add(-1)
-		source.sendResponse(&request.header, nil, errOverloaded)
+		source.sendError(request.callID, errOverloaded)
 		return
 	}
 	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
@@ -42,21 +44,28 @@ func (handler *runningHandler) run() {
 	defer transport.goroutines.Done()
 	defer transport.handlerCount.Add(-1)
 	source.unstartedCount.Add(-1)
+	response := transport.buffers.getVector()
 	body, err := transport.options.Handler(transport.handlerContext, Incoming{
 		Peer: source.peer.name, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body,
-		Cancellation: &handler.Cancellation,
+		Owner: request.owner, Response: response, Cancellation: &handler.Cancellation,
 	})
+	response.AppendPayload(body, nil)
 	source.handlerMutex.Lock()
 	delete(source.handlers, request.callID)
 	source.handlerMutex.Unlock()
+	if response.GetSizeBytes() > MaxMessageBytes {
+		err = fmt.Errorf("response is too large: bodyBytes=%d maxMessageBytes=%d", response.GetSizeBytes(), MaxMessageBytes)
+	}
 	// At shutdown the caller sees a broken connection, not the handler's reaction.
-	if handler.IsCanceled() || transport.networkContext.Err() != nil {
-		return
+	isAwaited := !handler.IsCanceled() && transport.networkContext.Err() == nil
+	if isAwaited && err == nil {
+		err = source.sendResponse(frameResponse, request.callID, response)
+	} else {
+		transport.buffers.putVector(response)
 	}
-	if len(body) > MaxMessageBytes {
-		err = fmt.Errorf("response is too large: bodyBytes=%d maxMessageBytes=%d", len(body), MaxMessageBytes)
+	if isAwaited && err != nil {
+		source.sendError(request.callID, err)
 	}
-	source.sendResponse(&request.header, body, err)
 }
 
 // cancelHandler cancels a handler that has been running for at least minDuration, and reports whether there was one.
@@ -79,18 +88,16 @@ func (source *inbound) cancelHandlers() {
 	}
 }
 
-func (source *inbound) sendResponse(request *header, body []byte, err error) {
-	response := message{header{frameType: frameResponse, callID: request.callID, epoch: source.transport.options.GetEpoch()}, body}
-	if err == nil {
-		err = source.enqueueMessage(&response)
-	}
-	if err != nil {
-		text := err.Error()
-		response.frameType, response.body = frameError, []byte(text[:min(len(text), maxSmallBytes)])
-		if err := source.enqueueMessage(&response); err != nil {
-			_ = source.close(err) // the caller does not read its responses
-			return
-		}
-	}
+func (source *inbound) sendResponse(kind frameType, callID uint64, body *buffer.Vector) error {
+	err := source.enqueueMessage(header{frameType: kind, callID: callID, epoch: source.transport.options.GetEpoch()}, body)
 	source.scheduleFlush(source.unstartedCount.Load() > 0)
+	return err
+}
+
+func (source *inbound) sendError(callID uint64, cause error) {
+	body, text := source.transport.buffers.getVector(), cause.Error()
+	body.Fields = append(body.Fields, text[:min(len(text), maxSmallBytes)]...)
+	if err := source.sendResponse(frameError, callID, body); err != nil {
+		_ = source.close(err) // the caller does not read its responses
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
@@ -67,14 +68,15 @@ func (target *outbound) run() {
 	target.handleFailure(target.receiveMessages(target))
 }
 
-// addCallLocked enqueues request, and reports whether it is part of a burst.
-func (target *outbound) addCallLocked(request *message, timeout, handlerTime time.Duration, done func(Response), now instant) (isBurst bool, err error) {
+// addCallLocked takes over body, enqueues the request, and reports whether it is part of a burst.
+func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, done func(Response), now instant) (isBurst bool, err error) {
 	if len(target.calls) >= maxCallCount {
+		target.transport.buffers.putVector(body)
 		return false, fmt.Errorf("%w: callCount=%d", ErrQueueFull, len(target.calls))
 	}
 	target.lastCallID++
-	request.callID = target.lastCallID
-	if err := target.enqueueMessage(request); err != nil {
+	requestHeader := header{frameType: frameRequest, method: request.Method, class: request.Class, callID: target.lastCallID, epoch: request.Epoch}
+	if err := target.enqueueMessage(requestHeader, body); err != nil {
 		return false, err
 	}
 	if target.calls == nil {
@@ -82,10 +84,10 @@ func (target *outbound) addCallLocked(request *message, timeout, handlerTime tim
 	}
 	isBurst = len(target.calls) > 0 && now-target.usedAt < burstInterval
 	added := call{
-		done: done, method: request.method, sentAt: now, dueAt: now + handlerTime,
-		timer: health.StartCallTimer(min(timeout, never/2), now, target.transferTime),
+		done: done, method: request.Method, sentAt: now, dueAt: now + request.HandlerTime,
+		timer: health.StartCallTimer(min(request.Timeout, never/2), now, target.transferTime),
 	}
-	target.calls[request.callID], target.usedAt = added, now
+	target.calls[target.lastCallID], target.usedAt = added, now
 	pingAt := health.GetPingDeadline(added.dueAt, now, target.peer.GetRoundTrip())
 	target.peer.scheduleCheckLocked(min(added.timer.GetNextCheck(target.transferTime), pingAt))
 	return isBurst, nil

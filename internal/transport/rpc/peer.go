@@ -94,28 +94,27 @@ func (peer *peer) Send(request Request, done func(Response)) (cancel func()) {
 
 // startCall returns an error only if done will never run.
 func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(), err error) {
-	if request.Timeout <= 0 || request.Method == methodCancel || request.Class >= classCount || len(request.Body) > MaxMessageBytes {
+	body := peer.transport.buffers.getVector()
+	request.Encode(body)
+	if request.Timeout <= 0 || request.Method == methodCancel || request.Class >= classCount || body.GetSizeBytes() > MaxMessageBytes {
 		return nil, fmt.Errorf("%w: timeout=%v (must be positive) method=%d class=%d bodyBytes=%d (at most %d)",
-			ErrInvalidRequest, request.Timeout, request.Method, request.Class, len(request.Body), MaxMessageBytes)
+			ErrInvalidRequest, request.Timeout, request.Method, request.Class, body.GetSizeBytes(), MaxMessageBytes)
 	}
-	outgoing := message{
-		header{frameType: frameRequest, method: request.Method, class: request.Class, epoch: request.Epoch},
-		request.Body,
-	}
-	now, isBurst := peer.transport.readClock(), false
+	now := peer.transport.readClock()
 	peer.mutex.Lock()
 	target, err := peer.getConnectionLocked(request.Class, now)
-	if err == nil {
-		if isBurst, err = target.addCallLocked(&outgoing, request.Timeout, request.HandlerTime, done, now); err != nil {
-			err = fmt.Errorf("send request: peer=%q method=%d: %w", peer.name, request.Method, err)
-		}
-	}
-	peer.mutex.Unlock()
 	if err != nil {
+		peer.mutex.Unlock()
+		peer.transport.buffers.putVector(body)
 		return nil, err
 	}
+	isBurst, err := target.addCallLocked(request, body, done, now)
+	callID := target.lastCallID
+	peer.mutex.Unlock()
+	if err != nil {
+		return nil, fmt.Errorf("send request: peer=%q method=%d: %w", peer.name, request.Method, err)
+	}
 	target.scheduleFlush(isBurst)
-	callID := outgoing.callID
 	return func() { target.cancelCall(callID) }, nil
 }
 

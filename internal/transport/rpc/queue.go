@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 const (
@@ -17,17 +19,28 @@ const (
 	maxQueuedLargeBytes = 256 << 20
 	// maxScanCount bounds the search for the shortest large message.
 	maxScanCount = 256
+	// minDirectBytes is the shortest part of a body that goes to TLS by itself. Copying a shorter one costs less than its own record.
+	minDirectBytes = 4 << 10
 	// maxRetainedBytes is the largest buffer that an empty queue keeps for itself.
 	maxRetainedBytes = 1 << 10
 )
+
+// largeMessage is a queued message whose first offset bytes have been sent.
+type largeMessage struct {
+	header
+	body   *buffer.Vector
+	offset int
+}
+
+func (partial *largeMessage) getRemainingBytes() int { return partial.messageBytes - partial.offset }
 
 // sendQueue orders the frames of one connection: all small messages first, then payloads of large
 // ones. It does no I/O of its own and is not safe for concurrent use.
 type sendQueue struct {
 	buffers     *bufferPool
-	smallFrames []byte           // encoded
-	large       []partialMessage // oldest first; the bodies still belong to the senders
-	largeBytes  int              // sum of the body lengths in large
+	smallFrames []byte         // encoded
+	large       []largeMessage // oldest first
+	largeBytes  int            // sum of the body lengths in large
 	// Frames alternate between the oldest message, so that none starves, and the shortest one, so that 64 KiB does
 	// not wait for 512 MiB.
 	isShortestNext bool
@@ -35,47 +48,55 @@ type sendQueue struct {
 
 func (queue *sendQueue) isEmpty() bool { return len(queue.smallFrames) == 0 && len(queue.large) == 0 }
 
-func (queue *sendQueue) push(outgoing *message) error {
-	outgoing.messageBytes = len(outgoing.body)
-	if len(outgoing.body) > maxSmallBytes {
-		if queue.largeBytes >= maxQueuedLargeBytes {
-			return fmt.Errorf("%w: queuedLargeBytes=%d", ErrQueueFull, queue.largeBytes)
-		}
-		queue.large = append(queue.large, partialMessage{message: *outgoing})
-		queue.largeBytes += len(outgoing.body)
+// push takes over body, also if it fails.
+func (queue *sendQueue) push(messageHeader header, body *buffer.Vector) error {
+	sizeBytes := body.GetSizeBytes()
+	messageHeader.messageBytes = sizeBytes
+	if sizeBytes > maxSmallBytes && queue.largeBytes < maxQueuedLargeBytes {
+		queue.large = append(queue.large, largeMessage{header: messageHeader, body: body})
+		queue.largeBytes += sizeBytes
 		return nil
 	}
-	if len(queue.smallFrames) >= maxQueuedSmallBytes {
-		return fmt.Errorf("%w: queuedSmallBytes=%d", ErrQueueFull, len(queue.smallFrames))
+	defer queue.buffers.putVector(body)
+	if sizeBytes > maxSmallBytes || len(queue.smallFrames) >= maxQueuedSmallBytes {
+		return fmt.Errorf("%w: queuedSmallBytes=%d queuedLargeBytes=%d", ErrQueueFull, len(queue.smallFrames), queue.largeBytes)
 	}
-	outgoing.payloadBytes = len(outgoing.body)
-	queue.appendFrame(&outgoing.header, outgoing.body)
+	queue.appendHeader(messageHeader, sizeBytes)
+	body.ReadFull(queue.extendSmallFrames(sizeBytes))
 	return nil
 }
 
-func (queue *sendQueue) appendFrame(frameHeader *header, payload []byte) {
+func (queue *sendQueue) appendHeader(frameHeader header, payloadBytes int) {
+	frameHeader.payloadBytes = payloadBytes
+	frameHeader.appendTo(queue.extendSmallFrames(headerBytes)[:0])
+}
+
+// extendSmallFrames returns byteCount more bytes of smallFrames, which the caller must overwrite.
+func (queue *sendQueue) extendSmallFrames(byteCount int) []byte {
 	// A pooled buffer is large, so a few short frames stay in the queue's own.
-	requiredBytes := len(queue.smallFrames) + headerBytes + len(payload)
-	if requiredBytes > maxRetainedBytes && cap(queue.smallFrames) < smallBufferBytes {
+	offset := len(queue.smallFrames)
+	if offset+byteCount > maxRetainedBytes && cap(queue.smallFrames) < smallBufferBytes {
 		queue.smallFrames = append(queue.buffers.getSmall(), queue.smallFrames...)
 	}
-	queue.smallFrames = append(frameHeader.appendTo(queue.smallFrames), payload...)
+	queue.smallFrames = slices.Grow(queue.smallFrames, byteCount)[:offset+byteCount]
+	return queue.smallFrames[offset:]
 }
 
 // cancel drops the unsent part of a large message, after which its body is not read again.
 func (queue *sendQueue) cancel(callID uint64) {
-	index := slices.IndexFunc(queue.large, func(partial partialMessage) bool { return partial.callID == callID })
+	index := slices.IndexFunc(queue.large, func(partial largeMessage) bool { return partial.callID == callID })
 	if index < 0 {
 		return
 	}
 	if queue.large[index].offset > 0 {
-		queue.appendFrame(&header{frameType: frameAbort, callID: callID}, nil)
+		queue.appendHeader(header{frameType: frameAbort, callID: callID}, 0)
 	}
 	queue.removeLarge(index)
 }
 
 func (queue *sendQueue) removeLarge(index int) {
-	queue.largeBytes -= len(queue.large[index].body)
+	queue.largeBytes -= queue.large[index].messageBytes
+	queue.buffers.putVector(queue.large[index].body)
 	queue.large = slices.Delete(queue.large, index, index+1)
 }
 
@@ -83,14 +104,11 @@ func (queue *sendQueue) removeLarge(index int) {
 func (queue *sendQueue) writeBatch(output io.Writer) error {
 	// The margin lets a chunk with a short prefix leave in one batch.
 	for writtenBytes := 0; writtenBytes <= batchBytes && len(queue.large) > 0; {
-		payload := queue.startLargeFrame()
-		if err := queue.writeSmallFrames(output); err != nil {
+		payloadBytes, err := queue.writeLargeFrame(output)
+		if err != nil {
 			return err
 		}
-		if _, err := output.Write(payload); err != nil {
-			return err
-		}
-		writtenBytes += len(payload)
+		writtenBytes += payloadBytes
 	}
 	err := queue.writeSmallFrames(output)
 	if cap(queue.smallFrames) >= smallBufferBytes {
@@ -109,21 +127,37 @@ func (queue *sendQueue) writeSmallFrames(output io.Writer) error {
 	return err
 }
 
-// startLargeFrame appends the header of the next large frame to smallFrames and returns its payload.
-func (queue *sendQueue) startLargeFrame() []byte {
+// writeLargeFrame writes the next frame of a large message. Its end may remain in smallFrames.
+func (queue *sendQueue) writeLargeFrame(output io.Writer) (payloadBytes int, err error) {
 	index := queue.selectLarge()
 	partial := &queue.large[index]
 	frameHeader := partial.header
 	if partial.offset > 0 {
 		frameHeader = header{frameType: frameContinuation, callID: partial.callID}
 	}
-	frameHeader.payloadBytes = min(partial.getRemainingBytes(), maxPayloadBytes)
-	queue.appendFrame(&frameHeader, nil)
-	payload := partial.body[partial.offset:][:frameHeader.payloadBytes]
-	if partial.offset += len(payload); partial.getRemainingBytes() == 0 {
+	payloadBytes = min(partial.getRemainingBytes(), maxPayloadBytes)
+	queue.appendHeader(frameHeader, payloadBytes)
+	for end := partial.offset + payloadBytes; partial.offset < end && err == nil; {
+		part := partial.body.ReadPart(end - partial.offset)
+		partial.offset += len(part)
+		err = queue.writePart(output, part)
+	}
+	if partial.getRemainingBytes() == 0 {
 		queue.removeLarge(index)
 	}
-	return payload
+	return payloadBytes, err
+}
+
+func (queue *sendQueue) writePart(output io.Writer, part []byte) (err error) {
+	if len(part) >= minDirectBytes || len(queue.smallFrames)+len(part)+headerBytes > smallBufferBytes {
+		err = queue.writeSmallFrames(output)
+	}
+	if len(part) < minDirectBytes {
+		copy(queue.extendSmallFrames(len(part)), part)
+	} else if err == nil {
+		_, err = output.Write(part)
+	}
+	return err
 }
 
 func (queue *sendQueue) selectLarge() int {

@@ -20,7 +20,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/tinylib/msgp/msgp"
 
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
@@ -70,12 +72,35 @@ type Request struct {
 	HandlerTime time.Duration
 	// Body must not be modified until the call has ended. It is never read afterwards.
 	Body []byte
+	// Message, if set, takes the place of Body. It is encoded before Send returns.
+	Message any
+}
+
+// Encode appends the bytes of the request.
+func (request *Request) Encode(vector *buffer.Vector) {
+	if request.Message != nil {
+		EncodeMessage(vector, request.Message)
+	}
+	vector.AppendPayload(request.Body, nil)
+}
+
+// EncodeMessage appends a message that has the method AppendTo or is a msgp.Marshaler.
+func EncodeMessage(vector *buffer.Vector, message any) {
+	if vectored, hasPayloads := message.(interface{ AppendTo(*buffer.Vector) }); hasPayloads {
+		vectored.AppendTo(vector)
+		return
+	}
+	var err error
+	if vector.Fields, err = message.(msgp.Marshaler).MarshalMsg(vector.Fields); err != nil {
+		panic(fmt.Sprintf("encode message: type=%T: %v", message, err))
+	}
 }
 
 // Response is the outcome of one call.
 type Response struct {
-	// Body is owned by the receiver.
-	Body []byte
+	// Body is valid until the receiver releases Owner, which it need not do.
+	Body  []byte
+	Owner *buffer.Buffer
 	// Epoch is the responder's map epoch. It is also set with a *RemoteError.
 	Epoch uint64
 	Err   error
@@ -88,8 +113,11 @@ type Incoming struct {
 	Method uint8
 	Class  Class
 	Epoch  uint64
-	// Body is owned by the handler.
-	Body []byte
+	// Body is valid until the handler releases Owner, which it need not do.
+	Body  []byte
+	Owner *buffer.Buffer
+	// Response is empty. A handler may encode its response here instead of returning it.
+	Response *buffer.Vector
 	// Cancellation lets a long handler stop when its caller no longer waits.
 	*Cancellation
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 //go:generate go tool msgp -io=false -tests=false -o messages_gen.go
@@ -95,6 +96,8 @@ type ReadChunksResponse struct {
 	HasResolver         bool
 	RepeatedEnd         int
 	IsStripeUnreachable bool
+
+	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }
 
 // ShardRange is the part of one fragment that encodes a range of chunks. For chunk 0 of a fragment of another
@@ -111,6 +114,8 @@ type ReadShardsRequest struct{ Ranges []ShardRange }
 type ShardResult struct {
 	Status Status
 	Shards []byte `msg:",zerocopy,limit=536870912"`
+
+	Owner *buffer.Buffer `msg:"-"`
 }
 
 // ReadShardsResponse answers a ReadShardsRequest.
@@ -145,6 +150,8 @@ type WriteReplicaRequest struct {
 	ChunkIndex int
 	Data       []byte                 `msg:",zerocopy,limit=536870912"`
 	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
+
+	Owner *buffer.Buffer `msg:"-"`
 }
 
 // NodeStatus is the outcome of a step on one node.
@@ -184,6 +191,9 @@ type Fragment struct {
 	Checksum   uint32
 	Payload    []byte `msg:",zerocopy,limit=536870912"`
 	StartShard []byte `msg:",zerocopy,limit=536870912"` // Optional. Checksum does not cover it.
+
+	Owner           *buffer.Buffer `msg:"-"`
+	StartShardOwner *buffer.Buffer `msg:"-"`
 }
 
 // PutFragmentsRequest stores fragments on the node that holds their slots.

@@ -2,7 +2,7 @@
 //
 // A message is a MessagePack array of its fields in declaration order. A receiver ignores trailing
 // fields that it does not know and zeroes those that are absent, so fields are only ever appended.
-// Decoded byte slices alias the received buffer.
+// The payloads of a decoded PayloadMessage alias the received buffer.
 package wire
 
 // Method binds an RPC method number to its request and response types.
