@@ -46,7 +46,7 @@ type Options struct {
 	Name           string
 	Store          blobstore.Store
 	Maps           peer.MapSource
-	Caller         rpc.Caller
+	Caller         rpc.Directory
 	Signer         *videoid.Signer
 	ReportMoveEnds func(ends []placement.MoveEnd)
 	Clock          clock.Clock

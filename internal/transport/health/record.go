@@ -27,7 +27,7 @@ type Record struct {
 	lateScore atomic.Int32
 	// Unix nanoseconds. The ends are 0 once they have been seen to pass, so a query of a healthy peer reads no clock.
 	lateUntil, stalledUntil   atomic.Int64
-	stalledAt                 atomic.Int64 // The first AddStall since the peer was last not stalled.
+	stalledAt                 atomic.Int64 // The start of the present stall.
 	firstStallAt, lastStallAt atomic.Int64 // Of a series of stalls.
 }
 
@@ -44,14 +44,14 @@ func (record *Record) AddResponse(isLate bool) {
 	record.lateUntil.Store(time.Now().Add(latePeriod).UnixNano())
 }
 
-// AddStall takes a call that was given up, or the peer's own report of a stalled disk.
-func (record *Record) AddStall() {
+// AddStall takes a call that was given up, or the peer's own report of a disk that has been stalled for priorDuration.
+func (record *Record) AddStall(priorDuration time.Duration) {
 	now := time.Now().UnixNano()
 	if time.Duration(now-record.lastStallAt.Swap(now)) > 2*maxStallPeriod {
 		record.firstStallAt.Store(now)
 	}
-	if !record.IsStalled() {
-		record.stalledAt.Store(now)
+	if stalledAt := now - int64(priorDuration); !record.IsStalled() || stalledAt < record.stalledAt.Load() {
+		record.stalledAt.Store(stalledAt)
 	}
 	period := min(max(time.Duration(now-record.firstStallAt.Load()), minStallPeriod), maxStallPeriod)
 	record.stalledUntil.Store(now + int64(period))
@@ -63,7 +63,7 @@ func (record *Record) EndStall() { record.stalledUntil.Store(0) }
 // IsStalled reports whether writes and background work should avoid the peer.
 func (record *Record) IsStalled() bool { return isBefore(&record.stalledUntil) }
 
-// GetStallDuration returns for how long IsStalled has been true.
+// GetStallDuration returns how long the present stall has lasted, or 0.
 func (record *Record) GetStallDuration() time.Duration {
 	if !record.IsStalled() {
 		return 0

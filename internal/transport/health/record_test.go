@@ -30,7 +30,7 @@ func TestStallPeriodGrowsWithinItsLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var record Record
 		measurePeriodSeconds := func() (seconds int) {
-			for record.AddStall(); record.IsStalled() && record.IsSlow(); seconds++ {
+			for record.AddStall(0); record.IsStalled() && record.IsSlow(); seconds++ {
 				time.Sleep(time.Second)
 			}
 			return seconds
@@ -44,7 +44,7 @@ func TestStallPeriodGrowsWithinItsLimits(t *testing.T) {
 		if actual := measurePeriodSeconds(); actual != 5 {
 			t.Errorf("actualSeconds=%d after a healthy minute, expected 5", actual)
 		}
-		record.AddStall()
+		record.AddStall(0)
 		if record.EndStall(); record.IsSlow() {
 			t.Error("the peer is slow after EndStall")
 		}

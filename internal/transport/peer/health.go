@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -56,8 +57,10 @@ func (view View) RecordResponse(node clustermap.NodeIndex, isLate bool) {
 // waiting for it. wire.StatusOK ends a stall. Start records timeouts itself, and Scatter its results.
 func (view View) RecordStatus(node clustermap.NodeIndex, status wire.Status) {
 	switch status {
-	case wire.StatusStalled, wire.StatusDiskStalled:
-		view.getPeer(node).AddStall()
+	case wire.StatusStalled:
+		view.getPeer(node).AddStall(0)
+	case wire.StatusDiskStalled:
+		view.getPeer(node).AddStall(diskmonitor.StallTimeout)
 	case wire.StatusOK:
 		view.getPeer(node).EndStall()
 	}

@@ -131,16 +131,13 @@ func (run *scatter[Request, Response, Result]) arePendingNodesStalled() bool {
 // skipPendingNodes stops waiting for the pending nodes. Their replies still show whether they have recovered.
 func (run *scatter[Request, Response, Result]) skipPendingNodes(replies <-chan Reply[Response]) {
 	view, nodeCount := run.view, len(run.targetsByNode)
-	for node, targets := range run.targetsByNode {
-		view.BeginLag(node)
+	for _, targets := range run.targetsByNode {
 		run.skippedTargets = append(run.skippedTargets, targets...)
 	}
 	clear(run.targetsByNode)
 	go func() {
 		for range nodeCount {
-			reply := <-replies
-			view.EndLag(reply.Node)
-			if reply.Err == nil {
+			if reply := <-replies; reply.Err == nil {
 				view.RecordStatus(reply.Node, wire.StatusOK)
 			}
 		}

@@ -35,7 +35,6 @@ type Network struct {
 	self      clustermap.NodeIndex
 	maps      MapSource
 	directory rpc.Directory
-	lags      lagTable
 	handlers  [256]handler // Written only before the node serves.
 	links     [clustermap.RegionCount]linkState
 
