@@ -22,13 +22,15 @@ import (
 const (
 	minReplayHalfLife = time.Second
 	maxReplayHalfLife = time.Minute
+	// minSliceKiB bounds the requests of a step, which are all in memory.
+	minSliceKiB = 64
 )
 
 type simulateFlags struct {
 	command                        *cobra.Command
 	seed                           uint64
 	readCount                      int64
-	dayCount                       uint16
+	dayCount, sliceKiB             uint16
 	workloadName, logPath          string
 	plotPath, directory            string
 	halfLife                       time.Duration
@@ -68,6 +70,7 @@ cluster, and the command fails unless the simulator predicts its counters within
 	flagSet.Uint16Var(&flags.dayCount, "days", 0, "measured days of the synthetic trace (default 75, or fewer for few --reads)")
 	flagSet.StringVar(&flags.workloadName, "workload", policysim.DefaultWorkloadName, "`NAME` of the synthetic trace: "+strings.Join(policysim.ListWorkloadNames(), ", "))
 	flagSet.StringVar(&flags.logPath, "log", "", "access log `FILE` to use instead of a synthetic trace; - is standard input")
+	flagSet.Uint16Var(&flags.sliceKiB, "slice-kib", 0, "divide each read into range requests of this many KiB, as a CDN does")
 	flagSet.DurationVar(&flags.halfLife, "half-life", policy.DefaultHalfLife, "value of heat.half_life")
 	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare, "fast-tier budget, all copies counted, in percent of the library's bytes")
 	flagSet.Float64Var(&flags.prices.FastPerGBMonth, "fast-price", defaults.FastPerGBMonth, "dollars per GB-month on the fast tier")
@@ -106,9 +109,15 @@ func (flags *simulateFlags) runSimulation() error {
 			return newUsageError("--%s=%g must be positive and finite", name, value)
 		}
 	}
+	if flags.sliceKiB > 0 && flags.sliceKiB < minSliceKiB {
+		return newUsageError("--slice-kib=%d is below the minimum of %d", flags.sliceKiB, minSliceKiB)
+	}
 	trace, err := flags.loadTrace()
 	if err != nil {
 		return err
+	}
+	if flags.sliceKiB > 0 {
+		trace = policysim.SliceTrace(trace, int64(flags.sliceKiB)<<10)
 	}
 	ctx, options := flags.command.Context(), policysim.Options{BudgetShare: flags.budgetPercent / 100, Prices: flags.prices}
 	flags.printProgress("Simulating %.3g days of %d videos...", trace.Duration.Hours()/24, len(trace.Videos))
@@ -167,7 +176,7 @@ func (flags *simulateFlags) readLog() (*policysim.Trace, error) {
 }
 
 func (flags *simulateFlags) runReplay() error {
-	if err := flags.rejectFlags("with --replay", "reads", "days", "log", "half-life", "budget-percent", "vary-prices", "plot",
+	if err := flags.rejectFlags("with --replay", "reads", "days", "log", "half-life", "budget-percent", "vary-prices", "plot", "slice-kib",
 		"fast-price", "capacity-price", "cross-region-price", "disk-operation-price", "slow-read-price"); err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ const (
 	// hysteresisFactor is the promotion threshold divided by the release threshold.
 	hysteresisFactor = 1.5
 	// minPromotionViews is the long-scale count below which nothing is promoted:
-	// above two scans or the range requests of two views, and below ten views.
+	// above two scans or a hundred prefetches, and below ten views.
 	minPromotionViews = 6
 	// startupTime is how long after its start the engine releases nothing.
 	startupTime = 1

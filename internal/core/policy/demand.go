@@ -8,24 +8,12 @@ import (
 
 // Times in this file are in half-lives and rates in views per half-life.
 const (
-	// requestWeight is the share of a full view that a read of no bytes counts for.
-	requestWeight = 0.125
 	// confidenceWidth is the half-width, in standard deviations, of the interval
 	// within which a shorter time scale accepts the estimate of a longer one.
 	confidenceWidth = 0.5
 	// minObservedTime bounds the rate that a few views of a new video imply.
 	minObservedTime = 0.125
 )
-
-// weighReads converts a batch to views. A partial read counts for its share of
-// the bytes, plus requestWeight of the rest for the fixed cost of a rebuild.
-func weighReads(reads Reads) float64 {
-	count, views := float64(reads.Count), 0.0
-	if reads.Views > 0 { // false for NaN
-		views = min(float64(reads.Views), count)
-	}
-	return views + requestWeight*(count-views)
-}
 
 // predictViewRate estimates the current rate of a video from counts that have
 // accumulated for observedTime, which is at most the age of the video.

@@ -17,6 +17,7 @@ package policy
 import (
 	"cmp"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/heat"
@@ -36,12 +37,6 @@ type Video struct {
 	Key       uint64 // the hash of the video ID
 	SizeBytes int64
 	CreatedAt time.Time
-}
-
-// Reads is a batch of reads of one video in one region.
-type Reads struct {
-	Count uint32
-	Views float32 // sum over the reads of min(1, servedBytes/sizeBytes)
 }
 
 // Replica describes the local replica of a video.
@@ -83,13 +78,13 @@ func NewEngine(config Config, now time.Time) *Engine {
 	}
 }
 
-// RecordReads adds a batch of reads to the heat of video.
-func (e *Engine) RecordReads(video Video, reads Reads, now time.Time) {
-	if reads.Count == 0 {
+// RecordViews adds a sum of ComputeViews to the heat of video. It ignores one that is not positive and finite.
+func (e *Engine) RecordViews(video Video, views float64, now time.Time) {
+	if !(views > 0) || math.IsInf(views, 1) {
 		return
 	}
 	e.latestTime = now
-	if e.table.AddViews(video.Key, weighReads(reads), e.convertTime(now)) {
+	if e.table.AddViews(video.Key, views, e.convertTime(now)) {
 		e.meanSize.addSample(video.SizeBytes)
 	}
 }

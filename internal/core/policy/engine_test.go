@@ -29,7 +29,7 @@ func drawHolder(t *rapid.T) *holder {
 	h := &holder{engine: NewEngine(Config{HalfLife: halfLife}, start), now: start, nextPollAt: start, pollInterval: halfLife / 4}
 	drawSize := rapid.Int64Range(1, 256<<20)
 	for key := range rapid.Uint64Range(0, 50).Draw(t, "otherVideoCount") {
-		h.engine.RecordReads(Video{Key: key + 1, SizeBytes: drawSize.Draw(t, "otherSizeBytes")}, Reads{Count: 1, Views: 1}, start)
+		h.engine.RecordViews(Video{Key: key + 1, SizeBytes: drawSize.Draw(t, "otherSizeBytes")}, 1, start)
 	}
 	h.advanceTime(rapid.Float64Range(0, 100).Draw(t, "uptime"))
 	age := time.Duration(rapid.Float64Range(0, 1000).Draw(t, "age") * float64(halfLife))
@@ -52,8 +52,8 @@ func (h *holder) advanceTime(halfLifeCount float64) {
 	}
 }
 
-func (h *holder) recordReads(count uint32, views float32) {
-	h.engine.RecordReads(h.video, Reads{Count: count, Views: views}, h.now)
+func (h *holder) recordViews(views float64) {
+	h.engine.RecordViews(h.video, views, h.now)
 	if h.replica == nil && h.engine.ShouldPromote(h.video, h.now) {
 		h.replica = &Replica{StoredAt: h.now, IsCommitted: true}
 		h.promotionCount++
@@ -83,14 +83,14 @@ func TestIdleVideoIsReleasedAndScansDoNotPromoteIt(t *testing.T) {
 		h := drawHolder(t)
 		h.uploadVideo()
 		readCount := rapid.Uint32Range(1, 1e9).Draw(t, "readCount")
-		h.recordReads(readCount, float32(readCount))
+		h.recordViews(float64(readCount))
 		for range 17 * 4 {
 			if h.replica != nil {
 				h.advanceTime(0.25)
 			}
 		}
 		h.requireReplica(t, false, "after 17 idle half-lives")
-		h.recordReads(2, 2)
+		h.recordViews(2)
 		h.requireReplica(t, false, "after two scans")
 	})
 }
@@ -104,7 +104,7 @@ func TestSteadyReadsCauseAtMostOnePromotionAndNoRelease(t *testing.T) {
 		interval := rapid.Float64Range(0.05, 0.5).Draw(t, "interval")
 		for range int(60 / interval) {
 			h.advanceTime(interval)
-			h.recordReads(1, 1)
+			h.recordViews(1)
 		}
 		h.requireReplica(t, true, "after steady reads")
 		if h.releaseCount != 0 {
@@ -118,7 +118,7 @@ func TestTwoViewsPromoteNothing(t *testing.T) {
 		h := drawHolder(t)
 		for range 2 {
 			// A player's range requests, which may overlap.
-			h.recordReads(rapid.Uint32Range(1, 8).Draw(t, "requestCount"), rapid.Float32Range(0, 2).Draw(t, "views"))
+			h.recordViews(rapid.Float64Range(0, 2).Draw(t, "views"))
 			h.advanceTime(rapid.Float64Range(0, 2).Draw(t, "gap"))
 		}
 		if h.promotionCount != 0 {
@@ -129,12 +129,12 @@ func TestTwoViewsPromoteNothing(t *testing.T) {
 
 func TestTenViewsInOneHalfLifePromoteButTenPrefixReadsDoNot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h, fraction := drawHolder(t), rapid.SampledFrom([]float32{1, 0.125}).Draw(t, "fraction")
+		h, fraction := drawHolder(t), rapid.SampledFrom([]float64{1, 0.125}).Draw(t, "fraction")
 		offsets := rapid.SliceOfN(rapid.Float64Range(0, 1), 10, 10).Draw(t, "offsets")
 		slices.Sort(offsets)
 		for index, offset := range offsets {
 			h.advanceTime(offset - offsets[max(0, index-1)])
-			h.recordReads(1, fraction)
+			h.recordViews(fraction)
 		}
 		h.requireReplica(t, fraction == 1, "after ten reads")
 	})
@@ -144,7 +144,7 @@ func TestPinOverridesHeatUntilItExpires(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := drawHolder(t)
 		h.engine.Pin(h.video, h.now.Add(30*h.engine.config.HalfLife))
-		h.recordReads(0, 0)
+		h.recordViews(0)
 		h.advanceTime(29.9)
 		h.requireReplica(t, true, "while pinned")
 		h.advanceTime(0.5)
@@ -179,10 +179,10 @@ func TestPinCountIsBounded(t *testing.T) {
 
 func TestResetDiscardsHeatAndPin(t *testing.T) {
 	engine, video := NewEngine(Config{}, testStart), newOldVideo(1)
-	engine.RecordReads(video, Reads{Count: 1000, Views: 1000}, testStart)
+	engine.RecordViews(video, 1000, testStart)
 	engine.Pin(video, getTestTime(10))
 	engine.Reset(video)
-	engine.RecordReads(video, Reads{Count: 1, Views: 1}, testStart)
+	engine.RecordViews(video, 1, testStart)
 	if engine.ShouldPromote(video, testStart) {
 		t.Errorf("promoted after Reset: %+v", engine.Explain(video, nil, testStart))
 	}
@@ -202,7 +202,7 @@ func TestViewRateFollowsDemand(t *testing.T) {
 	engine, video, now := NewEngine(Config{}, testStart), newOldVideo(1), 0.0
 	for _, viewsPerHalfLife := range []float64{20, 2000, 100} {
 		for end := now + 12; now < end; now += 1 / viewsPerHalfLife {
-			engine.RecordReads(video, Reads{Count: 1, Views: 1}, getTestTime(now))
+			engine.RecordViews(video, 1, getTestTime(now))
 		}
 		if actual := engine.GetViewRate(video, getTestTime(now)) * DefaultHalfLife.Seconds(); math.Abs(actual/viewsPerHalfLife-1) > 0.1 {
 			t.Errorf("viewsPerHalfLife=%g, expected %g", actual, viewsPerHalfLife)
@@ -212,8 +212,8 @@ func TestViewRateFollowsDemand(t *testing.T) {
 
 func TestInvalidReadsLeaveHeatFinite(t *testing.T) {
 	engine, video := NewEngine(Config{}, testStart), Video{Key: 1, CreatedAt: getTestTime(5)}
-	for _, views := range []float64{math.NaN(), math.Inf(1), -5} {
-		engine.RecordReads(video, Reads{Count: 1, Views: float32(views)}, testStart)
+	for _, views := range []float64{math.NaN(), math.Inf(1), -5, 1} {
+		engine.RecordViews(video, views, testStart)
 	}
 	if rate := engine.GetViewRate(video, testStart); !(rate > 0 && rate < 1) || engine.ShouldPromote(video, testStart) {
 		t.Errorf("explanation=%+v", engine.Explain(video, nil, testStart))
@@ -233,7 +233,7 @@ func TestPressureFillsTheBudgetWithoutThrashing(t *testing.T) {
 		}
 		for key := range uint64(videoCount) {
 			video, count := newOldVideo(key), uint32(1000/float64(key+1)+random.Float64())
-			engine.RecordReads(video, Reads{Count: count, Views: float32(count)}, now)
+			engine.RecordViews(video, float64(count), now)
 			replica, hasReplica := replicas[key]
 			if !hasReplica && engine.ShouldPromote(video, now) {
 				replicas[key] = Replica{StoredAt: now, IsCommitted: true}
@@ -255,7 +255,7 @@ func TestViralVideoIsPromotedAtAnyPressureAndPriceRecovers(t *testing.T) {
 	for poll := range 1000 {
 		engine.ObservePressure(1<<40, 1<<20, getTestTime(float64(poll)/4))
 	}
-	engine.RecordReads(video, Reads{Count: 5000, Views: 5000}, getTestTime(250))
+	engine.RecordViews(video, 5000, getTestTime(250))
 	if !engine.ShouldPromote(video, getTestTime(250)) {
 		t.Errorf("not promoted: %+v", engine.Explain(video, nil, getTestTime(250)))
 	}
@@ -283,8 +283,8 @@ func TestThresholdFollowsPrices(t *testing.T) {
 
 func TestExplainNamesTheCause(t *testing.T) {
 	engine, replica := NewEngine(Config{}, testStart), &Replica{StoredAt: testStart}
-	engine.RecordReads(newOldVideo(1), Reads{Count: 100, Views: 100}, testStart)
-	engine.RecordReads(newOldVideo(2), Reads{Count: 1, Views: 1}, testStart)
+	engine.RecordViews(newOldVideo(1), 100, testStart)
+	engine.RecordViews(newOldVideo(2), 1, testStart)
 	engine.Pin(newOldVideo(3), getTestTime(100))
 	for _, testCase := range []struct {
 		key                          uint64
@@ -308,13 +308,13 @@ func TestExplainNamesTheCause(t *testing.T) {
 	}
 }
 
-func BenchmarkRecordReads(b *testing.B) {
+func BenchmarkRecordViews(b *testing.B) {
 	for name, videoCount := range map[string]uint64{"hot": 3000, "flood": math.MaxUint64} {
 		b.Run(name, func(b *testing.B) {
 			engine, now, video := NewEngine(Config{}, testStart), testStart, newOldVideo(0)
 			for b.Loop() {
 				now, video.Key = now.Add(time.Microsecond), (video.Key+1)%videoCount
-				engine.RecordReads(video, Reads{Count: 1, Views: 1}, now)
+				engine.RecordViews(video, 1, now)
 			}
 		})
 	}
@@ -324,7 +324,7 @@ func BenchmarkShouldRelease(b *testing.B) {
 	const videoCount = 75_000
 	engine, now, video := NewEngine(Config{}, testStart), getTestTime(3), newOldVideo(0)
 	for key := range uint64(videoCount) {
-		engine.RecordReads(newOldVideo(key), Reads{Count: 10, Views: 10}, testStart)
+		engine.RecordViews(newOldVideo(key), 10, testStart)
 	}
 	for b.Loop() {
 		video.Key = (video.Key + 1) % videoCount

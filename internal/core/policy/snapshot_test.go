@@ -15,7 +15,7 @@ func newBusyEngine() *Engine {
 	engine := NewEngine(Config{}, testStart)
 	for poll := range 201 {
 		for key := range uint32(20) {
-			engine.RecordReads(newOldVideo(uint64(key+1)), Reads{Count: key + 1, Views: float32(key + 1)}, getTestTime(float64(poll)/4))
+			engine.RecordViews(newOldVideo(uint64(key+1)), float64(key+1), getTestTime(float64(poll)/4))
 		}
 		engine.ObservePressure(98, 100, getTestTime(float64(poll)/4))
 	}

@@ -18,6 +18,7 @@ const maxLogStepCount = 1_000_000
 type logEvent struct {
 	unixNanos   int64
 	servedBytes int64 // negative if the log does not say
+	offsetBytes int64
 	video       VideoIndex
 	region      uint8
 	kind        eventKind
@@ -39,7 +40,7 @@ type accessLog struct {
 
 // ReadAccessLog reads a CSV access log, whose rows may be in any order. It needs
 // the columns time, video_id, region and size_bytes, and uses served_bytes,
-// method, status and created_at if they exist. The library is the set of
+// offset_bytes, method, status and created_at if they exist. The library is the set of
 // videos in the log; one without a known upload is old and starts cold.
 func ReadAccessLog(input io.Reader, halfLife time.Duration) (*Trace, error) {
 	if halfLife < time.Second {
@@ -106,9 +107,13 @@ func (l *accessLog) addRow(row logRow) error {
 			return err
 		}
 		if row.getField(columnServedBytes) != "" {
-			if event.servedBytes, err = parseField(row, columnServedBytes, parseByteCount); err != nil {
-				return err
-			}
+			event.servedBytes, err = parseField(row, columnServedBytes, parseByteCount)
+		}
+		if row.getField(columnOffsetBytes) != "" && err == nil {
+			event.offsetBytes, err = parseField(row, columnOffsetBytes, parseByteCount)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	l.events = append(l.events, event)
@@ -218,8 +223,9 @@ func generateLogSteps(trace *Trace, events []logEvent, yield func(*Step) bool) {
 				isDeleted[event.video], deletions = true, append(deletions, event.video)
 			case event.kind == eventRead && event.servedBytes != 0:
 				read := Read{Time: time.Duration(event.unixNanos - origin), Video: event.video, Region: event.region, Fraction: 1}
-				if event.servedBytes > 0 {
-					read.Fraction = min(1, float32(event.servedBytes)/float32(trace.Videos[event.video].SizeBytes))
+				sizeBytes := float32(trace.Videos[event.video].SizeBytes)
+				if read.StartFraction = min(1, float32(event.offsetBytes)/sizeBytes); event.servedBytes > 0 {
+					read.Fraction = min(1, read.StartFraction+float32(event.servedBytes)/sizeBytes)
 				}
 				step.Reads = append(step.Reads, read)
 			}

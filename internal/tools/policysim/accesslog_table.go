@@ -21,6 +21,7 @@ const (
 	columnRegion
 	columnSizeBytes
 	columnServedBytes
+	columnOffsetBytes
 	columnMethod
 	columnStatus
 	columnCreatedAt
@@ -43,6 +44,7 @@ func getColumnNames() [columnCount][]string {
 		columnRegion:      {"region", "site", "datacenter"},
 		columnSizeBytes:   {"size_bytes", "video_bytes", "video_size", "object_size", "size"},
 		columnServedBytes: {"served_bytes", "bytes_served", "body_bytes_sent", "bytes_sent", "bytes"},
+		columnOffsetBytes: {"offset_bytes", "range_start", "offset"},
 		columnMethod:      {"method", "request_method", "event", "operation"},
 		columnStatus:      {"status", "status_code"},
 		columnCreatedAt:   {"created_at", "uploaded_at", "upload_time"},

@@ -116,34 +116,41 @@ func (l *ledger) deleteVideo(video VideoIndex) {
 }
 
 func (l *ledger) serveRead(read Read) {
-	l.totals.readCount++
-	if !l.hasReplicas(read.Video, int(read.Region)) {
-		l.totals.slowReadCount++
-		l.rebuildPrefix(read.Video, int(read.Region), read.Fraction, read.Time)
+	isCold := !l.hasReplicas(read.Video, int(read.Region))
+	if isCold {
+		l.rebuildRange(read)
+	}
+	if read.StartFraction == 0 {
+		if l.totals.readCount++; isCold {
+			l.totals.slowReadCount++
+		}
 	}
 }
 
-// rebuildPrefix fetches the chunks of the prefix that the regional owner has not retained.
-func (l *ledger) rebuildPrefix(video VideoIndex, region int, fraction float32, now time.Duration) {
-	sizeBytes := l.videos[video].SizeBytes
-	chunkCount := int64(math.Ceil(float64(fraction) * float64(sizeBytes) / videoid.ChunkBytes))
+// rebuildRange fetches the chunks of read that the regional owner has not retained.
+func (l *ledger) rebuildRange(read Read) {
+	sizeBytes, now := l.videos[read.Video].SizeBytes, read.Time
+	chunkCount := int64(math.Ceil(float64(read.Fraction) * float64(sizeBytes) / videoid.ChunkBytes))
 	prefixBytes := min(sizeBytes, chunkCount*videoid.ChunkBytes)
-	retained := &l.rebuilds[video][region]
+	retained := &l.rebuilds[read.Video][read.Region]
 	if now >= retained.expiresAt {
 		retained.prefixBytes = 0
 	}
 	retained.expiresAt = now + rebuildRetention
 	if prefixBytes > retained.prefixBytes {
-		l.totals.Rebuilds++
+		if read.StartFraction == 0 || retained.prefixBytes == 0 {
+			l.totals.Rebuilds++
+		}
+		start := max(retained.prefixBytes, int64(float64(read.StartFraction)*float64(sizeBytes)))
 		l.totals.diskOperationCount += policy.RebuildDiskOperations
-		l.totals.crossRegionBytes += policy.RebuildCrossRegionRate * float64(prefixBytes-retained.prefixBytes)
+		l.totals.crossRegionBytes += policy.RebuildCrossRegionRate * float64(prefixBytes-start)
 		retained.prefixBytes = prefixBytes
 	}
 }
 
 // promoteVideo writes replicas of a video that has none in region.
 func (l *ledger) promoteVideo(video VideoIndex, region int, now time.Duration) {
-	l.rebuildPrefix(video, region, 1, now)
+	l.rebuildRange(Read{Time: now, Video: video, Region: uint8(region), Fraction: 1})
 	l.states[video].hasReplicas[region] = true
 	l.fastBytes[region] += l.getReplicaBytes(video)
 	l.totals.Promotions++

@@ -15,7 +15,7 @@ type productionPolicy struct {
 	replicas       *recencyLists   // one list: the videos with replicas
 	storedAt       []time.Duration // by video
 	// The reads that the gateways will report at reportAt.
-	pendingReads  []policy.Reads // by video
+	pendingViews  []float64 // by video
 	pendingVideos []VideoIndex
 	reportAt      time.Duration
 }
@@ -29,7 +29,7 @@ func newProductionPolicy(ledger *ledger, region int, trace *Trace, options Optio
 		reportInterval: min(trace.HalfLife/8, time.Second),
 		replicas:       newRecencyLists(ledger, 1),
 		storedAt:       make([]time.Duration, len(trace.Videos)),
-		pendingReads:   make([]policy.Reads, len(trace.Videos)),
+		pendingViews:   make([]float64, len(trace.Videos)),
 	}
 }
 
@@ -45,7 +45,7 @@ func (p *productionPolicy) describeVideo(index VideoIndex) policy.Video {
 func (p *productionPolicy) handleLibraryChanges(step *Step) {
 	for _, video := range step.Deletions {
 		p.replicas.removeVideo(video)
-		p.pendingReads[video] = policy.Reads{}
+		p.pendingViews[video] = 0
 		p.engine.Reset(p.describeVideo(video))
 	}
 	for _, video := range step.Uploads {
@@ -77,12 +77,12 @@ func (p *productionPolicy) handleRead(read Read) {
 	if len(p.pendingVideos) == 0 {
 		p.reportAt = read.Time.Truncate(p.reportInterval) + p.reportInterval
 	}
-	pending := &p.pendingReads[read.Video]
-	if pending.Count == 0 {
+	if p.pendingViews[read.Video] == 0 {
 		p.pendingVideos = append(p.pendingVideos, read.Video)
 	}
-	pending.Count++
-	pending.Views += read.Fraction
+	sizeBytes := p.ledger.videos[read.Video].SizeBytes
+	convertFraction := func(fraction float32) int64 { return int64(float64(fraction) * float64(sizeBytes)) }
+	p.pendingViews[read.Video] += policy.ComputeViews(sizeBytes, convertFraction(read.StartFraction), convertFraction(read.Fraction))
 }
 
 // advanceTime delivers the pending report if it is due at now.
@@ -92,13 +92,13 @@ func (p *productionPolicy) advanceTime(now time.Duration) {
 	}
 	reportTime := convertOffset(p.reportAt)
 	for _, index := range p.pendingVideos {
-		reads := p.pendingReads[index]
-		if reads.Count == 0 { // deleted since
+		views := p.pendingViews[index]
+		if views == 0 { // deleted since
 			continue
 		}
-		p.pendingReads[index] = policy.Reads{}
+		p.pendingViews[index] = 0
 		video := p.describeVideo(index)
-		p.engine.RecordReads(video, reads, reportTime)
+		p.engine.RecordViews(video, views, reportTime)
 		if !p.ledger.hasReplicas(index, p.region) && p.engine.ShouldPromote(video, reportTime) {
 			p.ledger.promoteVideo(index, p.region, p.reportAt)
 			p.addReplica(index, p.reportAt)

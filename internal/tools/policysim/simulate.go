@@ -76,7 +76,12 @@ func (s *simulation) runStep(step *Step, warmUp time.Duration) {
 	}
 	s.ledger.sampleStorage()
 	for _, read := range step.Reads {
-		s.policies[read.Region].handleRead(read)
+		// The reference policies count requests, so they see only the first one of a view.
+		if _, isProduction := s.policies[read.Region].(*productionPolicy); isProduction || read.StartFraction == 0 {
+			s.policies[read.Region].handleRead(read)
+		} else {
+			s.ledger.serveRead(read)
+		}
 	}
 	s.ledger.sampleStorage()
 }
@@ -106,7 +111,9 @@ func simulateVariants(ctx context.Context, trace *Trace, options Options, varian
 		}
 		if step.Start >= trace.WarmUp {
 			for _, read := range step.Reads {
-				readCounts[read.Video]++
+				if read.StartFraction == 0 {
+					readCounts[read.Video]++
+				}
 			}
 		}
 		group.Wait()

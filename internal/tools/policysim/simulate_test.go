@@ -215,3 +215,16 @@ func TestCompressingTimeChangesNoDecision(t *testing.T) {
 		t.Errorf("predictions=%+v", predictions)
 	}
 }
+
+func TestSlicesChangeNoDecision(t *testing.T) {
+	trace := generateTestTrace(t, 1, 20_000, policy.DefaultHalfLife)
+	expected := simulateTrace(t, trace, Options{}).Policies[0]
+	for _, sliceBytes := range []int64{256 << 10, 1 << 20, 5_000_000} {
+		actual := simulateTrace(t, SliceTrace(trace, sliceBytes), Options{}).Policies[0]
+		// Rounding moves the sums that are exactly at a threshold.
+		if actual.Name != PolicyCoralreel || actual.Promotions == 0 || math.Abs(float64(actual.Promotions)/float64(expected.Promotions)-1) > 0.02 ||
+			math.Abs(actual.RebuildShare/expected.RebuildShare-1) > 0.02 {
+			t.Errorf("sliceBytes=%d actual=%+v expected=%+v", sliceBytes, actual, expected)
+		}
+	}
+}

@@ -40,13 +40,14 @@ type Video struct {
 	CreatedAt time.Duration
 }
 
-// Read is one request for a prefix of a video.
+// Read is one request for a range of a video.
 type Read struct {
 	Time   time.Duration
 	Video  VideoIndex
 	Region uint8
-	// Fraction is the served share of the video, in (0, 1].
-	Fraction float32
+	// The range starts at StartFraction of the video's size, and ends at Fraction, in (0, 1].
+	// A read with a positive StartFraction continues a view, and is not counted as another one.
+	StartFraction, Fraction float32
 }
 
 // Demand is the true request rate of one video, which only the oracle may use.

@@ -98,7 +98,7 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 			continue
 		}
 		video := describeVideo(entry.ID)
-		tracker.engine.RecordReads(video, policy.Reads{Count: entry.ReadCount, Views: entry.Views}, now)
+		tracker.engine.RecordViews(video, float64(entry.Views), now)
 		if tracker.engine.ShouldPromote(video, now) {
 			hotIDs = append(hotIDs, entry.ID)
 		}
