@@ -320,6 +320,18 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
+  /v1/copies/confirm:
+    post:
+      operationId: confirmCopies
+      tags: [admin]
+      servers: *admin
+      summary: State that the nodes' copied storage directories are current
+      responses:
+        "200":
+          description: The other nodes count their copies as current
+          content: {application/json: {schema: {type: object, properties: {unreachable_nodes: {type: array, items: {type: string}}}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -524,9 +536,9 @@ components:
         fast_limit_bytes: *count
         capacity_bytes: *count
         capacity_limit_bytes: *count
-        fast_available_bytes: &available {type: integer, format: int64, description: What the tier can still accept. Absent if unknown}
+        fast_available_bytes: &available {type: integer, format: int64, description: What the tier can still accept}
         capacity_available_bytes: *available
-        max_replica_bytes: {type: integer, format: int64, description: The largest replica that a node admits. Absent in a sum or if unknown}
+        max_replica_bytes: {type: integer, format: int64, description: The largest replica that a node admits. A sum has the largest}
         failed_volumes: *count
         disks:
           type: array
@@ -594,6 +606,17 @@ components:
         storage_ratio: {type: number}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
+        cells:
+          type: array
+          items:
+            type: object
+            properties:
+              index: *count
+              nodes: *count
+              reachable_nodes: *count
+              fast_fill: &fill {type: number, description: "The share of the tier that is not free, in the cell's fullest region"}
+              capacity_fill: *fill
+              upload_share: {type: number, description: The share of new videos that go to the cell}
         regions:
           type: array
           items:
@@ -614,6 +637,9 @@ components:
                   state: &state {type: string, enum: [active, draining, down, removed]}
                   admin_url: {type: string}
                   reachable: {type: boolean}
+                  cell: *count
+                  version: {type: string}
+                  unconfirmed_copy: {type: boolean, description: "Its directories are copies, and it has not caught up since"}
                   safe_to_stop: {type: boolean, description: "No video is at risk without this machine, and the node can restart"}
                   unsafe_to_stop_reason: {type: string, description: Why the node could not serve after a restart}
                   certificates: &certificates

@@ -1,9 +1,9 @@
 package main
 
 import (
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/internal/api/status"
 )
 
 const exitCodeHelp = `
@@ -20,7 +20,7 @@ func newRootCommand() *cobra.Command {
 		Example: `  coralreel demo
   coralreel dev up --detach
   coralreel upload clip.mp4`,
-		Version:       getVersion(),
+		Version:       status.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -40,14 +40,6 @@ func addHelpSection(root *cobra.Command, title string, commands ...*cobra.Comman
 		command.GroupID = title
 	}
 	root.AddCommand(commands...)
-}
-
-// getVersion returns the module version that the Go toolchain stamped into the binary.
-func getVersion() string {
-	if buildInfo, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
-		return buildInfo.Main.Version
-	}
-	return "unknown"
 }
 
 // newGroupCommand returns a command that only holds subcommands. Unlike cobra's

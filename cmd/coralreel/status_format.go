@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -12,6 +15,9 @@ import (
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/api/status"
 )
+
+// maxListedRowCount bounds the cells, and the nodes of one version, in the summary.
+const maxListedRowCount = 6
 
 // formatStatus returns a summary whose length does not depend on the size of the cluster.
 func formatStatus(current admin.Status) string {
@@ -29,6 +35,7 @@ func formatStatus(current admin.Status) string {
 		formatSize(current.Totals.FastBytes+current.Totals.CapacityBytes), current.StorageRatio)
 	printProgress(table, current.Totals, current.IsDemotionPaused)
 	fmt.Fprintf(table, "Slot moves\t%s in progress; %s records handed off\n", formatInteger(current.MovingSlots), formatInteger(current.Totals.HandedOffRecords))
+	fmt.Fprintf(table, "Versions\t%s\n", formatVersions(current.Nodes))
 	fmt.Fprintf(table, "Controllers\t%s\n", formatControlPlane(current))
 	table.Flush()
 
@@ -44,6 +51,8 @@ func formatStatus(current admin.Status) string {
 		fmt.Fprintf(table, "%s\t%d/%d\t%s\n", region.Name, region.ReachableNodes, region.Nodes, figures)
 	}
 	table.Flush()
+	printCells(table, current.Cells)
+	table.Flush()
 	fmt.Fprintf(&text, "\nAs seen from %s at map epoch %d. Totals cover the nodes that answer, since each one's start.", current.ReportedBy, current.Epoch)
 	return text.String()
 }
@@ -51,9 +60,10 @@ func formatStatus(current admin.Status) string {
 func formatNodeStatus(current admin.Status, node status.Node) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Node\t%s, on machine %s in %s\n", node.Name, node.Machine, node.Region)
+	fmt.Fprintf(table, "Node\t%s, on machine %s in %s, cell %d\n", node.Name, node.Machine, node.Region, node.Cell)
 	if node.IsReachable {
 		fmt.Fprintf(table, "State\t%s, reachable, %d failed volumes\n", node.State, node.FailedVolumes)
+		fmt.Fprintf(table, "Version\t%s\n", cmp.Or(node.Version, "unknown"))
 		fmt.Fprintf(table, "Fast tier\t%s\nCapacity tier\t%s\n", formatUsage(node.FastBytes, node.FastAvailableBytes), formatUsage(node.CapacityBytes, node.CapacityAvailableBytes))
 		fmt.Fprintf(table, "Records\t%s replicas, %s fragments\n", formatInteger(node.Replicas), formatInteger(node.Fragments))
 		printProgress(table, node.Report, current.IsDemotionPaused)
@@ -105,11 +115,45 @@ func formatControlPlane(current admin.Status) string {
 	return summary + "leader " + controlPlane.Leader
 }
 
-func formatUsage(usedBytes int64, availableBytes *int64) string {
-	if availableBytes == nil {
-		return formatSize(usedBytes) + ", free space unknown"
+// formatVersions counts the reachable nodes of each version, and names those of a version that few have.
+func formatVersions(nodes []status.Node) string {
+	namesByVersion := map[string][]string{}
+	for _, node := range nodes {
+		if node.IsReachable {
+			version := cmp.Or(node.Version, "unknown") // Release 0.2.0 collects no versions.
+			namesByVersion[version] = append(namesByVersion[version], node.Name)
+		}
 	}
-	return formatSize(usedBytes) + ", " + formatSize(*availableBytes) + " free"
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(namesByVersion)) {
+		if names := namesByVersion[version]; len(names) <= maxListedRowCount {
+			parts = append(parts, version+" on "+strings.Join(names, ", "))
+		} else {
+			parts = append(parts, version+" on "+formatQuantity(len(names), "node"))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// printCells prints the fullest cells.
+func printCells(table io.Writer, cells []status.Cell) {
+	if len(cells) == 0 {
+		return
+	}
+	cells = slices.Clone(cells)
+	slices.SortStableFunc(cells, func(left, right status.Cell) int { return cmp.Compare(right.CapacityFill, left.CapacityFill) })
+	fmt.Fprintln(table, "\nCELL\tNODES UP\tFAST TIER\tCAPACITY TIER\tNEW VIDEOS")
+	for _, cell := range cells[:min(len(cells), maxListedRowCount)] {
+		fmt.Fprintf(table, "%d\t%d/%d\t%.0f%% full\t%.0f%% full\t%.1f%%\n",
+			cell.Index, cell.ReachableNodes, cell.Nodes, 100*cell.FastFill, 100*cell.CapacityFill, 100*cell.UploadShare)
+	}
+	if len(cells) > maxListedRowCount {
+		fmt.Fprintf(table, "and %d emptier cells; --json lists all\n", len(cells)-maxListedRowCount)
+	}
+}
+
+func formatUsage(usedBytes, availableBytes int64) string {
+	return formatSize(usedBytes) + ", " + formatSize(availableBytes) + " free"
 }
 
 func formatSize(sizeBytes int64) string { return humanize.Bytes(uint64(sizeBytes)) }

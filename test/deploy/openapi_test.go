@@ -188,6 +188,7 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	checker.call("promoteVideos", http.StatusBadRequest, apiCall{body: `{"ids":[]}`})
 	for _, operationID := range []string{
 		"listVideos", "getPlacement", "explainVideo", "getErasure", "describeNode", "getStatus", "getClusterMetrics", "getNodeMetrics", "getMap", "getControllers",
+		"confirmCopies",
 	} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}

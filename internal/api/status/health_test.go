@@ -1,7 +1,6 @@
 package status
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,12 +13,15 @@ import (
 )
 
 func buildReport(fastAvailableBytes, capacityAvailableBytes int64) Report {
-	return Report{FastLimitBytes: 1e9, CapacityLimitBytes: 1e10, FastAvailableBytes: &fastAvailableBytes, CapacityAvailableBytes: &capacityAvailableBytes}
+	return Report{
+		FastLimitBytes: 1e9, CapacityLimitBytes: 1e10, FastAvailableBytes: fastAvailableBytes, CapacityAvailableBytes: capacityAvailableBytes,
+		MaxReplicaBytes: max(fastAvailableBytes, capacityAvailableBytes), Disks: []Disk{{}},
+	}
 }
 
 // buildFailedReport returns the report of a node whose volumes have all failed.
 func buildFailedReport() Report {
-	return Report{FailedVolumes: 2, FastAvailableBytes: new(int64), CapacityAvailableBytes: new(int64), MaxReplicaBytes: new(int64)}
+	return Report{FailedVolumes: 2}
 }
 
 // buildHealthyCluster returns the status that east-0 reports of 3 regions of nodesPerRegion nodes.
@@ -124,7 +126,7 @@ func TestDiagnose(t *testing.T) {
 		}, VerdictUnavailable, "uploads_refused failed_volumes", "Uploads fail: no working disk on 6 nodes.", "replace that disk"},
 		{"the free space is kept for demotion", func(cluster *Cluster) {
 			cluster.Nodes[0].Report = buildReport(0, 3e9)
-			cluster.Nodes[0].MaxReplicaBytes = new(int64(4096))
+			cluster.Nodes[0].MaxReplicaBytes = 4096
 		}, VerdictDegraded, "full_nodes", "east-0", "resume demotion"},
 		{"some groups unwritable", func(cluster *Cluster) {
 			cluster.disconnectNode(4)
@@ -177,21 +179,6 @@ func TestSummariesOfLargeClusterAreShort(t *testing.T) {
 	health := DiagnoseHealth(cluster)
 	if len(health.Summary) > 120 || !strings.Contains(health.Summary, "and 694 more") || len(health.Findings[0].Nodes) != 700 {
 		t.Errorf("summary=%q nodeCount=%d", health.Summary, len(health.Findings[0].Nodes))
-	}
-}
-
-func TestSumOfFreeSpaceIsUnknownWithOldReport(t *testing.T) {
-	var sum, old Report
-	if err := json.Unmarshal([]byte(`{"fast_bytes": 1, "fast_limit_bytes": 1000}`), &old); err != nil {
-		t.Fatal(err)
-	}
-	sum.add(buildReport(1, 10))
-	if sum.add(buildReport(2, 20)); *sum.FastAvailableBytes != 3 || *sum.CapacityAvailableBytes != 30 {
-		t.Errorf("fastAvailableBytes=%d capacityAvailableBytes=%d", *sum.FastAvailableBytes, *sum.CapacityAvailableBytes)
-	}
-	sum.add(old)
-	if sum.add(buildReport(2, 20)); sum.FastAvailableBytes != nil || sum.CapacityAvailableBytes != nil {
-		t.Errorf("sum=%+v, expected unknown free space", sum)
 	}
 }
 

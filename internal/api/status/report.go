@@ -26,12 +26,11 @@ type Report struct {
 	FastLimitBytes     int64 `json:"fast_limit_bytes"`
 	CapacityBytes      int64 `json:"capacity_bytes"`
 	CapacityLimitBytes int64 `json:"capacity_limit_bytes"`
-	// The space that a tier can still accept, whatever else fills its disks. It is nil if unknown: on a node
-	// of release 0.1.0, and in a sum that includes such a node or no node.
-	FastAvailableBytes     *int64 `json:"fast_available_bytes,omitempty"`
-	CapacityAvailableBytes *int64 `json:"capacity_available_bytes,omitempty"`
-	// MaxReplicaBytes is the largest replica that the node admits. It is nil in a sum, and on a node of release 0.1.0.
-	MaxReplicaBytes *int64 `json:"max_replica_bytes,omitempty"`
+	// The space that a tier can still accept, whatever else fills its disks.
+	FastAvailableBytes     int64 `json:"fast_available_bytes"`
+	CapacityAvailableBytes int64 `json:"capacity_available_bytes"`
+	// MaxReplicaBytes is the largest replica that the node, or any node of a sum, admits.
+	MaxReplicaBytes int64 `json:"max_replica_bytes"`
 
 	FailedVolumes   int64 `json:"failed_volumes"`
 	Replicas        int64 `json:"replicas"`
@@ -62,14 +61,13 @@ type Report struct {
 	Disks         []Disk                      `json:"disks,omitempty"` // Absent in a sum, as is Certificates.
 	Certificates  []secrets.CertificateStatus `json:"certificates,omitempty"`
 	HottestVideos []heattracker.HotVideo      `json:"hottest_videos,omitempty"`
-
-	addedCount int // The reports in a sum.
 }
 
 // nodeReport is the answer to wire.DescribeNode: a Report, and what only the collecting node needs.
 type nodeReport struct {
 	Report
-	CanProbe bool `json:"can_probe"` // The node serves wire.ProbeNodes.
+	Version           string `json:"version"`
+	IsUnconfirmedCopy bool   `json:"unconfirmed_copy,omitempty"`
 	// PromotedCounts has the number of replicas of committed videos, by group.
 	PromotedCounts map[uint32]int         `json:"promoted_counts"`
 	SlowNeighbors  []clustermap.NodeIndex `json:"slow_neighbors,omitempty"`
@@ -91,20 +89,10 @@ func (report *Report) getMetricFields() map[string]*int64 {
 	}
 }
 
-// addIfKnown returns nil if either operand is nil.
-func addIfKnown(left, right *int64) *int64 {
-	if left == nil || right == nil {
-		return nil
-	}
-	return new(*left + *right)
-}
-
 func (report *Report) add(other Report) {
-	if report.addedCount++; report.addedCount == 1 {
-		report.FastAvailableBytes, report.CapacityAvailableBytes = new(int64), new(int64)
-	}
-	report.FastAvailableBytes = addIfKnown(report.FastAvailableBytes, other.FastAvailableBytes)
-	report.CapacityAvailableBytes = addIfKnown(report.CapacityAvailableBytes, other.CapacityAvailableBytes)
+	report.FastAvailableBytes += other.FastAvailableBytes
+	report.CapacityAvailableBytes += other.CapacityAvailableBytes
+	report.MaxReplicaBytes = max(report.MaxReplicaBytes, other.MaxReplicaBytes)
 	report.FastBytes += other.FastBytes
 	report.FastLimitBytes += other.FastLimitBytes
 	report.CapacityBytes += other.CapacityBytes
@@ -176,10 +164,11 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := nodeReport{CanProbe: true, PromotedCounts: map[uint32]int{}, SlowNeighbors: listSlowNeighbors(node.Network.GetView())}
+	report := nodeReport{PromotedCounts: map[uint32]int{}, SlowNeighbors: listSlowNeighbors(node.Network.GetView())}
+	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
 	report.Report = Report{
-		FastAvailableBytes: &usage.Fast.AvailableBytes, CapacityAvailableBytes: &usage.Capacity.AvailableBytes,
-		MaxReplicaBytes: new(max(usage.Fast.MaxReplicaBytes, usage.Capacity.MaxReplicaBytes)),
+		FastAvailableBytes: usage.Fast.AvailableBytes, CapacityAvailableBytes: usage.Capacity.AvailableBytes,
+		MaxReplicaBytes: max(usage.Fast.MaxReplicaBytes, usage.Capacity.MaxReplicaBytes),
 		FastBytes:       usage.Fast.AllocatedBytes, FastLimitBytes: usage.Fast.LimitBytes,
 		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
 		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),

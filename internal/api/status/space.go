@@ -14,35 +14,23 @@ const (
 )
 
 // tierSpace is the space of one tier of a Report.
-type tierSpace struct {
-	allocatedBytes, limitBytes int64
-	availableBytes             *int64
-}
+type tierSpace struct{ limitBytes, availableBytes int64 }
 
 func (report *Report) getTiers() (fast, capacity tierSpace) {
-	return tierSpace{report.FastBytes, report.FastLimitBytes, report.FastAvailableBytes},
-		tierSpace{report.CapacityBytes, report.CapacityLimitBytes, report.CapacityAvailableBytes}
+	return tierSpace{report.FastLimitBytes, report.FastAvailableBytes}, tierSpace{report.CapacityLimitBytes, report.CapacityAvailableBytes}
 }
 
-// getMaxAvailableBytes returns the remainder of the limit, an upper bound, if availableBytes is unknown.
-func (space tierSpace) getMaxAvailableBytes() int64 {
-	if space.availableBytes == nil {
-		return space.limitBytes - space.allocatedBytes
-	}
-	return *space.availableBytes
+// getFill returns the share of the limit that is not available, or 0 without a working volume.
+func (space tierSpace) getFill() float64 {
+	return float64(space.limitBytes-space.availableBytes) / float64(max(space.limitBytes, 1))
 }
 
-func (space tierSpace) isNearlyFull() bool {
-	return float64(space.limitBytes-space.getMaxAvailableBytes()) > nearlyFullFraction*float64(space.limitBytes)
-}
+func (space tierSpace) isNearlyFull() bool { return space.getFill() > nearlyFullFraction }
 
-// hasWorkingDisk reports whether some volume has neither failed nor stalled. A failed volume is absent
-// from Disks and from the limits, and a node of release 0.1.0 reports no Disks.
+// hasWorkingDisk reports whether some volume has neither failed nor stalled.
 func (report *Report) hasWorkingDisk() bool {
-	if len(report.Disks) == 0 {
-		return report.FastLimitBytes+report.CapacityLimitBytes > 0
-	}
-	return slices.ContainsFunc(report.Disks, func(disk Disk) bool { return !disk.IsStalled })
+	return report.FastLimitBytes+report.CapacityLimitBytes > 0 &&
+		slices.ContainsFunc(report.Disks, func(disk Disk) bool { return !disk.IsStalled })
 }
 
 // isFull reports whether a node with a working disk refuses the replica of a typical video, or a smaller one if its disks are tiny.
@@ -50,12 +38,8 @@ func (report *Report) isFull() bool {
 	if !report.hasWorkingDisk() {
 		return false
 	}
-	fast, capacity := report.getTiers()
-	maxReplicaBytes := max(fast.getMaxAvailableBytes(), capacity.getMaxAvailableBytes())
-	if report.MaxReplicaBytes != nil {
-		maxReplicaBytes = *report.MaxReplicaBytes
-	}
-	return float64(maxReplicaBytes) <= min(typicalVideoBytes, (1-nearlyFullFraction)*float64(max(fast.limitBytes, capacity.limitBytes)))
+	limitBytes := max(report.FastLimitBytes, report.CapacityLimitBytes)
+	return float64(report.MaxReplicaBytes) <= min(typicalVideoBytes, (1-nearlyFullFraction)*float64(limitBytes))
 }
 
 // countUploadGroups returns the number of groups that take uploads, and of those in which the reachable

@@ -48,6 +48,7 @@ type Cluster struct {
 	// the records. It leaves out the index.
 	StorageRatio float64  `json:"storage_ratio"`
 	Regions      []Region `json:"regions"`
+	Cells        []Cell   `json:"cells"`
 	Nodes        []Node   `json:"nodes"`
 	Links        []Link   `json:"links,omitempty"`
 	// ControlPlane is not set by Collect, which asks only nodes.
@@ -61,6 +62,8 @@ type Node struct {
 	Machine     string `json:"machine"`
 	AdminURL    string `json:"admin_url,omitempty"`
 	State       string `json:"state"`
+	Cell        int    `json:"cell"`
+	Version     string `json:"version,omitempty"`
 	IsReachable bool   `json:"reachable"`
 	// IsSafeToStop means that every video still satisfies the durability rule without this machine, and that
 	// the node can serve again afterwards.
@@ -104,6 +107,7 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
 	cluster.markUnrestartableNodes()
+	cluster.Cells = summarizeCells(view.Map, members, reports)
 	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount())/float64(view.GetAllSlots().Count()) +
 		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots().Count())
 	if videoBytes > 0 {
@@ -136,6 +140,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
 			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report.Report,
 			IsSlow: isReachable && reports.isSlow(clusterMap, member),
+			Cell:   node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
 		})
 	}
 	cluster.Totals.HottestVideos = selectHottest(viewRates)
