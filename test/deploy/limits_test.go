@@ -52,11 +52,11 @@ func expectClosed(t *testing.T, reader io.Reader) {
 	}
 }
 
-// openAcceptedConnection returns an idle connection that counts toward http.max_connections.
-func openAcceptedConnection(t *testing.T, address string) (connection net.Conn) {
+// openAcceptedConnection returns a connection that counts toward http.max_connections. It has sent nextInput after one request.
+func openAcceptedConnection(t *testing.T, address, nextInput string) (connection net.Conn) {
 	t.Helper()
 	testcluster.WaitUntil(t, "the node accepts a connection", func() error {
-		connection = sendRaw(t, address, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+		connection = sendRaw(t, address, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"+nextInput)
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 		testcluster.Require(t, err)
 		if response.StatusCode != http.StatusOK {
@@ -122,16 +122,20 @@ func TestLimitsRefuseClearly(t *testing.T) {
 
 	// Earlier connections count until the node has closed them, and would then free room for a refused one.
 	cluster.Client.CloseIdleConnections()
-	var held []net.Conn
+	var idle, held []net.Conn
 	for range maxConnections {
-		held = append(held, openAcceptedConnection(t, node.Address))
+		idle = append(idle, openAcceptedConnection(t, node.Address, ""))
+	}
+	for range maxConnections { // Each replaces an idle one.
+		held = append(held, openAcceptedConnection(t, node.Address, "GET /"))
 	}
 	for range 2 * maxConnections {
 		refused := sendRaw(t, node.Address, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
 		expectRefusal(t, refused, http.StatusServiceUnavailable, "http.max_connections")
 		testcluster.Require(t, refused.Close())
 	}
-	for _, connection := range held {
+	for index, connection := range held {
+		expectClosed(t, idle[index])
 		testcluster.Require(t, connection.Close())
 	}
 	testcluster.WaitUntil(t, "the node serves again", func() error { return cluster.CheckVideo(node.URL, video) })

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -126,7 +129,7 @@ func TestSilentClientsAreDisconnected(t *testing.T) {
 func TestConnectionLimit(t *testing.T) {
 	fixture := startFixture(t, Options{MaxConnections: 1})
 	request := formatRequest("GET", "/healthz")
-	first := fixture.dialRaw(request)
+	first := fixture.dialRaw(request + "GET /") // The incomplete request keeps it from being idle.
 	expectStatus(t, first.readReply("GET"), 200)
 	refused := fixture.dialRaw(request)
 	expectProblem(t, refused.readReply("GET"), 503, "http.max_connections=1", "Retry-After: 1")
@@ -134,6 +137,28 @@ func TestConnectionLimit(t *testing.T) {
 	first.Close()
 	testsupport.WaitUntil(t, testTimeout, "the connection is closed", func() bool { return fixture.server.connections.GetConnectionCount() == 0 })
 	expectStatus(t, fixture.dialRaw(request).readReply("GET"), 200)
+}
+
+func TestConnectionLimitClosesLongestIdleConnection(t *testing.T) {
+	runWithAndWithoutTLS(t, Options{MaxConnections: 2}, func(t *testing.T, fixture *fixture) {
+		t.Parallel()
+		request := formatRequest("GET", "/healthz")
+		expectService := func(stream net.Conn) {
+			_, err := io.WriteString(stream, request)
+			testsupport.RequireSuccess(t, err)
+			expectStatus(t, readStreamReply(t, stream), 200)
+		}
+		first, second := fixture.dialStream(""), fixture.dialStream("")
+		expectService(second)
+		time.Sleep(1500 * time.Millisecond)
+		expectService(first)
+		time.Sleep(1500 * time.Millisecond)
+		expectService(fixture.dialStream(""))
+		expectService(first)
+		if _, err := second.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("err=%v, expected the end of the longest-idle connection", err)
+		}
+	})
 }
 
 func TestPanicEndsOnlyItsConnection(t *testing.T) {

@@ -24,14 +24,15 @@ const (
 const (
 	stateIdle int32 = iota
 	stateActive
-	stateClosed // by Shutdown, from stateIdle
+	stateClosed // by the server, from stateIdle
 )
 
-// connection is one client connection. Only its own goroutine uses it, except for state, accepted and stalledEntry.
+// connection is one client connection. Only its own goroutine uses it, except for the first group of fields.
 type connection struct {
 	server       *Server
 	accepted     net.Conn
 	state        atomic.Int32
+	idleSince    atomic.Int64 // nanoseconds after Server.startedAt
 	isRefused    bool
 	stalledEntry stalledEntry
 
@@ -48,7 +49,10 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn, isRefused bool) *connection {
-	return &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused, stalledEntry: stalledEntry{accepted: accepted}}
+	created := &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused}
+	created.stalledEntry.accepted = accepted
+	created.idleSince.Store(int64(time.Since(server.startedAt)))
+	return created
 }
 
 func (connection *connection) run() {
@@ -176,9 +180,11 @@ func (connection *connection) markIdle() {
 	if connection.writer.isClosing {
 		return
 	}
-	timeout := connection.server.options.Timeouts.Idle
-	if connection.idleDeadlineAt.IsZero() || time.Since(connection.idleDeadlineAt) > timeout/idleDeadlineSlack {
-		connection.idleDeadlineAt = time.Now()
+	timeout, startedAt := connection.server.options.Timeouts.Idle, connection.server.startedAt
+	uptime := time.Since(startedAt) // Unlike time.Now, it reads only the monotonic clock.
+	connection.idleSince.Store(int64(uptime))
+	if now := startedAt.Add(uptime); connection.idleDeadlineAt.IsZero() || now.Sub(connection.idleDeadlineAt) > timeout/idleDeadlineSlack {
+		connection.idleDeadlineAt = now
 		_ = connection.stream.SetReadDeadline(connection.idleDeadlineAt.Add(timeout))
 	}
 	connection.state.Store(stateIdle)

@@ -68,6 +68,7 @@ type Options struct {
 // Server serves HTTP/1.1 and HTTP/1.0.
 type Server struct {
 	options        Options
+	startedAt      time.Time
 	ctx            context.Context
 	abort          context.CancelFunc
 	commonFields   atomic.Pointer[commonFields]
@@ -79,6 +80,7 @@ type Server struct {
 	listeners    []net.Listener
 	connections  map[*connection]struct{}
 	refusedCount int // members of connections that exceed MaxConnections
+	idle         idleQueue
 }
 
 // New returns a Server that is ready to Serve.
@@ -94,7 +96,7 @@ func New(options Options) *Server {
 		options.TLSConfig = options.TLSConfig.Clone()
 		options.TLSConfig.NextProtos = []string{"http/1.1"}
 	}
-	server := &Server{options: options, connections: map[*connection]struct{}{}}
+	server := &Server{options: options, startedAt: time.Now(), connections: map[*connection]struct{}{}}
 	server.ctx, server.abort = context.WithCancel(context.Background())
 	return server
 }
@@ -140,7 +142,8 @@ func (server *Server) addListener(listener net.Listener) bool {
 func (server *Server) startConnection(accepted net.Conn) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	isRefused := len(server.connections)-server.refusedCount >= server.options.MaxConnections && !server.stalled.evictOldest()
+	isRefused := len(server.connections)-server.refusedCount >= server.options.MaxConnections &&
+		!server.closeOldestIdleLocked() && !server.stalled.evictOldest()
 	if server.isShuttingDown.Load() || (isRefused && server.refusedCount >= maxRefusedCount) {
 		_ = accepted.Close()
 		return
@@ -162,6 +165,9 @@ func (server *Server) removeConnection(removed *connection) {
 	delete(server.connections, removed)
 	if removed.isRefused {
 		server.refusedCount--
+	}
+	if len(server.idle.entries) > len(server.connections) {
+		server.idle.entries = nil // It would retain the buffers of closed connections.
 	}
 }
 
