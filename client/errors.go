@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,17 +86,32 @@ func (e *StatusError) isRetryable() bool {
 		e.StatusCode == http.StatusRequestTimeout || e.StatusCode == http.StatusTooManyRequests
 }
 
-func readStatusError(endpoint string, response *http.Response, body io.Reader) *StatusError {
+func readStatusError(endpoint string, response *http.Response, body io.Reader) error {
 	// A proxy's error page is not a problem document; Detail then stays empty.
 	var details httputil.Problem
 	content, _ := io.ReadAll(io.LimitReader(body, maxProblemBytes))
 	_ = json.Unmarshal(content, &details)
-	return &StatusError{
+	statusError := &StatusError{
 		Endpoint:   endpoint,
 		StatusCode: response.StatusCode,
 		Detail:     details.Detail,
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After"), time.Now()),
 	}
+	// A node, net/http and nginx all name the protocol when their TLS port gets a plain request.
+	if response.StatusCode == http.StatusBadRequest && response.TLS == nil && bytes.Contains(content, []byte("HTTPS")) {
+		return schemeError{statusError}
+	}
+	return statusError
+}
+
+// schemeError marks the failure of an endpoint whose server speaks the other of http and https.
+type schemeError struct{ error }
+
+func (e schemeError) Unwrap() error { return e.error }
+
+func isSchemeError(err error) bool {
+	_, isWrongScheme := errors.AsType[schemeError](err)
+	return isWrongScheme
 }
 
 // parseRetryAfter accepts seconds or an HTTP date, and returns 0 otherwise.
@@ -119,5 +135,5 @@ func isRetryable(err error) bool {
 		return false
 	}
 	statusError, isStatus := errors.AsType[*StatusError](err)
-	return !isStatus || statusError.isRetryable()
+	return !isStatus || statusError.isRetryable() || isSchemeError(err)
 }

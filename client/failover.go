@@ -21,10 +21,11 @@ type failover struct {
 	set    *endpointSet
 	index  int // of the current endpoint
 
-	// Both counts restart when the operation makes progress.
-	failureCount    int
-	retryAfterCount int
-	hasHedged       bool
+	// The counts restart when the operation makes progress.
+	failureCount     int
+	retryAfterCount  int
+	wrongSchemeCount int
+	hasHedged        bool
 }
 
 func (c *Client) newFailover(set *endpointSet) (*failover, error) {
@@ -57,7 +58,7 @@ func (c *Client) executeRequest(ctx context.Context, set *endpointSet, r request
 
 func (f *failover) getEndpoint() *endpoint { return f.set.endpoints[f.index] }
 
-func (f *failover) recordProgress() { f.failureCount, f.retryAfterCount = 0, 0 }
+func (f *failover) recordProgress() { f.failureCount, f.retryAfterCount, f.wrongSchemeCount = 0, 0, 0 }
 
 // prepareRetry records a failure of the current endpoint, selects the next one
 // and waits as long as necessary. It returns an error if the operation must end.
@@ -68,6 +69,10 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	if !isRetryable(failure) {
 		return failure
 	}
+	if isSchemeError(failure) {
+		return f.skipWrongScheme(failure)
+	}
+	f.wrongSchemeCount = 0
 	// Retry-After comes from a working node and may concern one video only, so
 	// other operations do not avoid that node.
 	var retryAfter time.Duration
@@ -84,6 +89,16 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	f.index = f.set.findNext(failedIndex)
 	wait.Sleep(ctx, f.computeDelay(retryAfter, f.index == failedIndex))
 	return ctx.Err()
+}
+
+// skipWrongScheme uses no attempt, because during a conversion to TLS half of the endpoints have the wrong scheme.
+func (f *failover) skipWrongScheme(failure error) error {
+	f.getEndpoint().recordFailure()
+	if f.wrongSchemeCount++; f.wrongSchemeCount >= len(f.set.endpoints) {
+		return failure
+	}
+	f.index = f.set.findNext(f.index)
+	return nil
 }
 
 func (f *failover) wrapExhausted(failure error) error {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -86,6 +87,9 @@ func (a *attempt) sendRequest(r request) error {
 	}
 	a.response, err = a.client.options.Transport.RoundTrip(httpRequest) //nolint:bodyclose // attempt.Close closes it.
 	a.stallTimer.Stop()
+	if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain {
+		return schemeError{a.wrapError(err)}
+	}
 	if err != nil {
 		return a.wrapError(err)
 	}
