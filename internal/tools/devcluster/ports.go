@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strconv"
 	"time"
 )
@@ -31,9 +32,9 @@ const (
 	controllerMetricsHost = "127.0.0.2"
 	maxPort               = 65535
 
-	// Automatic base ports are aligned to blocks and lie below the usual range of ephemeral ports.
+	// Automatic base ports are aligned to blocks. The search starts at firstAutomaticPort, and wraps to minAutomaticPort.
 	firstAutomaticPort = 22000
-	lastAutomaticPort  = 31999
+	minAutomaticPort   = 10000
 	portsPerBlock      = 100
 	spareProcessCount  = 10
 
@@ -105,8 +106,17 @@ func checkAddress(address string) error {
 // UDP port of each block, which turns concurrent callers away and leaves every TCP port free.
 func reserveBasePort(processCount int) (basePort int, reservation []io.Closer, err error) {
 	blockCount := (processCount+spareProcessCount)*portsPerProcess/portsPerBlock + 1
-	for blockPort := firstAutomaticPort; blockPort < lastAutomaticPort; blockPort += portsPerBlock {
-		endPort := blockPort + portsPerBlock
+	blockPorts, err := ListPortBlocks(firstAutomaticPort)
+	if err != nil {
+		return 0, nil, err
+	}
+	endPort := 0
+	for _, blockPort := range blockPorts {
+		if blockPort != endPort {
+			closeAll(reservation)
+			reservation = nil
+		}
+		endPort = blockPort + portsPerBlock
 		marker, err := net.ListenPacket("udp", formatAddress(blockPort))
 		if err == nil {
 			reservation = append(reservation, marker)
@@ -120,7 +130,31 @@ func reserveBasePort(processCount int) (basePort int, reservation []io.Closer, e
 		}
 	}
 	closeAll(reservation)
-	return 0, nil, fmt.Errorf("no %d consecutive ports are free from %d to %d", blockCount*portsPerBlock, firstAutomaticPort, lastAutomaticPort)
+	return 0, nil, fmt.Errorf("no %d consecutive ports are free from %d to %d", blockCount*portsPerBlock, minAutomaticPort, maxPort)
+}
+
+// ListPortBlocks returns the first port of each block, starting at preferredPort. The blocks of ephemeral ports come
+// last, because any outgoing connection can take such a port while its process is not listening.
+func ListPortBlocks(preferredPort int) ([]int, error) {
+	var firstEphemeralPort, lastEphemeralPort int
+	text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &firstEphemeralPort, &lastEphemeralPort)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the range of ephemeral ports: %w", err)
+	}
+	const portCount = (maxPort + 1 - minAutomaticPort) / portsPerBlock * portsPerBlock
+	var safePorts, ephemeralPorts []int
+	for offset := 0; offset < portCount; offset += portsPerBlock {
+		port := minAutomaticPort + (preferredPort-minAutomaticPort+offset)%portCount
+		if port+portsPerBlock <= firstEphemeralPort || port > lastEphemeralPort {
+			safePorts = append(safePorts, port)
+		} else {
+			ephemeralPorts = append(ephemeralPorts, port)
+		}
+	}
+	return append(safePorts, ephemeralPorts...), nil
 }
 
 func closeAll(closers []io.Closer) {

@@ -1,17 +1,18 @@
 package testcluster
 
 import (
-	"cmp"
 	"net"
 	"strconv"
 	"testing"
+
+	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
 const (
 	loopbackHost = "127.0.0.1"
 	// Ports are reserved in blocks, by the same UDP markers as those of package devcluster.
-	firstPort, lastPort = 26000, 29899
-	portsPerBlock       = 100
+	firstPort     = 26000
+	portsPerBlock = 100
 )
 
 // ReservePorts returns the first of portCount free loopback ports. Until the test ends, no other test and no
@@ -22,8 +23,12 @@ func ReservePorts(t *testing.T, portCount int) (basePort int) {
 
 // reservePorts waits for the ports from fixedBasePort, or for any range if fixedBasePort is 0.
 func reservePorts(t *testing.T, host string, fixedBasePort, portCount int) (basePort int) {
+	basePorts, err := devcluster.ListPortBlocks(firstPort)
+	if Require(t, err); fixedBasePort != 0 {
+		basePorts = []int{fixedBasePort}
+	}
 	WaitUntil(t, "a range of ports is free", func() (err error) {
-		for basePort = cmp.Or(fixedBasePort, firstPort); basePort <= cmp.Or(fixedBasePort, lastPort+1-portCount); basePort += portsPerBlock {
+		for _, basePort = range basePorts {
 			if err = reserveRange(t, host, basePort, basePort+portCount); err == nil {
 				break
 			}
