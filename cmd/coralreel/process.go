@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,10 @@ func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
 	}
 	if role := detectRole(configuration); role != "" && role != flags.command.Name() {
 		return config.Config{}, nil, fmt.Errorf("--config=%q belongs to a %s: run 'coralreel %[2]s'", flags.configPath, role)
+	}
+	// etcd would send the controllers' traffic through the proxy that a machine has for its downloads.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return config.Config{}, nil, fmt.Errorf("set NO_PROXY: %w", err)
 	}
 	flags.logOutput.Output = flags.command.ErrOrStderr()
 	handler := slog.NewTextHandler(&flags.logOutput, &slog.HandlerOptions{Level: configuration.Log.Level})

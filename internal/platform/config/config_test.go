@@ -64,6 +64,32 @@ func TestLoadAcceptsByteOrderMarkLineEndingsCaseAndSpaces(t *testing.T) {
 	}
 }
 
+func TestLoadAcceptsCommonUnits(t *testing.T) {
+	for text, expected := range map[string]time.Duration{
+		"1d": 24 * time.Hour, "1.5 Days": 36 * time.Hour, "1d12h": 36 * time.Hour, "15min": 15 * time.Minute,
+		"2 hours 30 minutes": 150 * time.Minute, "1hr": time.Hour, "90 secs": 90 * time.Second, "250ms": 250 * time.Millisecond,
+	} {
+		actual, err := Load(writeFile(t, ""), []string{"repair.delay=" + text, "repair.bytes_per_second=100 MB/s"})
+		if err != nil || actual.Repair.Delay != expected || actual.Repair.BytesPerSecond != 100e6 {
+			t.Errorf("text=%q: repair=%+v err=%v expectedDelay=%v", text, actual.Repair, err, expected)
+		}
+	}
+}
+
+func TestVariablesOfOtherProgramsAreIgnored(t *testing.T) {
+	for _, suffix := range strings.Fields(
+		"SERVICE_HOST SERVICE_PORT_HTTPS PORT PORT_7000_TCP_ADDR ADMIN_SERVICE_HOST ADMIN_PORT CONTROLLER_PORT_7003_TCP VERSION ADMIN_ENDPOINT") {
+		if values, err := ParseEnvironment([]string{variablePrefix + suffix + "=x"}); err != nil || len(values) > 0 {
+			t.Errorf("suffix=%s: values=%v err=%v", suffix, values, err)
+		}
+	}
+	for _, key := range ListKeys() {
+		if !IsSettingVariable(getVariableName(key) + "=x") {
+			t.Errorf("the variable of key=%s is ignored", key)
+		}
+	}
+}
+
 func TestLoadNamesTheCause(t *testing.T) {
 	testCases := []struct{ file, variable, override, expectedText string }{
 		{file: "[heat]\nhalflife = '1s'", expectedText: `unknown key "heat.halflife"; expected one of heat.half_life`},
@@ -78,6 +104,9 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{override: "heat.half_life", expectedText: "expected KEY=VALUE"},
 		{override: "color=red", expectedText: `unknown key "color"`},
 		{override: "heat.half_life=0s", expectedText: "at least 1ms"},
+		{override: "heat.half_life=1.2.3d", expectedText: "expected a duration"},
+		{override: "repair.bytes_per_second=100Mb/s", expectedText: "bytes per second"},
+		{override: "repair.bytes_per_second=1GB/min", expectedText: "100MB/s"},
 		{override: "cache.memory_bytes=-1", expectedText: "cache.memory_bytes"},
 		{override: "cache.memory_bytes=1,5GiB", expectedText: "without commas"},
 		{override: "cache.memory_bytes=9EiB", expectedText: "expected a size from"},

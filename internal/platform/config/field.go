@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -129,19 +129,6 @@ func parseLogLevel(text string) (slog.Level, error) {
 	return level, nil
 }
 
-func newDurationParser(minimum time.Duration) func(string) (time.Duration, error) {
-	return func(text string) (time.Duration, error) {
-		duration, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", "")))
-		if err != nil {
-			return 0, errors.New(`expected a duration in ms, s, m or h, such as "90s" or "2h"`)
-		}
-		if duration < minimum {
-			return 0, fmt.Errorf("expected at least %s", minimum)
-		}
-		return duration, nil
-	}
-}
-
 func newIntegerParser(minimum, maximum int) func(string) (int, error) {
 	return func(text string) (int, error) {
 		number, err := strconv.Atoi(text)
@@ -150,6 +137,15 @@ func newIntegerParser(minimum, maximum int) func(string) (int, error) {
 		}
 		return number, nil
 	}
+}
+
+// parseRate accepts a size, with or without "/s". It refuses the "b" of "100Mb/s", which humanize would read as bytes.
+func parseRate(text string) (int64, error) {
+	size, period, hasPeriod := strings.Cut(strings.ReplaceAll(text, " ", ""), "/")
+	if hasPeriod && (!strings.EqualFold(period, "s") || strings.HasSuffix(size, "b")) {
+		return 0, errors.New(`expected bytes per second, such as "100MB/s"`)
+	}
+	return newSizeParser(1, math.MaxInt64)(size)
 }
 
 func newSizeParser(minimumBytes, maximumBytes int64) func(string) (int64, error) {

@@ -41,7 +41,7 @@ func (c *Config) getFields() map[string]field {
 		"heat.half_life":                    bindField(&c.Heat.HalfLife, newDurationParser(time.Millisecond)),
 		"cache.memory_bytes":                bindField(&c.Cache.MemoryBytes, newSizeParser(0, math.MaxInt64)),
 		"repair.delay":                      bindField(&c.Repair.Delay, newDurationParser(time.Millisecond)),
-		"repair.bytes_per_second":           bindField(&c.Repair.BytesPerSecond, newSizeParser(1, math.MaxInt64)),
+		"repair.bytes_per_second":           bindField(&c.Repair.BytesPerSecond, parseRate),
 		"scrub.interval":                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
 		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		"upload.max_bytes":                  bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),

@@ -8,17 +8,6 @@ import (
 	"strings"
 )
 
-// Environment variables of the commands for users. They are not configuration keys.
-const (
-	EndpointVariable      = "CORALREEL_ENDPOINT"
-	AdminEndpointVariable = "CORALREEL_ADMIN_ENDPOINT"
-	TokenVariable         = "CORALREEL_TOKEN"
-	CAFileVariable        = "CORALREEL_CA_FILE"
-	DirectoryVariable     = "CORALREEL_DIR"
-)
-
-const variablePrefix = "CORALREEL_"
-
 // Values holds settings as they were written, by lower-case dotted key.
 // The Parse functions return only known keys with valid values.
 type Values map[string]any
@@ -88,41 +77,6 @@ func ParseOverrides(overrides []string) (Values, error) {
 		return nil, fmt.Errorf("--set: %w", err)
 	}
 	return values, nil
-}
-
-// ParseEnvironment parses the CORALREEL_SECTION_KEY variables among NAME=VALUE entries.
-func ParseEnvironment(environment []string) (Values, error) {
-	keysByVariable := map[string]string{}
-	for _, key := range ListKeys() {
-		keysByVariable[variablePrefix+strings.ToUpper(strings.ReplaceAll(key, ".", "_"))] = key
-	}
-	values := Values{}
-	for _, entry := range environment {
-		if !IsSettingVariable(entry) {
-			continue
-		}
-		name, value, _ := strings.Cut(entry, "=")
-		key, isKnown := keysByVariable[strings.ToUpper(name)]
-		if !isKnown {
-			return nil, fmt.Errorf("unknown environment variable %s: expected %sSECTION_KEY, such as %[2]sHEAT_HALF_LIFE", name, variablePrefix)
-		}
-		if err := (Values{key: value}).validate(); err != nil {
-			return nil, fmt.Errorf("environment variable %s: %w", name, err)
-		}
-		values[key] = value
-	}
-	return values, nil
-}
-
-// IsSettingVariable reports whether the NAME=VALUE entry is one that Load interprets.
-func IsSettingVariable(entry string) bool {
-	name, _, _ := strings.Cut(entry, "=")
-	switch name = strings.ToUpper(name); name {
-	case EndpointVariable, AdminEndpointVariable, TokenVariable, CAFileVariable, DirectoryVariable:
-		return false
-	default:
-		return strings.HasPrefix(name, variablePrefix)
-	}
 }
 
 // ParseTable flattens a decoded TOML table into dotted keys.
