@@ -42,13 +42,8 @@ build_package() {
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/coralreel_${version}_$architecture.deb" >/dev/null
 }
 
-CGO_ENABLED=0 GOOS=linux go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/coralreel" ./cmd/coralreel
-# The toolchain derives the version from the git tag, or else from the commit.
-version="$(go version -m "$staging_directory/coralreel" | awk '$1 == "mod" { print substr($3, 2) }')"
-if [[ "$version" != [0-9]* ]]; then
-	echo "Go stamped no version into the binary. Run $0 in a git clone, not in a linked worktree or a source archive." >&2
-	exit 1
-fi
+CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags='-s -w' -o "$staging_directory/coralreel" ./cmd/coralreel
+version="$(<internal/api/status/VERSION)"
 mkdir -p "$output_directory"
 build_archive
 build_package

@@ -26,6 +26,7 @@ func TestExitCodesAndMessages(t *testing.T) {
 		expectedText     string
 	}{
 		{"--help", exitSuccess, "Exit codes"},
+		{"--version", exitSuccess, "coralreel version v0."},
 		{"init topology.toml", exitSuccess, filepath.Join("deployment", "nodes", "east-0.example.com")},
 		{"init topology.toml", exitFailure, "never overwritten"},
 		{"init topology.toml --add --json", exitSuccess, `"processes":[]`},

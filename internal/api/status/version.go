@@ -1,14 +1,35 @@
 package status
 
-import "runtime/debug"
+import (
+	_ "embed"
+	"runtime/debug"
+	"strings"
+)
 
 // unreportedVersion is the only release that can join a cluster and does not report its version.
 const unreportedVersion = "v0.2.0"
 
-// GetVersion returns the module version that the Go toolchain stamped into the binary.
+// releaseVersion is in a file because deploy/release.sh reads it too. Go itself stamps no version into a build
+// from a linked worktree or a source archive.
+//
+//go:embed VERSION
+var releaseVersion string
+
+// GetVersion adds the commit to the release, if the Go toolchain has stamped one into the binary.
 func GetVersion() string {
-	if buildInfo, isKnown := debug.ReadBuildInfo(); isKnown && buildInfo.Main.Version != "" {
-		return buildInfo.Main.Version
+	const commitLength = 12
+	version := "v" + strings.TrimSpace(releaseVersion)
+	buildInfo, hasBuildInfo := debug.ReadBuildInfo()
+	if !hasBuildInfo {
+		return version
 	}
-	return "unknown"
+	for _, setting := range buildInfo.Settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			version += "+" + setting.Value[:min(commitLength, len(setting.Value))]
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			version += ".dirty"
+		}
+	}
+	return version
 }
