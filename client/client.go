@@ -5,9 +5,10 @@
 //   - Every chunk is verified against the ID before the caller sees any of it.
 //   - An upload succeeds only if the returned ID matches the bytes that were sent.
 //
-// Any node answers for any video. The client spreads requests over its
-// endpoints, fails over to another when one fails or stalls, resumes a download
-// at the first missing chunk, and hedges a slow read once.
+// Any node answers for any video. The client reads from an endpoint that stores
+// the video, and spreads other requests over all. It fails over to another
+// endpoint when one fails or stalls, resumes a download at the first missing
+// chunk, and hedges a slow read once.
 //
 // An ID is also the credential for reading its video, so errors contain only a
 // prefix of it.
@@ -43,7 +44,8 @@ const (
 type Options struct {
 	// Endpoints are the public URLs of nodes or load balancers, preferably in
 	// the caller's region. A missing scheme means https, or http for a loopback
-	// host if RootCAs is nil.
+	// host if RootCAs is nil. Reads are routed by video among the endpoints that
+	// are spelled like a node's url in the topology.
 	Endpoints []string
 	// AdminEndpoints are the admin URLs that List uses. By default they are
 	// discovered through Endpoints.
@@ -73,6 +75,7 @@ type Options struct {
 type Client struct {
 	options        Options
 	endpoints      *endpointSet
+	routes         videoRoutes
 	adminEndpoints atomic.Pointer[endpointSet] // nil until discovered
 	ownedTransport *http.Transport             // nil if Options.Transport was set
 	chunkBuffers   sync.Pool                   // of *chunkBuffer

@@ -27,11 +27,12 @@ func (e *endpoint) hasFailedRecently() bool {
 // a failed machine or region are not tried in sequence.
 type endpointSet struct {
 	endpoints      []*endpoint
-	operationCount atomic.Uint32 // selects the first endpoint of each operation
+	operationCount *atomic.Uint32 // selects the first endpoint of each operation
+	preferred      []int          // indexes of the endpoints to try before the ring
 }
 
 func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
-	set := &endpointSet{}
+	set := &endpointSet{operationCount: new(atomic.Uint32)}
 	for _, address := range addresses {
 		baseURL, err := endpointurl.Parse(trimInput(address), c.options.RootCAs != nil)
 		if err != nil {
@@ -41,6 +42,10 @@ func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 	}
 	rand.Shuffle(len(set.endpoints), func(a, b int) { set.endpoints[a], set.endpoints[b] = set.endpoints[b], set.endpoints[a] })
 	return set, nil
+}
+
+func (s *endpointSet) withPreferred(preferred []int) *endpointSet {
+	return &endpointSet{endpoints: s.endpoints, operationCount: s.operationCount, preferred: preferred}
 }
 
 // findNext returns the index of the first endpoint after index that has not

@@ -17,9 +17,10 @@ const (
 
 // failover is the retry state of one operation. It is not safe for concurrent use.
 type failover struct {
-	client *Client
-	set    *endpointSet
-	index  int // of the current endpoint
+	client    *Client
+	set       *endpointSet
+	index     int   // of the current endpoint
+	preferred []int // the part of set.preferred that is yet to be tried
 
 	// The counts restart when the operation makes progress.
 	failureCount     int
@@ -33,7 +34,20 @@ func (c *Client) newFailover(set *endpointSet) (*failover, error) {
 		return nil, errNoEndpoint
 	}
 	start := int(set.operationCount.Add(1) % uint32(len(set.endpoints)))
-	return &failover{client: c, set: set, index: set.findNext(start)}, nil
+	f := &failover{client: c, set: set, index: start, preferred: set.preferred}
+	f.index = f.selectNext()
+	return f, nil
+}
+
+// selectNext returns the index of the endpoint to try after the current one.
+func (f *failover) selectNext() int {
+	for len(f.preferred) > 0 {
+		index := f.preferred[0]
+		if f.preferred = f.preferred[1:]; !f.set.endpoints[index].hasFailedRecently() {
+			return index
+		}
+	}
+	return f.set.findNext(f.index)
 }
 
 // executeRequest sends a request without a body until readResponse, which may be
@@ -86,7 +100,7 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		return f.wrapExhausted(failure)
 	}
 	failedIndex := f.index
-	f.index = f.set.findNext(failedIndex)
+	f.index = f.selectNext()
 	wait.Sleep(ctx, f.computeDelay(retryAfter, f.index == failedIndex))
 	return ctx.Err()
 }
@@ -159,7 +173,7 @@ func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt,
 		return result.attempt, result.err
 	case <-time.After(f.client.options.HedgeDelay):
 	}
-	hedgeIndex := f.set.findNext(f.index)
+	hedgeIndex := f.selectNext()
 	if hedgeIndex == f.index {
 		result := <-results
 		return result.attempt, result.err

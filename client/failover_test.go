@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -24,6 +25,10 @@ type requestLog struct {
 func newSimulatedClient(t *testing.T, endpointCount int, handle func(index int, writer http.ResponseWriter, request *http.Request)) (*Client, *requestLog) {
 	log, start := &requestLog{}, time.Now()
 	transport := handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == routing.Path {
+			writer.WriteHeader(http.StatusNotFound)
+			return
+		}
 		log.mutex.Lock()
 		index := len(log.hosts)
 		log.hosts, log.times = append(log.hosts, request.URL.Host), append(log.times, time.Since(start))

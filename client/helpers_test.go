@@ -43,7 +43,9 @@ func newTestClient(t testing.TB, endpoints []string, options Options) *Client {
 func isManifestRequest(request *http.Request) bool {
 	return strings.HasSuffix(request.URL.Path, "/manifest")
 }
-func isVideoRequest(request *http.Request) bool { return !isManifestRequest(request) }
+func isVideoRequest(request *http.Request) bool {
+	return strings.HasPrefix(request.URL.Path, videosPath) && !isManifestRequest(request)
+}
 
 // injectFault applies fault to the first faultCount requests that match, and
 // returns the count of all that match.

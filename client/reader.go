@@ -66,11 +66,12 @@ func (c *Client) OpenRange(ctx context.Context, id string, offset, length int64)
 	if length > 0 {
 		r.end = offset + min(length, r.end-offset)
 	}
-	if r.failover, err = c.newFailover(c.endpoints); err != nil {
+	route := c.findRoute(ctx, parsedID, offset == 0)
+	if r.failover, err = c.newFailover(route); err != nil {
 		return nil, r.wrapError(err)
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
-	r.getManifest = c.prefetchManifest(r.ctx, parsedID)
+	r.getManifest = c.prefetchManifest(r.ctx, route, parsedID)
 	if err := r.fillBuffer(); err != nil {
 		_ = r.Close() // Close never fails.
 		return nil, err
@@ -80,13 +81,13 @@ func (c *Client) OpenRange(ctx context.Context, id string, offset, length int64)
 
 // prefetchManifest starts to fetch the manifest, so that it costs no round trip
 // of its own. The returned function waits for it.
-func (c *Client) prefetchManifest(ctx context.Context, id videoid.ID) func() (videoid.Manifest, error) {
+func (c *Client) prefetchManifest(ctx context.Context, route *endpointSet, id videoid.ID) func() (videoid.Manifest, error) {
 	if id.GetManifestBytes() == 0 {
 		return func() (videoid.Manifest, error) { return nil, nil }
 	}
 	getManifest := sync.OnceValues(func() (manifest videoid.Manifest, err error) {
 		get := request{method: http.MethodGet, path: getVideoPath(id) + "/manifest", isHedged: true}
-		err = c.executeRequest(ctx, c.endpoints, get, func(a *attempt) (err error) {
+		err = c.executeRequest(ctx, route, get, func(a *attempt) (err error) {
 			if manifest, err = io.ReadAll(io.LimitReader(a, int64(id.GetManifestBytes())+1)); err != nil {
 				return a.wrapError(err)
 			}

@@ -71,7 +71,7 @@ func (c *Client) Stat(ctx context.Context, id string) (Video, error) {
 		return Video{}, err
 	}
 	head := request{method: http.MethodHead, path: getVideoPath(parsedID), isHedged: true}
-	if err := c.executeRequest(ctx, c.endpoints, head, nil); err != nil {
+	if err := c.executeRequest(ctx, c.findRoute(ctx, parsedID, false), head, nil); err != nil {
 		return Video{}, fmt.Errorf("stat video %s: %w", parsedID.GetLabel(), err)
 	}
 	return describeVideo(parsedID), nil

@@ -202,6 +202,40 @@ paths:
         "200": {description: The node serves, content: {application/json: {schema: {type: object, properties: {status: {type: string, enum: [serving]}}}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /healthz/regions:
+    get:
+      operationId: checkRegions
+      tags: [video]
+      summary: Tell a load balancer whether this node reaches another region
+      security: []
+      responses:
+        "200": {description: It does, content: {application/json: {schema: {type: object, properties: {status: {type: string, enum: [connected]}}}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/routes:
+    get:
+      operationId: getRoutes
+      tags: [video]
+      summary: List the nodes that store the replicas of each placement group
+      security: []
+      responses:
+        "200":
+          description: The routes. A stale copy costs only time
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node_keys, groups]
+                properties:
+                  node_keys:
+                    type: array
+                    description: The first 16 hexadecimal digits of the SHA-256 of each node's URL, in lower case and without a final slash
+                    items: {type: string}
+                  groups:
+                    type: array
+                    description: Indexes into node_keys, by group and region. Bytes 1 to 4 of a decoded ID are its group, big-endian
+                    items: {type: array, items: {type: array, items: {type: integer}}}
+
   /v1/discovery:
     get:
       operationId: discoverNodes

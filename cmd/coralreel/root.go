@@ -26,7 +26,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
 	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newListCommand(), newExportCommand(), newImportCommand())
-	addHelpSection(root, "Operations", newStatusCommand(), newExplainCommand(), newPromoteCommand(), newDemoteCommand(), newClusterCommand())
+	addHelpSection(root, "Operations", newStatusCommand(), newExplainCommand(), newPromoteCommand(), newDemoteCommand(), newClusterCommand(),
+		newRoutesCommand())
 	addHelpSection(root, "Deployment", newInitCommand(), newSecretsCommand(), newNodeCommand(), newControllerCommand())
 	addHelpSection(root, "Evaluation", newDemoCommand(), newDevCommand(), newBenchCommand(), newCheckCommand(), newSimulateCommand())
 	addCompletions(root)

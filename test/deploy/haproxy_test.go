@@ -10,11 +10,15 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
+func (site proxySite) startHAProxy(replacements ...string) (address string) {
+	address = site.allocateAddress()
+	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements, "bind :443", "bind "+address)...)
+	return startProxy(site.t, exec.Command("haproxy", "-dW", "-db", "-f", path), address)
+}
+
 func startHAProxy(t *testing.T, cluster *testcluster.Cluster) string {
-	address := cluster.AllocateAddress()
-	path := adaptConfiguration(t, cluster, "deploy/haproxy/haproxy.cfg", "bind :443", "bind "+address,
+	return "https://" + newProxySite(t, cluster).startHAProxy(
 		"/etc/haproxy/videos.pem", cluster.PrivateCA.ServerPath, "/etc/haproxy/coralreel-ca.crt", cluster.GetCAPath())
-	return startProxy(t, exec.Command("haproxy", "-dW", "-db", "-f", path), address)
 }
 
 // TestRollingRestartFailsNoRequest follows the upgrade runbook. The caches are off, so every read needs peers.

@@ -30,13 +30,18 @@ http {
 }
 `
 
+func (site proxySite) startNginx(replacements ...string) (address string) {
+	address = site.allocateAddress()
+	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf", append(replacements, "listen 443", "listen "+address,
+		"127.0.0.1:6999", site.allocateAddress(), "/var/cache/nginx/coralreel", filepath.Join(site.directory, "cache"))...)
+	path := filepath.Join(site.directory, "nginx.conf")
+	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, includePath), 0o600))
+	return startProxy(site.t, exec.Command("nginx", "-p", site.directory, "-c", path), address)
+}
+
 func startNginx(t *testing.T, cluster *testcluster.Cluster) string {
-	address, directory := cluster.AllocateAddress(), cluster.Directory
-	includePath := adaptConfiguration(t, cluster, "deploy/nginx/coralreel.conf", "listen 443", "listen "+address, "/etc/nginx/coralreel-ca.crt", cluster.GetCAPath(),
-		"/etc/nginx/videos.pem", cluster.PrivateCA.ServerPath, "/var/cache/nginx/coralreel", filepath.Join(directory, "cache"))
-	path := filepath.Join(directory, "nginx.conf")
-	testcluster.Require(t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, includePath), 0o600))
-	return startProxy(t, exec.Command("nginx", "-p", directory, "-c", path), address)
+	return "https://" + newProxySite(t, cluster).startNginx(
+		"/etc/nginx/videos.pem", cluster.PrivateCA.ServerPath, "/etc/nginx/coralreel-ca.crt", cluster.GetCAPath())
 }
 
 func TestNginxCachesVideosButNoErrors(t *testing.T) {

@@ -176,7 +176,7 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 	checker.call("readVideo", http.StatusRequestedRangeNotSatisfiable, apiCall{id: id, header: http.Header{"Range": {"bytes=99-"}}})
 	checker.call("readVideo", http.StatusNotModified, apiCall{id: id, header: http.Header{"If-None-Match": etag}})
 	checker.call("readVideo", http.StatusPreconditionFailed, apiCall{id: id, header: http.Header{"If-Match": {`"other"`}}})
-	for _, operationID := range []string{"describeVideo", "readManifest", "checkHealth", "discoverNodes"} {
+	for _, operationID := range []string{"describeVideo", "readManifest", "checkHealth", "checkRegions", "getRoutes", "discoverNodes"} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}
 	return id

@@ -20,9 +20,26 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// adaptConfiguration writes a file of deploy/ to the cluster's directory, with the addresses of the
+// proxySite is the environment of a proxy.
+type proxySite struct {
+	t               *testing.T
+	directory       string
+	nodeAddresses   map[string]string // by name
+	allocateAddress func() string
+}
+
+func newProxySite(t *testing.T, cluster *testcluster.Cluster) proxySite {
+	site := proxySite{t: t, directory: cluster.Directory, nodeAddresses: map[string]string{}, allocateAddress: cluster.AllocateAddress}
+	for _, node := range cluster.Nodes {
+		site.nodeAddresses[node.Name] = node.Address
+	}
+	return site
+}
+
+// adaptConfiguration writes a file of deploy/ to the site's directory, with the addresses of the
 // running nodes and with each old string of replacements changed to the new one that follows it.
-func adaptConfiguration(t *testing.T, cluster *testcluster.Cluster, sourcePath string, replacements ...string) string {
+func (site proxySite) adaptConfiguration(sourcePath string, replacements ...string) string {
+	t := site.t
 	source, err := os.ReadFile(testcluster.GetSourcePath(sourcePath))
 	testcluster.Require(t, err)
 	for index := 0; index < len(replacements); index += 2 {
@@ -30,19 +47,19 @@ func adaptConfiguration(t *testing.T, cluster *testcluster.Cluster, sourcePath s
 			t.Fatalf("%s does not contain %q", sourcePath, replacements[index])
 		}
 	}
-	for _, node := range cluster.Nodes {
-		replacements = append(replacements, node.Name+".example.com:7000", node.Address)
+	for name, address := range site.nodeAddresses {
+		replacements = append(replacements, name+".example.com:7000", address)
 	}
 	adapted := strings.NewReplacer(replacements...).Replace(string(source))
 	if strings.Contains(adapted, "example.com") {
 		t.Fatalf("%s names a host that is not a node of the test", sourcePath)
 	}
-	path := filepath.Join(cluster.Directory, filepath.Base(sourcePath))
+	path := filepath.Join(site.directory, filepath.Base(sourcePath))
 	testcluster.Require(t, os.WriteFile(path, []byte(adapted), 0o600))
 	return path
 }
 
-// startProxy runs command until the test ends, and returns the URL of address once it listens.
+// startProxy runs command until the test ends, and returns address once it listens.
 func startProxy(t *testing.T, command *exec.Cmd, address string) string {
 	logPath := filepath.Join(t.TempDir(), "proxy.log")
 	testcluster.StartCommand(t, command, logPath)
@@ -54,7 +71,7 @@ func startProxy(t *testing.T, command *exec.Cmd, address string) string {
 		}
 	})
 	testcluster.WaitUntil(t, command.Path+" listens", func() error { return testcluster.CheckListening(address) })
-	return "https://" + address
+	return address
 }
 
 // checkUploadIsStreamed sends the second half of a chunked upload only after the first has reached the disks.

@@ -25,3 +25,10 @@ func (server *Server) serveHealth(request *httpserver.ReadRequest, writer *https
 	writer.WriteField("Content-Length", strconv.Itoa(len(healthyBody)))
 	finishResponse(request, writer, []byte(healthyBody))
 }
+
+func (server *Server) handleRegionHealth(request *http.Request) (response, error) {
+	if err := server.options.CheckRegions(request.Context()); err != nil {
+		return response{}, err
+	}
+	return newJSONResponse(http.StatusOK, map[string]string{"status": "connected"})
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -48,6 +49,10 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{[]string{http.MethodPost}, kindOther, server.handleUploadURL}, true
 	case path == "/v1/discovery" && server.options.GetDiscovery != nil:
 		return route{readMethods, kindOther, server.handleDiscovery}, true
+	case path == routing.Path && server.options.GetMap != nil:
+		return route{readMethods, kindOther, server.handleRouteTable}, true
+	case path == healthPath+"/regions" && server.options.CheckRegions != nil:
+		return route{readMethods, kindOther, server.handleRegionHealth}, true
 	case path == healthPath:
 		return route{methods: readMethods}, true
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -41,7 +42,11 @@ type Options struct {
 	// Without it, upload URLs are neither issued nor accepted.
 	UploadURLKey []byte
 	// GetDiscovery returns the JSON body of GET /v1/discovery. If it is nil, that path does not exist.
-	GetDiscovery   func() any
+	GetDiscovery func() any
+	// GetMap returns the current cluster map. If it is nil, routing.Path does not exist.
+	GetMap func() *clustermap.Map
+	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
+	CheckRegions   func(ctx context.Context) error
 	MaxUploadBytes int64 // default 256 MiB
 	CacheMaxAge    time.Duration
 	MaxConnections int                 // default 10,000
@@ -57,6 +62,7 @@ type Server struct {
 	cacheControl string
 	metrics      *metrics
 	connections  *httpserver.Server
+	routeTable   routeTableCache
 }
 
 // NewServer returns a Server that is ready to Serve.

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/routing"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+)
+
+func TestReadsFollowTheRoutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, content := videotest.GenerateVideo(1, 0, 10)
+		urls := []string{"https://a", "https://b", "https://c", "https://d"}
+		table := routing.Table{Groups: [][3][]int{{{1, 2}}}}
+		for _, url := range urls {
+			table.NodeKeys = append(table.NodeKeys, routing.ComputeNodeKey(url))
+		}
+		if routing.NewRouter(table, urls).FindEndpoints(id)[0] != 1 {
+			slices.Reverse(table.Groups[0][0])
+		}
+		var failingHosts string
+		var servingHosts []string
+		c := newTestClient(t, urls, Options{Transport: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Path == routing.Path:
+				_ = json.NewEncoder(writer).Encode(table)
+			case strings.Contains(failingHosts, request.URL.Host):
+				writer.WriteHeader(http.StatusBadGateway)
+			default:
+				servingHosts = append(servingHosts, request.URL.Host)
+				_, _ = writer.Write(content)
+			}
+		})})
+		expectHosts := func(situation string, readCount int, expectedHosts string) {
+			t.Helper()
+			servingHosts = nil
+			for range readCount {
+				if _, err := c.Download(t.Context(), id.String(), io.Discard); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if slices.Sort(servingHosts); strings.Join(slices.Compact(servingHosts), "") != expectedHosts {
+				t.Errorf("%s: actualHosts=%q expectedHosts=%s", situation, servingHosts, expectedHosts)
+			}
+			time.Sleep(avoidancePeriod)
+		}
+		expectHosts("healthy", maxRoutedViewsPerSecond, "b")
+		expectHosts("viral", 2*maxRoutedViewsPerSecond, "abcd")
+		failingHosts = "b"
+		expectHosts("one primary fails", 10, "c")
+		failingHosts = "abc"
+		expectHosts("both primaries fail", 10, "d")
+		failingHosts, table.Groups[0][0] = "", []int{0}
+		time.Sleep(routeRefreshInterval)
+		c.findRoute(t.Context(), id, false)
+		synctest.Wait()
+		expectHosts("refreshed routes", 10, "a")
+	})
+}
