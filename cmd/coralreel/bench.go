@@ -71,12 +71,14 @@ not steady, or if a transient workload misses a limit. Any other missed limit is
 	flagSet.DurationVar(&flags.workload.Viral.Delay, "viral-delay", 0, "time from the start of the measured interval to the viral reads")
 	flagSet.BoolVar(&flags.workload.Viral.IsLargest, "viral-largest", false, "make the library's largest reserve videos viral")
 	flagSet.StringVar(&flags.proxyURL, "proxy", "", "send the requests of one --region through the proxy at this `URL`")
+	flagSet.BoolVar(&flags.workload.IsRouted, "routed", false, "send each read, except viral ones, to a node that stores its video")
 	flagSet.StringVar(&flags.startAt, "start-at", "", "common start `TIME` of several instances, in Unix seconds or RFC 3339")
 	flagSet.StringVar(&flags.faultName, "fault", "", "`kill|pause` the busiest node of a local cluster 10 s into the measured interval")
 	flagSet.StringVar(&flags.coreList, "pin-cores", "", "pin a local cluster's nodes and controllers to a `LIST` such as 0-3")
 	flagSet.BoolVar(&flags.shouldSearchPeakRate, "find-peak", false, "search, from --rate on, the highest rate that holds the limits")
 	flagSet.BoolVar(&flags.isBrief, "brief", false, "print the report as one line")
 	command.MarkFlagsMutuallyExclusive("brief", "find-peak")
+	command.MarkFlagsMutuallyExclusive("proxy", "routed")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runBenchmark(command) }
 	command.AddCommand(newBenchPrepareCommand(flags.benchFlags), newBenchVerifyCommand(flags.benchFlags), newBenchMergeCommand(flags.benchFlags),
 		newBenchSaturateCommand(flags.benchFlags))

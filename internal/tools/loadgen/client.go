@@ -89,6 +89,7 @@ type operation struct {
 	lengthBytes int64 // execute sets it, unless isRange
 	isRange     bool
 	isUpload    bool
+	isViral     bool // it ignores the routes, as the Go client does for a video above a rate
 	canHedge    bool
 	deadline    time.Time
 	onDone      func(id videoid.ID, err error) // called exactly once, by the deadline
@@ -110,7 +111,7 @@ func (o *operation) execute() {
 	}
 	o.client.hedgeBudget.recordRequest()
 	o.client.probeBudget.recordRequest()
-	first := o.client.selectEndpoint(o.region, nil)
+	first := o.selectFirstEndpoint()
 	o.mutex.Lock()
 	o.endpoint, o.runningCount = first, 1
 	if o.canHedge && len(o.region.endpoints) > 1 {

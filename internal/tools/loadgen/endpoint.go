@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/core/routing"
 )
 
 // endpoint is one node as a load balancer sees it: a connection pool and a health state.
@@ -25,7 +27,8 @@ type endpoint struct {
 type region struct {
 	name      string
 	endpoints []*endpoint
-	isProxy   bool // The only endpoint is a proxy. Failover is its job, so a request has one attempt.
+	router    routing.Router // of endpoints; the zero value has no routes
+	isProxy   bool           // The only endpoint is a proxy. Failover is its job, so a request has one attempt.
 }
 
 // selectEndpoint draws uniformly among the region's endpoints, avoiding ejected ones and excluded.

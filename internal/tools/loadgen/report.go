@@ -68,6 +68,9 @@ func FormatBriefReport(result *Result) string {
 	}
 	line += fmt.Sprintf(" | cold_p99_ms=%.0f failed=%d cpu_us_per_read=%.0f lag_p99_ms=%.1f",
 		summary.Kinds[KindCold.String()].GetWorstRegionP99(), failureCount, summary.MicrosecondsPerRead, summary.LagP99)
+	if result.Workload.IsRouted {
+		line += " routed=true"
+	}
 	if result.Workload.Pattern == PatternMix {
 		line += fmt.Sprintf(" steady=%t", summary.IsSteady)
 	}

@@ -76,6 +76,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := r.demoteViralVideos(ctx, requests.viral); err != nil {
 		return nil, err
 	}
+	if r.Workload.IsRouted {
+		if err := r.loadRoutes(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.Target.Protocol == nil && r.Target.ProxyURL == "" { // Another server may close idle connections within the run.
 		r.client.openConnections(r.Workload.estimateInFlightCount() / float64(r.Shard.Count))
 	}
@@ -197,6 +202,7 @@ func (r *run) sendRequest(request arrival) {
 	o := &operation{
 		client: r.client, region: r.client.regions[request.regionIndex], video: request.video,
 		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: true,
+		isViral:  request.subset == KindViral || request.subset == KindViralStart,
 		deadline: r.client.createdAt.Add(scheduledTime + r.timeout),
 	}
 	switch {

@@ -142,6 +142,9 @@ func listWarnings(result *Result, summary *Summary) (warnings []string) {
 	if pattern == PatternMix && result.Workload.Duration < MinSteadyLength {
 		warnings = append(warnings, fmt.Sprintf("this run does not count as the standard mix: a steady state needs a duration of %s", MinSteadyLength))
 	}
+	if result.Workload.IsRouted {
+		warnings = append(warnings, "reads were routed by video; a standard workload enters at random nodes")
+	}
 	if summary.IsSaturated {
 		warnings = append(warnings, fmt.Sprintf("under %g%% as many requests completed in the measured interval as were scheduled in it", 100*minCompletedShare))
 	}

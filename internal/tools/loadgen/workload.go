@@ -86,6 +86,7 @@ type Workload struct {
 	Rate     float64       `json:"rate"`                // reads per second; uploads per second for PatternUploads
 	BaseRate float64       `json:"base_rate,omitempty"` // reads per second of a transient pattern outside its peak
 	Viral    Viral         `json:"viral,omitzero"`
+	IsRouted bool          `json:"routed,omitempty"` // reads enter at a node that stores their video
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
 }
