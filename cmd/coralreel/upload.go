@@ -45,7 +45,7 @@ empty, the cause is on stderr, and the others continue.`,
 	}
 	flags.clientFlags = addClientFlags(command)
 	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", 0, "number of simultaneous uploads (default 16, or up to 128 for small files)")
-	command.Flags().StringVar(&flags.contentType, "content-type", "", "video or audio `TYPE` (default: detected from the bytes)")
+	command.Flags().StringVar(&flags.contentType, "content-type", "", "media `TYPE` (default: detected from the bytes)")
 	return command
 }
 
@@ -53,7 +53,8 @@ empty, the cause is on stderr, and the others continue.`,
 func checkContentType(contentType string) error {
 	mediaType, _, _ := mime.ParseMediaType(contentType) // A malformed type yields "".
 	if contentType != "" && videoid.FindMediaType(mediaType) == videoid.MediaTypeUnknown {
-		return newUsageError("--content-type=%q is not a known video or audio type, such as video/mp4; without the flag the type is detected", contentType)
+		return newUsageError("--content-type=%q is not a known video, audio, image, playlist or subtitle type, such as video/mp4; "+
+			"without the flag the type is detected", contentType)
 	}
 	return nil
 }

@@ -4,8 +4,9 @@ import (
 	"bufio"
 	"errors"
 	"io"
-	"net/http"
 	"strings"
+
+	"github.com/gabriel-vasile/mimetype"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -13,7 +14,7 @@ import (
 // detectionBytes is the length of the prefix from which a media type is detected.
 const detectionBytes = 512
 
-// chooseMediaType prefers a declared video or audio type to the one detected in body. It then
+// chooseMediaType prefers a declared type that is safe to serve to the one detected in body. It then
 // reads nothing, so that the Backend too can refuse the upload before "100 Continue".
 func chooseMediaType(declaredType string, body *bufio.Reader) (videoid.MediaType, error) {
 	if mediaType := videoid.FindMediaType(declaredType); mediaType != videoid.MediaTypeUnknown {
@@ -23,51 +24,36 @@ func chooseMediaType(declaredType string, body *bufio.Reader) (videoid.MediaType
 	if err != nil && !errors.Is(err, io.EOF) {
 		return videoid.MediaTypeUnknown, err
 	}
-	return videoid.FindMediaType(detectContentType(string(prefix))), nil
+	return detectMediaType(prefix), nil
 }
 
-// detectContentType covers the containers that http.DetectContentType lacks or names too broadly.
-func detectContentType(prefix string) string {
-	const transportPacketBytes = 188
-	hasAt := func(offset int, signature string) bool {
-		return len(prefix) >= offset && strings.HasPrefix(prefix[offset:], signature)
+// detectMediaType returns the most specific type of prefix that is safe to serve.
+func detectMediaType(prefix []byte) videoid.MediaType {
+	if isTransportStream(prefix, 0, 188) || isTransportStream(prefix, 4, 192) {
+		return videoid.FindMediaType("video/mp2t")
 	}
-	switch {
-	case hasAt(4, "ftyp"):
-		return getBrandContentType(prefix[8:])
-	case hasAt(0, "\x1a\x45\xdf\xa3") && strings.Contains(prefix, "matroska"):
-		return "video/x-matroska"
-	case hasAt(0, "OggS") && strings.Contains(prefix, "theora"):
-		return "video/ogg"
-	case hasAt(0, "OggS"):
-		return "audio/ogg"
-	case hasAt(0, "FLV\x01"):
-		return "video/x-flv"
-	case hasAt(0, "fLaC"):
-		return "audio/flac"
-	case hasAt(0, "RIFF") && hasAt(8, "WAVE"):
-		return "audio/wav"
-	case hasAt(0, "\x00\x00\x01\xba"):
-		return "video/mpeg"
-	case hasAt(0, "\x47") && hasAt(transportPacketBytes, "\x47") && hasAt(2*transportPacketBytes, "\x47"):
-		return "video/mp2t"
+	for detected := mimetype.Detect(prefix); detected != nil; detected = detected.Parent() {
+		contentType, _, _ := strings.Cut(detected.String(), ";")
+		switch contentType { // Players know the other name better.
+		case "video/matroska":
+			contentType = "video/x-matroska"
+		case "audio/x-m4a":
+			contentType = "audio/mp4"
+		case "video/x-m4v":
+			contentType = "video/mp4"
+		case "application/ogg":
+			contentType = "audio/ogg"
+		}
+		if mediaType := videoid.FindMediaType(contentType); mediaType != videoid.MediaTypeUnknown {
+			return mediaType
+		}
 	}
-	return http.DetectContentType([]byte(prefix))
+	return videoid.MediaTypeUnknown
 }
 
-// getBrandContentType maps the major brand of an ISO base media file, at the start of text, to its type.
-func getBrandContentType(text string) string {
-	switch brand := text[:min(4, len(text))]; {
-	case brand == "qt  ":
-		return "video/quicktime"
-	case brand == "M4A " || brand == "M4B ":
-		return "audio/mp4"
-	case strings.HasPrefix(brand, "3gp"):
-		return "video/3gpp"
-	case strings.HasPrefix(brand, "3g2"):
-		return "video/3gpp2"
-	case brand == "avif" || brand == "heic" || brand == "heix" || brand == "mif1":
-		return "" // a still image
-	}
-	return "video/mp4"
+// isTransportStream detects MPEG-TS and M2TS, which package mimetype lacks, by the sync bytes of three packets.
+func isTransportStream(prefix []byte, syncOffset, packetBytes int) bool {
+	const syncByte = 0x47
+	return len(prefix) > syncOffset+2*packetBytes &&
+		prefix[syncOffset] == syncByte && prefix[syncOffset+packetBytes] == syncByte && prefix[syncOffset+2*packetBytes] == syncByte
 }

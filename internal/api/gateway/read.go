@@ -92,6 +92,9 @@ func (read *videoRead) writeHeader(status int, ranges []byteRange) {
 	writer.WriteField("Cache-Control", read.server.cacheControl)
 	writer.WriteField("Accept-Ranges", "bytes")
 	writer.WriteField("X-Content-Type-Options", "nosniff")
+	if read.id.GetMediaType().IsXML() {
+		writer.WriteField("Content-Security-Policy", "sandbox")
+	}
 	var scratch [64]byte
 	if len(ranges) > 1 {
 		writer.WriteField("Content-Type", "multipart/byteranges; boundary="+read.getBoundary())

@@ -136,16 +136,30 @@ func TestMediaType(t *testing.T) {
 		{"application/x-www-form-urlencoded", mp4Prefix, "video/mp4"},
 		{"video/unregistered", "\x00\x00\x00\x14ftypqt  ", "video/quicktime"},
 		{"", "\x00\x00\x00\x14ftypM4A ", "audio/mp4"},
-		{"", "\x00\x00\x00\x14ftypheic", "application/octet-stream"},
+		{"", "\x00\x00\x00\x14ftypheic", "image/heic"},
 		{"", "\x1a\x45\xdf\xa3\x42\x82\x84webm", "video/webm"},
 		{"", "\x1a\x45\xdf\xa3\x42\x82\x88matroska", "video/x-matroska"},
 		{"", strings.Repeat("\x47"+strings.Repeat("\x00", 187), 3), "video/mp2t"},
-		{"", "ID3\x03", "audio/mpeg"},
+		{"", strings.Repeat("\x00\x00\x00\x00\x47"+strings.Repeat("\x00", 187), 3), "video/mp2t"},
+		{"", "\x00\x00\x00\x08wide\x00\x10\x00\x00mdat", "video/quicktime"},
+		{"", "ID3\x03\x00\x00\x00\x00\x00\x20", "audio/mpeg"},
+		{"", "\xff\xfb\x90\x64", "audio/mpeg"},
+		{"", "#EXTM3U\r\n#EXT-X-VERSION:3\r\n", "application/vnd.apple.mpegurl"},
+		{"", "\xef\xbb\xbfWEBVTT\r\n", "text/vtt"},
+		{"", "\x89PNG\r\n\x1a\n", "image/png"},
+		{"application/x-mpegURL", "#EXTM3U", "application/x-mpegurl"},
+		{"application/dash+xml", "<MPD/>", "application/dash+xml"},
+		{"application/xml", "<?xml version='1.0'?><a/>", "application/octet-stream"},
+		{"text/javascript", "alert(1)", "application/octet-stream"},
 		{"text/html", "<html><script>", "application/octet-stream"},
 		{"image/svg+xml", "<", "application/octet-stream"},
 	} {
 		created := fixture.sendRequest("POST", videosPath, strings.NewReader(testCase.content), uploadAuthorization, "Content-Type: "+testCase.declaredType)
-		expectStatus(t, fixture.sendRequest("HEAD", created.Header.Get("Location"), nil), http.StatusOK, "Content-Type: "+testCase.expectedType)
+		served := fixture.sendRequest("HEAD", created.Header.Get("Location"), nil)
+		expectStatus(t, served, http.StatusOK, "Content-Type: "+testCase.expectedType)
+		if policy := served.Header.Get("Content-Security-Policy"); (policy == "sandbox") != strings.HasSuffix(testCase.expectedType, "+xml") {
+			t.Errorf("contentType=%s has policy=%q, expected a sandbox for XML alone", testCase.expectedType, policy)
+		}
 	}
 }
 

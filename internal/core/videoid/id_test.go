@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -126,12 +127,13 @@ func TestBucketsAreContiguousInByteOrder(t *testing.T) {
 }
 
 func TestMediaTypesAreSafeToServe(t *testing.T) {
+	safePattern := regexp.MustCompile(`^(video|audio|image)/[^+]+$|mpegurl$|/(dash\+xml|ttml\+xml|vtt|x-subrip|x-ssa)$`)
 	for code := range 256 {
 		contentType := videoid.MediaType(code).String()
 		if contentType == "application/octet-stream" {
 			continue
 		}
-		isMedia := strings.HasPrefix(contentType, "video/") || strings.HasPrefix(contentType, "audio/")
+		isMedia := safePattern.MatchString(contentType)
 		if !isMedia || videoid.FindMediaType(contentType) != videoid.MediaType(code) {
 			t.Errorf("code=%d contentType=%q", code, contentType)
 		}

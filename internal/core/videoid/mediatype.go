@@ -1,6 +1,9 @@
 package videoid
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // MediaType is the one-byte code of a content type that is safe to serve to a browser.
 type MediaType uint8
@@ -16,12 +19,19 @@ var contentTypes = [...]string{
 	"video/x-ms-asf", "video/iso.segment", "video/matroska", "video/avi", "video/av1", "video/h264", "video/h265",
 	"audio/mp4", "audio/mpeg", "audio/aac", "audio/ogg", "audio/webm", "audio/wav", "audio/x-wav", "audio/flac",
 	"audio/opus", "audio/x-m4a", "audio/aiff", "audio/amr", "audio/3gpp", "audio/x-matroska", "audio/ac3",
+	"application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl", "application/dash+xml",
+	"text/vtt", "application/x-subrip", "application/ttml+xml", "text/x-ssa",
+	"image/jpeg", "image/png", "image/apng", "image/gif", "image/webp", "image/avif", "image/heic", "image/heif",
+	"image/heic-sequence", "image/heif-sequence", "image/jxl", "image/bmp", "image/tiff",
 }
 
 // FindMediaType returns the code of a lower-case content type without parameters, or MediaTypeUnknown.
 func FindMediaType(contentType string) MediaType {
 	return MediaType(max(0, slices.Index(contentTypes[:], contentType)))
 }
+
+// IsXML reports whether a browser may parse the type as XML, in which it would run XHTML scripts.
+func (mediaType MediaType) IsXML() bool { return strings.HasSuffix(mediaType.String(), "+xml") }
 
 // String returns the content type.
 func (mediaType MediaType) String() string {
