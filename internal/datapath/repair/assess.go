@@ -18,6 +18,7 @@ type redundancy struct {
 	videoCount   int
 	missingCount int // Over all slots that should hold the videos.
 	answered     clustermap.SlotSet
+	complete     clustermap.SlotSet // The other slots that have at least videoCount records.
 }
 
 // assessRedundancy evaluates the summaries of one group's holders, by slot. The holder of ownSlot
@@ -40,9 +41,10 @@ func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot i
 		if recordCounts[slot] < result.videoCount {
 			result.missingCount += result.videoCount - recordCounts[slot]
 		} else if slot != ownSlot {
-			result.minMargin++
+			result.minMargin, result.complete = result.minMargin+1, result.complete.With(slot)
 		}
 	}
+	result.complete &= result.answered
 	return result
 }
 
@@ -71,8 +73,10 @@ type task struct {
 
 	// slots are those to write: this node's, and for a fragment every other one of the region that
 	// lacks its own, because one rebuild yields them all.
-	slots  clustermap.SlotSet
-	margin int
+	slots clustermap.SlotSet
+	// sumSources have their fragments. It is empty if the region has a replica, which is cheaper to encode.
+	sumSources clustermap.SlotSet
+	margin     int
 	// rank is this node's position among the holders of slots, in an order that the ID rotates. Each
 	// holder starts with its lowest ranks, so they share the rebuilds, and none waits for another.
 	rank  int
@@ -111,6 +115,9 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 	if uninspected := responsive &^ locations.Answered; locations.Replicas == 0 && moving == 0 && assessed.margin+uninspected.Count() < 0 {
 		assessed.state = taskFailed
 		return assessed
+	}
+	if locations.Replicas&clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) == 0 {
+		assessed.sumSources = locations.Fragments
 	}
 	// The holder of a moving slot decides for itself between the handoff and a rebuild.
 	assessed.slots |= locations.Answered & clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) &^ locations.Fragments &^ moving

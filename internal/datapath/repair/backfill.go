@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -44,7 +45,7 @@ func (repairer *Repairer) runBackfill(ctx context.Context) {
 func (repairer *Repairer) repairPage(ctx context.Context, current page) (hasRepaired bool) {
 	view := repairer.Network.GetView()
 	tasks, outcomes := repairer.listTasks(ctx, view, current)
-	repairer.inspectTasks(ctx, view, tasks)
+	inspectTasks(ctx, view, current, tasks)
 	// Nodes that lack the same videos take them in different orders, and skip what the others have written.
 	rand.Shuffle(len(tasks), func(left, right int) { tasks[left], tasks[right] = tasks[right], tasks[left] })
 	slices.SortStableFunc(tasks, compareTasks)
@@ -103,7 +104,7 @@ func (repairer *Repairer) listTasks(ctx context.Context, view peer.View, current
 		ownSlot, _ := view.FindSlot(version.group, view.Self)
 		records := newRecordComparison(version.group, version.kind, ownSlot)
 		listings.Go(func() error {
-			err := repairer.breakers.callAny(version.nodes, func(node clustermap.NodeIndex) error {
+			err := callAny(view, version.nodes, func(node clustermap.NodeIndex) error {
 				records.node = node
 				_, err := repairer.listMissing(ctx, view, records, buckets, func(ids []videoid.ID) error {
 					addTasks(task{kind: version.kind, source: node}, ids)
@@ -126,37 +127,41 @@ func (repairer *Repairer) listTasks(ctx context.Context, view peer.View, current
 }
 
 // inspectTasks asks the videos' holders what they have, and assesses each task.
-func (repairer *Repairer) inspectTasks(ctx context.Context, view peer.View, tasks []task) {
-	options := replicate.GetBulkOptions()
-	options.Timeout = callTimeout
+func inspectTasks(ctx context.Context, view peer.View, current page, tasks []task) {
+	// An ID sent to every holder of the other regions would outweigh the fragment of a small video. So those that had
+	// as many fragments as there are videos are not asked. If one lacks a fragment after all, the video is decoded.
+	completeSlots := map[uint32]clustermap.SlotSet{}
+	for _, listed := range current.buckets {
+		if listed.kind == blobstore.KindFragment {
+			completeSlots[listed.group] = view.GetResponsiveSlots(listed.group, listed.redundancy.complete&^view.GetRegionSlots(view.Region))
+		}
+	}
 	var inspections errgroup.Group
 	inspections.SetLimit(maxConcurrentInspections)
 	for batch := range slices.Chunk(tasks, replicate.MaxBatchCount) {
-		inspections.Go(func() error {
-			ids, asked := make([]videoid.ID, len(batch)), make([]clustermap.SlotSet, len(batch))
-			// Of the holders that do not answer, only those that a breaker has skipped may still serve a rebuild.
-			skipped := make([]clustermap.SlotSet, len(batch))
-			for index, item := range batch {
-				slots := view.GetAllSlots()
-				if item.kind == blobstore.KindReplica {
-					slots = view.GetCandidateSlots()
-				}
-				ids[index], asked[index] = item.id, repairer.breakers.selectSlots(view, item.id.GetGroup(), slots)
-				skipped[index] = view.GetResponsiveSlots(item.id.GetGroup(), slots) &^ asked[index]
-			}
-			startedAt := time.Now()
-			locationsByVideo := peer.InspectRecords(ctx, view, ids, func(index int) clustermap.SlotSet { return asked[index] }, false, options)
-			duration := time.Since(startedAt)
-			for index, locations := range locationsByVideo {
-				group := ids[index].GetGroup()
-				if !locations.IsDeleted && repairer.Local.CheckVersion(ids[index], view.Epoch) == nil {
-					repairer.breakers.recordFailures(view, group, asked[index]&^locations.Answered, duration)
-				}
-				ownSlot, _ := view.FindSlot(group, view.Self)
-				batch[index] = assessTask(view.Map, batch[index], ownSlot, locations.Answered|skipped[index], locations)
-			}
-			return nil
-		})
+		inspections.Go(func() error { inspectBatch(ctx, view, batch, completeSlots); return nil })
 	}
 	_ = inspections.Wait() // Each outcome is in tasks.
+}
+
+func inspectBatch(ctx context.Context, view peer.View, batch []task, completeSlots map[uint32]clustermap.SlotSet) {
+	// Of the holders that are not asked, the assumed ones have their fragments, and the stalled ones may.
+	type selection struct{ asked, assumed, stalled clustermap.SlotSet }
+	ids, selections := make([]videoid.ID, len(batch)), make([]selection, len(batch))
+	for index, item := range batch {
+		group, slots, selected := item.id.GetGroup(), view.GetCandidateSlots(), &selections[index]
+		if item.kind == blobstore.KindFragment {
+			slots, selected.assumed = view.GetAllSlots()&^completeSlots[group], completeSlots[group]
+		}
+		ids[index], selected.asked = item.id, selectTimelySlots(view, group, slots)
+		selected.stalled = view.GetResponsiveSlots(group, slots) &^ selected.asked
+	}
+	options := peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}
+	getSlots := func(index int) clustermap.SlotSet { return selections[index].asked }
+	for index, locations := range peer.InspectRecords(ctx, view, ids, getSlots, false, options) {
+		locations.Answered |= selections[index].assumed
+		locations.Fragments |= selections[index].assumed
+		ownSlot, _ := view.FindSlot(ids[index].GetGroup(), view.Self)
+		batch[index] = assessTask(view.Map, batch[index], ownSlot, locations.Answered|selections[index].stalled, locations)
+	}
 }

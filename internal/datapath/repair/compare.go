@@ -111,3 +111,28 @@ func (repairer *Repairer) listMissing(ctx context.Context, view peer.View, compa
 }
 
 func needsComparison(own, other wire.Digest) bool { return other.Count > 0 && other != own }
+
+// callAny calls nodes in order, but the stalled ones last, until a call succeeds.
+func callAny(view peer.View, nodes []clustermap.NodeIndex, call func(clustermap.NodeIndex) error) error {
+	var timely, stalled []clustermap.NodeIndex
+	for _, node := range nodes {
+		if view.IsStalled(node) {
+			stalled = append(stalled, node)
+		} else {
+			timely = append(timely, node)
+		}
+	}
+	err := wire.ErrFailed
+	for _, node := range slices.Concat(timely, stalled) {
+		if err = call(node); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// selectTimelySlots returns those of slots whose holders are responsive and not stalled. It is for the steps that
+// need no particular holder.
+func selectTimelySlots(view peer.View, group uint32, slots clustermap.SlotSet) clustermap.SlotSet {
+	return view.GetResponsiveSlots(group, slots) &^ view.GetStalledSlots(group, slots)
+}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
@@ -20,8 +20,13 @@ import (
 
 const (
 	// maxBatchTaskCount keeps each burst of rebuilds short beside client reads.
-	maxBatchTaskCount    = 64
-	maxConcurrentBatches = 3
+	maxBatchTaskCount = 64
+	// maxInFlightBytes bounds the records of the running batches. At the default rate it lasts 0.3 s, which is
+	// a few round trips between regions. A batch counts as at least minBatchBytes, so at most 16 run.
+	maxInFlightBytes = 48 << 20
+	minBatchBytes    = maxInFlightBytes / 16
+	// minTaskBytes keeps the small records in flight to three batches, so that a more urgent loss overtakes them soon.
+	minTaskBytes = maxInFlightBytes / (3 * maxBatchTaskCount)
 )
 
 // writeResult is the outcome of writing the records of one task.
@@ -40,19 +45,29 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 			pending = append(pending, &tasks[index])
 		}
 	}
-	var batches errgroup.Group
-	batches.SetLimit(maxConcurrentBatches)
-	for rank, margin := 0, 0; len(pending) > 0 && ctx.Err() == nil; {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
+	for rank, margin := 0, 0; len(pending) > 0; {
 		var batch []*task
 		batch, pending = cutTaskBatch(pending, repairer.Local.Codec, int64(repairer.limiter.Burst()))
 		// The running batches finish before the rank or the margin changes. Meanwhile the neighbors write this node's
 		// fragments of the next rank, and no video overtakes one with a lower margin.
 		if batch[0].rank != rank || batch[0].margin != margin {
-			_, rank, margin = batches.Wait(), batch[0].rank, batch[0].margin
+			batches.Wait()
+			rank, margin = batch[0].rank, batch[0].margin
 		}
-		batches.Go(func() error { repairer.executeBatch(ctx, view, current, batch); return nil })
+		costBytes := min(max(countWrittenBytes(repairer.Local.Codec, batch), int64(len(batch))*minTaskBytes, minBatchBytes), maxInFlightBytes/3)
+		if inFlightBytes.Acquire(ctx, costBytes) != nil {
+			return
+		}
+		batch = repairer.selectDueTasks(view, current, batch)
+		repairer.waitForBudget(ctx, len(batch), countWrittenBytes(repairer.Local.Codec, batch))
+		batches.Go(func() {
+			defer inFlightBytes.Release(costBytes)
+			repairer.executeBatch(ctx, view, batch)
+		})
 	}
-	_ = batches.Wait() // Each outcome is in tasks.
 }
 
 // cutTaskBatch returns a prefix of tasks with one kind and rank, and the rest. Unless it is a single
@@ -76,21 +91,26 @@ func getRecordBytes(codec *erasure.Codec, item *task) int64 {
 	return codec.GetFragmentBytes(item.id)
 }
 
-// executeBatch charges the rate limit afterwards, so that only written bytes count.
-func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, current page, batch []*task) {
-	kind := batch[0].kind
-	marginLimit := repairer.backlog.getMarginLimit(current, kind, time.Now())
-	batch = slices.DeleteFunc(batch, func(item *task) bool {
+func countWrittenBytes(codec *erasure.Codec, batch []*task) (writtenBytes int64) {
+	for _, item := range batch {
+		writtenBytes += int64(item.slots.Count()) * getRecordBytes(codec, item)
+	}
+	return writtenBytes
+}
+
+// selectDueTasks removes the tasks that are obsolete, or that yield to a more urgent bucket.
+func (repairer *Repairer) selectDueTasks(view peer.View, current page, batch []*task) []*task {
+	marginLimit := repairer.backlog.getMarginLimit(current, batch[0].kind, time.Now())
+	return slices.DeleteFunc(batch, func(item *task) bool {
 		return repairer.backlog.getCurrentMargin(item) > marginLimit || repairer.completeIfObsolete(view, item)
 	})
+}
+
+func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batch []*task) {
 	if len(batch) == 0 {
 		return
 	}
-	var batchBytes int64
-	for _, item := range batch {
-		batchBytes += getRecordBytes(repairer.Local.Codec, item)
-	}
-	repairer.Pacer.Wait(ctx, len(batch), batchBytes)
+	kind := batch[0].kind
 	write := repairer.rebuildFragments
 	if kind == blobstore.KindReplica {
 		write = repairer.restoreReplicas
@@ -112,7 +132,6 @@ func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, curr
 		repairer.backlog.suspend(kind)
 	}
 	repairer.repairedBytes.Add(float64(writtenBytes))
-	repairer.waitForRateLimit(ctx, writtenBytes)
 }
 
 // completeIfObsolete completes a task whose record this node has or no longer needs. After a change of
@@ -147,42 +166,5 @@ func (repairer *Repairer) restoreReplicas(ctx context.Context, _ peer.View, batc
 		})
 	}
 	restores.Wait()
-	return results
-}
-
-// rebuildFragments decodes each video, and writes this node's fragment. The fragments of its neighbors
-// are a by-product: a neighbor that does not take one repairs itself.
-func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, batch []*task) []writeResult {
-	ids, stripes := make([]videoid.ID, len(batch)), make([]*erasure.Stripe, len(batch))
-	ownSlots, neighborSlots := make([]clustermap.SlotSet, len(batch)), make([]clustermap.SlotSet, len(batch))
-	var rebuilds sync.WaitGroup
-	for index, item := range batch {
-		ids[index] = item.id
-		rebuilds.Go(func() {
-			var err error
-			if stripes[index], err = repairer.Replicator.EncodeVideo(ctx, replicate.EncodeTask{ID: item.id, Slots: item.slots}); err == nil {
-				ownSlot, _ := view.FindSlot(item.id.GetGroup(), view.Self)
-				ownSlots[index] = ownSlots[index].With(ownSlot)
-				neighborSlots[index] = repairer.breakers.selectSlots(view, item.id.GetGroup(), item.slots.Without(ownSlot))
-			}
-		})
-	}
-	rebuilds.Wait()
-	putFragments := func(ctx context.Context, slots []clustermap.SlotSet) []clustermap.SlotSet {
-		return repairer.Replicator.PutFragments(ctx, view, ids, func(index int) clustermap.SlotSet { return slots[index] }, replicate.SelectFragments(ids, stripes))
-	}
-	var ownStored []clustermap.SlotSet
-	rebuilds.Go(func() { ownStored = putFragments(ctx, ownSlots) })
-	startedAt := time.Now()
-	neighborCtx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	neighborStored := putFragments(neighborCtx, neighborSlots)
-	duration := time.Since(startedAt)
-	rebuilds.Wait()
-	results := make([]writeResult, len(batch))
-	for index, id := range ids {
-		repairer.breakers.recordFailures(view, id.GetGroup(), neighborSlots[index]&^neighborStored[index], duration)
-		results[index] = writeResult{stored: ownStored[index] | neighborStored[index], isRejected: ownStored[index] != ownSlots[index]}
-	}
 	return results
 }

@@ -76,12 +76,6 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 	return len(cleanGroups) == len(groups)
 }
 
-// recordFailures takes the slots whose holders have failed every record of a batch that began at startedAt.
-func (handoff *handoff) recordFailures(failed clustermap.SlotSet, startedAt time.Time) {
-	handoff.failedSlots |= failed
-	handoff.breakers.recordFailures(handoff.view, handoff.group, failed, time.Since(startedAt))
-}
-
 // isNewHolderSynced reports false while this node's slot is moving to a node that has not pulled the
 // group's tombstones. That node does not serve what it is handed, and after the loss of a region plus
 // two machines it could not reach a tombstone quorum without this node's records.
@@ -125,21 +119,21 @@ func (handoff *handoff) moveEntries(ctx context.Context, entries []blobstore.Ent
 // the durability rule, and reports whether all are gone.
 func (handoff *handoff) moveFlags(ctx context.Context, method wire.Method[wire.IDList, wire.StatusList], kind blobstore.Kind, ids []videoid.ID) (areMoved bool) {
 	view := handoff.view
-	candidates := handoff.breakers.selectSlots(view, handoff.group, view.GetCandidateSlots())
-	if len(ids) == 0 || !view.AreReplicasDurable(handoff.group, candidates) {
+	isDurable := func(slots clustermap.SlotSet) bool { return view.AreReplicasDurable(handoff.group, slots) }
+	candidates := view.SkipStalled(handoff.group, view.GetResponsiveSlots(handoff.group, view.GetCandidateSlots()), isDurable)
+	if len(ids) == 0 || !isDurable(candidates) {
 		return len(ids) == 0
 	}
 	batch := peer.Batch[wire.IDList, wire.StatusList, wire.Status]{
 		Method: method, IDs: ids, GetSlots: peer.SelectEach(candidates), BuildRequest: peer.BuildIDList, GetResults: peer.GetStatuses,
 	}
-	lease, stored, failed, startedAt := handoff.Local.IssueLease(), make([]clustermap.SlotSet, len(ids)), candidates, time.Now()
+	lease, stored := handoff.Local.IssueLease(), make([]clustermap.SlotSet, len(ids))
 	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
 		// A tombstone supersedes a commit marker.
 		if status == wire.StatusOK || status == wire.StatusDeleted {
-			stored[target.Index], failed = stored[target.Index].With(target.Slot), failed.Without(target.Slot)
+			stored[target.Index] = stored[target.Index].With(target.Slot)
 		}
 	}
-	handoff.breakers.recordFailures(view, handoff.group, failed, time.Since(startedAt))
 	var keys []blobstore.Key
 	for index, id := range ids {
 		if view.AreReplicasDurable(handoff.group, stored[index]) {

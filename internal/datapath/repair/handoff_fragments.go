@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
@@ -20,7 +19,7 @@ func (handoff *handoff) moveFragments(ctx context.Context, keys []blobstore.Key)
 	for len(keys) > 0 {
 		var batch []blobstore.Key
 		batch, keys = replicate.CutBatch(keys, func(key blobstore.Key) videoid.ID { return key.ID })
-		targets := handoff.breakers.selectSlots(handoff.view, handoff.group, handoff.view.GetAllSlots()&^handoff.failedSlots)
+		targets := handoff.view.GetResponsiveSlots(handoff.group, handoff.view.GetAllSlots()&^handoff.failedSlots)
 		reachable := slices.DeleteFunc(slices.Clone(batch), func(key blobstore.Key) bool { return !targets.Has(int(key.Fragment)) })
 		areMoved = handoff.moveFragmentBatch(ctx, reachable) && len(reachable) == len(batch) && areMoved
 	}
@@ -33,7 +32,7 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 		ids[index] = key.ID
 	}
 	getSlot := func(index int) clustermap.SlotSet { return clustermap.SlotSet(0).With(int(keys[index].Fragment)) }
-	lease, startedAt := handoff.Local.IssueLease(), time.Now()
+	lease := handoff.Local.IssueLease()
 	// The new holder may have rebuilt the fragment already, or know that the video is deleted.
 	targets := peer.InspectRecords(ctx, handoff.view, ids, getSlot, true, replicate.GetBulkOptions())
 	var deletedIDs []videoid.ID
@@ -67,9 +66,9 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 			movedKeys = append(movedKeys, key)
 		}
 	}
-	handoff.recordFailures(failed&^succeeded, startedAt)
+	handoff.failedSlots |= failed &^ succeeded
 	areMoved = handoff.dropRecords(lease, movedKeys) && len(movedKeys) == len(keys)
-	handoff.waitForRateLimit(ctx, writtenBytes) // After the drop, so that the wait does not use up the lease.
+	handoff.waitForBudget(ctx, 0, writtenBytes) // After the drop, so that the wait does not use up the lease.
 	return areMoved
 }
 

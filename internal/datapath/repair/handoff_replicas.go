@@ -18,8 +18,9 @@ import (
 // drop is itself dropped by this rule. Demotion releases the replicas of committed videos instead.
 func (handoff *handoff) moveReplicas(ctx context.Context) {
 	view, group := handoff.view, handoff.group
-	primaries := handoff.breakers.selectSlots(view, group, view.GetPrimarySlots())
 	localPrimaries := view.GetResponsiveSlots(group, view.GetPrimarySlots()&view.GetRegionSlots(view.Region))
+	primaries := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots()),
+		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, localPrimaries) })
 	if view.IsActingPrimary(group) || !canDropReplica(view.Map, group, primaries, localPrimaries) {
 		return
 	}
@@ -41,7 +42,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 			}
 		}
 		handoff.dropRecords(lease, keys)
-		handoff.waitForRateLimit(ctx, movedBytes)
+		handoff.waitForBudget(ctx, 0, movedBytes)
 		if !canDropReplica(view.Map, group, primaries&^handoff.failedSlots, localPrimaries) {
 			return
 		}
@@ -51,7 +52,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 // restoreOnPrimaries returns the primaries that acknowledged a replica of each video. It stores the
 // commit markers and tombstones that they report instead.
 func (handoff *handoff) restoreOnPrimaries(ctx context.Context, primaries clustermap.SlotSet, ids []videoid.ID) []clustermap.SlotSet {
-	stored, failed, startedAt := make([]clustermap.SlotSet, len(ids)), primaries&^handoff.failedSlots, time.Now()
+	stored, failed := make([]clustermap.SlotSet, len(ids)), primaries&^handoff.failedSlots
 	var committedIDs, deletedIDs []videoid.ID
 	for target, status := range peer.RestoreReplicas(ctx, handoff.view, failed, wire.RestoreRequest{IDs: ids, Source: handoff.view.Self}, replicate.GetBulkOptions()) {
 		switch status {
@@ -66,7 +67,7 @@ func (handoff *handoff) restoreOnPrimaries(ctx context.Context, primaries cluste
 		}
 		failed = failed.Without(target.Slot)
 	}
-	handoff.recordFailures(failed, startedAt)
+	handoff.failedSlots |= failed
 	handoff.Local.PutCommitMarkers(committedIDs)
 	handoff.Local.PutTombstones(deletedIDs)
 	return stored

@@ -7,7 +7,7 @@
 //
 // Each summary round (schedule.go, sync.go) starts a scan (scan.go), which puts the inventory buckets
 // that differ into the backlog (backlog.go). The backfill (backfill.go) takes a page of the most urgent
-// buckets, lists and assesses its missing records (assess.go), and writes them (execute.go).
+// buckets, lists and assesses its missing records (assess.go), and writes them (execute.go, fragments.go).
 // While it is idle, startshards.go adds the start shards that older fragments lack.
 //
 // Invariants: repair never restores a deleted video or a released replica, and deletes nothing on
@@ -24,16 +24,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/partialsum"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
+
+// burstsPerSecond makes a batch write at most a third of a second's bytes.
+const burstsPerSecond = 3
 
 // Options are the dependencies of a Repairer.
 type Options struct {
@@ -58,14 +63,15 @@ type Repairer struct {
 	hasCaughtUp   bool // This process has had every group ready. Only runSync uses it.
 	backlog       backlog
 	isBackfilling atomic.Bool // runBackfill is working on the backlog.
-	breakers      breakers
+	sums          *partialsum.Rebuilder
+	decodedBytes  *semaphore.Weighted
 
 	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger wait.Trigger
 
 	mutex                 sync.Mutex
 	filledEnds, emptyEnds []placement.MoveEnd
 
-	repairedCount, repairedBytes, handedOffCount, scrubbedCount, startShardCount prometheus.Counter
+	repairedCount, repairedBytes, decodedCount, handedOffCount, scrubbedCount, startShardCount prometheus.Counter
 }
 
 // NewRepairer returns a Repairer.
@@ -75,10 +81,12 @@ func NewRepairer(options Options) *Repairer {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	repairer := &Repairer{
-		Options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(options.BytesPerSecond/maxConcurrentBatches+1)),
+		Options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(options.BytesPerSecond/burstsPerSecond+1)),
+		sums: partialsum.NewRebuilder(options.Network, options.Local.Codec, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
 		repairedCount:   newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
 		repairedBytes:   newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
+		decodedCount:    newCounter("coralreel_repair_decodes_total", "Videos that repair decoded, because partial sums did not apply."),
 		handedOffCount:  newCounter("coralreel_handed_off_records_total", "Records that this node dropped after handing them off."),
 		startShardCount: newCounter("coralreel_backfilled_start_shards_total", "Start shards that this node added to fragments that were stored without one."),
 		scrubbedCount:   newCounter("coralreel_scrubbed_records_total", "Records that the scrubber has read."),
@@ -95,7 +103,7 @@ func NewRepairer(options Options) *Repairer {
 func (repairer *Repairer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, runLoop := range []func(context.Context){
-		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runStartShardBackfill,
+		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runStartShardCopying,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}
@@ -105,8 +113,10 @@ func (repairer *Repairer) Run(ctx context.Context) {
 // RequestSync starts a comparison soon, because this node may have missed or lost records.
 func (repairer *Repairer) RequestSync() { repairer.syncTrigger.Fire() }
 
-// waitForRateLimit waits until the rate limit allows costBytes more.
-func (repairer *Repairer) waitForRateLimit(ctx context.Context, costBytes int64) {
+// waitForBudget is the only limit on repair, handoff and start shards: BytesPerSecond, and less while
+// the process waits for cores.
+func (repairer *Repairer) waitForBudget(ctx context.Context, videoCount int, costBytes int64) {
+	repairer.Pacer.Wait(ctx, videoCount, costBytes)
 	for ; costBytes > 0; costBytes -= int64(repairer.limiter.Burst()) {
 		if repairer.limiter.WaitN(ctx, int(min(costBytes, int64(repairer.limiter.Burst())))) != nil {
 			return

@@ -119,7 +119,7 @@ func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {
 		isMissing: func(entry blobstore.Entry) bool { return !entry.IsCommitted },
 	}
 	for _, nodes := range groupByDigest(scan.round.answers[scan.group], wire.InventoryCommitMarkers, repairer.Local.GetDigest(scan.group, blobstore.KindCommitMarker)) {
-		err = errors.Join(err, repairer.breakers.callAny(nodes, func(node clustermap.NodeIndex) error {
+		err = errors.Join(err, callAny(scan.round.view, nodes, func(node clustermap.NodeIndex) error {
 			markers.node = node
 			_, err := repairer.compareInventories(ctx, scan.round.view, markers, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutCommitMarkers(ids)...) })
 			return err
@@ -140,7 +140,7 @@ func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, own
 	var buckets [videoid.BucketCount]*bucket
 	for _, nodes := range nodeLists {
 		var digests []wire.Digest
-		err = errors.Join(err, repairer.breakers.callAny(nodes, func(node clustermap.NodeIndex) (err error) {
+		err = errors.Join(err, callAny(scan.round.view, nodes, func(node clustermap.NodeIndex) (err error) {
 			records.node = node
 			digests, err = fetchBucketDigests(ctx, scan.round.view, records)
 			return err

@@ -23,15 +23,24 @@ const (
 	minReadyRoundGap = time.Second
 	// maxUnjitteredNodeCount is the largest cell in which a requested round starts without jitter.
 	maxUnjitteredNodeCount = 45
+	// A median latency above congestedLatency delays the next round by congestionFactor times the excess.
+	congestedLatency   = 250 * time.Millisecond
+	congestionFactor   = 16
+	maxCongestionDelay = 10 * time.Second
 )
 
 // runSync pulls tombstones, opens groups for reads, and starts the other loops' rounds.
 func (repairer *Repairer) runSync(ctx context.Context) {
 	backoff, isRequested := minRoundGap, true
+	var previousLatency time.Duration
 	for ctx.Err() == nil {
 		unreadyCount := repairer.syncTombstones(ctx)
 		repairer.scanTrigger.Fire()
 		repairer.handoffTrigger.Fire()
+		// One slow round is no evidence of congestion: this process may have been paused during it.
+		latency := repairer.latestRound.Load().medianLatency
+		congestionEnd := time.Now().Add(computeCongestionDelay(min(latency, previousLatency)))
+		previousLatency = latency
 		if unreadyCount > 0 {
 			wait.Sleep(ctx, backoff)
 			repairer.syncTrigger.Clear() // The retry also serves a pending request.
@@ -39,8 +48,9 @@ func (repairer *Repairer) runSync(ctx context.Context) {
 		} else {
 			backoff, isRequested = minRoundGap, repairer.waitForNextRound(ctx, isRequested)
 		}
+		repairer.delayRound(ctx, congestionEnd)
 		if isRequested {
-			repairer.waitForJitter(ctx)
+			repairer.delayRound(ctx, time.Now().Add(rand.N(computeMaxJitter(repairer.Network.GetView().CountCellNodes())+1)))
 		}
 	}
 }
@@ -65,18 +75,21 @@ func (repairer *Repairer) waitForNextRound(ctx context.Context, wasRequested boo
 	return isRequested
 }
 
-// waitForJitter delays a requested round by a random time, unless a group waits to be served.
+// delayRound waits until startAt, unless a group waits to be served.
 //
-// A round calls most of the cell, and one event reaches all of its nodes at once. Without the
-// delay, a large cell's rounds congest the network, and each peer that times out and recovers in
+// A round calls most of the cell, and one event reaches all of its nodes at once. Without jitter and
+// backoff, a large cell's rounds congest the network, and each peer that times out and recovers in
 // that congestion requests more rounds (journal/scale.md).
-func (repairer *Repairer) waitForJitter(ctx context.Context) {
-	startAt := time.Now().Add(rand.N(computeMaxJitter(repairer.Network.GetView().CountCellNodes()) + 1))
+func (repairer *Repairer) delayRound(ctx context.Context, startAt time.Time) {
 	for time.Until(startAt) > 0 && repairer.countUnreadyGroups() == 0 {
 		if !repairer.syncTrigger.Wait(ctx, time.Until(startAt)) {
 			return
 		}
 	}
+}
+
+func computeCongestionDelay(medianLatency time.Duration) time.Duration {
+	return min(congestionFactor*max(0, medianLatency-congestedLatency), maxCongestionDelay)
 }
 
 // computeMaxJitter allows minRoundGap for each node of the cell beyond maxUnjitteredNodeCount.

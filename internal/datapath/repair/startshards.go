@@ -20,11 +20,13 @@ const (
 	startShardsCompleteName = "start_shards_complete"
 	// maxStartShardBatchCount keeps each burst of disk operations short beside client reads.
 	maxStartShardBatchCount = 8
+	// entryCostBytes is charged for each index entry that a search reads, so it reads 40,000 a second at the default rate.
+	entryCostBytes = 4096
 )
 
-// runStartShardBackfill adds the start shards of the fragments that were stored without one, by release
-// 0.1.0 or for a node of it. Every other fragment is written, rebuilt and handed off with its own.
-func (repairer *Repairer) runStartShardBackfill(ctx context.Context) {
+// runStartShardCopying adds the start shards of the fragments that were stored without one, by release
+// 0.1.0. Every other fragment is written, rebuilt and handed off with its own.
+func (repairer *Repairer) runStartShardCopying(ctx context.Context) {
 	store, backlog := repairer.Local.Blobs, &repairer.Local.StartShardBacklog
 	value, _ := store.GetValue(startShardsCompleteName)
 	isRecordedComplete := value != nil
@@ -35,7 +37,7 @@ func (repairer *Repairer) runStartShardBackfill(ctx context.Context) {
 	}
 	for delay := retryDelay; wait.Sleep(ctx, delay); {
 		groups := backlog.TakeGroups()
-		// After a failed write, or a crash before this one, the scrubber finds what the value hides.
+		// After a failed write, or a crash before this one, the value is wrong until the scrubber meets such a fragment.
 		if isComplete := len(groups) == 0; isComplete != isRecordedComplete {
 			if isRecordedComplete, value = isComplete, nil; isComplete {
 				value = []byte{1}
@@ -45,7 +47,7 @@ func (repairer *Repairer) runStartShardBackfill(ctx context.Context) {
 		startedAt := time.Now()
 		delay = retryDelay
 		for _, group := range groups {
-			if !repairer.backfillGroupStartShards(ctx, group) {
+			if !repairer.copyGroupStartShards(ctx, group) {
 				backlog.AddGroup(group)
 				delay = max(roundInterval, time.Since(startedAt)) // A retry lists the group again.
 			}
@@ -53,8 +55,8 @@ func (repairer *Repairer) runStartShardBackfill(ctx context.Context) {
 	}
 }
 
-// backfillGroupStartShards reports whether every fragment of this node's slot now has its start shard.
-func (repairer *Repairer) backfillGroupStartShards(ctx context.Context, group uint32) (isComplete bool) {
+// copyGroupStartShards reports whether every fragment of this node's slot now has its start shard.
+func (repairer *Repairer) copyGroupStartShards(ctx context.Context, group uint32) (isComplete bool) {
 	view := repairer.Network.GetView()
 	slot, isHolder := view.FindSlot(group, view.Self)
 	if !isHolder {
@@ -67,6 +69,8 @@ func (repairer *Repairer) backfillGroupStartShards(ctx context.Context, group ui
 			return isComplete && err == nil
 		}
 		after = entries[len(entries)-1].ID
+		repairer.waitForEmptyBacklog(ctx)
+		repairer.waitForBudget(ctx, 0, int64(len(entries))*entryCostBytes)
 		var ids []videoid.ID
 		for _, entry := range entries {
 			if repairer.Local.IsStartShardMissing(entry.ID, slot) {
@@ -85,18 +89,15 @@ func (repairer *Repairer) backfillGroupStartShards(ctx context.Context, group ui
 }
 
 // copyStartShards copies the start shards of slot from their source's holder. That is one disk read each,
-// where decoding the chunk would take one per data fragment. It yields to every other repair, and pauses
-// afterwards for as long as it took. An error applies to the rest of the group too.
+// where decoding the chunk would take one per data fragment. It yields to every other repair.
+// An error applies to the rest of the group too.
 func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, slot int, ids []videoid.ID) (storedCount int, err error) {
-	for repairer.isBackfilling.Load() && wait.Sleep(ctx, retryDelay) {
-	}
+	repairer.waitForEmptyBacklog(ctx)
 	local := repairer.Local
 	var batchBytes int64
 	for _, id := range ids {
 		batchBytes += local.Codec.GetFragmentBytes(id)
 	}
-	repairer.Pacer.Wait(ctx, len(ids), batchBytes)
-	startedAt := time.Now()
 	if batchBytes > local.Blobs.GetUsage().Capacity.AvailableBytes {
 		return 0, blobstore.ErrFull // The reserve is for demotion.
 	}
@@ -113,8 +114,7 @@ func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, s
 		}
 	}
 	repairer.startShardCount.Add(float64(storedCount))
-	wait.Sleep(ctx, time.Since(startedAt))
-	repairer.waitForRateLimit(ctx, batchBytes*int64(storedCount)/int64(len(ids)))
+	repairer.waitForBudget(ctx, storedCount, batchBytes*int64(storedCount)/int64(len(ids)))
 	return storedCount, nil
 }
 
@@ -139,4 +139,9 @@ func (repairer *Repairer) fetchStartShards(ctx context.Context, view peer.View, 
 		}
 	}
 	return foundIDs, startShards, nil
+}
+
+func (repairer *Repairer) waitForEmptyBacklog(ctx context.Context) {
+	for repairer.isBackfilling.Load() && wait.Sleep(ctx, retryDelay) {
+	}
 }

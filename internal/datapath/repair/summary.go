@@ -20,7 +20,8 @@ type summaryRound struct {
 	groups  []uint32
 	answers map[uint32][]answer // By group, local nodes first.
 	// isStale holds the groups whose slot list a peer knows to have changed since view.
-	isStale map[uint32]bool
+	isStale       map[uint32]bool
+	medianLatency time.Duration // Of the peers that answered.
 }
 
 type answer struct {
@@ -41,7 +42,10 @@ func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View) 
 			groupsByNode[node] = append(groupsByNode[node], group)
 		}
 	}
+	var latencies []time.Duration // Ascending.
 	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
+		latencies = append(latencies, time.Since(result.takenAt))
+		result.medianLatency = latencies[len(latencies)/2]
 		for index, group := range groupsByNode[node] {
 			// The candidates of an outdated map may have handed their tombstones off.
 			if summaries[index].IsStale {

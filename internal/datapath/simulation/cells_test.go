@@ -116,27 +116,31 @@ func TestRequestedRoundsAreSpreadOnlyInLargeCell(t *testing.T) {
 	}
 }
 
-// A round takes one answerDelay, and the next one starts a second after its end, however many were requested.
-func TestRequestedRoundsAreCoalesced(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
-		const duration, answerDelay, requestInterval = time.Minute, time.Second, 50 * time.Millisecond
-		const peerCount = clustermap.RegionCount*clustermap.CandidateCount - 1
-		owner, answerCount := cluster.getHolder(0), 0
-		cluster.delaySteps(answerDelay, func(current step) bool {
-			isAnswer := isResponse(current, wire.Summarize, owner)
-			if isAnswer {
-				cluster.withLock(func() { answerCount++ })
-			}
-			return isAnswer
+// However many rounds are requested, the next starts a second after the end of the last, or 10 s after it under congestion.
+func TestRequestedRoundsAreCoalescedAndBackOff(t *testing.T) {
+	for answerDelay, expectedCounts := range map[time.Duration][2]int{100 * time.Millisecond: {48, 54}, time.Second: {5, 8}} {
+		t.Run(answerDelay.String(), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				const duration, requestInterval = time.Minute, 50 * time.Millisecond
+				const peerCount = clustermap.RegionCount*clustermap.CandidateCount - 1
+				owner, answerCount := cluster.getHolder(0), 0
+				cluster.delaySteps(answerDelay, func(current step) bool {
+					isAnswer := isResponse(current, wire.Summarize, owner)
+					if isAnswer {
+						cluster.withLock(func() { answerCount++ })
+					}
+					return isAnswer
+				})
+				for range duration / requestInterval {
+					cluster.getProcess(owner).dataPath.HandleRecovery(cluster.getSpareNode(0).name)
+					time.Sleep(requestInterval)
+				}
+				cluster.withLock(func() {
+					if roundCount := answerCount / peerCount; roundCount < expectedCounts[0] || roundCount > expectedCounts[1] {
+						t.Errorf("roundCount=%d in duration=%v, expected %d to %d", roundCount, duration, expectedCounts[0], expectedCounts[1])
+					}
+				})
+			})
 		})
-		for range duration / requestInterval {
-			cluster.getProcess(owner).dataPath.HandleRecovery(cluster.getSpareNode(0).name)
-			time.Sleep(requestInterval)
-		}
-		cluster.withLock(func() {
-			if roundCount := answerCount / peerCount; roundCount < 25 || roundCount > 30 {
-				t.Errorf("roundCount=%d in duration=%v, expected one about every 2 s", roundCount, duration)
-			}
-		})
-	})
+	}
 }

@@ -1,0 +1,178 @@
+package erasure
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/klauspost/reedsolomon"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// A shard is a linear combination of any data-count others, so each of two regions can add up its own terms,
+// and only a sum of the shard's size crosses between them.
+//
+// The sources are one fragment more than a decode needs, which gives two such combinations: the sum leaves out
+// the highest source, and the control sum leaves out the lowest. The code is MDS, so their coefficients differ
+// for every source, and an error in any one source or sum makes the two results differ.
+
+// errInconsistentSums reports that a source or a partial sum is wrong. It does not tell which.
+var errInconsistentSums = errors.New("the partial sums are inconsistent")
+
+// SumRange selects the output of a partial sum: for each target in ascending order, its shards of the chunks,
+// followed by its start shard if it has one and FirstChunk is 0.
+type SumRange struct {
+	ID                     videoid.ID
+	FirstChunk, ChunkCount int
+	Sources, Targets       uint64 // Sets of fragments.
+}
+
+// PartialSum holds the terms of some sources in both combinations.
+type PartialSum struct {
+	Sum     []byte
+	Control []byte
+	// Manifest is the video's, for a range that starts at chunk 0.
+	Manifest []byte
+}
+
+// DigestControl returns partial with the digest of its control sum in place of that sum.
+func (partial PartialSum) DigestControl() PartialSum {
+	digest := videoid.ComputeDigest(partial.Control)
+	partial.Control = digest[:]
+	return partial
+}
+
+// sumMatrix holds, for the sum and then for the control sum, the coefficients by fragment and source.
+type sumMatrix [2][][]byte
+
+// Summer computes partial sums, and keeps the coefficients of each set of sources. It is not safe for concurrent use.
+type Summer struct {
+	codec    *Codec
+	field    reedsolomon.LowLevel
+	matrices map[uint64]sumMatrix
+}
+
+// NewSummer returns a Summer for one batch of ranges.
+func (codec *Codec) NewSummer() *Summer {
+	return &Summer{codec: codec, matrices: map[uint64]sumMatrix{}}
+}
+
+// getSumBytes returns the length of each partial sum of sumRange.
+func (codec *Codec) getSumBytes(sumRange SumRange) (sizeBytes int) {
+	codec.visitSumOutputs(sumRange, func(_, _, _, length int) { sizeBytes += length })
+	return sizeBytes
+}
+
+// visitSumOutputs calls visit for each part of a sum. fragment differs from target for a start shard.
+func (codec *Codec) visitSumOutputs(sumRange SumRange, visit func(target, fragment, offset, length int)) {
+	_, rangeBytes := codec.GetShardRange(sumRange.ID, sumRange.FirstChunk, sumRange.ChunkCount)
+	offset := 0
+	for targets := sumRange.Targets; targets != 0; targets &= targets - 1 {
+		target := bits.TrailingZeros64(targets)
+		visit(target, target, offset, int(rangeBytes))
+		offset += int(rangeBytes)
+		if source, exists := codec.FindStartShard(sumRange.ID, target); exists && sumRange.FirstChunk == 0 {
+			visit(target, source, offset, codec.getShardBytes(videoid.ChunkBytes))
+			offset += codec.getShardBytes(videoid.ChunkBytes)
+		}
+	}
+}
+
+// AddTerms adds the terms of one source, whose shards of sumRange are given, to partial.
+func (summer *Summer) AddTerms(partial *PartialSum, sumRange SumRange, source int, shards []byte) error {
+	codec := summer.codec
+	_, rangeBytes := codec.GetShardRange(sumRange.ID, sumRange.FirstChunk, sumRange.ChunkCount)
+	if int64(len(shards)) != rangeBytes || sumRange.Sources&(1<<source) == 0 || (sumRange.Sources|sumRange.Targets)>>codec.fragmentCount != 0 {
+		return fmt.Errorf("add terms: source=%d sources=%b targets=%b shardBytes=%d expectedShardBytes=%d",
+			source, sumRange.Sources, sumRange.Targets, len(shards), rangeBytes)
+	}
+	matrix, err := summer.getMatrix(sumRange.Sources)
+	if err != nil {
+		return err
+	}
+	if partial.Sum == nil {
+		sizeBytes := codec.getSumBytes(sumRange)
+		partial.Sum, partial.Control = make([]byte, sizeBytes), make([]byte, sizeBytes)
+	}
+	codec.visitSumOutputs(sumRange, func(_, fragment, offset, length int) {
+		summer.field.GalMulSliceXor(matrix[0][fragment][source], shards[:length], partial.Sum[offset:offset+length])
+		summer.field.GalMulSliceXor(matrix[1][fragment][source], shards[:length], partial.Control[offset:offset+length])
+	})
+	return nil
+}
+
+// getMatrix derives the coefficients by reconstructing a stripe whose sources are unit vectors.
+func (summer *Summer) getMatrix(sources uint64) (sumMatrix, error) {
+	codec := summer.codec
+	matrix, isKnown := summer.matrices[sources]
+	if isKnown {
+		return matrix, nil
+	}
+	if bits.OnesCount64(sources) != codec.dataCount+1 {
+		return matrix, fmt.Errorf("derive coefficients: sources=%b expectedSourceCount=%d", sources, codec.dataCount+1)
+	}
+	for index, pattern := range [...]uint64{sources &^ (1 << (bits.Len64(sources) - 1)), sources & (sources - 1)} {
+		rows := make([][]byte, codec.fragmentCount)
+		for source := range rows {
+			if pattern&(1<<source) != 0 {
+				rows[source] = make([]byte, vectorBytes)
+				rows[source][source] = 1
+			}
+		}
+		if err := codec.getEncoder(pattern).Reconstruct(rows); err != nil {
+			return matrix, fmt.Errorf("derive coefficients: pattern=%b: %w", pattern, err)
+		}
+		matrix[index] = rows
+	}
+	summer.matrices[sources] = matrix
+	return matrix, nil
+}
+
+// SummedFragment is a fragment that is assembled from partial sums.
+type SummedFragment struct{ Payload, StartShard []byte }
+
+// SummedFragments holds the fragments of the targets, by index.
+type SummedFragments map[int]SummedFragment
+
+// NewSummedFragments allocates the fragments that CombineSums fills.
+func (codec *Codec) NewSummedFragments(id videoid.ID, targets uint64) SummedFragments {
+	fragments := SummedFragments{}
+	codec.visitSumOutputs(SumRange{ID: id, ChunkCount: 1, Targets: targets}, func(target, fragment, _, length int) {
+		if fragment == target {
+			fragments[target] = SummedFragment{Payload: make([]byte, codec.GetFragmentBytes(id))}
+		} else {
+			fragments[target] = SummedFragment{Payload: fragments[target].Payload, StartShard: make([]byte, length)}
+		}
+	})
+	return fragments
+}
+
+// CombineSums adds the partial sums of two halves of the sources, verifies the result, and copies it into fragments.
+// remote is a result of DigestControl: if both combinations agree, the sum and local.Control determine its control sum.
+// CombineSums overwrites local. Calls for different ranges may run concurrently.
+func (codec *Codec) CombineSums(fragments SummedFragments, sumRange SumRange, local, remote PartialSum) error {
+	id := sumRange.ID
+	if sizeBytes := codec.getSumBytes(sumRange); len(local.Sum) != sizeBytes || len(local.Control) != sizeBytes || len(remote.Sum) != sizeBytes {
+		return fmt.Errorf("localBytes=%d remoteBytes=%d expectedBytes=%d: %w", len(local.Sum), len(remote.Sum), sizeBytes, errInconsistentSums)
+	}
+	subtle.XORBytes(local.Sum, local.Sum, remote.Sum)
+	subtle.XORBytes(local.Control, local.Control, local.Sum)
+	if !bytes.Equal(local.DigestControl().Control, remote.Control) || sumRange.FirstChunk == 0 && id.VerifyManifest(local.Manifest) != nil {
+		return fmt.Errorf("video=%s firstChunk=%d sources=%b: %w", id.GetLabel(), sumRange.FirstChunk, sumRange.Sources, errInconsistentSums)
+	}
+	payloadOffset, _ := codec.GetShardRange(id, sumRange.FirstChunk, sumRange.ChunkCount)
+	codec.visitSumOutputs(sumRange, func(target, fragment, offset, length int) {
+		if fragment != target {
+			copy(fragments[target].StartShard, local.Sum[offset:offset+length])
+			return
+		}
+		copy(fragments[target].Payload[payloadOffset:], local.Sum[offset:offset+length])
+		if sumRange.FirstChunk == 0 {
+			copy(fragments[target].Payload[:payloadOffset], local.Manifest)
+		}
+	})
+	return nil
+}

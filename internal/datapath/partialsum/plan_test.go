@@ -1,0 +1,37 @@
+package partialsum
+
+import (
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+)
+
+func TestChoosePlan(t *testing.T) {
+	const regionSlots, largeBytes = clustermap.SlotSet(1<<9 - 1), 2 * videoid.ChunkBytes
+	clusterMap := &clustermap.Map{Width: 9}
+	for name, testCase := range map[string]struct {
+		targets, absent                                  clustermap.SlotSet
+		sizeBytes, expectedCrossingCount, expectedRegion int
+	}{
+		"one machine":                        {1, 0, largeBytes, 1, 1},
+		"two machines":                       {0b11, 0, largeBytes, 2, 1},
+		"three machines need a third region": {0b111, 0, largeBytes, 4, 1},
+		"the preferred region is down":       {1, regionSlots << 9, largeBytes, 1, 2},
+		"no spare source":                    {1, regionSlots<<9 | 0b11<<18, largeBytes, 0, 0},
+		"a region is decoded":                {regionSlots, 0, largeBytes, 0, 0},
+		"a region of small videos":           {regionSlots, 0, 1000, 16, 1},
+	} {
+		id, _ := videotest.GenerateVideo(1, 5, testCase.sizeBytes)
+		task := Task{ID: id, Targets: testCase.targets, Sources: clusterMap.GetAllSlots() &^ testCase.absent}
+		actual, isUseful := choosePlan(clusterMap, task, 0, 1)
+		if !isUseful {
+			actual = plan{}
+		}
+		if actual.crossingCount != testCase.expectedCrossingCount || actual.remoteRegion != testCase.expectedRegion ||
+			actual.sources&(testCase.targets|testCase.absent) != 0 {
+			t.Errorf("%s: plan=%+v", name, actual)
+		}
+	}
+}

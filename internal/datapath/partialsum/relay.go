@@ -1,0 +1,102 @@
+package partialsum
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// sourceReads is what a relay asks of the holders.
+type sourceReads struct {
+	requests map[clustermap.NodeIndex]*wire.ReadShardsRequest
+	// rangeIndexes has, for each element of a request, the index of the wire.SumRange that needs it.
+	rangeIndexes map[clustermap.NodeIndex][]int
+}
+
+func (reads sourceReads) addRead(view peer.View, rangeIndex int, chunkRange wire.ChunkRange, source int) {
+	node := view.GetNode(chunkRange.ID.GetGroup(), source)
+	if reads.requests[node] == nil {
+		reads.requests[node] = &wire.ReadShardsRequest{}
+	}
+	reads.requests[node].Ranges = append(reads.requests[node].Ranges, wire.ShardRange{Range: chunkRange, Fragment: source})
+	reads.rangeIndexes[node] = append(reads.rangeIndexes[node], rangeIndex)
+}
+
+func planReads(view peer.View, request *wire.SumShardsRequest) (sourceReads, error) {
+	reads := sourceReads{map[clustermap.NodeIndex]*wire.ReadShardsRequest{}, map[clustermap.NodeIndex][]int{}}
+	isRemote := view.Region == request.RemoteRegion
+	for index, sumRange := range request.Ranges {
+		id := sumRange.ID
+		chunkRange := wire.ChunkRange{ID: id, First: sumRange.FirstChunk, Count: sumRange.ChunkCount}
+		if chunkRange.Validate() != nil || chunkRange.Count == 0 || !view.HasGroup(id.GetGroup()) {
+			return reads, fmt.Errorf("sum shards: invalid range: group=%d first=%d count=%d", id.GetGroup(), chunkRange.First, chunkRange.Count)
+		}
+		needsManifest := !isRemote && chunkRange.First == 0 && id.GetManifestBytes() > 0
+		for source := range (sumRange.Sources & view.GetAllSlots()).All() {
+			if (source/view.Width == request.RemoteRegion) != isRemote {
+				continue
+			}
+			reads.addRead(view, index, chunkRange, source)
+			if needsManifest {
+				reads.addRead(view, index, wire.ChunkRange{ID: id}, source)
+				needsManifest = false
+			}
+		}
+	}
+	return reads, nil
+}
+
+func (rebuilder *Rebuilder) handleSumShards(ctx context.Context, _ peer.Origin, request *wire.SumShardsRequest) (*wire.SumShardsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	view := rebuilder.network.GetView()
+	reads, err := planReads(view, request)
+	if err == nil {
+		err = rebuilder.relays.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer rebuilder.relays.Release(1)
+	sums, hasFailed := rebuilder.sumSources(ctx, view, request.Ranges, reads)
+	response := &wire.SumShardsResponse{Sums: make([]wire.PartialSum, len(sums))}
+	for index, sum := range sums {
+		if view.Region == request.RemoteRegion {
+			sum = sum.DigestControl()
+		}
+		if !hasFailed[index] {
+			response.Sums[index] = wire.PartialSum(sum)
+		}
+	}
+	return response, nil
+}
+
+// sumSources adds the shards of each holder as they arrive, and releases them.
+func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, ranges []wire.SumRange, reads sourceReads,
+) (sums []erasure.PartialSum, hasFailed []bool) {
+	sums, hasFailed = make([]erasure.PartialSum, len(ranges)), make([]bool, len(ranges))
+	summer := rebuilder.codec.NewSummer()
+	for reply := range peer.Broadcast(ctx, view, wire.ReadShards, reads.requests, peer.Options{Class: rpc.ClassBulk, Timeout: readTimeout}) {
+		parts := reads.requests[reply.Node].Ranges
+		for position, index := range reads.rangeIndexes[reply.Node] {
+			switch {
+			case reply.Err != nil || len(reply.Response.Results) != len(parts) || reply.Response.Results[position].Status != wire.StatusOK:
+				hasFailed[index] = true
+			case parts[position].Range.Count == 0:
+				sums[index].Manifest = bytes.Clone(reply.Response.Results[position].Shards)
+			case summer.AddTerms(&sums[index], convertRange(ranges[index]), parts[position].Fragment, reply.Response.Results[position].Shards) != nil:
+				hasFailed[index] = true
+			}
+		}
+		if reply.Err == nil {
+			reply.Response.Release()
+		}
+	}
+	return sums, hasFailed
+}

@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// repairFirstFragment wipes the holder of slot 0 after prepare, checks what repair writes there, and returns
+// the bytes that crossed regions per repaired byte.
+func (cluster *cluster) repairFirstFragment(prepare func(subject *video)) float64 {
+	subject := cluster.createColdVideoOfSize(wire.MaxRangeChunks*videoid.ChunkBytes + 1000)
+	expected, err := cluster.getLocalStore(0).ReadFragment(subject.id, 0)
+	cluster.requireSuccess(err)
+	prepare(subject)
+	cluster.wipeNodes(cluster.getHolder(0))
+	cluster.limitLinks(1 << 30)
+	cluster.startNodes(cluster.getHolder(0))
+	cluster.waitForFragments(cluster.getHolder(0), []videoid.ID{subject.id}, 1, 5*time.Second)
+	crossRegionBytes := cluster.getCrossRegionBytes()
+	if actual, err := cluster.getLocalStore(0).ReadFragment(subject.id, 0); err != nil || !bytes.Equal(actual, expected) {
+		cluster.t.Errorf("the repaired fragment differs from the encoded one: err=%v", err)
+	}
+	cluster.requireStartShards(subject)
+	return float64(crossRegionBytes) / float64(len(expected))
+}
+
+func TestRepairSendsOneFragmentAcrossRegions(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		if ratio := cluster.repairFirstFragment(func(*video) {}); ratio > 1.3 {
+			t.Errorf("crossRegionBytesPerRepairedByte=%.2f, expected at most 1.3", ratio)
+		}
+	})
+}
+
+func TestRepairDecodesWithoutRelays(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		cluster.repairFirstFragment(func(*video) {
+			cluster.failSteps(func(current step) bool { return current.method == uint8(wire.SumShards) })
+		})
+	})
+}
+
+// The wrong fragment has a valid checksum, so only the control sum reveals it.
+func TestRepairDoesNotSpreadWrongFragment(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		cluster.repairFirstFragment(func(subject *video) {
+			slot := cluster.width - 1
+			local := cluster.getLocalStore(slot)
+			payload, err := local.ReadFragment(subject.id, slot)
+			cluster.requireSuccess(err)
+			payload = bytes.Clone(payload)
+			payload[len(payload)/2]++
+			record := blobstore.Record{Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Codec.GetProfile()), Payload: payload}
+			cluster.requireSuccess(local.Blobs.Put([]blobstore.Record{record})[0])
+		})
+	})
+}
