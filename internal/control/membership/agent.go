@@ -68,12 +68,12 @@ func Open(options Options) (*Agent, error) {
 		agent.logger = slog.New(slog.DiscardHandler)
 	}
 	store, err := mapstore.Open(mapstore.Options{
-		BootstrapMapPath: options.BootstrapMapPath,
-		Directories:      options.StateDirectories,
-		FileSystem:       options.FileSystem,
-		IsRemovedBy:      agent.isRemovedBy,
-		CheckMap:         agent.checkMap,
-		Logger:           agent.logger,
+		BootstrapMapPath:      options.BootstrapMapPath,
+		Directories:           options.StateDirectories,
+		FileSystem:            options.FileSystem,
+		IsPersistenceOptional: agent.isPersistenceOptional,
+		CheckMap:              agent.checkMap,
+		Logger:                agent.logger,
 	})
 	if err != nil {
 		return nil, err
@@ -106,9 +106,14 @@ func (a *Agent) checkMap(next *clustermap.Map) error {
 	return nil
 }
 
-func (a *Agent) isRemovedBy(next *clustermap.Map) bool {
-	return next.Nodes[a.index].State == clustermap.StateRemoved
+// isPersistenceOptional reports whether next ends the node's service as a holder, which must not depend on a disk. A
+// node that is marked down because it cannot store needs the map to remain a gateway.
+func (a *Agent) isPersistenceOptional(next *clustermap.Map) bool {
+	state := next.Nodes[a.index].State
+	return state == clustermap.StateRemoved || state == clustermap.StateDown && a.cannotStore()
 }
+
+func (a *Agent) cannotStore() bool { return a.canStore != nil && !a.canStore() }
 
 // GetMap returns the installed map.
 func (a *Agent) GetMap() *clustermap.Map { return a.store.GetMap() }

@@ -48,7 +48,7 @@ func (a *Agent) fetchAnnouncedMaps(ctx context.Context, announcements <-chan ann
 // sendHeartbeat tries the controllers in order of preference, until one relays the heartbeat to the leader.
 func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announcements chan<- announcement) {
 	current := a.GetMap()
-	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.canStore != nil && !a.canStore()}
+	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
 	for _, controller := range orderControllers(current, a.index) {
 		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)
 		if err != nil {

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - The epoch of the installed map never decreases, and its cluster ID never changes.
-//   - A map is fsynced before it is installed, unless Options.IsRemovedBy accepts it.
+//   - A map is fsynced before it is installed, unless Options.IsPersistenceOptional accepts it.
 //   - No map is installed while an action passed to WithMap runs.
 package mapstore
 
@@ -27,10 +27,9 @@ type Options struct {
 	Directories []string
 	// CheckMap, if set, can reject the installation of a newer map.
 	CheckMap func(*clustermap.Map) error
-	// IsRemovedBy, if set, reports whether a map removes this process from the cluster. Such a map is installed
-	// even if no directory is writable: it only ends the process's service, which must not depend on a disk.
-	IsRemovedBy func(*clustermap.Map) bool
-	Logger      *slog.Logger
+	// IsPersistenceOptional, if set, reports whether a map is installed even if no directory is writable.
+	IsPersistenceOptional func(*clustermap.Map) bool
+	Logger                *slog.Logger
 	// FileSystem holds Directories. It is the operating system's if nil.
 	FileSystem vfs.FS
 }
@@ -104,7 +103,7 @@ func (s *Store) Install(next *clustermap.Map) error {
 		}
 	}
 	encodedMap := next.Encode()
-	if err := s.attemptPersist(encodedMap, s.options.IsRemovedBy != nil && s.options.IsRemovedBy(next)); err != nil {
+	if err := s.attemptPersist(encodedMap, s.options.IsPersistenceOptional != nil && s.options.IsPersistenceOptional(next)); err != nil {
 		return fmt.Errorf("install map: epoch=%d: %w", next.Epoch, err)
 	}
 	// The history advances first, so a peer that has seen the new epoch can always fetch it.
