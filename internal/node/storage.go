@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
@@ -29,7 +30,8 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
 		EraseWithin: configuration.Delete.EraseWithin, MaxStallDuration: configuration.Repair.Delay, FileSystem: process.fileSystem,
-		OnReturn: func() {
+		MaxStartDelay: diskmonitor.StallTimeout,
+		OnVolumeChange: func() {
 			if dataPath := process.dataPath.Load(); dataPath != nil {
 				dataPath.HandleVolumeReturn()
 			}

@@ -51,6 +51,15 @@ func TestRepairedDiskFaultsLeaveWholeBudget(t *testing.T) {
 		c.verifyAfterRestart(videos)
 		c.expect(slices.Equal(c.listVideos(1000), listIDs(videos)), "the listing differs from the acknowledged videos")
 	})
+	c.runStep("a stalled disk delays only its own volume at a start", func(c cluster) {
+		c.runDev("kill", "east", "central")
+		c.runDev("disk", "stalled", "east-1", "--class", "capacity-1")
+		c.runDev("restart", "east-0", "east-1", "central-0", "central-1")
+		c.waitForFailedVolumes(4)
+		c.runDev("disk", "healthy", "east-1")
+		c.waitForFailedVolumes(3)
+		c.verifyAfterRestart(videos)
+	})
 }
 
 func TestSlotsLeaveNodeWithoutWorkingCapacityDisk(t *testing.T) {

@@ -171,6 +171,9 @@ func (table *GroupTable) FollowMap(view peer.View) {
 func (table *GroupTable) IsSynced(group uint32) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	if _, hasSlot := table.stored.Slots[group]; (!hasSlot || !table.IsReady(group)) && table.isStoreIncomplete() {
+		return false
+	}
 	return table.isSyncedLocked(group)
 }
 
@@ -306,4 +309,5 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	}
 	table.ready.Store(&ready)
 	table.replaceSlots(slots)
+	table.releaseLateVolumes()
 }

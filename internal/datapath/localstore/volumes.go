@@ -39,6 +39,27 @@ func (table *GroupTable) recheckAll() error {
 	return saveGroups(table.store, table.stored)
 }
 
+// isStoreIncomplete reports whether the stored flags rely on a volume that is still opening.
+func (table *GroupTable) isStoreIncomplete() bool {
+	value, err := table.store.GetValue(blobstore.IncompleteValueName)
+	return err != nil || value != nil
+}
+
+// releaseLateVolumes ends that reliance once the other volumes have the tombstones of every slot. It needs the mutex.
+func (table *GroupTable) releaseLateVolumes() {
+	if !table.isStoreIncomplete() {
+		return
+	}
+	for group := range table.stored.Slots {
+		if !table.IsReady(group) {
+			return
+		}
+	}
+	if table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil; saveGroups(table.store, table.stored) == nil {
+		_ = table.store.SetValue(blobstore.IncompleteValueName, nil) // After a failure, the next start catches up again.
+	}
+}
+
 // excludeStalledRecords removes the records of stalled volumes from a summary, so that they count as missing. It
 // keeps their tombstones, without which the summary must not count toward a quorum.
 func (local *Store) excludeStalledRecords(summary *wire.Summary, group uint32, now time.Time) {

@@ -34,6 +34,8 @@ type Monitor struct {
 	// of those intervals, so it leaves out the time for which the process was paused.
 	OnStall func(duration time.Duration)
 
+	isInMemory atomic.Bool // The file system lacks RWF_NOWAIT, as tmpfs does.
+
 	mutex                sync.Mutex
 	reads, writes, syncs operationClass
 	timer                *time.Timer // runs checkPending
@@ -174,6 +176,13 @@ func (monitor *Monitor) GetLatencies() (readLatency, syncLatency time.Duration) 
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	return monitor.reads.getLatency(), monitor.syncs.getLatency()
+}
+
+// CountDiskReads returns the number of calls of ReadAt.
+func (monitor *Monitor) CountDiskReads() uint64 {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.reads.endedCount
 }
 
 // WaitUnlessStalled waits for done, unless checkStall fails first.

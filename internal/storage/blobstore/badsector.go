@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 // maxBadSectorCount is the number of unreadable positions above which a disk counts as dead.
@@ -27,9 +29,13 @@ type checkedFile struct {
 
 // ReadAt implements vfs.File.
 func (file *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if readFromPageCache(file.Fd(), buffer, offset) {
+	if file.badSectors.monitor.ReadFromPageCache(file.File, buffer, offset) {
 		return len(buffer), nil
 	}
+	return file.readFromDisk(buffer, offset)
+}
+
+func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) {
 	byteCount, err := file.File.ReadAt(buffer, offset)
 	if errors.Is(err, syscall.EIO) {
 		return file.badSectors.retryRead(file.File, file.path, buffer, offset)
@@ -55,6 +61,7 @@ func (volume *volume) wrapFile(file vfs.File, name fileName) *checkedFile {
 // badSectorTracker tells a bad sector, which costs its records, from a dead disk, which fails the volume.
 type badSectorTracker struct {
 	directory directory
+	monitor   *diskmonitor.Monitor
 
 	mutex   sync.Mutex
 	sectors map[filePage]struct{} // the first page of each failed read; at most maxBadSectorCount

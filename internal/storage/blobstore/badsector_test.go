@@ -47,7 +47,7 @@ func TestBadSectorCostsOnlyItsRecords(t *testing.T) {
 	records := storetest.NewRecords(0, 200, blobstore.KindFragment, 1000)
 	for name, meetBadSector := range map[string]func(harness *harness, disk *diskmodel.FileSystem, lost []blobstore.Record){
 		"read": func(harness *harness, _ *diskmodel.FileSystem, lost []blobstore.Record) {
-			_, err := harness.Read(lost[1].Key, 0, 0, -1)
+			_, err := storetest.ReadRange(harness, lost[1].Key, 0, 0, -1)
 			storetest.ExpectError(harness.t, err, blobstore.ErrCorrupt)
 		},
 		"scrub": func(harness *harness, _ *diskmodel.FileSystem, _ []blobstore.Record) {

@@ -75,7 +75,7 @@ func (volume *volume) restoreBallast() error {
 func (volume *volume) commitWithBallast(operations []*operation) {
 	volume.log.commitOperations(operations)
 	first := slices.IndexFunc(operations, func(op *operation) bool { return errors.Is(op.err, ErrFull) })
-	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return len(op.payload) > 0 }) {
+	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return op.getInlineBytes() > 0 }) {
 		return
 	}
 	for _, op := range operations[first:] {

@@ -58,7 +58,8 @@ func measureReads(b *testing.B, configure func(*blobstore.Options)) {
 			b.ReportAllocs()
 			for b.Loop() {
 				key := newSyntheticKey(testCase.first+rand.IntN(testCase.count), testCase.kind)
-				if _, err := harness.Read(key, 0, 0, -1); !errors.Is(err, testCase.expectedErr) {
+				_, owner, err := harness.ReadRange(blobstore.Range{Key: key, Length: -1})
+				if owner.Release(); !errors.Is(err, testCase.expectedErr) {
 					b.Fatal(err)
 				}
 			}

@@ -74,9 +74,9 @@ func expectOneOf(t *testing.T, store blobstore.Store, keys []blobstore.Key, mode
 	t.Helper()
 	observed := memorystore.New(memorystore.Options{})
 	for _, key := range keys {
-		actual, actualErr := store.Read(key, 0, 0, -1)
+		actual, actualErr := storetest.ReadRange(store, key, 0, 0, -1)
 		if !slices.ContainsFunc(models, func(model *memorystore.Store) bool {
-			expected, expectedErr := model.Read(key, 0, 0, -1)
+			expected, expectedErr := storetest.ReadRange(model, key, 0, 0, -1)
 			return errors.Is(actualErr, expectedErr) && bytes.Equal(actual, expected)
 		}) {
 			t.Fatalf("%s: actualBytes=%d actualError=%v matches no model", key.GetLabel(), len(actual), actualErr)

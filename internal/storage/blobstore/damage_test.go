@@ -128,7 +128,7 @@ func TestFilesDamagedUnderRunningStore(t *testing.T) {
 			storetest.ExpectError(t, harness.Verify(large.Key), blobstore.ErrCorrupt)
 			failedCount := int64(0)
 			for _, record := range records {
-				if data, err := harness.Read(record.Key, 0, 0, -1); errors.Is(err, blobstore.ErrCorrupt) || errors.Is(err, blobstore.ErrNotFound) {
+				if data, err := storetest.ReadRange(harness, record.Key, 0, 0, -1); errors.Is(err, blobstore.ErrCorrupt) || errors.Is(err, blobstore.ErrNotFound) {
 					failedCount++
 				} else if !bytes.Equal(data, record.Payload) {
 					t.Fatalf("%s: wrong bytes: err=%v", record.GetLabel(), err)

@@ -11,7 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 var errClosed = fmt.Errorf("store is closed: %w", ErrUnavailable)
@@ -23,13 +24,16 @@ type DiskStore struct {
 	logger     *slog.Logger
 	metrics    *metrics
 	blockCache *pebble.Cache
+	buffers    buffer.Pool
 
-	volumes atomic.Pointer[volumeSet]
-	locks   *videoLocks
-	state   nodeState
-	reserve reserveArbiter
+	volumes   atomic.Pointer[volumeSet]
+	joining   atomic.Pointer[attachment] // nil unless a volume is being reconciled with volumes
+	joinMutex sync.Mutex                 // held while joining is set
+	locks     *videoLocks
+	state     nodeState
+	reserve   reserveArbiter
 
-	// mutationGate is shared by mutations, and exclusive while the set of volumes changes.
+	// mutationGate is shared by mutations, and exclusive in Close.
 	mutationGate sync.RWMutex
 
 	lifecycleMutex  sync.Mutex // orders failureHandlers.Go with Open's end and Close's start
@@ -52,8 +56,8 @@ func Open(options Options) (*DiskStore, error) {
 	if options.OnLoss == nil {
 		options.OnLoss = func([]Key) {}
 	}
-	if options.OnReturn == nil {
-		options.OnReturn = func() {}
+	if options.OnVolumeChange == nil {
+		options.OnVolumeChange = func() {}
 	}
 	store := &DiskStore{
 		options: options, specs: specs, locks: newVideoLocks(),
@@ -65,87 +69,25 @@ func Open(options Options) (*DiskStore, error) {
 	}
 	store.metrics = newMetrics(store.GetUsage, store.ListDisks)
 	store.metrics.addGauge("erasure_overdue_volumes", "Volumes that may keep deleted bytes beyond delete.erase_within.", nil, store.countOverdueVolumes)
-	err = store.openVolumes()
+	store.metrics.addReadCounters(specs)
+	deadline := time.Now().Add(options.MaxStartDelay)
+	late, err := store.openVolumes(deadline)
 	if err == nil && options.Registerer != nil {
 		err = options.Registerer.Register(store.metrics)
 	}
+	joined := store.startServing(late)
 	if err != nil {
-		return nil, fmt.Errorf("open store: %w", errors.Join(err, store.closeVolumes()))
+		store.options.Registerer = nil // It would unregister the collector that conflicts with this one.
+		return nil, fmt.Errorf("open store: %w", errors.Join(err, store.Close()))
 	}
-	store.lifecycleMutex.Lock()
-	defer store.lifecycleMutex.Unlock()
-	store.isServing = true
-	for _, volume := range store.volumes.Load().volumes {
-		store.startVolume(volume)
-	}
+	_ = diskmonitor.WaitUnlessStalled(joined, func() error { return store.checkStartDeadline(deadline) }) // They go on joining.
 	return store, nil
-}
-
-func (store *DiskStore) openVolumes() error {
-	set := &volumeSet{volumes: make([]*volume, len(store.specs)), fastCount: len(store.options.FastDirectories)}
-	recoveries := make([]recovery, len(store.specs))
-	var openers sync.WaitGroup
-	for volumeIndex := range store.specs {
-		openers.Go(func() { set.volumes[volumeIndex], recoveries[volumeIndex] = store.openVolume(volumeIndex, nil) })
-	}
-	openers.Wait()
-	store.volumes.Store(set)
-
-	store.state.loadDocument(set.listHealthy())
-
-	var failures []error
-	var suspectIDs []videoid.ID
-	hasLostRecords := false
-	for volumeIndex, volume := range set.volumes {
-		failures = append(failures, volume.checkHealthy())
-		suspectIDs = append(suspectIDs, recoveries[volumeIndex].suspectIDs...)
-		hasLostRecords = hasLostRecords || recoveries[volumeIndex].hasLostRecords && store.state.isMember(volume)
-	}
-	if set.countHealthy() == 0 {
-		return fmt.Errorf("no usable volume: %w", errors.Join(failures...))
-	}
-	if hasLostRecords {
-		if err := store.state.resetValues(); err != nil {
-			return err
-		}
-	}
-	store.reconcileOrWarn(set, suspectIDs, !store.state.isMembershipCurrent(set))
-	return store.state.recordMembership(set)
 }
 
 func (store *DiskStore) newVolume(volumeIndex int) *volume {
 	return &volume{
-		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, metrics: store.metrics,
-		onFailure: store.startFailureHandler, failed: make(chan struct{}),
-	}
-}
-
-// openVolume returns a failed volume if it cannot be opened.
-func (store *DiskStore) openVolume(volumeIndex int, indexErr error) (*volume, recovery) {
-	volume := store.newVolume(volumeIndex)
-	result, err := volume.open(indexErr)
-	// A second fsync leaves no dirty page, and the eviction that follows it drops those that the first one lost.
-	if isOutOfSpace(err) && volume.lock != nil && errors.Join(volume.removeFile(ballastFileName), volume.close()) == nil {
-		volume = store.newVolume(volumeIndex)
-		result, err = volume.open(indexErr)
-	}
-	if err != nil {
-		_ = errors.Join(volume.markFailed(err), volume.close()) // The failure is logged and stays in the volume.
-		return volume, recovery{}
-	}
-	if result.indexErr != nil {
-		store.logger.Warn("rebuilt the index from the segments", "directory", volume.path, "record_count", result.replayedCount, "cause", result.indexErr)
-	}
-	if result.hasLostRecords {
-		store.logger.Warn("skipped corrupt records in the log", "directory", volume.path)
-	}
-	return volume, result
-}
-
-// reconcileOrWarn serves with duplicates rather than not at all. The next Open tries again.
-func (store *DiskStore) reconcileOrWarn(set *volumeSet, suspectIDs []videoid.ID, shouldScan bool) {
-	if err := store.reconcileVolumes(set, suspectIDs, shouldScan); err != nil {
-		store.logger.Warn("duplicate records remain across volumes", "error", err)
+		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, buffers: &store.buffers, metrics: store.metrics,
+		onFailure: store.startFailureHandler, failed: make(chan struct{}), isStoreClosed: &store.isClosed,
 	}
 }
 
@@ -163,7 +105,7 @@ func (store *DiskStore) reportLoss(keys []Key, cause error) {
 }
 
 // Close waits for writes in progress, writes a checkpoint and unlocks the directories.
-// Later calls of the store return ErrUnavailable.
+// It gives up on a stalled disk. Later calls of the store return ErrUnavailable.
 func (store *DiskStore) Close() error {
 	store.lifecycleMutex.Lock()
 	store.isServing = false
@@ -175,6 +117,20 @@ func (store *DiskStore) Close() error {
 	if store.options.Registerer != nil {
 		store.options.Registerer.Unregister(store.metrics)
 	}
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		err = store.flushAndClose()
+	}()
+	closedAt := time.Now()
+	if err := diskmonitor.WaitUnlessStalled(done, func() error { return store.volumes.Load().checkBlockedSince(closedAt) }); err != nil {
+		return fmt.Errorf("close store: %w", err)
+	}
+	return err
+}
+
+func (store *DiskStore) flushAndClose() error {
 	store.failureHandlers.Wait()
 	for _, volume := range store.volumes.Load().volumes {
 		volume.maintenance.stop()

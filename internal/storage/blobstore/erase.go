@@ -142,11 +142,9 @@ func zeroRange(file vfs.File, dead byteRange) error {
 	if punchHole(file.Fd(), dead.start, dead.end-dead.start) == nil {
 		return nil
 	}
-	zeros := acquireBuffer(int(min(transferBytes, dead.end-dead.start)))
-	defer releaseBuffer(zeros)
-	clear(*zeros)
+	zeros := make([]byte, min(transferBytes, dead.end-dead.start))
 	for offset := dead.start; offset < dead.end; offset += transferBytes {
-		if _, err := file.WriteAt((*zeros)[:min(transferBytes, dead.end-offset)], offset); err != nil {
+		if _, err := file.WriteAt(zeros[:min(transferBytes, dead.end-offset)], offset); err != nil {
 			return err
 		}
 	}

@@ -34,46 +34,22 @@ func (store *DiskStore) startHandlerOnce(volume *volume) {
 func (store *DiskStore) handleFailure(volume *volume) {
 	// An empty mutation records the change of membership. If it fails, the next one does.
 	_ = store.mutateVideos(nil, func(*mutation) error { return nil })
-	if volume.hasRecords() {
+	if volume.hasOnlyReplicas() {
+		store.options.OnVolumeChange()
+	} else {
 		store.options.OnLoss(nil)
 	}
+	store.recoverVolume(slices.Index(store.volumes.Load().volumes, volume), volume)
+}
+
+// recoverVolume closes a failed volume, and opens it again if its failure need not be permanent.
+func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 	closeErr := volume.close() // On a stalled disk this returns once the disk answers.
-	switch cause, volumeIndex := volume.checkHealthy(), slices.Index(store.volumes.Load().volumes, volume); {
-	case errors.Is(closeErr, errIndexFatal):
+	switch cause := volume.checkHealthy(); {
+	case errors.Is(closeErr, errIndexFatal), store.isClosed.Load():
 	case errors.Is(cause, errStallTimeout):
-		store.reopenVolume(volumeIndex, nil)
+		store.joinVolume(store.startOpening(volumeIndex, nil))
 	case errors.Is(cause, errIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:
-		store.reopenVolume(volumeIndex, cause)
+		store.joinVolume(store.startOpening(volumeIndex, cause))
 	}
-}
-
-// reopenVolume returns a failed volume to service. The others serve meanwhile. A non-nil indexErr forces a rebuild.
-func (store *DiskStore) reopenVolume(volumeIndex int, indexErr error) {
-	if reopened, _ := store.openVolume(volumeIndex, indexErr); reopened.isHealthy() {
-		if err := store.attachVolume(volumeIndex, reopened); err != nil {
-			store.logger.Error("cannot return the volume to service", "directory", reopened.path, "error", errors.Join(err, reopened.close()))
-			return
-		}
-		store.logger.Info("the volume has returned to service", "directory", reopened.path)
-		store.options.OnReturn()
-	}
-}
-
-// attachVolume reconciles an open volume with those that are serving, and publishes it.
-func (store *DiskStore) attachVolume(volumeIndex int, attached *volume) error {
-	store.mutationGate.Lock()
-	defer store.mutationGate.Unlock()
-	set := *store.volumes.Load()
-	set.volumes = slices.Clone(set.volumes)
-	set.volumes[volumeIndex] = attached
-	store.reconcileOrWarn(&set, nil, true)
-	if err := store.state.recordMembership(&set); err != nil {
-		return err
-	}
-	store.lifecycleMutex.Lock()
-	defer store.lifecycleMutex.Unlock()
-	if store.volumes.Store(&set); store.isServing {
-		store.startVolume(attached)
-	}
-	return nil
 }

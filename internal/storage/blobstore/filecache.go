@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // maxOpenFileCount bounds the cached descriptors of one volume.
@@ -12,8 +13,7 @@ const maxOpenFileCount = 256
 
 // fileCache keeps segment and blob files open for reading. Reads are uniform, so eviction is random.
 type fileCache struct {
-	directory  directory
-	badSectors *badSectorTracker
+	volume *volume
 
 	mutex         sync.RWMutex
 	files         map[fileName]*sharedFile // nil once closed
@@ -22,12 +22,21 @@ type fileCache struct {
 
 type sharedFile struct {
 	checkedFile
+	volume         *volume
 	referenceCount atomic.Int32
+}
+
+// ReadAt implements io.ReaderAt. After the failure of the volume, an abandoned read may still fill buffer.
+func (file *sharedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if file.volume.monitor.ReadFromPageCache(file.File, buffer, offset) {
+		return len(buffer), nil
+	}
+	return callInterruptibly(file.volume, func() (int, error) { return file.readFromDisk(buffer, offset) })
 }
 
 func (file *sharedFile) release() {
 	if file.referenceCount.Add(-1) == 0 {
-		closeQuietly(file.File)
+		file.volume.closeFile(file.File)
 	}
 }
 
@@ -46,7 +55,8 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	disableAccessTime(file.Fd())
+	// The first read after each write would update the inode. This fails, harmlessly, for another user's file.
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME)
 	if !name.isBlob {
 		vfs.RandomReadsOption.Apply(file.File) // In a segment, the kernel's read-ahead would fetch other videos.
 	}
@@ -63,12 +73,12 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 
 // openFile bypasses the cache, and so notices a file that was deleted or replaced.
 func (cache *fileCache) openFile(name fileName) (*sharedFile, error) {
-	path := cache.directory.getPath(name.String())
-	opened, err := cache.directory.fileSystem.Open(path)
+	path := cache.volume.directory.getPath(name.String())
+	opened, err := cache.volume.directory.fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.badSectors}}
+	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.volume.badSectors}, volume: cache.volume}
 	file.referenceCount.Store(1)
 	return file, nil
 }
@@ -85,7 +95,7 @@ func (cache *fileCache) makeRoom() {
 
 // removeFile unlinks a file. Its space returns when the last reader releases it.
 func (cache *fileCache) removeFile(name fileName) error {
-	err := cache.directory.removeFile(name.String())
+	err := cache.volume.directory.removeFile(name.String())
 	cache.mutex.Lock()
 	file := cache.files[name]
 	delete(cache.files, name)

@@ -37,7 +37,8 @@ type index struct {
 	replicas          map[videoid.ID]uint32 // every replica of the volume, with its blob number
 	// suspects have a record here whose drops on other volumes are in progress. A checkpoint takes that
 	// record out of the tail, so it lists them for the reconciliation after a crash.
-	suspects map[videoid.ID]struct{}
+	suspects                   map[videoid.ID]struct{}
+	reconciliationRequestCount uint64
 
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint
@@ -179,6 +180,7 @@ type volumeUsage struct {
 	liveBytes, allocatedBytes  int64
 	tailRecordCount, tailBytes int64
 	hasGarbage, needsLocators  bool
+	reconciliationRequestCount uint64
 }
 
 func (index *index) getUsage() volumeUsage {
@@ -188,6 +190,7 @@ func (index *index) getUsage() volumeUsage {
 		summary: index.summary, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		liveBytes: index.liveBytes + index.summary.BlobBytes, allocatedBytes: index.allocatedBytes + index.summary.BlobBytes,
 		hasGarbage: len(index.garbageSegments)+len(index.unerasedSince)+len(index.deadBlobs) > 0, needsLocators: index.needsLocators,
+		reconciliationRequestCount: index.reconciliationRequestCount,
 	}
 }
 
@@ -199,12 +202,21 @@ func (index *index) allocateFile() uint32 {
 	return index.summary.LastFile
 }
 
-func (index *index) setNeedsReconciliation(isNeeded bool) {
+func (index *index) requestReconciliation() {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	if index.summary.NeedsReconciliation != isNeeded {
-		index.summary.NeedsReconciliation = isNeeded
-		index.tailRecordCount++ // makes a checkpoint due
+	index.summary.NeedsReconciliation = true
+	index.reconciliationRequestCount++
+	index.tailRecordCount++ // makes a checkpoint due
+}
+
+// finishReconciliation ends one that began at requestCount.
+func (index *index) finishReconciliation(requestCount uint64) {
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	if index.summary.NeedsReconciliation && requestCount == index.reconciliationRequestCount {
+		index.summary.NeedsReconciliation = false
+		index.tailRecordCount++
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,10 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// maxWriteBytes bounds the buffer of a commit. It holds the fragment of a mean video.
+const maxWriteBytes = 1 << 20
+
 // operation is one record on its way into the log. Its submitter holds the video's lock.
 type operation struct {
 	header
-	payload []byte
+	payload payloadParts
 	entry   *locations // the video's entry on the volume; the commit updates it
 
 	// Results.
@@ -62,8 +64,6 @@ func (log *segmentLog) commitOperations(operations []*operation) {
 		waitForBroadcast(&log.leaderLeft)
 	}
 	if log.endedBatches < ownBatch {
-		// Runnable submitters join first. An fdatasync would keep their processor, and each would start its own.
-		log.runAsLeader(runtime.Gosched)
 		batch := log.queue
 		log.queue, log.startedBatches = nil, ownBatch
 		log.runAsLeader(func() { log.commitBatch(batch) })
@@ -107,7 +107,7 @@ func (log *segmentLog) runAsLeader(action func()) {
 // sealSegment ensures that the segment receives no more records.
 func (log *segmentLog) sealSegment(number uint32) {
 	log.runExclusively(func() {
-		if log.end.Segment == number && log.volume.isHealthy() { // Otherwise an abandoned call may be using the file.
+		if log.end.Segment == number {
 			log.closeSegment()
 		}
 	})
@@ -115,7 +115,7 @@ func (log *segmentLog) sealSegment(number uint32) {
 
 func (log *segmentLog) closeSegment() {
 	if log.file != nil {
-		closeQuietly(log.file)
+		log.volume.closeFile(log.file)
 		log.file = nil
 	}
 }
@@ -158,22 +158,13 @@ func (log *segmentLog) appendDurably(batch []*operation) (committedCount int, er
 		op.at, op.isBatchStart = position{Segment: log.end.Segment, Offset: uint32(end)}, committedCount == 0
 		end += op.getRecordBytes()
 	}
-	if err := log.writeRecords(batch[:committedCount]); err != nil {
-		return 0, log.undoWrite(err)
-	}
-	// After a failed fsync the kernel may have dropped the dirty pages: no retry can be trusted.
-	volume, file, path, syncStart := log.volume, log.file, log.path, time.Now()
-	if err := volume.runInterruptibly(file.SyncData); err != nil {
-		return 0, log.undoWrite(fmt.Errorf("fdatasync: path=%q: %w", path, err))
-	}
-	volume.metrics.syncSeconds.Observe(time.Since(syncStart).Seconds())
-	// Writes to an unlinked file succeed, but are not durable.
-	if _, err := volume.fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	switch err := log.writeRecords(batch[:committedCount], end-int64(log.end.Offset)); {
+	case errors.Is(err, errFileDamaged):
 		log.closeSegment()
 		log.volume.markSegmentDamaged(log.end.Segment)
-		return 0, fmt.Errorf("path=%q: %w", log.path, errFileDamaged)
-	} else if err != nil {
-		return 0, log.volume.markFailed(err)
+		return 0, err
+	case err != nil: // After a failed fsync the kernel may have dropped the dirty pages: no retry can be trusted.
+		return 0, log.undoWrite(err)
 	}
 	log.end.Offset = uint32(end)
 	return committedCount, nil
@@ -208,26 +199,50 @@ func (volume *volume) createSegmentFile(name fileName) (vfs.File, error) {
 	return file, nil
 }
 
-func (log *segmentLog) writeRecords(operations []*operation) error {
-	pooled := acquireBuffer(0)
-	buffer, fileOffset := *pooled, int64(log.end.Offset)
-	for index, op := range operations {
-		buffer = log.volume.codec.appendHeader(buffer, &op.header, op.at)
-		seed := log.volume.codec.computeInlineSeed(op.at, &op.Key, op.argument)
-		for offset := 0; offset == 0 || offset < len(op.payload); offset += transferBytes {
-			end := min(offset+transferBytes, len(op.payload))
-			buffer = appendBlocks(buffer, seed, int64(offset), op.payload[offset:end])
-			if len(buffer) >= transferBytes || index == len(operations)-1 && end == len(op.payload) {
-				if err := log.volume.writeInterruptibly(log.file, buffer, fileOffset); err != nil {
+// writeRecords appends the operations, which take totalBytes, and fsyncs them.
+func (log *segmentLog) writeRecords(operations []*operation, totalBytes int64) error {
+	volume, file, path := log.volume, log.file, log.path
+	owner := volume.buffers.Get(int(min(totalBytes, maxWriteBytes)))
+	encoded, fileOffset := owner.Bytes()[:0], int64(log.end.Offset)
+	for _, op := range operations {
+		payloadBytes, seed := int(op.getInlineBytes()), volume.codec.computeInlineSeed(op.at, &op.Key, op.argument)
+		for start := 0; start == 0 || start < payloadBytes; start += blockBytes {
+			if len(encoded)+headerBytes+storedBlockBytes > maxWriteBytes {
+				if err := volume.writeInterruptibly(file, encoded, fileOffset); err != nil {
 					return err
 				}
-				buffer, fileOffset = buffer[:0], fileOffset+int64(len(buffer))
+				encoded, fileOffset = encoded[:0], fileOffset+int64(len(encoded))
 			}
+			if start == 0 {
+				encoded = volume.codec.appendHeader(encoded, &op.header, op.at)
+			}
+			encoded = op.payload.appendBlocks(encoded, seed, start, min(start+blockBytes, payloadBytes))
 		}
 	}
-	*pooled = buffer
-	releaseBuffer(pooled)
-	return nil
+	last, lastOffset := encoded, fileOffset
+	err := volume.runInterruptibly(func() error { return volume.writeAndSync(file, path, last, lastOffset) })
+	releaseUnlessAbandoned(owner, err)
+	return err
+}
+
+// writeAndSync returns errFileDamaged for an unlinked file, whose writes succeed but are not durable.
+func (volume *volume) writeAndSync(file vfs.File, path string, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	syncStart := time.Now()
+	if err := file.SyncData(); err != nil {
+		return fmt.Errorf("fdatasync: path=%q: %w", path, err)
+	}
+	volume.metrics.syncSeconds.Observe(time.Since(syncStart).Seconds())
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(file.Fd()), &status); err != nil || status.Nlink > 0 {
+		return err
+	}
+	return fmt.Errorf("path=%q: %w", path, errFileDamaged)
 }
 
 // writeInterruptibly may keep using data after an error.

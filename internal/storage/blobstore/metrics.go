@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"slices"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -43,6 +44,24 @@ func newMetrics(getUsage func() Usage, listDisks func() []Disk) *metrics {
 		metrics.addGauge("records", "Live records.", prometheus.Labels{"kind": kind.String()}, getCount)
 	}
 	return metrics
+}
+
+func (metrics *metrics) addReadCounters(specs []volumeSpec) {
+	addFunction := func(name, help string, getValue func() float64) {
+		options := prometheus.CounterOpts{Name: "coralreel_storage_" + name, Help: help}
+		metrics.collectors = append(metrics.collectors, prometheus.NewCounterFunc(options, getValue))
+	}
+	addFunction("disk_reads_total", "Reads that the page cache could not serve.", func() (readCount float64) {
+		for _, spec := range specs {
+			readCount += float64(spec.monitor.CountDiskReads())
+		}
+		return readCount
+	})
+	addFunction("disk_read_bytes_total", "Bytes that the process has read from block devices, with read-ahead.", func() float64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+		return float64(usage.Inblock) * 512
+	})
 }
 
 func (metrics *metrics) addCounter(name, help string) prometheus.Counter {

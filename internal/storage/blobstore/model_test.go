@@ -66,8 +66,8 @@ func TestAgainstModel(t *testing.T) {
 				harness.expectValue("value")
 				for _, record := range written {
 					expectSameEntries(t, harness, model, record.ID)
-					actual, actualErr := harness.Read(record.Key, record.Profile, 0, -1)
-					expected, expectedErr := model.Read(record.Key, record.Profile, 0, -1)
+					actual, actualErr := storetest.ReadRange(harness, record.Key, record.Profile, 0, -1)
+					expected, expectedErr := storetest.ReadRange(model, record.Key, record.Profile, 0, -1)
 					if !errors.Is(actualErr, expectedErr) || !bytes.Equal(actual, expected) {
 						t.Fatalf("%s: actualError=%v expectedError=%v", record.GetLabel(), actualErr, expectedErr)
 					}

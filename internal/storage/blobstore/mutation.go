@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // mutation holds the locks of some videos, knows their entries on every volume, and commits records
@@ -16,6 +17,7 @@ type mutation struct {
 	videos        []*videoState     // parallel to the IDs that were locked; equal IDs share a state
 	queues        [][]*queuedRecord // per volume: records that are not committed yet
 	unusedRecords []queuedRecord    // the rest of one allocation for all videos
+	copyBuffers   []*buffer.Buffer  // hold the payloads of queueCopy until their commit
 }
 
 type videoState struct {
@@ -37,7 +39,7 @@ func newMutation(store *DiskStore, set *volumeSet) *mutation {
 	return &mutation{store: store, volumeSet: set, queues: make([][]*queuedRecord, len(set.volumes))}
 }
 
-// withMutation locks the videos and runs action. The caller holds mutationGate.
+// withMutation locks the videos and runs action.
 func (store *DiskStore) withMutation(set *volumeSet, ids []videoid.ID, action func(*mutation) error) error {
 	return store.withPartialMutation(set, ids, requireAllVideos(action))
 }
@@ -80,10 +82,11 @@ func (store *DiskStore) mutateAvailableVideos(ids []videoid.ID, action func(*mut
 	if err != nil {
 		return err
 	}
+	defer store.reconcileWithJoiningVolume(set, ids)
 	return store.withPartialMutation(set, ids, func(mutation *mutation) error {
 		// The state file must record that a failed volume is absent from set before any write, so that the volume is
 		// reconciled when it returns.
-		if err := store.state.recordMembership(set); err != nil {
+		if err := store.state.recordMembership(&store.volumes); err != nil {
 			return err
 		}
 		return action(mutation)
@@ -119,13 +122,13 @@ func (video *videoState) findKind(kind Kind) int {
 	return slices.IndexFunc(video.entries, func(entry locations) bool { return entry.hasKind(kind) })
 }
 
-func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record header, payload []byte) *queuedRecord {
+func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record header) *queuedRecord {
 	if len(mutation.unusedRecords) == 0 {
 		mutation.unusedRecords = make([]queuedRecord, max(1, len(mutation.videos)))
 	}
 	queued := &mutation.unusedRecords[0]
 	mutation.unusedRecords = mutation.unusedRecords[1:]
-	*queued = queuedRecord{operation{header: record, payload: payload, entry: &video.entries[volumeIndex]}, video, volumeIndex}
+	*queued = queuedRecord{operation{header: record, entry: &video.entries[volumeIndex]}, video, volumeIndex}
 	if mutation.queues[volumeIndex] == nil {
 		mutation.queues[volumeIndex] = make([]*queuedRecord, 0, len(mutation.videos))
 	}
@@ -134,7 +137,7 @@ func (mutation *mutation) queueRecord(video *videoState, volumeIndex int, record
 }
 
 func (mutation *mutation) queueDrop(video *videoState, volumeIndex int, record location) {
-	mutation.queueRecord(video, volumeIndex, newDropHeader(record.getKey(video.id), record.position), nil)
+	mutation.queueRecord(video, volumeIndex, newDropHeader(record.getKey(video.id), record.position))
 }
 
 // commitQueues commits the queued records, on all volumes at once, and returns them with the first error.
@@ -150,6 +153,10 @@ func (mutation *mutation) commitQueues() (records []*queuedRecord, err error) {
 	}
 	commits.Wait()
 	clear(mutation.queues)
+	for _, owner := range mutation.copyBuffers {
+		owner.Release()
+	}
+	mutation.copyBuffers = nil
 	for _, record := range records {
 		err = cmp.Or(err, record.err)
 	}
@@ -211,9 +218,7 @@ func (mutation *mutation) commitAndSupersede() {
 		}
 	}
 	if !mutation.commitForcedDrops() {
-		for _, volume := range mutation.listHealthy() {
-			volume.index.setNeedsReconciliation(true)
-		}
+		mutation.requestReconciliation()
 	}
 }
 
@@ -238,10 +243,12 @@ func (mutation *mutation) queueSupersededDrops(record *queuedRecord) {
 func (mutation *mutation) queueCopy(video *videoState, sourceVolumeIndex, targetVolumeIndex int, source location) (err error) {
 	var payload []byte
 	if source.blob == 0 {
-		payload, err = mutation.volumes[sourceVolumeIndex].readInterruptibly(video.id, source, 0, int64(source.payloadBytes))
+		var owner *buffer.Buffer
+		payload, owner, err = mutation.volumes[sourceVolumeIndex].readInterruptibly(video.id, source, 0, int64(source.payloadBytes))
+		mutation.copyBuffers = append(mutation.copyBuffers, owner)
 	}
 	if err == nil {
-		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id), payload)
+		mutation.queueRecord(video, targetVolumeIndex, source.getHeader(video.id)).payload.head = payload
 	}
 	return err
 }

@@ -22,15 +22,18 @@ type Options struct {
 	EraseWithin time.Duration
 	// MaxStallDuration is the time after which a stalled volume fails until its disk answers. Zero is no limit.
 	MaxStallDuration time.Duration
+	// MaxStartDelay is the time after which Open returns without the volumes that are stalled, rebuild their index or
+	// return after an absence. They join later. Zero is no limit.
+	MaxStartDelay time.Duration
 	// FileSystem is the operating system's if nil.
 	FileSystem vfs.FS
-	// OnLoss receives the keys of records found corrupt, or nil when a volume with records fails.
+	// OnLoss receives the keys of records found corrupt, or nil when a volume with more than replicas fails.
 	// It is called without locks, and may call any method of the store except Close.
 	OnLoss func(keys []Key)
-	// OnReturn is called like OnLoss, after a volume has returned to service.
-	OnReturn   func()
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// OnVolumeChange is called like OnLoss, after a volume has returned to service, or one with only replicas has failed.
+	OnVolumeChange func()
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 
 	residentLimit int // replaces maxResidentEntryCount in tests, so that few records reach Pebble
 }

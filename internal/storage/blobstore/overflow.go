@@ -61,9 +61,10 @@ func (store *DiskStore) moveReplica(id videoid.ID, source, target *volume) (move
 	}
 	defer func() { blob.close(err != nil) }()
 	for offset := int64(0); offset < payloadBytes; offset += transferBytes {
-		data, err := source.readRange(&id, record, offset, min(transferBytes, payloadBytes-offset))
+		data, owner, err := source.readInterruptibly(id, record, offset, min(transferBytes, payloadBytes-offset))
 		if err == nil {
 			err = blob.writeBlocks(data, offset)
+			owner.Release()
 		}
 		if err != nil {
 			return 0, err

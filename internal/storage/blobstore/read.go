@@ -3,31 +3,40 @@ package blobstore
 import (
 	"errors"
 	"fmt"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // maxReadAttemptCount bounds the retries of a read whose record keeps being moved or replaced.
 const maxReadAttemptCount = 8
 
 // Read implements Store.
-func (store *DiskStore) Read(key Key, profile uint32, offset, length int64) (data []byte, err error) {
-	read := func(volume *volume, record location) (err error) {
-		if record.profile != profile {
-			return ErrNotFound
-		}
-		rangeBytes, err := ResolveRange(int64(record.payloadBytes), offset, length)
-		if err == nil {
-			data, err = volume.readRange(&key.ID, record, offset, rangeBytes)
-		}
-		return err
-	}
-	if isDone, err := store.withLocator(&key, profile, read); isDone && (err != nil || len(data) > 0) { // An empty range has no checksum.
-		return data, err
-	}
-	err = store.withRecord(&key, read)
+func (store *DiskStore) Read(key Key, profile uint32, offset, length int64) ([]byte, error) {
+	data, _, err := store.ReadRange(Range{Key: key, Profile: profile, Offset: offset, Length: length})
 	return data, err
 }
 
-// ResolveRange returns the number of bytes that Store.Read returns for a range, or ErrInvalid.
+// ReadRange implements Store.
+func (store *DiskStore) ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error) {
+	length := request.Length
+	read := func(volume *volume, record location) (err error) {
+		if record.profile != request.Profile {
+			return ErrNotFound
+		}
+		if request.Length, err = ResolveRange(int64(record.payloadBytes), request.Offset, length); err == nil {
+			data, owner, err = volume.readRange(&request, record)
+		}
+		return err
+	}
+	// An empty range has no checksum that could confirm a locator.
+	if isDone, err := store.withLocator(&request.Key, request.Profile, read); isDone && (err != nil || len(data) > 0) {
+		return data, owner, err
+	}
+	err = store.withRecord(&request.Key, read)
+	return data, owner, err
+}
+
+// ResolveRange returns the number of bytes that Store.ReadRange returns for a range, or ErrInvalid.
 func ResolveRange(payloadBytes, offset, length int64) (int64, error) {
 	if offset < 0 || offset > payloadBytes || length > payloadBytes-offset {
 		return 0, fmt.Errorf("%w: offset=%d length=%d payloadBytes=%d", ErrInvalid, offset, length, payloadBytes)

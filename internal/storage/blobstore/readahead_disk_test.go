@@ -33,7 +33,7 @@ func TestFirstRangeOfFragmentLoadsTheRest(t *testing.T) {
 	harness.expectSuccess(segment.Close())
 
 	initialBytes := countDiskReadBytes(t)
-	actual, err := harness.Read(fragment.Key, fragment.Profile, 0, rangeBytes)
+	actual, err := storetest.ReadRange(harness, fragment.Key, fragment.Profile, 0, rangeBytes)
 	if err != nil || !slices.Equal(actual, fragment.Payload[:rangeBytes]) {
 		t.Fatalf("read the first range: %v", err)
 	}

@@ -14,27 +14,45 @@ const maxStepVideoCount = 512
 var errVolumesChanged = errors.New("a volume failed during reconciliation")
 
 // reconcileVolumes restores invariant 3 before a set of volumes serves. It examines the suspects, and
-// every video if shouldScan is set or a volume asks for it. No other mutation may be running.
+// every video if shouldScan is set or a volume asks for it.
 func (store *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID, shouldScan bool) error {
 	healthy := set.listHealthy()
 	if len(healthy) < 2 {
 		return nil
 	}
 	shouldScan = shouldScan || slices.ContainsFunc(healthy, func(volume *volume) bool { return volume.index.getUsage().NeedsReconciliation })
+	requestCounts := make([]uint64, len(healthy))
+	for position, volume := range healthy {
+		requestCounts[position] = volume.index.getUsage().reconciliationRequestCount
+	}
 	var err error
 	if shouldScan {
 		err = store.reconcileAllVideos(set)
 	} else {
 		err = store.reconcileVideos(set, suspectIDs)
 	}
-	for _, volume := range healthy {
-		volume.index.setNeedsReconciliation(err != nil)
+	if err != nil {
+		set.requestReconciliation()
+		return err
 	}
-	return err
+	for position, volume := range healthy {
+		volume.index.finishReconciliation(requestCounts[position])
+	}
+	return nil
+}
+
+// requestReconciliation makes the next reconcileVolumes examine every video, also after a restart.
+func (set *volumeSet) requestReconciliation() {
+	for _, volume := range set.listHealthy() {
+		volume.index.requestReconciliation()
+	}
 }
 
 func (store *DiskStore) reconcileAllVideos(set *volumeSet) error {
 	for _, group := range set.listGroups() {
+		if store.isClosed.Load() {
+			return errClosed
+		}
 		var sharedIDs []videoid.ID
 		for bucket := range BucketCount {
 			listed, err := set.listEntries(group, videoid.GetBucketStart(group, bucket), getBucketEnd(group, bucket), maxListCount)

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // A segment is a sequence of records without padding. Integers are little-endian.
@@ -75,7 +76,7 @@ type header struct {
 }
 
 func newPutHeader(record *Record) header {
-	return header{Key: record.Key, action: actionPut, argument: record.Profile, length: uint32(len(record.Payload))}
+	return header{Key: record.Key, action: actionPut, argument: record.Profile, length: uint32(record.GetPayloadBytes())}
 }
 
 func newDropHeader(key Key, target position) header {
@@ -166,13 +167,29 @@ func (codec *codec) readHeader(file io.ReaderAt, at position) (header, error) {
 	return parsed, nil
 }
 
-// appendBlocks encodes data, which starts at payloadOffset, a multiple of blockBytes.
-func appendBlocks(destination []byte, seed uint32, payloadOffset int64, data []byte) []byte {
-	for blockIndex := uint32(payloadOffset / blockBytes); len(data) > 0; blockIndex++ {
-		block := data[:min(blockBytes, len(data))]
-		destination = append(destination, block...)
-		destination = binary.LittleEndian.AppendUint32(destination, crc32.Update(seed+blockIndex, castagnoliTable, block))
-		data = data[len(block):]
+// payloadParts is the concatenation of head and the elements of trailer.
+type payloadParts struct {
+	head    []byte
+	trailer [][]byte
+}
+
+// appendRange appends the bytes from start to end.
+func (parts *payloadParts) appendRange(destination []byte, start, end int) []byte {
+	for index, part := 0, parts.head; ; index, part = index+1, parts.trailer[index] {
+		destination = append(destination, part[min(start, len(part)):min(end, len(part))]...)
+		if start, end = max(0, start-len(part)), end-len(part); end <= 0 {
+			return destination
+		}
+	}
+}
+
+// appendBlocks encodes the bytes from start, a multiple of blockBytes, to end. seed is that of the first block of parts.
+func (parts *payloadParts) appendBlocks(destination []byte, seed uint32, start, end int) []byte {
+	for ; start < end; start += blockBytes {
+		blockOffset := len(destination)
+		destination = parts.appendRange(destination, start, min(start+blockBytes, end))
+		checksum := crc32.Update(seed+uint32(start/blockBytes), castagnoliTable, destination[blockOffset:])
+		destination = binary.LittleEndian.AppendUint32(destination, checksum)
 	}
 	return destination
 }
@@ -184,25 +201,25 @@ type extent struct {
 	seed         uint32
 }
 
-// readRange returns verified payload bytes with one ReadAt. The range must be inside the payload.
-func (extent extent) readRange(file io.ReaderAt, offset, length int64) ([]byte, error) {
-	if length == 0 {
-		return []byte{}, nil
-	}
+// readRange returns verified payload bytes, and their buffer, with one ReadAt. The range must be inside the payload.
+func (extent extent) readRange(file io.ReaderAt, buffers *buffer.Pool, offset, length int64) ([]byte, *buffer.Buffer, error) {
 	firstBlock := offset / blockBytes
 	blockAlignedEnd := min((offset+length+blockBytes-1)/blockBytes*blockBytes, extent.payloadBytes)
-	buffer := make([]byte, getStoredBytes(blockAlignedEnd)-firstBlock*storedBlockBytes)
-	if err := readFull(file, buffer, extent.fileOffset+firstBlock*storedBlockBytes); err != nil {
-		return nil, err
+	owner := buffers.Get(int(getStoredBytes(blockAlignedEnd) - firstBlock*storedBlockBytes))
+	stored := owner.Bytes()
+	err := readFull(file, stored, extent.fileOffset+firstBlock*storedBlockBytes)
+	// Each block moves left over the checksums while it is in the processor's cache. A scattering read is no faster.
+	for index := 0; index*storedBlockBytes < len(stored) && err == nil; index++ {
+		block := stored[index*storedBlockBytes : min((index+1)*storedBlockBytes, len(stored))]
+		if err = extent.checkBlocks(block, firstBlock+int64(index)); index > 0 {
+			copy(stored[index*blockBytes:], block[:len(block)-checksumBytes])
+		}
 	}
-	if err := extent.checkBlocks(buffer, firstBlock); err != nil {
-		return nil, err
+	if err != nil {
+		releaseUnlessAbandoned(owner, err)
+		return nil, nil, err
 	}
-	// The blocks move left over the checksums, within the same buffer.
-	for payloadEnd, start := blockBytes, storedBlockBytes; start < len(buffer); start += storedBlockBytes {
-		payloadEnd += copy(buffer[payloadEnd:], buffer[start:min(start+blockBytes, len(buffer))])
-	}
-	return buffer[offset%blockBytes:][:length:length], nil
+	return stored[offset%blockBytes:][:length:length], owner, nil
 }
 
 // checkBlocks verifies stored, which holds blocks with their checksums from firstBlock on.
@@ -220,19 +237,16 @@ func (extent extent) checkBlocks(stored []byte, firstBlock int64) error {
 }
 
 // verifyBlocks checks the whole payload with bounded memory.
-func (extent extent) verifyBlocks(file io.ReaderAt) error {
-	buffer := acquireBuffer(int(getStoredBytes(min(transferBytes, extent.payloadBytes))))
-	defer releaseBuffer(buffer)
-	for offset := int64(0); offset < extent.payloadBytes; offset += transferBytes {
-		stored := (*buffer)[:getStoredBytes(min(transferBytes, extent.payloadBytes-offset))]
-		if err := readFull(file, stored, extent.fileOffset+getStoredBytes(offset)); err != nil {
-			return err
-		}
-		if err := extent.checkBlocks(stored, offset/blockBytes); err != nil {
-			return err
+func (extent extent) verifyBlocks(file io.ReaderAt, buffers *buffer.Pool) (err error) {
+	owner := buffers.Get(int(getStoredBytes(min(transferBytes, extent.payloadBytes))))
+	for offset := int64(0); offset < extent.payloadBytes && err == nil; offset += transferBytes {
+		stored := owner.Bytes()[:getStoredBytes(min(transferBytes, extent.payloadBytes-offset))]
+		if err = readFull(file, stored, extent.fileOffset+getStoredBytes(offset)); err == nil {
+			err = extent.checkBlocks(stored, offset/blockBytes)
 		}
 	}
-	return nil
+	releaseUnlessAbandoned(owner, err)
+	return err
 }
 
 // errFileDamaged is the ErrCorrupt of a truncated, deleted or partly unreadable file, which affects other records too.

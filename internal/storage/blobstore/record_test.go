@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 func appendTestRecord(codec *codec, segment []byte, record *Record) []byte {
 	at, header := position{Segment: 1, Offset: uint32(len(segment))}, newPutHeader(record)
-	return appendBlocks(codec.appendHeader(segment, &header, at), codec.computeInlineSeed(at, &record.Key, record.Profile), 0, record.Payload)
+	return encodeBlocks(codec.appendHeader(segment, &header, at), codec.computeInlineSeed(at, &record.Key, record.Profile), record.Payload)
 }
 
 func scanTestSegment(t *testing.T, codec *codec, segment []byte) (offsets []uint32) {
@@ -38,7 +40,7 @@ func TestRecordFormatIsStable(t *testing.T) {
 func TestBlocksAreBoundToKeyAndPosition(t *testing.T) {
 	codec, key := &codec{}, Key{ID: videoid.ID{1}}
 	seed := codec.computeInlineSeed(position{1, 0}, &key, 0)
-	stored := appendBlocks(nil, seed, 0, slices.Concat(bytes.Repeat([]byte{1}, blockBytes), bytes.Repeat([]byte{2}, blockBytes)))
+	stored := encodeBlocks(nil, seed, slices.Concat(bytes.Repeat([]byte{1}, blockBytes), bytes.Repeat([]byte{2}, blockBytes)))
 	for name, testCase := range map[string]struct {
 		seed   uint32
 		stored []byte
@@ -49,7 +51,7 @@ func TestBlocksAreBoundToKeyAndPosition(t *testing.T) {
 		"swapped blocks": {seed, slices.Concat(stored[storedBlockBytes:], stored[:storedBlockBytes])},
 		"truncated":      {seed, stored[:len(stored)-1]},
 	} {
-		err := extent{payloadBytes: 2 * blockBytes, seed: testCase.seed}.verifyBlocks(bytes.NewReader(testCase.stored))
+		err := extent{payloadBytes: 2 * blockBytes, seed: testCase.seed}.verifyBlocks(bytes.NewReader(testCase.stored), &buffer.Pool{})
 		if !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: err=%v, expected ErrCorrupt", name, err)
 		}
@@ -85,7 +87,7 @@ func FuzzScanSegment(f *testing.F) {
 		copy(damaged[int(damageOffset)%len(damaged):], damage)
 		for _, offset := range offsets {
 			stored := extent{int64(offset) + headerBytes, int64(len(payload)), codec.computeInlineSeed(position{1, offset}, &Key{}, 0)}
-			if actual, err := stored.readRange(bytes.NewReader(damaged), 0, stored.payloadBytes); err == nil && !bytes.Equal(actual, payload) {
+			if actual, _, err := stored.readRange(bytes.NewReader(damaged), &buffer.Pool{}, 0, stored.payloadBytes); err == nil && !bytes.Equal(actual, payload) {
 				t.Errorf("offset=%d: wrong bytes passed verification", offset)
 			}
 		}
@@ -110,4 +112,8 @@ func FuzzDecodeLocations(f *testing.F) {
 			t.Errorf("actual=%v expected=%v err=%v", again, entry, err)
 		}
 	})
+}
+
+func encodeBlocks(destination []byte, seed uint32, payload []byte) []byte {
+	return (&payloadParts{head: payload}).appendBlocks(destination, seed, 0, len(payload))
 }

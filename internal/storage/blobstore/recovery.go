@@ -6,12 +6,16 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
+
+// maxTailSegmentCount is the number of full segments that a tail can touch before limitTail ends it.
+const maxTailSegmentCount = 2*maxTailBytes/maxSegmentBytes + 2
 
 // recovery reports what opening a volume found.
 type recovery struct {
@@ -25,7 +29,8 @@ type recovery struct {
 }
 
 // open touches the directory only if it has the expected identity. A non-nil indexErr forces a rebuild.
-func (volume *volume) open(indexErr error) (result recovery, err error) {
+// It sets isRebuilding before it replays more than a tail.
+func (volume *volume) open(indexErr error, isRebuilding *atomic.Bool) (result recovery, err error) {
 	if volume.codec, err = volume.loadCodec(); err != nil {
 		return result, err
 	}
@@ -34,8 +39,8 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 		return result, fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
 	volume.lock = lock
-	volume.badSectors = &badSectorTracker{directory: volume.directory, sectors: map[filePage]struct{}{}}
-	volume.files = fileCache{directory: volume.directory, badSectors: volume.badSectors, files: map[fileName]*sharedFile{}}
+	volume.badSectors = &badSectorTracker{directory: volume.directory, monitor: volume.monitor, sectors: map[filePage]struct{}{}}
+	volume.files = fileCache{volume: volume, files: map[fileName]*sharedFile{}}
 	volume.log.volume, volume.log.leaderLeft.L = volume, &volume.log.mutex
 	volume.initializeSpace()
 	volume.resetIndex()
@@ -47,7 +52,7 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 		volume.storedState = document
 	}
 	if indexErr == nil {
-		if result, err = volume.recoverIndex(); !errors.Is(err, errIndexCorrupt) {
+		if result, err = volume.recoverIndex(isRebuilding); !errors.Is(err, errIndexCorrupt) {
 			return result, err
 		}
 		indexErr = err
@@ -55,7 +60,7 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 	if err := volume.discardIndex(); err != nil {
 		return result, errors.Join(indexErr, err)
 	}
-	result, err = volume.recoverIndex()
+	result, err = volume.recoverIndex(isRebuilding)
 	result.indexErr = indexErr
 	return result, err
 }
@@ -85,7 +90,7 @@ func (volume *volume) discardIndex() error {
 	return errors.Join(volume.syncEntries(), volume.fileSystem.RemoveAll(discardedPath))
 }
 
-func (volume *volume) recoverIndex() (result recovery, err error) {
+func (volume *volume) recoverIndex(isRebuilding *atomic.Bool) (result recovery, err error) {
 	if err := volume.index.database.openReadOnly(); err != nil {
 		if isOutOfResources(err) || isOutOfSpace(err) || errors.Is(err, errIndexFatal) {
 			return result, err
@@ -99,6 +104,8 @@ func (volume *volume) recoverIndex() (result recovery, err error) {
 	if err != nil {
 		return result, err
 	}
+	checkpointedCount, _ := slices.BinarySearch(segments, volume.index.summary.LogEnd.Segment)
+	isRebuilding.Store(volume.index.summary.LogEnd == position{} && len(segments) > 0 || len(segments)-checkpointedCount > maxTailSegmentCount)
 	replay := replayer{volume: volume, blobs: blobs}
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
@@ -206,6 +213,9 @@ func (replayer *replayer) replaySegment(from position) error {
 
 func (replayer *replayer) replayRecord(records *scanner, record *header, at position) error {
 	volume := replayer.volume
+	if volume.isStoreClosed.Load() {
+		return errClosed
+	}
 	entry, err := volume.index.appendEntry(nil, &record.ID)
 	if err != nil {
 		return err
@@ -224,7 +234,7 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 	// This is a rebuild. The checkpoint bounds its memory, but later replays start after it and cannot find
 	// suspectIDs again, so reconciliation must scan every video.
 	replayer.suspectIDs = nil
-	volume.index.setNeedsReconciliation(true)
+	volume.index.requestReconciliation()
 	return volume.index.persistCheckpoint(volume.index.captureCheckpoint())
 }
 
@@ -237,7 +247,7 @@ func (replayer *replayer) isPayloadIntact(records *scanner, record *header, at p
 	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
 	var err error
 	if record.action == actionPut {
-		err = payload.verifyBlocks(records)
+		err = payload.verifyBlocks(records, volume.buffers)
 	} else {
 		// The number must not be used again while this record exists, even though its blob is gone.
 		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.number)
@@ -246,7 +256,7 @@ func (replayer *replayer) isPayloadIntact(records *scanner, record *header, at p
 		if older, hasOlder := entry.findRecord(KindReplica, 0); !replayer.blobs[name.number] || !hasOlder || older.blob == name.number {
 			return replayer.blobs[name.number], nil
 		}
-		err = volume.withReopenedFile(nil, name, func(file *sharedFile) error { return payload.verifyBlocks(file) })
+		err = volume.withReopenedFile(nil, name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
 	}
 	if errors.Is(err, ErrCorrupt) {
 		return false, nil

@@ -135,7 +135,7 @@ func measureRestart(b *testing.B, root string, recordCount int) {
 		start, startCount := time.Now(), countReadCalls(b)
 		for range scaleReadCount {
 			key := newSyntheticKey(rand.IntN(recordCount), blobstore.KindFragment)
-			if data, err := store.Read(key, 0, 0, -1); err != nil || !bytes.Equal(data, key.ID[5:][:scalePayloadBytes]) {
+			if data, err := storetest.ReadRange(store, key, 0, 0, -1); err != nil || !bytes.Equal(data, key.ID[5:][:scalePayloadBytes]) {
 				b.Fatalf("%s: data=%x err=%v", key.GetLabel(), data, err)
 			}
 		}
@@ -144,7 +144,7 @@ func measureRestart(b *testing.B, root string, recordCount int) {
 	}
 	start, startCount := time.Now(), countReadCalls(b)
 	for range scaleReadCount {
-		_, err := store.Read(newSyntheticKey(rand.IntN(recordCount), blobstore.KindReplica), 0, 0, -1)
+		_, err := storetest.ReadRange(store, newSyntheticKey(rand.IntN(recordCount), blobstore.KindReplica), 0, 0, -1)
 		storetest.ExpectError(b, err, blobstore.ErrNotFound)
 	}
 	fmt.Printf(" readsPerReplicaLookup=%.3f timePerReplicaLookup=%v", float64(countReadCalls(b)-startCount)/scaleReadCount, time.Since(start)/scaleReadCount)

@@ -258,7 +258,7 @@ func TestReadsDuringReclamation(t *testing.T) {
 	}
 	repeat(func() (err error) {
 		for _, record := range stable {
-			if data, readErr := harness.Read(record.Key, 0, 0, -1); !bytes.Equal(data, record.Payload) {
+			if data, readErr := storetest.ReadRange(harness, record.Key, 0, 0, -1); !bytes.Equal(data, record.Payload) {
 				err = errors.Join(err, readErr, errors.New("wrong bytes"))
 			}
 		}

@@ -93,15 +93,14 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 		return fmt.Errorf("directory=%q: %w", volume.path, ErrFull)
 	}
 	writer.pendingBytes += storedBytes
-	buffer := acquireBuffer(0)
-	for piece := range slices.Chunk(data, transferBytes) {
-		*buffer = appendBlocks((*buffer)[:0], writer.seed, offset, piece)
-		if err := volume.writeInterruptibly(writer.file, *buffer, getStoredBytes(offset)); err != nil {
+	owner := volume.buffers.Get(int(min(storedBytes, getStoredBytes(transferBytes))))
+	for start, payload := 0, (payloadParts{head: data}); start < len(data); start += transferBytes {
+		stored := payload.appendBlocks(owner.Bytes()[:0], writer.seed+uint32(offset/blockBytes), start, min(start+transferBytes, len(data)))
+		if err := volume.writeInterruptibly(writer.file, stored, getStoredBytes(offset+int64(start))); err != nil {
 			return volume.handleError(err)
 		}
-		offset += int64(len(piece))
 	}
-	releaseBuffer(buffer)
+	owner.Release()
 	return nil
 }
 
@@ -122,14 +121,14 @@ func (writer *blobWriter) publish(id videoid.ID, payloadBytes int64, checkEntry 
 			return err
 		}
 		link := location{kind: KindReplica, payloadBytes: uint32(payloadBytes), blob: writer.name.number}
-		queued := mutation.queueRecord(mutation.videos[0], slices.Index(mutation.volumes, volume), link.getHeader(id), nil)
+		queued := mutation.queueRecord(mutation.videos[0], slices.Index(mutation.volumes, volume), link.getHeader(id))
 		mutation.commitAndSupersede()
 		return queued.err
 	})
 }
 
 func (writer *blobWriter) close(shouldRemove bool) {
-	if !writer.volume.isHealthy() || writer.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
+	if writer.volume.checkWritable() != nil { // One goroutine per open blob at most: none is created during a stall.
 		go writer.closeFile(shouldRemove)
 	} else {
 		writer.closeFile(shouldRemove)
@@ -137,10 +136,7 @@ func (writer *blobWriter) close(shouldRemove bool) {
 }
 
 func (writer *blobWriter) closeFile(shouldRemove bool) {
-	if !writer.volume.isHealthy() {
-		writer.volume.waitForAbandonedCalls()
-	}
-	closeQuietly(writer.file)
+	writer.volume.closeFile(writer.file)
 	writer.volume.space.pendingBytes.Add(-writer.pendingBytes)
 	if shouldRemove && writer.volume.isHealthy() { // Otherwise the next Open removes it, unless it is linked.
 		_ = writer.volume.handleError(writer.volume.removeFile(writer.name.String()))
@@ -193,7 +189,7 @@ func (staged *stagedReplica) copyBlocks(target *blobWriter) error {
 	source := extent{payloadBytes: MaxPayloadBytes, seed: staged.blob.seed}
 	for start, length := range staged.pieceBytes {
 		for offset, end := start, start+length/blockBytes*blockBytes; offset < end; offset += transferBytes {
-			data, err := source.readRange(staged.blob.file, offset, min(transferBytes, end-offset))
+			data, _, err := source.readRange(staged.blob.file, target.volume.buffers, offset, min(transferBytes, end-offset))
 			if err != nil {
 				return staged.blob.volume.handleError(err)
 			}

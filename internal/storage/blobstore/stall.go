@@ -3,10 +3,12 @@ package blobstore
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
@@ -20,24 +22,30 @@ var errStallTimeout = errors.New("the disk is stalled for too long")
 // failure would gain nothing.
 func (store *DiskStore) handleStall(volumeIndex int, duration time.Duration) {
 	set, maxDuration := store.volumes.Load(), store.options.MaxStallDuration
-	if set != nil && maxDuration > 0 && duration >= maxDuration && len(set.listResponsive()) > 0 {
-		_ = set.volumes[volumeIndex].markFailed(fmt.Errorf("%w: maxStallDuration=%v", errStallTimeout, maxDuration)) // It is logged.
+	if set == nil || maxDuration == 0 || duration < maxDuration || len(set.listResponsive()) == 0 {
+		return
 	}
+	if joining := store.joining.Load(); joining != nil {
+		set = joining.set
+	}
+	_ = set.volumes[volumeIndex].markFailed(fmt.Errorf("%w: maxStallDuration=%v", errStallTimeout, maxDuration)) // It is logged.
 }
 
 // callInterruptibly runs call, which does I/O on volume, on another goroutine, and abandons it if the volume fails.
 // So call must use no memory that the caller uses after an error.
 func callInterruptibly[Result any](volume *volume, call func() (Result, error)) (result Result, err error) {
 	if !volume.callGate.TryRLock() {
-		return result, volume.checkHealthy()
+		return result, volume.newAbandonedError()
 	}
 	var callResult Result
 	done := make(chan error, 1)
 	go func() {
 		defer volume.callGate.RUnlock()
-		err := volume.checkHealthy()
-		if err == nil {
+		var err error
+		if volume.isHealthy() {
 			callResult, err = call()
+		} else {
+			err = volume.newAbandonedError()
 		}
 		done <- err
 	}()
@@ -45,14 +53,38 @@ func callInterruptibly[Result any](volume *volume, call func() (Result, error)) 
 	case err := <-done:
 		return callResult, err
 	case <-volume.failed:
-		return result, volume.checkHealthy()
+		return result, volume.newAbandonedError()
 	}
+}
+
+// newAbandonedError does not wrap the cause of the failure, which would pass for the result of the call.
+func (volume *volume) newAbandonedError() error {
+	return fmt.Errorf("%w: %s", ErrUnavailable, volume.checkHealthy().Error())
 }
 
 // waitForAbandonedCalls needs a volume that is no longer healthy, so that no new call starts.
 func (volume *volume) waitForAbandonedCalls() {
 	volume.callGate.Lock()
 	defer volume.callGate.Unlock()
+}
+
+// closeFile closes a file of the volume once no abandoned call can use it.
+func (volume *volume) closeFile(file io.Closer) {
+	if volume.isHealthy() {
+		closeQuietly(file)
+		return
+	}
+	go func() {
+		volume.waitForAbandonedCalls()
+		closeQuietly(file)
+	}()
+}
+
+// releaseUnlessAbandoned releases the buffer of a file operation that returned err.
+func releaseUnlessAbandoned(used *buffer.Buffer, err error) {
+	if !errors.Is(err, ErrUnavailable) {
+		used.Release()
+	}
 }
 
 // runInterruptibly is callInterruptibly without a result.

@@ -91,7 +91,7 @@ func TestLookupsReadNoIndexOnCapacityDisks(t *testing.T) {
 		if actual, err := harness.GetReplicaEntry(record.ID); err != nil || actual != expected {
 			t.Fatalf("actualEntry=%+v expectedEntry=%+v err=%v", actual, expected, err)
 		}
-		if _, err := harness.Read(blobstore.Key{ID: record.ID}, 0, 0, -1); !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
+		if _, err := storetest.ReadRange(harness, blobstore.Key{ID: record.ID}, 0, 0, -1); !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
 			t.Fatalf("read an absent replica: err=%v", err)
 		}
 	}
@@ -99,7 +99,7 @@ func TestLookupsReadNoIndexOnCapacityDisks(t *testing.T) {
 		t.Fatalf("replica lookups: readCount=%d expectedCount=0", readCount)
 	}
 	for _, record := range fragments {
-		_, err := harness.Read(record.Key, record.Profile, 0, -1)
+		_, err := storetest.ReadRange(harness, record.Key, record.Profile, 0, -1)
 		harness.expectSuccess(err)
 	}
 	if readCount := disk.readCount.Load() - startCount; readCount > videoCount+videoCount/200 { // A tag can match falsely.
@@ -142,7 +142,7 @@ func TestStalledVolumeBlocksNoOtherAndRecovers(t *testing.T) {
 				if blocksReads && isOnStalledVolume[index] {
 					expectedErr = blobstore.ErrStalled
 				}
-				_, err := harness.Read(record.Key, record.Profile, 0, -1)
+				_, err := storetest.ReadRange(harness, record.Key, record.Profile, 0, -1)
 				storetest.ExpectError(t, err, expectedErr)
 				storetest.ExpectError(t, harness.Verify(record.Key), expectedErr)
 			}
@@ -187,7 +187,7 @@ func TestLongStallFailsVolumeUntilDiskAnswers(t *testing.T) {
 	disk, losses, returns := &observedDisk{}, make(chan []blobstore.Key, 1), make(chan struct{}, 1)
 	harness := newMemoryHarness(t, disk.wrapFileSystem, withSecondCapacityVolume, func(options *blobstore.Options) {
 		options.MaxStallDuration = 2 * time.Second
-		options.OnLoss, options.OnReturn = func(keys []blobstore.Key) { losses <- keys }, func() { returns <- struct{}{} }
+		options.OnLoss, options.OnVolumeChange = func(keys []blobstore.Key) { losses <- keys }, func() { returns <- struct{}{} }
 	})
 	fragments, replicas := storetest.NewRecords(0, 40, blobstore.KindFragment, 100), storetest.NewRecords(100, 20, blobstore.KindReplica, 100)
 	tombstones, model := storetest.NewRecords(100, 20, blobstore.KindTombstone, 0), memorystore.New(memorystore.Options{})

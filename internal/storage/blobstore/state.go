@@ -38,10 +38,14 @@ type nodeState struct {
 	mutex    sync.Mutex // held while the files are written
 	members  atomic.Pointer[[]*volume]
 	document atomic.Pointer[stateDocument]
+	// awaited is the document that awaitedCount late members must have for IncompleteValueName to be removed.
+	awaited      *stateDocument
+	awaitedCount int
 }
 
-// loadDocument finds the members among volumes. If one is missing, there are neither members nor values.
-func (state *nodeState) loadDocument(volumes []*volume) {
+// loadDocument finds the members among volumes, and reports whether there are any. If more of them are missing than the
+// lateCount volumes that are still opening, there are neither members nor values.
+func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembers bool) {
 	documents := map[*volume]*stateDocument{}
 	for _, volume := range volumes {
 		if volume.storedState != nil {
@@ -50,10 +54,14 @@ func (state *nodeState) loadDocument(volumes []*volume) {
 	}
 	var tokens []string
 	for _, document := range documents {
-		if newest, members := findMembers(documents, document.Token); newest != nil {
+		if newest, members := findMembers(documents, document.Token, lateCount); newest != nil {
 			state.document.Store(newest)
 			state.members.Store(&members)
-			return
+			if state.awaitedCount = newest.MemberCount - len(members); state.awaitedCount > 0 && newest.Values[IncompleteValueName] == nil {
+				state.awaited, newest.Values = newest, cloneValues(newest.Values)
+				newest.Values[IncompleteValueName] = []byte{1}
+			}
+			return true
 		}
 		for _, token := range append(document.PreviousTokens, document.Token) {
 			if !slices.Contains(tokens, token) {
@@ -63,11 +71,21 @@ func (state *nodeState) loadDocument(volumes []*volume) {
 	}
 	state.document.Store(&stateDocument{PreviousTokens: tokens})
 	state.members.Store(new([]*volume))
+	return false
 }
 
-// findMembers returns the volumes that have token and their newest document. It returns nil unless they are
-// complete, and every other document is known to be older.
-func findMembers(documents map[*volume]*stateDocument, token string) (newest *stateDocument, members []*volume) {
+func cloneValues(values map[string][]byte) map[string][]byte { return maps.Collect(maps.All(values)) }
+
+// isCopyOf reports whether both documents stem from the last SetValue. A crash within it leaves their Sequence values 1
+// apart. A greater difference means that a volume was stalled, or restored from an old copy.
+func (document *stateDocument) isCopyOf(other *stateDocument) bool {
+	return document != nil && other != nil && document.Token == other.Token &&
+		max(document.Sequence, other.Sequence)-min(document.Sequence, other.Sequence) <= 1
+}
+
+// findMembers returns the volumes that have token and their newest document. It returns nil unless at most
+// lateCount are missing, and every other document is known to be older.
+func findMembers(documents map[*volume]*stateDocument, token string, lateCount int) (newest *stateDocument, members []*volume) {
 	for volume, document := range documents {
 		if document.Token == token {
 			if members = append(members, volume); newest == nil || document.Sequence > newest.Sequence {
@@ -76,12 +94,12 @@ func findMembers(documents map[*volume]*stateDocument, token string) (newest *st
 		}
 	}
 	for _, document := range documents {
-		// A crash within SetValue leaves the members' Sequence values at most 1 apart. A greater difference means that
-		// a volume was restored from an old copy.
-		isCurrent := document.Token == token && document.MemberCount == len(members) && newest.Sequence-document.Sequence <= 1
-		if !isCurrent && !slices.Contains(newest.PreviousTokens, document.Token) {
+		if !document.isCopyOf(newest) && !slices.Contains(newest.PreviousTokens, document.Token) {
 			return nil, nil
 		}
+	}
+	if missingCount := newest.MemberCount - len(members); missingCount < 0 || missingCount > lateCount {
+		return nil, nil
 	}
 	return newest, members
 }
@@ -90,36 +108,56 @@ func (state *nodeState) isMember(volume *volume) bool {
 	return slices.Contains(*state.members.Load(), volume)
 }
 
-// hasLostRecords reports whether a member with records has failed since the document was written.
+// hasLostRecords reports whether a member with more than replicas has failed since the document was written.
 func (state *nodeState) hasLostRecords() bool {
-	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && member.hasRecords() })
+	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && !member.hasOnlyReplicas() })
 }
 
 func (state *nodeState) isMembershipCurrent(set *volumeSet) bool {
 	members := *state.members.Load()
-	return len(members) == set.countHealthy() && !slices.ContainsFunc(members, func(member *volume) bool { return !member.isHealthy() })
+	return len(members) == set.countHealthy() && len(members) == state.document.Load().MemberCount &&
+		!slices.ContainsFunc(members, func(member *volume) bool { return !member.isHealthy() })
 }
 
-// recordMembership makes the healthy volumes of set the members. Those that join must have been reconciled.
-func (state *nodeState) recordMembership(set *volumeSet) error {
-	if state.isMembershipCurrent(set) {
+// recordMembership makes the healthy volumes of the current set the members.
+func (state *nodeState) recordMembership(current *atomic.Pointer[volumeSet]) error {
+	if state.isMembershipCurrent(current.Load()) {
 		return nil
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.recordMembershipLocked(set)
+	return state.recordMembershipLocked(current.Load(), func(map[string][]byte) {})
 }
 
-func (state *nodeState) recordMembershipLocked(set *volumeSet) (err error) {
+func (state *nodeState) recordMembershipLocked(set *volumeSet, updateValues func(map[string][]byte)) (err error) {
 	for err == nil && !state.isMembershipCurrent(set) { // Each repetition has one healthy volume fewer.
-		healthy, values := set.listHealthy(), map[string][]byte{}
-		if !state.hasLostRecords() {
-			maps.Copy(values, state.document.Load().Values)
+		healthy, values := set.listHealthy(), cloneValues(state.document.Load().Values)
+		if state.hasLostRecords() {
+			clear(values)
 		}
-		if len(values) > 0 && slices.ContainsFunc(healthy, func(volume *volume) bool { return !state.isMember(volume) && volume.hasRecords() }) {
+		updateValues(values)
+		err = state.replaceDocument(healthy, values)
+	}
+	return err
+}
+
+// addMember records set, which a reconciled volume has joined, and calls publish to make it the current one.
+func (state *nodeState) addMember(joined *opening, set *volumeSet, publish func() error) error {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	err := state.recordMembershipLocked(set, func(values map[string][]byte) {
+		if joined.volume.hasRecords() {
 			values[ReturnedValueName] = []byte{1}
 		}
-		err = state.replaceDocument(healthy, values)
+	})
+	if err == nil {
+		err = publish()
+	}
+	if volume := joined.volume; err == nil && state.isMember(volume) && volume.storedState.isCopyOf(state.awaited) &&
+		!volume.isCopy && !joined.hasLostRecords {
+		if state.awaitedCount--; state.awaitedCount == 0 {
+			_ = state.setValueLocked(IncompleteValueName, nil) // After a failure, the caller removes it.
+		}
 	}
 	return err
 }
@@ -128,7 +166,11 @@ func (state *nodeState) recordMembershipLocked(set *volumeSet) (err error) {
 func (state *nodeState) resetValues() error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.replaceDocument((&volumeSet{volumes: *state.members.Load()}).listHealthy(), nil)
+	return state.replaceDocument(state.listHealthyMembers(), nil)
+}
+
+func (state *nodeState) listHealthyMembers() []*volume {
+	return slices.DeleteFunc(slices.Clone(*state.members.Load()), func(member *volume) bool { return !member.isHealthy() })
 }
 
 // replaceDocument writes a document with a new token to members.
@@ -153,12 +195,12 @@ func (state *nodeState) replaceDocument(members []*volume, values map[string][]b
 	return nil
 }
 
-func (state *nodeState) setValue(set *volumeSet, name string, value []byte) error {
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	document := *state.document.Load()
-	values := map[string][]byte{}
-	maps.Copy(values, document.Values)
+func (state *nodeState) setValueLocked(name string, value []byte) error {
+	document, members := *state.document.Load(), state.listHealthyMembers()
+	if len(members) == 0 {
+		return errNoVolume
+	}
+	values := cloneValues(document.Values)
 	if values[name] = slices.Clone(value); len(value) == 0 {
 		delete(values, name)
 	}
@@ -170,7 +212,7 @@ func (state *nodeState) setValue(set *volumeSet, name string, value []byte) erro
 		return fmt.Errorf("%w: the name must be UTF-8, and totalBytes=%d at most %d", ErrInvalid, totalBytes, maxTotalValueBytes)
 	}
 	document.Values, document.Sequence = values, document.Sequence+1
-	if err := writeCopies(set.listHealthy(), func(volume *volume) error { return volume.writeState(&document) }); err != nil {
+	if err := writeCopies(members, func(volume *volume) error { return volume.writeState(&document) }); err != nil {
 		return err
 	}
 	state.document.Store(&document)
@@ -212,11 +254,10 @@ func (store *DiskStore) GetValue(name string) ([]byte, error) {
 
 // SetValue implements Store.
 func (store *DiskStore) SetValue(name string, value []byte) error {
-	err := store.mutateVideos(nil, func(mutation *mutation) error {
-		if mutation.countHealthy() == 0 {
-			return errNoVolume
-		}
-		return store.state.setValue(mutation.volumeSet, name, value)
+	err := store.mutateVideos(nil, func(*mutation) error {
+		store.state.mutex.Lock()
+		defer store.state.mutex.Unlock()
+		return store.state.setValueLocked(name, value)
 	})
 	if err != nil {
 		return fmt.Errorf("set value: name=%q: %w", name, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/diskmodel"
 )
 
 const secondDirectory = "/data/capacity-2"
@@ -88,4 +89,18 @@ func TestRepairedVolumeThatFailsAgainLosesNothing(t *testing.T) {
 	if len(losses) != 0 {
 		t.Errorf("lossCount=%d after the repair, expected 0", len(losses))
 	}
+}
+
+func TestFailedVolumeWithOnlyReplicasKeepsValues(t *testing.T) {
+	disk, changes := diskmodel.New(), make(chan struct{}, 1)
+	harness := newModelHarness(t, disk, func(options *blobstore.Options) { options.OnVolumeChange = func() { changes <- struct{}{} } })
+	replica := storetest.NewRecord(0, blobstore.KindReplica, 100)
+	storetest.PutRecords(t, harness, replica)
+	harness.expectSuccess(harness.SetValue("name", []byte("value")))
+	disk.SetDeadDirectory("/data/fast")
+	storetest.ExpectError(t, harness.Verify(replica.Key), blobstore.ErrUnavailable)
+	<-changes
+	harness.restartWith(func() {})
+	harness.expectFailedVolumeCount(1)
+	harness.expectValue("value")
 }

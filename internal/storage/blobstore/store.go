@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// ReturnedValueName is a value that the store sets when a volume returns with records that the other values do not
 	// describe. The caller removes it.
 	ReturnedValueName = "returned-volume"
+	// IncompleteValueName is a value that the store sets while the other values also describe a volume that is still
+	// opening. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
+	IncompleteValueName = "incomplete"
 )
 
 var (
@@ -88,14 +92,34 @@ type Record struct {
 	Key
 	Profile uint32 // opaque to the store: the erasure profile of a fragment
 	Payload []byte
+	Trailer [][]byte // further parts of the payload, which the caller then need not join
+}
+
+// GetPayloadBytes returns the length of Payload and Trailer together.
+func (record *Record) GetPayloadBytes() int {
+	payloadBytes := len(record.Payload)
+	for _, part := range record.Trailer {
+		payloadBytes += len(part)
+	}
+	return payloadBytes
 }
 
 // Validate returns an error wrapping ErrInvalid if the record cannot be stored.
 func (record *Record) Validate() error {
-	if len(record.Payload) > MaxPayloadBytes || (len(record.Payload) > 0 && record.Kind >= KindCommitMarker) {
-		return fmt.Errorf("%w: %s payloadBytes=%d", ErrInvalid, record.GetLabel(), len(record.Payload))
+	if payloadBytes := record.GetPayloadBytes(); payloadBytes > MaxPayloadBytes || (payloadBytes > 0 && record.Kind >= KindCommitMarker) {
+		return fmt.Errorf("%w: %s payloadBytes=%d", ErrInvalid, record.GetLabel(), payloadBytes)
 	}
 	return record.Key.Validate()
+}
+
+// Range selects bytes of a record's payload. One beyond the payload is ErrInvalid.
+type Range struct {
+	Key
+	Profile uint32 // A record with another profile is ErrNotFound.
+	Offset  int64
+	Length  int64 // negative: to the end
+	// SkipsReadAhead reads no more of a fragment from the disk than the range.
+	SkipsReadAhead bool
 }
 
 // Entry lists the fsynced records of one video on healthy volumes.
@@ -140,9 +164,11 @@ type Usage struct {
 
 // Disk is the responsiveness of one volume. A latency is a recent median, or 0 if the disk was idle.
 type Disk struct {
-	Directory, Class         string
-	IsStalled                bool
-	ReadLatency, SyncLatency time.Duration
+	Directory, Class                           string
+	IsStalled                                  bool
+	ReadLatency, SyncLatency                   time.Duration
+	Failure                                    error // nil unless the volume has failed
+	AllocatedBytes, LimitBytes, AvailableBytes int64
 }
 
 // Inventory tells which records exist.
@@ -164,11 +190,12 @@ type Store interface {
 	Put(records []Record) []error
 	// StageReplica starts a large replica that is streamed before its ID is known.
 	StageReplica() (Staged, error)
-	// Read returns a verified range of a payload, owned by the caller. A negative length reads to
-	// the end, and a range beyond the payload is ErrInvalid. A different profile is ErrNotFound.
-	// A record that returns ErrCorrupt counts as missing from then on, and is reported to OnLoss.
+	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
+	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
+	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
+	// Read is ReadRange into ordinary memory.
 	Read(key Key, profile uint32, offset, length int64) ([]byte, error)
-	// Verify checks a whole record, with the same errors and consequences as Read.
+	// Verify checks a whole record, with the same errors and consequences as ReadRange.
 	Verify(key Key) error
 	// VerifyAll is Verify for each key, at less cost for small records.
 	VerifyAll(keys []Key) []error
@@ -189,8 +216,8 @@ type Store interface {
 	ListGroups() []uint32
 	// GetResponsiveInventory leaves out the records of stalled volumes. It returns nil if no volume is stalled.
 	GetResponsiveInventory() Inventory
-	// GetValue returns a value, or nil if it is absent. All values vanish when a volume with records fails or is first
-	// found missing, and when a tombstone is found corrupt.
+	// GetValue returns a value, or nil if it is absent. All values vanish when a volume with more than replicas fails or
+	// one is first found missing, and when a tombstone is found corrupt.
 	GetValue(name string) ([]byte, error)
 	// SetValue durably stores a small value. An empty value removes the name.
 	SetValue(name string, value []byte) error

@@ -81,14 +81,15 @@ func cutRun(records []locatedRecord) []locatedRecord {
 // verifyRun sets isIntact[keyIndex] for each record of the run whose header and payload are correct.
 func verifyRun(file io.ReaderAt, run []locatedRecord, keys []Key, isIntact []bool) error {
 	volume, start := run[0].volume, int64(run[0].Offset)
-	buffer := acquireBuffer(int(run[len(run)-1].getEnd() - start))
-	defer releaseBuffer(buffer)
-	if err := readFull(file, *buffer, start); err != nil {
+	owner := volume.buffers.Get(int(run[len(run)-1].getEnd() - start))
+	err := readFull(file, owner.Bytes(), start)
+	defer releaseUnlessAbandoned(owner, err)
+	if err != nil {
 		return err
 	}
 	for index := range run {
 		record, id := &run[index], &keys[run[index].keyIndex].ID
-		stored := (*buffer)[int64(record.Offset)-start : record.getEnd()-start]
+		stored := owner.Bytes()[int64(record.Offset)-start : record.getEnd()-start]
 		actual, isValid := volume.codec.parseHeader(stored, record.position)
 		_, payload := volume.locatePayload(id, record.location)
 		isIntact[record.keyIndex] = isValid && record.matchesHeader(id, &actual) && payload.checkBlocks(stored[headerBytes:], 0) == nil
@@ -115,7 +116,7 @@ func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record l
 		return err
 	}
 	name, payload := volume.locatePayload(id, record)
-	return volume.withReopenedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file) })
+	return volume.withReopenedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
 }
 
 // maxReopenedFileCount bounds the descriptors of one verification.

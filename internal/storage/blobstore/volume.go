@@ -13,15 +13,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // volume is one directory. Once failed it stays failed; a rebuild replaces it with a new value.
 type volume struct {
 	volumeSpec
-	blockCache *pebble.Cache
-	metrics    *metrics
-	onFailure  func(*volume, error) // called once, possibly under locks
+	blockCache    *pebble.Cache
+	buffers       *buffer.Pool
+	metrics       *metrics
+	isStoreClosed *atomic.Bool
+	onFailure     func(*volume, error) // called once, possibly under locks
 
 	failure     atomic.Pointer[error]
 	failed      chan struct{} // closed by markFailed
@@ -50,6 +53,12 @@ func (volume *volume) isHealthy() bool { return volume.failure.Load() == nil }
 
 func (volume *volume) hasRecords() bool {
 	return volume.index.getUsage().RecordCounts != [KindCount]int64{}
+}
+
+// hasOnlyReplicas is normally true of a fast volume.
+func (volume *volume) hasOnlyReplicas() bool {
+	counts := volume.index.getUsage().RecordCounts
+	return counts == [KindCount]int64{KindReplica: counts[KindReplica]}
 }
 
 func (volume *volume) checkHealthy() error {
@@ -114,29 +123,38 @@ func (volume *volume) locatePayload(id *videoid.ID, record location) (fileName, 
 	}
 }
 
-func (volume *volume) readRange(id *videoid.ID, record location, offset, length int64) ([]byte, error) {
-	if length == 0 {
-		return []byte{}, nil
+// readRange is Store.ReadRange of record. request.Length is not negative, and the range is inside the payload.
+func (volume *volume) readRange(request *Range, record location) ([]byte, *buffer.Buffer, error) {
+	if request.Length == 0 {
+		return []byte{}, nil, nil
 	}
 	if err := volume.checkReadable(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	name, payload := volume.locatePayload(id, record)
+	name, payload := volume.locatePayload(&request.ID, record)
 	file, err := volume.files.acquireFile(name)
 	if err != nil {
-		return nil, volume.handleOpenError(err)
+		return nil, nil, volume.handleOpenError(err)
 	}
 	defer file.release()
-	if record.kind == KindFragment {
-		payload.readAhead(file.File, offset, length)
+	if record.kind == KindFragment && !request.SkipsReadAhead {
+		payload.readAhead(volume.monitor, file.File, request.Offset, request.Length)
 	}
-	data, err := payload.readRange(file, offset, length)
-	return data, volume.handleError(err)
+	data, owner, err := payload.readRange(file, volume.buffers, request.Offset, request.Length)
+	return data, owner, volume.handleError(err)
 }
 
-// readInterruptibly is readRange for a caller that holds locks.
-func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, length int64) ([]byte, error) {
-	return callInterruptibly(volume, func() ([]byte, error) { return volume.readRange(&id, record, offset, length) })
+// readInterruptibly is readRange for a caller that holds locks, and so must not block in opening the file either.
+func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, length int64) ([]byte, *buffer.Buffer, error) {
+	var data []byte
+	owner, err := callInterruptibly(volume, func() (owner *buffer.Buffer, err error) {
+		data, owner, err = volume.readRange(&Range{Key: record.getKey(id), Offset: offset, Length: length}, record)
+		return owner, err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return data, owner, nil
 }
 
 // handleOpenError distinguishes one missing file, which is corruption, from an unmounted or wiped directory.

@@ -123,9 +123,11 @@ func (batch *putBatch) planRecord(video *videoState, record *Record, recordIndex
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), len(record.Payload), err)
+		return fmt.Errorf("put record: %s payloadBytes=%d: %w", record.GetLabel(), newHeader.length, err)
 	}
-	batch.planned = append(batch.planned, plannedPut{batch.queueRecord(video, volumeIndex, newHeader, record.Payload), recordIndex, video.lastPlan})
+	queued := batch.queueRecord(video, volumeIndex, newHeader)
+	queued.payload = payloadParts{record.Payload, record.Trailer}
+	batch.planned = append(batch.planned, plannedPut{queued, recordIndex, video.lastPlan})
 	video.lastPlan = len(batch.planned)
 	return nil
 }
@@ -135,16 +137,19 @@ func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *Reco
 	volume := batch.volumes[volumeIndex]
 	stored, isFound := video.entries[volumeIndex].findRecord(record.Kind, record.Fragment)
 	// A refused drop of the stored record may take effect after a crash until its removal from the log is durable.
-	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile || int(stored.payloadBytes) != len(record.Payload) ||
+	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile ||
+		int(stored.payloadBytes) != record.GetPayloadBytes() ||
 		volume.runInterruptibly(func() error { return volume.verifyRecord(nil, &video.id, stored) }) != nil {
 		return false
 	}
-	for offset := 0; offset < len(record.Payload); offset += transferBytes {
-		expected := record.Payload[offset:min(offset+transferBytes, len(record.Payload))]
-		actual, err := volume.readInterruptibly(video.id, stored, int64(offset), int64(len(expected)))
+	var expected []byte
+	for offset, payload := 0, (payloadParts{record.Payload, record.Trailer}); offset < int(stored.payloadBytes); offset += transferBytes {
+		expected = payload.appendRange(expected[:0], offset, min(offset+transferBytes, int(stored.payloadBytes)))
+		actual, owner, err := volume.readInterruptibly(video.id, stored, int64(offset), int64(len(expected)))
 		if err != nil || !bytes.Equal(actual, expected) {
 			return false
 		}
+		owner.Release()
 	}
 	return volume.isHealthy()
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
@@ -33,6 +34,7 @@ type Options struct {
 // Store implements blobstore.Store.
 type Store struct {
 	options Options
+	buffers buffer.Pool
 
 	mutex      sync.RWMutex
 	groups     map[uint32]map[videoid.ID][]record // the slices and payloads are immutable
@@ -147,7 +149,7 @@ func (store *Store) putRecord(added *blobstore.Record) error {
 		kept = slices.Clip(store.getRecords(added.ID))
 	}
 	store.setRecords(added.ID, append(kept, record{
-		kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Clone(added.Payload), volumeIndex: volumeIndex,
+		kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Concat(added.Payload, bytes.Join(added.Trailer, nil)), volumeIndex: volumeIndex,
 	}))
 	return nil
 }
@@ -172,20 +174,29 @@ func (store *Store) getRecord(key blobstore.Key) (record, error) {
 
 // Read implements blobstore.Store.
 func (store *Store) Read(key blobstore.Key, profile uint32, offset, length int64) ([]byte, error) {
-	stored, err := store.getRecord(key)
+	data, _, err := store.ReadRange(blobstore.Range{Key: key, Profile: profile, Offset: offset, Length: length})
+	return data, err
+}
+
+// ReadRange implements blobstore.Store.
+func (store *Store) ReadRange(request blobstore.Range) ([]byte, *buffer.Buffer, error) {
+	stored, err := store.getRecord(request.Key)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if stored.profile != profile {
-		return nil, blobstore.ErrNotFound
+	if stored.profile != request.Profile {
+		return nil, nil, blobstore.ErrNotFound
 	}
-	if length, err = blobstore.ResolveRange(int64(len(stored.payload)), offset, length); err != nil {
-		return nil, err
+	length, err := blobstore.ResolveRange(int64(len(stored.payload)), request.Offset, request.Length)
+	if err != nil {
+		return nil, nil, err
 	}
 	if stored.isCorrupt && length > 0 {
-		return nil, store.reportCorruption(key)
+		return nil, nil, store.reportCorruption(request.Key)
 	}
-	return append([]byte{}, stored.payload[offset:offset+length]...), nil
+	owner := store.buffers.Get(int(length))
+	copy(owner.Bytes(), stored.payload[request.Offset:])
+	return owner.Bytes(), owner, nil
 }
 
 // Verify implements blobstore.Store.

@@ -69,7 +69,7 @@ func PutRecords(t T, store blobstore.Store, records ...blobstore.Record) {
 func ExpectRecords(t T, store blobstore.Store, records ...blobstore.Record) {
 	t.Helper()
 	for _, record := range records {
-		actual, err := store.Read(record.Key, record.Profile, 0, -1)
+		actual, err := ReadRange(store, record.Key, record.Profile, 0, -1)
 		if err = errors.Join(err, store.Verify(record.Key)); err != nil || !bytes.Equal(actual, record.Payload) {
 			t.Fatalf("%s: actualBytes=%d expectedBytes=%d err=%v", record.GetLabel(), len(actual), len(record.Payload), err)
 		}
@@ -100,4 +100,11 @@ func StageRecord(store blobstore.Store, record blobstore.Record) error {
 func NewLargeReplica(videoNumber, sizeBytes int) blobstore.Record {
 	id, content := videotest.GenerateVideo(uint64(videoNumber), uint32(videoNumber%GroupCount), sizeBytes)
 	return blobstore.Record{Key: blobstore.Key{ID: id}, Payload: append(content, "trailer"...)}
+}
+
+// ReadRange returns a copy of a range of a payload, and releases the store's buffer.
+func ReadRange(store blobstore.Store, key blobstore.Key, profile uint32, offset, length int64) ([]byte, error) {
+	data, owner, err := store.ReadRange(blobstore.Range{Key: key, Profile: profile, Offset: offset, Length: length})
+	defer owner.Release()
+	return bytes.Clone(data), err
 }

@@ -29,7 +29,7 @@ type suiteCase struct {
 // RunSuite checks the contract of blobstore.Store. newSubject passes onLoss to the store.
 func RunSuite(t *testing.T, newSubject func(t *testing.T, onLoss func([]blobstore.Key)) Subject) {
 	for name, check := range map[string]func(*suiteCase){
-		"Ranges": checkRanges, "Replacement": checkReplacement, "Tombstone": checkTombstone, "Drop": checkDrop,
+		"Ranges": checkRanges, "Replacement": checkReplacement, "Tombstone": checkTombstone, "Drop": checkDrop, "Trailer": checkTrailer,
 		"InvalidArguments": checkInvalidArguments, "Corruption": checkCorruption, "Inventory": checkInventory,
 		"Values": checkValues, "Staging": checkStaging, "InvalidStaging": checkInvalidStaging, "Concurrency": checkConcurrency,
 	} {
@@ -50,7 +50,7 @@ func (suite *suiteCase) expectEntry(expected blobstore.Entry) {
 
 func (suite *suiteCase) expectReadError(key blobstore.Key, profile uint32, offset, length int64, expected error) {
 	suite.Helper()
-	_, err := suite.Read(key, profile, offset, length)
+	_, err := ReadRange(suite, key, profile, offset, length)
 	ExpectError(suite, err, expected)
 }
 
@@ -58,6 +58,16 @@ func (suite *suiteCase) expectValue(name, expected string) {
 	suite.Helper()
 	if actual, err := suite.GetValue(name); err != nil || string(actual) != expected || (actual == nil) != (expected == "") {
 		suite.Fatalf("name=%q actualValue=%q expectedValue=%q err=%v", name, actual, expected, err)
+	}
+}
+
+func checkTrailer(suite *suiteCase) {
+	for index, headBytes := range []int{0, 100, 4095, 4096, 1<<20 - 1} {
+		joined := NewRecord(index, blobstore.KindFragment, headBytes+5000)
+		split := blobstore.Record{Key: joined.Key, Payload: joined.Payload[:headBytes]}
+		split.Trailer = [][]byte{joined.Payload[headBytes:][:1], nil, joined.Payload[headBytes+1:]}
+		PutRecords(suite, suite.Store, split, split)
+		ExpectRecords(suite, suite.Store, joined)
 	}
 }
 
@@ -69,7 +79,7 @@ func checkRanges(suite *suiteCase) {
 	boundaries := []int64{0, 1, 4095, 4096, 4097, 8192, payloadBytes - 1, payloadBytes}
 	for index, start := range boundaries {
 		for _, end := range boundaries[index:] {
-			if actual, err := suite.Read(record.Key, 7, start, end-start); err != nil || !bytes.Equal(actual, record.Payload[start:end]) {
+			if actual, err := ReadRange(suite, record.Key, 7, start, end-start); err != nil || !bytes.Equal(actual, record.Payload[start:end]) {
 				suite.Fatalf("start=%d end=%d actualBytes=%d err=%v", start, end, len(actual), err)
 			}
 		}

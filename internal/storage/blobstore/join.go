@@ -1,0 +1,78 @@
+package blobstore
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// A volume joins a serving store without delaying it. A scan reconciles the videos as they are, and each mutation that
+// ends after the scan has begun reconciles its own videos before it returns. Only then is the volume published.
+
+var errConflictsRemain = errors.New("a mutation could not reconcile its videos with the joining volume")
+
+// attachment is the set of volumes that a join is going to publish.
+type attachment struct {
+	set          *volumeSet
+	hasConflicts atomic.Bool // The scan must be repeated.
+}
+
+// joinVolume puts a volume into service once it is open.
+func (store *DiskStore) joinVolume(opened *opening) {
+	<-opened.done
+	volume := opened.volume
+	for volume.isHealthy() && !store.isClosed.Load() {
+		err := store.attachVolume(opened)
+		if err == nil {
+			store.logger.Info("the volume has returned to service", "directory", volume.path)
+			store.options.OnVolumeChange()
+			return
+		}
+		if !store.isClosed.Load() {
+			store.logger.Warn("the volume cannot return to service yet", "directory", volume.path, "error", err)
+			time.Sleep(reclaimDelay)
+		}
+	}
+	store.recoverVolume(opened.volumeIndex, volume)
+}
+
+func (store *DiskStore) attachVolume(opened *opening) error {
+	store.joinMutex.Lock()
+	defer store.joinMutex.Unlock()
+	set := *store.volumes.Load()
+	set.volumes = slices.Clone(set.volumes)
+	set.volumes[opened.volumeIndex] = opened.volume
+	joining := &attachment{set: &set}
+	store.joining.Store(joining)
+	defer store.joining.Store(nil)
+	if err := store.reconcileVolumes(&set, nil, true); err != nil {
+		return err
+	}
+	return store.state.addMember(opened, &set, func() error {
+		store.lifecycleMutex.Lock()
+		defer store.lifecycleMutex.Unlock()
+		if joining.hasConflicts.Load() {
+			return errConflictsRemain
+		}
+		if store.volumes.Store(&set); store.isServing {
+			store.startVolume(opened.volume)
+		}
+		return nil
+	})
+}
+
+// reconcileWithJoiningVolume follows a mutation of ids on the volumes of mutated.
+func (store *DiskStore) reconcileWithJoiningVolume(mutated *volumeSet, ids []videoid.ID) {
+	joining, set := store.joining.Load(), store.volumes.Load()
+	if joining != nil {
+		set = joining.set
+	}
+	if set != mutated && store.reconcileVideos(set, ids) != nil {
+		if set.requestReconciliation(); joining != nil {
+			joining.hasConflicts.Store(true)
+		}
+	}
+}
