@@ -150,7 +150,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	background.Go(dataPath.Run)
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() {
-		if err := process.scheduling.Run(dataPathCtx); err != nil {
+		if err := process.scheduling.Run(dataPathCtx, os.Getenv(scheduling.CoalesceVariable) != ""); err != nil {
 			process.logger.Warn("the scheduling delay is no longer measured", "error", err)
 		}
 	})
@@ -166,7 +166,7 @@ func (process *process) handleRPC(ctx context.Context, request rpc.Incoming) ([]
 }
 
 // followMap passes map changes to the data path, and keeps the connections inside the cell open,
-// because a cross-region handshake would add two round trips to a cold read.
+// because a cross-region handshake would add two round trips to a cold read. As a gateway, the node calls its whole region.
 func (process *process) followMap(dataPath *datapath.Node) {
 	connectCell := func() {
 		view := dataPath.Network.GetView()
@@ -177,6 +177,13 @@ func (process *process) followMap(dataPath *datapath.Node) {
 			}
 		}
 		process.transport.KeepConnected(names)
+		var regionNames []string
+		for _, node := range view.Nodes {
+			if node.Region == view.Region && node.Cell != view.Nodes[view.Self].Cell && node.State.IsServing() {
+				regionNames = append(regionNames, node.Name)
+			}
+		}
+		process.transport.Preconnect(regionNames)
 	}
 	previous := process.agent.GetMap()
 	process.agent.Subscribe(func(current *clustermap.Map) {

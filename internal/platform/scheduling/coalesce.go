@@ -18,6 +18,9 @@ import (
 // interrupts: one thread handles everything that is ready, and then sleeps while input accumulates in
 // the sockets. Messages to one peer then share a write too. journal/one-data-path.md has the measurements.
 //
+// It is off by default (CoalesceVariable): it adds up to maxPollInterval to each hop, it ends the runtime's tracking of a
+// container's CPU limit, and a node with its own machine has no competitor. Turn it on for many nodes per machine.
+//
 // Invariant: a process that has few requests, finds a free core, or needs more than half of one, is never delayed.
 const (
 	// maxPollInterval is the most that coalescing adds to one hop.

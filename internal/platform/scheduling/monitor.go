@@ -1,5 +1,5 @@
 // Package scheduling measures how long this process waits for a core. That delay is a node's only
-// estimate of its own overload: it paces background work, and it coalesces wake-ups (coalesce.go).
+// estimate of its own overload: it paces background work, and in a local cluster it coalesces wake-ups (coalesce.go).
 package scheduling
 
 import (
@@ -15,7 +15,12 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
-const sampleInterval = 500 * time.Millisecond
+const (
+	// CoalesceVariable, if set, lets a process coalesce its wake-ups. A local cluster sets it, because its processes share their cores.
+	CoalesceVariable = "DEVCLUSTER_COALESCE_WAKE_UPS"
+
+	sampleInterval = 500 * time.Millisecond
+)
 
 // usage is what all threads and goroutines of the process have done in some period.
 type usage struct {
@@ -46,42 +51,49 @@ type Monitor struct {
 	requestCount atomic.Int64 // Since the latest sample.
 }
 
-// GetDelay returns the recent mean time for which runnable work has waited for a core. It decays to 0
+// GetDelay returns the recent mean time for which runnable work has waited for a core. It is 0
 // while no client makes requests, because nobody is harmed by the wait then.
 func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.delay.Load()) }
 
 // CountRequest counts one request of a client.
 func (monitor *Monitor) CountRequest() { monitor.requestCount.Add(1) }
 
-// Run measures, and coalesces wake-ups while that saves CPU time, until ctx ends.
-func (monitor *Monitor) Run(ctx context.Context) error {
+// Run measures until ctx ends. With mayCoalesce, it also coalesces wake-ups while that saves CPU time.
+func (monitor *Monitor) Run(ctx context.Context, mayCoalesce bool) error {
 	coalescer, err := newCoalescer()
 	if err != nil {
 		return err
 	}
 	defer coalescer.close()
+	for err == nil && wait.SleepUntilTick(ctx, time.Second) {
+		if monitor.requestCount.Load() > 0 {
+			err = monitor.sampleUntilIdle(ctx, coalescer, mayCoalesce)
+		}
+	}
+	return err
+}
+
+// sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
+func (monitor *Monitor) sampleUntilIdle(ctx context.Context, coalescer *coalescer, mayCoalesce bool) error {
+	defer coalescer.restoreProcessors()
+	defer monitor.delay.Store(0)
 	previous, err := readUsage()
-	for interval := time.Duration(0); err == nil && ctx.Err() == nil; {
+	for interval := time.Duration(0); err == nil; {
 		startedAt := time.Now()
 		if interval, err = coalescer.run(interval, startedAt.Add(sampleInterval)); err != nil {
 			break
 		}
-		wait.Sleep(ctx, sampleInterval-time.Since(startedAt))
-		if monitor.requestCount.Load() == 0 {
-			wait.Sleep(ctx, sampleInterval) // A sample is a large part of an idle node's work.
+		if !wait.Sleep(ctx, sampleInterval-time.Since(startedAt)) || monitor.requestCount.Load() == 0 {
+			break
 		}
 		var current usage
-		if current, err = readUsage(); err == nil {
-			growth := current.subtract(previous)
-			requestCount, delay := monitor.requestCount.Swap(0), growth.getDelay()
-			if requestCount == 0 {
-				delay = 0
-			}
-			monitor.delay.Store(int64(monitor.GetDelay()+delay) / 2)
-			previous, interval = current, computePollInterval(interval, growth, requestCount, time.Since(startedAt))
+		current, err = readUsage()
+		growth, requestCount := current.subtract(previous), monitor.requestCount.Swap(0)
+		monitor.delay.Store(int64(monitor.GetDelay()+growth.getDelay()) / 2)
+		if previous = current; mayCoalesce {
+			interval = computePollInterval(interval, growth, requestCount, time.Since(startedAt))
 		}
 	}
-	monitor.delay.Store(0)
 	return err
 }
 

@@ -80,3 +80,11 @@ func SleepUntilTick(ctx context.Context, period time.Duration) bool {
 	now := time.Now()
 	return Sleep(ctx, now.Truncate(period).Add(period).Sub(now))
 }
+
+// RunOnTicks calls action at each multiple of period on the wall clock until ctx ends. All loops whose periods are whole
+// seconds so share one wake-up, which costs an idle process far more than their work.
+func RunOnTicks(ctx context.Context, period time.Duration, action func()) {
+	for SleepUntilTick(ctx, period) {
+		action()
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/scheduling"
 )
 
 const (
@@ -71,7 +72,7 @@ func (c *Cluster) startProcess(m *manifest, p *process) error {
 		if err != nil {
 			return err
 		}
-		command.Env = append(command.Env, variable)
+		command.Env = append(command.Env, variable, scheduling.CoalesceVariable+"=1")
 	}
 	start := func() error { return startDetached(command, c.layout.getPIDPath(p), c.layout.getLogPath(p)) }
 	if p.Kind == kindSimulator {

@@ -18,37 +18,13 @@ const (
 	// watchDuration is how long after its latest read between regions a node watches the links.
 	watchDuration = time.Minute
 	pingTimeout   = 5 * time.Second
-	// probeGapPerPeer limits the probes of a region to 20 pings a second. In a congested network
-	// nodes go silent all the time, and more pings would prolong the congestion.
+	// idleWatchInterval applies otherwise. It shares the wake-up of the other periodic work.
+	idleWatchInterval = time.Second
+	// The gap between two probes of a region starts at probeGapPerPeer for each ping, and doubles until the region has needed
+	// none for maxProbeGap. In a congested network nodes go silent all the time, and more pings would prolong the congestion.
 	probeGapPerPeer = 50 * time.Millisecond
+	maxProbeGap     = 10 * time.Second
 )
-
-// GetCellPeers returns the other nodes of this node's cell in one region.
-func (view View) GetCellPeers(region int) []clustermap.NodeIndex {
-	var peers []clustermap.NodeIndex
-	for _, node := range view.GetCellNodes(view.Nodes[view.Self].Cell, region) {
-		if node != view.Self {
-			peers = append(peers, node)
-		}
-	}
-	return peers
-}
-
-// CountCellNodes returns the number of serving nodes of this node's cell, in all regions.
-func (view View) CountCellNodes() (nodeCount int) {
-	for region := range clustermap.RegionCount {
-		nodeCount += len(view.GetCellNodes(view.Nodes[view.Self].Cell, region))
-	}
-	return nodeCount
-}
-
-// SelectCellNode returns the node at position in a ring of one cell's nodes in one region, which
-// must not be empty. The nodes of a machine are in different cells but at similar indexes, so each
-// ring starts elsewhere: otherwise a task at one position of every cell would fall on one machine.
-func (view View) SelectCellNode(cell, region, position int) clustermap.NodeIndex {
-	nodes := view.GetCellNodes(cell, region)
-	return nodes[(cell*len(nodes)/view.GetCellCount()+position)%len(nodes)]
-}
 
 // WatchRegions makes the failure detector notice a cut link before reads do, until ctx ends. A cut stops
 // all nodes of a region at once, and otherwise each would cost one slow request.
@@ -65,8 +41,10 @@ func (network *Network) WatchRegions(ctx context.Context) {
 // watchRegion pings one node of the cell in region, and all of them if it does not answer in time or if
 // one more of them has become unresponsive.
 func (network *Network) watchRegion(ctx context.Context, region int) {
-	previousUnresponsiveCount := 0
-	for wait.Sleep(ctx, watchInterval) {
+	var previousUnresponsiveCount int
+	var probeGap time.Duration
+	var gapEndedAt time.Time
+	for network.sleepUntilWatch(ctx) {
 		view := network.GetView()
 		peers := view.GetCellPeers(region)
 		peerCount := len(peers)
@@ -74,21 +52,39 @@ func (network *Network) watchRegion(ctx context.Context, region int) {
 		unresponsiveCount := peerCount - len(peers)
 		if len(peers) > 0 && (unresponsiveCount > previousUnresponsiveCount || !view.checkLink(ctx, peers[rand.N(len(peers))])) {
 			for _, node := range peers {
-				Notify(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout})
+				Start(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout}, func(*wire.Empty, error) {})
 			}
-			wait.Sleep(ctx, time.Duration(len(peers))*probeGapPerPeer)
+			if time.Since(gapEndedAt) > maxProbeGap {
+				probeGap = 0
+			}
+			probeGap = min(max(2*probeGap, time.Duration(len(peers))*probeGapPerPeer), maxProbeGap)
+			wait.Sleep(ctx, probeGap)
+			gapEndedAt = time.Now()
 		}
 		previousUnresponsiveCount = unresponsiveCount
 	}
 }
 
+func (network *Network) sleepUntilWatch(ctx context.Context) bool {
+	if network.GetView().isReadingAcrossRegions() {
+		return wait.Sleep(ctx, watchInterval)
+	}
+	return wait.SleepUntilTick(ctx, idleWatchInterval)
+}
+
+func (view View) isReadingAcrossRegions() bool {
+	for region := range view.network.links {
+		if region != view.Region && time.Since(view.network.links[region].getLastReadTime()) < watchDuration {
+			return true
+		}
+	}
+	return false
+}
+
 // checkLink reports false if reads need the link to node, and neither they nor a ping get an answer.
 func (view View) checkLink(ctx context.Context, node clustermap.NodeIndex) bool {
-	link, isNeeded := view.GetLink(node), false
-	for region := range view.network.links {
-		isNeeded = isNeeded || region != view.Region && time.Since(view.network.links[region].getLastReadTime()) < watchDuration
-	}
-	if !isNeeded || time.Since(link.GetLastReadTime()) < link.GetLatencyLimit(0) {
+	link := view.GetLink(node)
+	if !view.isReadingAcrossRegions() || time.Since(link.GetLastReadTime()) < link.GetLatencyLimit(0) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, link.GetLatencyLimit(0))

@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,13 +15,15 @@ const (
 	// checkPeriod is the resolution of timeouts and health. It bounds the monitor's wake-ups.
 	checkPeriod = 8 * time.Millisecond
 	// sweepInterval is the period of the work that no call waits for.
-	sweepInterval = time.Second
+	sweepInterval = 10 * time.Second
+	// queueDelayHalfLife lets the health.QueueDelay decay, since pongs can be rare.
+	queueDelayHalfLife = time.Second
 	// timerSlack is the lateness of a timer in a process that is running normally.
 	timerSlack = 2 * time.Millisecond
 	// keepAliveInterval is the time without input after which a persistent connection without calls is pinged. It exceeds
 	// the usual gap between two rounds of repair, whose calls make the ping unnecessary.
 	keepAliveInterval = time.Minute
-	// idleTimeout closes an unused connection that is not persistent. It is long, because a gateway calls each of
+	// idleTimeout closes an unused connection that was opened on demand. It is long, because a gateway uploads to each of
 	// hundreds of candidates only now and then, and a handshake costs as much as a dozen calls.
 	idleTimeout = 10 * time.Minute
 	// unusedPeerTimeout ends the probes of a peer that is down and not persistent.
@@ -36,9 +40,13 @@ type monitor struct {
 	alarm *alarm
 	// pauseTotal sums the lateness of the timer: the time for which the process was stopped or starved.
 	pauseTotal atomic.Int64
-	// Each is a health.QueueDelay, which every sweep halves, since pongs can be rare. A full link between
-	// regions must not delay the failover from a local peer.
+	// Each is a health.QueueDelay. A full link between regions must not delay the failover from a local peer.
 	localQueueDelay, crossRegionQueueDelay atomic.Int64
+
+	mutex sync.Mutex
+	// added and active hold the peers with isActive, so that a wake-up costs by the outstanding calls and not by the cluster's size.
+	added  []*peer
+	active []*peer // only run uses it
 }
 
 func (monitor *monitor) getPauseTotal() time.Duration {
@@ -49,10 +57,15 @@ func (monitor *monitor) scheduleCheck(deadline instant) {
 	monitor.alarm.set(roundUp(deadline, checkPeriod))
 }
 
+func (monitor *monitor) addPeer(added *peer) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.added = append(monitor.added, added)
+}
+
 func (monitor *monitor) run(ctx context.Context, transport *Transport) {
-	nextSweepAt := roundUp(transport.readClock()+1, sweepInterval)
-	for nextCheckAt := nextSweepAt; ; {
-		monitor.scheduleCheck(nextCheckAt)
+	for previous := transport.readClock(); ; {
+		monitor.scheduleCheck(roundUp(previous+1, sweepInterval))
 		deadline, ok := monitor.alarm.wait(ctx)
 		if !ok {
 			return
@@ -61,20 +74,36 @@ func (monitor *monitor) run(ctx context.Context, transport *Transport) {
 		if lateness := now - deadline; lateness > timerSlack {
 			monitor.pauseTotal.Add(int64(lateness))
 		}
-		isSweep := now >= nextSweepAt
-		if isSweep {
-			nextSweepAt = roundUp(now+1, sweepInterval)
-			monitor.localQueueDelay.Store(monitor.localQueueDelay.Load() / 2)
-			monitor.crossRegionQueueDelay.Store(monitor.crossRegionQueueDelay.Load() / 2)
+		if halvingCount := now/queueDelayHalfLife - previous/queueDelayHalfLife; halvingCount > 0 {
+			monitor.localQueueDelay.Store(monitor.localQueueDelay.Load() >> halvingCount)
+			monitor.crossRegionQueueDelay.Store(monitor.crossRegionQueueDelay.Load() >> halvingCount)
 		}
-		nextCheckAt = nextSweepAt
-		for _, known := range transport.listPeers() {
-			if isSweep || instant(known.checkAt.Load()) <= now {
-				known.checkHealth(isSweep)
+		if now/sweepInterval > previous/sweepInterval {
+			for _, known := range transport.listPeers() {
+				known.checkHealth(true)
 			}
-			nextCheckAt = min(nextCheckAt, instant(known.checkAt.Load()))
 		}
+		monitor.checkActivePeers(now)
+		previous = now
 	}
+}
+
+func (monitor *monitor) checkActivePeers(now instant) {
+	monitor.mutex.Lock()
+	monitor.active, monitor.added = append(monitor.active, monitor.added...), monitor.added[:0]
+	monitor.mutex.Unlock()
+	monitor.active = slices.DeleteFunc(monitor.active, func(known *peer) bool {
+		if instant(known.checkAt.Load()) <= now {
+			known.checkHealth(false)
+		}
+		known.mutex.Lock()
+		defer known.mutex.Unlock()
+		checkAt := instant(known.checkAt.Load())
+		if known.isActive = checkAt != never; known.isActive {
+			monitor.scheduleCheck(checkAt)
+		}
+		return !known.isActive
+	})
 }
 
 // inspection is the state of one check of a peer.
@@ -98,7 +127,8 @@ func (peer *peer) checkHealth(isSweep bool) {
 	if peer.getHealth() == health.Down && !peer.isClosed {
 		peer.checkProbeLocked(&state)
 	}
-	peer.checkAt.Store(int64(state.nextCheckAt))
+	peer.checkAt.Store(int64(never))
+	peer.scheduleCheckLocked(state.nextCheckAt)
 	if isSweep {
 		peer.openIfPersistentLocked(state.now)
 	}
@@ -128,7 +158,8 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 	if isSweep && len(target.calls) == 0 && !target.isAwaitingAnswer {
 		target.calls = nil // a map never shrinks
 		isPersistent := target.peer.isPersistent && target.class == ClassInteractive
-		if !isPersistent && state.now-target.usedAt >= idleTimeout {
+		isKept := isPersistent || target.peer.isPreconnected && target.class == ClassInteractive
+		if !isKept && state.now-target.usedAt >= idleTimeout {
 			target.removeLocked(errIdle, nil)
 			return
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // peer is the client state for one other process. It lives as long as the Transport.
-// Lock order: peer.mutex, then connection.mutex or Transport.mutex.
+// Lock order: peer.mutex, then connection.mutex, monitor.mutex or Transport.mutex.
 type peer struct {
 	transport *Transport
 	name      string
@@ -33,13 +33,15 @@ type peer struct {
 	connections    [classCount]*outbound // while the peer is down, at most the interactive one
 	timedOut       *outbound             // the connection that has received nothing since the peer went down, if any
 	isPersistent   bool
+	isPreconnected bool
+	isActive       bool // the monitor looks at checkAt
 	isCrossRegion  bool // as of the latest dial
 	isClosed       bool
 	lastReceivedAt instant // on either connection
 	incarnation    uint64  // 0 until the first pong
 	isRecoveryDue  bool    // the next answer triggers Options.OnRecovery
 	downErr        error   // for calls while the peer is down
-	acceptedAt     instant // of the latest inbound connection, or 0
+	downAt         instant // from which the backoff of probes grows
 	nextProbeAt    instant
 	probeCount     int
 }
@@ -131,13 +133,6 @@ func (peer *peer) getConnectionLocked(class Class, now instant) (*outbound, erro
 	return peer.openLocked(class, now)
 }
 
-func (peer *peer) setPersistent(isPersistent bool) {
-	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
-	peer.isPersistent = isPersistent
-	peer.openIfPersistentLocked(peer.transport.readClock())
-}
-
 func (peer *peer) openIfPersistentLocked(now instant) {
 	if peer.isPersistent {
 		// After an error, the next probe or sweep tries again.
@@ -148,13 +143,20 @@ func (peer *peer) openIfPersistentLocked(now instant) {
 func (peer *peer) scheduleCheckLocked(deadline instant) {
 	if int64(deadline) < peer.checkAt.Load() {
 		peer.checkAt.Store(int64(deadline))
+		if !peer.isActive {
+			peer.isActive = true
+			peer.transport.monitor.addPeer(peer)
+		}
 		peer.transport.monitor.scheduleCheck(deadline)
 	}
 }
 
 func (peer *peer) markResponsiveLocked(now instant) {
 	peer.lastReceivedAt = now
-	if peer.getHealth() != health.Responsive {
+	if previous := peer.getHealth(); previous != health.Responsive {
+		if previous == health.Down && peer.isPersistent {
+			peer.transport.startGoroutine(peer.transport.endProbeBackoff)
+		}
 		peer.setHealthLocked(health.Responsive)
 		peer.timedOut = nil
 		peer.answerDueAt.Store(0)
@@ -190,6 +192,7 @@ func (peer *peer) markDownLocked(cause error, failures []failure) []failure {
 	}
 	if peer.getHealth() != health.Down {
 		peer.neededAt.Store(int64(now))
+		peer.downAt = now
 		peer.setHealthLocked(health.Down)
 		peer.transport.startGoroutine(func() { peer.transport.options.Logger.Info("peer is down", "peer", peer.name, "error", cause) })
 	}

@@ -18,13 +18,16 @@ const (
 	// slowProbeInterval applies instead while the peer's machine answers and its process does not. That
 	// process is paused or overloaded, unless a proxy answers for it, and a handshake adds to its load.
 	slowProbeInterval = 3 * time.Second
-	// rejectedProbeInterval follows a probe that a persistent peer in another region rejected. Its process is
-	// gone, and the next one will dial first. Each probe costs a ClientHello of 1.5 KB if a proxy accepts it.
-	rejectedProbeInterval = 8 * probeInterval
+	// The next probe is put off by a random time of up to a quarter of the outage so far. A persistent peer has the higher
+	// limit, because it dials first when it returns, and its whole region is probed as soon as one node of it answers.
+	probeBackoffDivisor       = 4
+	maxProbeBackoff           = 5 * time.Second
+	maxPersistentProbeBackoff = 30 * time.Second
 	// probeSpreadPerPeer, times the number of known peers, is the most by which the next probe of a
 	// local peer that is not persistent is put off. Every gateway of a region probes a restarted node, and
 	// hundreds of handshakes at once time each other out indefinitely (journal/scale.md).
 	probeSpreadPerPeer = 20 * time.Millisecond
+	maxProbeSpread     = 16 * time.Second
 	// maxTotalProbeCount bounds the probes of a process, and beyond maxOverlappingProbeCount each peer
 	// gets one, or none if its machine still answers on the timed-out connection. Without that,
 	// the handshakes of a large cluster that starts at once time each other out.
@@ -75,27 +78,50 @@ func (peer *peer) removeTimedOutLocked() {
 func (peer *peer) probeIfDown() {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.acceptedAt = peer.transport.readClock()
 	if peer.getHealth() == health.Down {
-		peer.startProbeLocked(peer.acceptedAt)
+		peer.startProbeLocked(peer.transport.readClock())
 	}
 }
 
 // startProbeLocked dials a peer that is down. The peer recovers at the pong on the new connection.
 func (peer *peer) startProbeLocked(now instant) {
 	transport := peer.transport
-	// All peers share the ticks, so that one wake-up probes a whole region.
-	peer.nextProbeAt = roundUp(now+probeInterval/2, probeInterval)
 	route, ok := transport.options.Resolve(peer.name)
-	if !peer.isPersistent && !route.IsCrossRegion {
-		peer.nextProbeAt += rand.N(time.Duration(len(transport.listPeers()))*probeSpreadPerPeer + 1).Truncate(probeInterval)
-	}
+	// All peers share the ticks, so that one wake-up starts many probes.
+	peer.nextProbeAt = roundUp(now+probeInterval/2, probeInterval) + rand.N(peer.getMaxProbeDelayLocked(route, now)+1).Truncate(probeInterval)
 	if !ok || !peer.needsConnectionLocked() || now < instant(peer.answerDueAt.Load()) || peer.exceedsProbeLimitLocked(route) {
 		return
 	}
 	peer.probeCount++
 	transport.probeCount.Add(1)
-	transport.startGoroutine(func() { peer.runProbe(route, now) })
+	transport.startGoroutine(func() { peer.runProbe(route) })
+}
+
+func (peer *peer) getMaxProbeDelayLocked(route Route, now instant) time.Duration {
+	backoff := max(now-peer.downAt, 0) / probeBackoffDivisor
+	if peer.isPersistent {
+		return min(backoff, maxPersistentProbeBackoff)
+	}
+	if backoff = min(backoff, maxProbeBackoff); route.IsCrossRegion {
+		return backoff
+	}
+	return max(backoff, min(time.Duration(len(peer.transport.listPeers()))*probeSpreadPerPeer, maxProbeSpread))
+}
+
+// endProbeBackoff probes the persistent peers soon, because one has returned and their outages may have had one cause.
+// The probes are spread, so that their handshakes do not delay requests.
+func (transport *Transport) endProbeBackoff() {
+	probeAt := transport.readClock()
+	for _, known := range transport.listPeers() {
+		known.mutex.Lock()
+		if known.isPersistent && known.getHealth() == health.Down {
+			probeAt += probeSpreadPerPeer
+			known.nextProbeAt = min(known.nextProbeAt, probeAt)
+			known.downAt = probeAt
+			known.scheduleCheckLocked(known.nextProbeAt)
+		}
+		known.mutex.Unlock()
+	}
 }
 
 func (peer *peer) exceedsProbeLimitLocked(route Route) bool {
@@ -112,7 +138,7 @@ func (peer *peer) exceedsProbeLimitLocked(route Route) bool {
 	return totalCount >= maxTotalProbeCount && (route.IsCrossRegion || !peer.isPersistent)
 }
 
-func (peer *peer) runProbe(route Route, startedAt instant) {
+func (peer *peer) runProbe(route Route) {
 	ctx, cancel := context.WithTimeout(peer.transport.networkContext, probeTimeout)
 	defer cancel()
 	defer func() {
@@ -132,7 +158,4 @@ func (peer *peer) runProbe(route Route, startedAt instant) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.downErr = newPeerDownError(peer.name, err)
-	if peer.isPersistent && route.IsCrossRegion && (peer.acceptedAt == 0 || startedAt-peer.acceptedAt > rejectedProbeInterval) {
-		peer.nextProbeAt = roundUp(startedAt+rejectedProbeInterval/2, rejectedProbeInterval)
-	}
 }

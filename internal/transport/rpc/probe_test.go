@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -101,5 +103,44 @@ func TestProbesAreLimitedWhileManyAreInProgress(t *testing.T) {
 		if isSkipped := probed.exceedsProbeLimitLocked(Route{IsCrossRegion: testCase.isCrossRegion}); isSkipped != testCase.expectsSkip {
 			t.Errorf("%+v: isSkipped=%t", testCase, isSkipped)
 		}
+	}
+}
+
+func TestProbesBackOffUntilAnotherPeerReturns(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	first := cluster.startTransport("first", Options{})
+	cluster.startTransport("server", Options{})
+	client := cluster.startTransport("client", Options{})
+	for _, name := range []string{"first", "server"} {
+		known := client.getPeer(name)
+		known.mutex.Lock()
+		known.isPersistent, known.nextProbeAt = true, time.Hour
+		known.markDownLocked(errResponseTimeout, nil)
+		for outage, expected := range map[time.Duration]time.Duration{0: 0, 40 * time.Second: 10 * time.Second, time.Hour: 30 * time.Second} {
+			if actual := known.getMaxProbeDelayLocked(Route{}, known.downAt+outage); actual != expected {
+				t.Errorf("outage=%v actualDelay=%v expectedDelay=%v", outage, actual, expected)
+			}
+		}
+		known.mutex.Unlock()
+	}
+	first.KeepConnected([]string{"client"})
+	waitForHealth(t, client, health.Responsive)
+}
+
+func TestPreconnectedPeersConnectWithoutCallsAndStayConnected(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	cluster.startTransport("same-machine", Options{})
+	cluster.routes.Store("server", Route{Address: strings.Replace(cluster.getAddress("server"), "127.0.0.1", "localhost", 1)})
+	client := cluster.startTransport("client", Options{})
+	client.Preconnect([]string{"server", "same-machine"})
+	testsupport.WaitUntil(t, testTimeout, "the server has answered", func() bool { return client.GetPeer("server").GetVersion() != 0 })
+	if makeIdle(client); getInteractiveConnection(client) == nil {
+		t.Error("the idle connection was closed")
+	}
+	if other := client.getPeer("same-machine"); other.preconnect() || other.GetVersion() != 0 {
+		t.Error("a loopback address was dialed")
 	}
 }

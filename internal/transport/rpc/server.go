@@ -73,7 +73,9 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 	if !transport.startGoroutine(source.run) {
 		_ = accepted.Close()
 	}
-	if source.peer.probeIfDown(); established.version == Version1 {
+	source.peer.probeIfDown()
+	source.peer.preconnect()
+	if established.version == Version1 {
 		source.peer.checkRelease()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
@@ -33,7 +34,8 @@ type Transport struct {
 	handlerCount atomic.Int32
 	probeCount   atomic.Int32 // dials to peers that are down
 
-	persistentMutex sync.Mutex // serializes KeepConnected
+	selectionMutex    sync.Mutex // serializes selectPeers
+	preconnectTrigger wait.Trigger
 
 	mutex       sync.RWMutex
 	peersByName map[string]*peer
@@ -46,17 +48,19 @@ var _ Caller = (*Transport)(nil)
 // NewTransport returns a Transport that can send at once. The caller must Close it.
 func NewTransport(options Options) *Transport {
 	transport := &Transport{
-		options:       applyDefaults(options),
-		origin:        time.Now(),
-		protocolNames: []string{ProtocolName, previousProtocolName},
-		incarnation:   rand.Uint64() | 1,
-		metrics:       newMetrics(options.Registerer),
-		peersByName:   make(map[string]*peer),
+		options:           applyDefaults(options),
+		origin:            time.Now(),
+		protocolNames:     []string{ProtocolName, previousProtocolName},
+		incarnation:       rand.Uint64() | 1,
+		metrics:           newMetrics(options.Registerer),
+		preconnectTrigger: wait.NewTrigger(),
+		peersByName:       make(map[string]*peer),
 	}
 	transport.networkContext, transport.stopNetwork = context.WithCancel(context.Background())
 	transport.handlerContext, transport.stopHandlers = context.WithCancel(context.Background())
 	transport.monitor.alarm = newAlarm(transport.origin)
 	transport.goroutines.Go(func() { transport.monitor.run(transport.networkContext, transport) })
+	transport.goroutines.Go(transport.runPreconnect)
 	return transport
 }
 
@@ -95,16 +99,26 @@ func (transport *Transport) GetRoundTrip(peerName string) time.Duration {
 }
 
 // KeepConnected replaces the set of peers whose interactive connection is opened now and stays open.
-// Every other connection opens on demand and closes after ten minutes without calls.
+// A connection that opens on demand closes after ten minutes without calls.
 func (transport *Transport) KeepConnected(peerNames []string) {
-	transport.persistentMutex.Lock()
-	defer transport.persistentMutex.Unlock()
-	isPersistent := make(map[*peer]bool, len(peerNames))
+	transport.selectPeers(peerNames, func(known *peer, isSelected bool) {
+		known.isPersistent = isSelected
+		known.openIfPersistentLocked(transport.readClock())
+	})
+}
+
+// selectPeers calls update for every peer, under its mutex.
+func (transport *Transport) selectPeers(peerNames []string, update func(known *peer, isSelected bool)) {
+	transport.selectionMutex.Lock()
+	defer transport.selectionMutex.Unlock()
+	isSelected := make(map[*peer]bool, len(peerNames))
 	for _, name := range peerNames {
-		isPersistent[transport.getPeer(name)] = true
+		isSelected[transport.getPeer(name)] = true
 	}
 	for _, known := range transport.listPeers() {
-		known.setPersistent(isPersistent[known])
+		known.mutex.Lock()
+		update(known, isSelected[known])
+		known.mutex.Unlock()
 	}
 }
 
