@@ -73,6 +73,21 @@ func runCommandBlock(directory, script, failingCall string) (calls []string, out
 	return slices.Compact(slices.Sorted(strings.Lines(string(log)))), output, err
 }
 
+func TestFunctionsPassAddressesToSSHAndNamesToTheCLI(t *testing.T) {
+	definitions := readCommandBlocks(t, "docs/deployment.md", "Define these functions", "## TLS")[0]
+	for host, name := range map[string]string{"10.0.0.1": "ip-10-0-0-1", "fd00::1": "ip-fd00--1", "ip-a.example.com": "ip-a.example.com"} {
+		directory := createOperatorDirectory(t)
+		testcluster.Require(t, os.Rename(filepath.Join(directory, "deployment/nodes/a"), filepath.Join(directory, "deployment/nodes", name)))
+		script := "for_each_host node copy_configuration && for_each_host node restart_process"
+		calls, output, err := runCommandBlock(directory, definitions+script, "")
+		for _, expectedText := range []string{"ssh root@" + host + " ", "nodes/" + name + "// root@[" + host + "]:", "--node " + name + "\n"} {
+			if err != nil || !strings.Contains(strings.Join(calls, ""), expectedText) {
+				t.Errorf("calls=%q lack expectedText=%q: err=%v output=%s", calls, expectedText, err, output)
+			}
+		}
+	}
+}
+
 // TestRunbookFailsWheneverOneOfItsCommandsFails runs each block of the manual, once for each of its calls.
 func TestRunbookFailsWheneverOneOfItsCommandsFails(t *testing.T) {
 	directory, definitions := createOperatorDirectory(t), ""
