@@ -109,12 +109,13 @@ func newDevDiskCommand(flags *devFlags) *cobra.Command {
 	command.Long = command.Short + `.
 
 A FAULT replaces the disk's previous one, and outlasts restarts:
-  full          all free space is taken away, and a write that extends a file returns ENOSPC
-  bad-sectors   reads of 16 random sectors of the present files return EIO
+  full          all free space is taken away, and a write that extends a file returns ENOSPC;
+                the space of deleted files is reusable, but not that of holes
+  bad-sectors   reads of 16 random sectors of the present files return EIO, until those files are deleted
   write-errors  every write returns EIO
   sync-errors   every fsync returns EIO
   dead          every operation returns EIO
-  slow          every read, write and fsync takes --delay longer
+  slow          every read, write and fsync takes --delay longer, even from the page cache
   stalled       every read, write and fsync blocks
   healthy       ends the fault; a volume that has failed returns when its node restarts`
 	command.Flags().StringVar(&fault.Class, "class", "", "only the `DISK` fast, capacity, or capacity-N for one of several (default all)")

@@ -51,13 +51,7 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Compare the tiering policy with other policies on a synthetic trace or an access log",
-		Long: `Compare the tiering policy with other policies on a synthetic trace or an access log.
-
-An access log is CSV with the columns time, video_id, region and size_bytes,
-and optionally served_bytes, method, status and created_at.
-
-With --replay, a small synthetic trace runs for 60 half-lives against an idle local
-cluster, and the command fails unless the simulator predicts its counters within 15%.`,
+		Long:  simulateHelp,
 		Example: `  coralreel simulate --reads 5000000
   coralreel simulate --log access.csv --plot policies.svg
   coralreel dev up --detach --set heat.half_life=2s --set cache.memory_bytes=0 && coralreel simulate --replay`,

@@ -12,6 +12,12 @@
 //   - While the link is cut, nothing arrives and nothing is lost. The one exception
 //     is a connection that its client closes before the handshake has crossed the
 //     link: the target never learns of it.
+//
+// A Bandwidth counts TCP payload, across all simulator processes. A full link queues 20 ms, plus 0.25 ms per busy
+// connection, and the proxy's socket holds up to 256 KiB more of each. An unlimited connection has up to 64 MiB in
+// flight per direction. Each connection takes two file descriptors, so a cluster that is too large for `ulimit -Hn`
+// is created with several simulators, and one of over 24 nodes per region with one for every five nodes.
+// `go test -run '^$' -bench .` in this package measures the proxy's own delay and throughput.
 package netsim
 
 import (
