@@ -38,7 +38,7 @@ func registerTarget(network *peer.Network, local *localstore.Store) {
 	peer.Handle(network, wire.RenewUpload, target.handleRenewUpload)
 }
 
-func (target *target) handleWriteReplica(_ context.Context, origin peer.Origin, request *wire.WriteReplicaRequest) (*wire.WriteResponse, error) {
+func (target *target) handleWriteReplica(ctx context.Context, origin peer.Origin, request *wire.WriteReplicaRequest) (*wire.WriteResponse, error) {
 	view := target.network.GetView()
 	if request.Step > wire.WriteStepCancel {
 		return nil, fmt.Errorf("write replica: step=%d is not supported", request.Step)
@@ -50,6 +50,9 @@ func (target *target) handleWriteReplica(_ context.Context, origin peer.Origin, 
 		return target.forwardStep(view, origin, request), nil
 	}
 	err := target.performStep(request)
+	if err == nil && storesReplica(request) {
+		err = target.local.WaitUntilServing(ctx, request.ID)
+	}
 	if err == nil {
 		err = target.checkVersion(request, origin.Epoch)
 	}
@@ -58,9 +61,13 @@ func (target *target) handleWriteReplica(_ context.Context, origin peer.Origin, 
 	return response, nil
 }
 
+func storesReplica(request *wire.WriteReplicaRequest) bool {
+	return request.Step == wire.WriteStepWhole || request.Step == wire.WriteStepSeal
+}
+
 // checkVersion fails a step that stores a replica if the group's slot list has changed since epoch.
 func (target *target) checkVersion(request *wire.WriteReplicaRequest, epoch clustermap.Epoch) error {
-	if request.Step == wire.WriteStepWhole || request.Step == wire.WriteStepSeal {
+	if storesReplica(request) {
 		return target.local.CheckVersion(request.ID, epoch)
 	}
 	return nil
