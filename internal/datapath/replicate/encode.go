@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,11 +24,14 @@ type EncodeTask struct {
 }
 
 // handleEncode writes this region's fragments, so that a demotion sends no video bytes across regions.
-func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Origin, request *wire.IDList) (*wire.EncodeResponse, error) {
+func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Origin, request *wire.EncodeRequest) (*wire.EncodeResponse, error) {
 	view := replicator.Network.GetView()
 	encodings := make([]wire.Encoding, len(request.IDs))
 	var tasks []EncodeTask
 	var taskIndexes []int
+	regionSlots := view.GetRegionSlots(view.Region)
+	assumed := slices.Repeat([]clustermap.SlotSet{view.GetAllSlots() &^ regionSlots}, len(request.IDs))
+	copy(assumed, request.Assumed)
 	for index, id := range request.IDs {
 		entry, err := replicator.Local.GetEntry(id)
 		switch {
@@ -38,13 +42,12 @@ func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Orig
 		case !view.IsUnchangedSince(id.GetGroup(), origin.Epoch):
 			encodings[index].Status = wire.StatusStale
 		default:
-			slots := view.GetResponsiveSlots(id.GetGroup(), view.GetRegionSlots(view.Region))
+			slots := view.GetResponsiveSlots(id.GetGroup(), regionSlots&^assumed[index])
 			tasks, taskIndexes = append(tasks, EncodeTask{ID: id, Slots: slots}), append(taskIndexes, index)
 		}
 	}
-	// The other regions are assumed to store all their fragments. The coordinator counts what they did store.
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
-		return view.IsStripeDurable(tasks[index].ID.GetGroup(), acknowledged|view.GetAllSlots()&^view.GetRegionSlots(view.Region))
+		return view.IsStripeDurable(tasks[index].ID.GetGroup(), acknowledged|assumed[taskIndexes[index]])
 	}
 	for position, encoding := range replicator.encodeFragments(ctx, view, tasks, isSufficient) {
 		encodings[taskIndexes[position]] = encoding
@@ -52,12 +55,7 @@ func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Orig
 	return &wire.EncodeResponse{Encodings: encodings}, nil
 }
 
-// EncodeFragments computes the tasks' fragments from verified bytes, and stores them on their slots' holders.
-func (replicator *Replicator) EncodeFragments(ctx context.Context, view peer.View, tasks []EncodeTask) []wire.Encoding {
-	return replicator.encodeFragments(ctx, view, tasks, nil)
-}
-
-// encodeFragments is EncodeFragments with peer.Batch.IsSufficient.
+// encodeFragments computes the tasks' fragments from verified bytes, and stores them on their slots' holders.
 func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.View, tasks []EncodeTask,
 	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool,
 ) []wire.Encoding {

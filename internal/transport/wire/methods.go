@@ -20,7 +20,7 @@ const (
 	PutCommitMarkers Method[IDList, StatusList]                    = 9
 	PutTombstones    Method[IDList, StatusList]                    = 10
 	Inspect          Method[InspectRequest, InspectResponse]       = 11
-	Encode           Method[IDList, EncodeResponse]                = 12
+	Encode           Method[EncodeRequest, EncodeResponse]         = 12
 	Commit           Method[IDList, CommitResponse]                = 13
 	Release          Method[ReleaseRequest, StatusList]            = 14
 	ReportHeat       Method[HeatReport, Empty]                     = 15

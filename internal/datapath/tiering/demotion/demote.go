@@ -31,7 +31,7 @@ type demotion struct {
 	failures    peer.Failures // The holders that failed a step.
 
 	encoding         wire.Encoding      // The regions' encodings, merged.
-	excludedEncoders clustermap.SlotSet // Encoders that failed, and all slots of the regions that are encoded.
+	excludedEncoders clustermap.SlotSet // Encoders that failed, and the regions whose encoder skipped no holder.
 
 	stalled     clustermap.SlotSet // Candidates without which a step went on.
 	diskStalled clustermap.SlotSet // Candidates that refused a step, because their disk is stalled.

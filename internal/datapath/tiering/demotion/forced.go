@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -18,7 +16,7 @@ import (
 
 const (
 	maxForcedAttempts = 3
-	// stalledDuration is the lag from which a holder counts as absent, like one that is down: a video is
+	// stalledDuration is the stall from which a holder counts as absent, like one that is down: a video is
 	// cold without it, and it releases its own replica once it recovers.
 	stalledDuration = 2 * peer.LagTimeout
 	maxQueuedForced = 16 * replicate.MaxBatchCount
@@ -161,8 +159,8 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, listIDs(videos), peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
 	for index, video := range videos {
 		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
-		// The inspection skips a lagging candidate, which may have a replica and is usually only busy.
-		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, video.id.GetGroup(), locations)
+		// The inspection skips a stalled candidate, which may have a replica and is usually only busy.
+		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, locations)
 		if locations.Replicas &^= video.diskStalled; isLastAttempt {
 			locations.Replicas &^= video.stalled
 		}
@@ -181,25 +179,30 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	return retried
 }
 
-// waitForBusyCandidates returns once no candidate of videos is lagging, or after stalledDuration of its lag.
+// isBusy reports whether node has been stalled, but for less than stalledDuration.
+func isBusy(view peer.View, node clustermap.NodeIndex) bool {
+	return view.IsStalled(node) && view.GetStallDuration(node) < stalledDuration
+}
+
+// waitForBusyCandidates returns once no candidate of videos is busy.
 func waitForBusyCandidates(ctx context.Context, view peer.View, videos []*demotion) {
 	const pollInterval = stalledDuration / 32
-	isBusy := func(video *demotion) bool {
-		group, candidates := video.id.GetGroup(), view.GetCandidateSlots()
-		return view.HasGroup(group) && view.GetLaggingSlots(group, candidates) != view.GetSlotsLaggingFor(group, candidates, stalledDuration)
-	}
-	for startedAt := time.Now(); time.Since(startedAt) < stalledDuration && slices.ContainsFunc(videos, isBusy); {
-		if !wait.Sleep(ctx, pollInterval) {
-			return
+	ctx, cancel := context.WithTimeout(ctx, stalledDuration)
+	defer cancel()
+	for _, video := range videos {
+		if group := video.id.GetGroup(); view.HasGroup(group) {
+			for slot := range view.GetCandidateSlots().All() {
+				for isBusy(view, view.GetNode(group, slot)) && wait.Sleep(ctx, pollInterval) {
+				}
+			}
 		}
 	}
 }
 
-// hasBusyCandidate reports whether locations lacks a candidate that has lagged for less than stalledDuration.
-func hasBusyCandidate(view peer.View, group uint32, locations peer.RecordLocations) bool {
+// hasBusyCandidate reports whether locations lacks the answer of a candidate that is busy, or has recovered since.
+func hasBusyCandidate(view peer.View, locations peer.RecordLocations) bool {
 	for node, status := range locations.Failures {
-		slot, _ := view.FindSlot(group, node)
-		if status == wire.StatusStalled && view.GetSlotsLaggingFor(group, clustermap.SlotSet(0).With(slot), stalledDuration) == 0 {
+		if status == wire.StatusStalled && view.GetStallDuration(node) < stalledDuration {
 			return true
 		}
 	}

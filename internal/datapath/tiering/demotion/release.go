@@ -77,16 +77,28 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, ownLease ui
 	}
 }
 
-// verifyStripes has the fragment holders read their fragments back.
+// verifyStripes has the fragment holders read their fragments back. The first pass counts answers, so it may skip a
+// slow holder for one that lacks its fragment. The second waits for the skipped holders of such a stripe.
 func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid.ID) []peer.RecordLocations {
-	view := coordinator.view
-	getSlots := func(index int) clustermap.SlotSet {
+	view, verified := coordinator.view, make([]clustermap.SlotSet, len(ids))
+	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
+		return view.IsStripeDurable(ids[index].GetGroup(), verified[index]|acknowledged)
+	}
+	getHolders := func(index int) clustermap.SlotSet {
 		return view.GetResponsiveSlots(ids[index].GetGroup(), view.GetAllSlots())
 	}
-	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
-		return view.IsStripeDurable(ids[index].GetGroup(), acknowledged)
+	locationsByVideo := peer.InspectRecordsUntilSufficient(ctx, view, ids, getHolders, isSufficient, true, replicate.GetBulkOptions())
+	skipped := make([]clustermap.SlotSet, len(ids))
+	for index, locations := range locationsByVideo {
+		if verified[index] = locations.Fragments; !isSufficient(index, 0, 0) && isSufficient(index, locations.Answered, 0) {
+			skipped[index] = getHolders(index) &^ locations.Answered
+		}
 	}
-	return peer.InspectRecordsUntilSufficient(ctx, view, ids, getSlots, isSufficient, true, replicate.GetBulkOptions())
+	getSkipped := func(index int) clustermap.SlotSet { return skipped[index] }
+	for index, late := range peer.InspectRecordsUntilSufficient(ctx, view, ids, getSkipped, isSufficient, true, replicate.GetBulkOptions()) {
+		locationsByVideo[index].Fragments |= late.Fragments
+	}
+	return locationsByVideo
 }
 
 // releaseOwnReplicas is localstore.Store.ReleaseReplicas, and records why this node kept a replica.
