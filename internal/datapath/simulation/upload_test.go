@@ -121,6 +121,7 @@ func TestUploadBypassesForwarderThatRunsNoHandler(t *testing.T) {
 	for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
 		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {
 			simulateScenario(t, func(cluster *cluster) {
+				cluster.createHotVideo() // It returns once the holders have caught up, for which they wait for every candidate.
 				forwarder := cluster.getHolder(3)
 				cluster.delaySteps(time.Minute, func(current step) bool { return current.process.node == forwarder })
 				cluster.requireUploadWithin(3*peer.LagTimeout, sizeBytes)

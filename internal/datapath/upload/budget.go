@@ -10,22 +10,30 @@ import (
 
 const (
 	maxInFlightChunks = 32 << 20 / videoid.ChunkBytes
-	// maxRetainedChunks leaves 64 MiB for the chunks that only a lagging target still lacks.
+	// maxRetainedChunks leaves 64 MiB for the chunks that only a late target still lacks.
 	maxRetainedChunks = 3 * maxInFlightChunks
+	// maxReplayChunks holds 16 videos of the mean size. Most of these chunks count as retained too.
+	maxReplayChunks = 128 << 20 / videoid.ChunkBytes
 )
 
-// chunkBudget bounds the chunks that a gateway's uploads hold together. An upload asks for one chunk
-// at a time, and the semaphores are FIFO, so waiting uploads advance round-robin.
+// chunkBudget bounds the chunks that a gateway's uploads hold together. A video of less than a chunk counts as
+// one, for its fsyncs. An upload asks for one chunk at a time, and the semaphores are FIFO, so waiting uploads
+// advance round-robin.
 type chunkBudget struct {
 	inFlight *semaphore.Weighted // Held until the chunk has a quorum.
 	retained *semaphore.Weighted // Held until every target has the chunk or is dropped.
+	replay   *semaphore.Weighted // Held while a chunkSource can return the chunk again. No upload waits for it.
 }
 
 func newChunkBudget() chunkBudget {
-	return chunkBudget{inFlight: semaphore.NewWeighted(maxInFlightChunks), retained: semaphore.NewWeighted(maxRetainedChunks)}
+	return chunkBudget{
+		inFlight: semaphore.NewWeighted(maxInFlightChunks),
+		retained: semaphore.NewWeighted(maxRetainedChunks),
+		replay:   semaphore.NewWeighted(maxReplayChunks),
+	}
 }
 
-// acquireChunk takes one unit of each semaphore.
+// acquireChunk takes one unit of inFlight and one of retained.
 func (budget chunkBudget) acquireChunk(ctx context.Context) error {
 	if err := budget.retained.Acquire(ctx, 1); err != nil {
 		return err

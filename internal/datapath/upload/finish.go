@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"context"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -17,58 +16,63 @@ const blockedTimeout = time.Second
 
 // completion is the last phase of an upload: it collects fsynced replicas until they are durable.
 type completion struct {
-	// step stores the video on the targets. Its outcomes also carry those of the replacements.
-	step     *step
+	// step stores the video. It reports to outcomes, as the replacements do.
+	*step
+	outcomes chan outcome
+	routes   []route
 	progress *replicaProgress
 	failures peer.Failures
 	// sources holds the nodes that have stored the video, under any version of the group.
 	sources []clustermap.NodeIndex
 }
 
-// makeDurable returns as soon as the video is durable under id. The remaining targets finish in the background.
-func (transfer *transfer) makeDurable(ctx context.Context, id videoid.ID) error {
-	if transfer.wholeVideo != nil {
-		wholeStep := transfer.newStep(wire.WriteReplicaRequest{Step: wire.WriteStepWhole, ID: id, Data: transfer.wholeVideo})
-		wholeStep.sendToRegions(transfer.targets)
-		return awaitDurability(ctx, transfer.uploader.Network, wholeStep, transfer.targets)
+func newCompletion(chosen destination, request wire.WriteReplicaRequest) *completion {
+	// A slot has at most one call outstanding, so a callback never blocks.
+	outcomes := make(chan outcome, chosen.view.GetCandidateSlots().Count())
+	return &completion{
+		step:     &step{destination: chosen, request: request, handleOutcome: func(received outcome) { outcomes <- received }},
+		outcomes: outcomes, progress: newReplicaProgress(chosen.view.Map, chosen.group, chosen.targets),
 	}
-	sealStep := transfer.newStep(wire.WriteReplicaRequest{Step: wire.WriteStepSeal, ID: id})
-	var slots clustermap.SlotSet
-	for slot := range transfer.appends {
-		slots = slots.With(slot)
-		go transfer.sealTarget(sealStep, slot)
+}
+
+// makeDurable sends the last step, and returns as soon as the video is durable. The remaining targets finish
+// in the background.
+func (transfer *transfer) makeDurable(request wire.WriteReplicaRequest) error {
+	completion := newCompletion(transfer.destination, request)
+	if request.Step == wire.WriteStepWhole {
+		completion.routes = completion.sendToRegions(transfer.targets)
+	} else {
+		transfer.startSeal(*completion.step)
 	}
-	err := awaitDurability(ctx, transfer.uploader.Network, sealStep, slots)
-	if err != nil {
-		transfer.cancel()
+	err := completion.awaitDurability(transfer.uploader.Network)
+	transfer.updateState(func() {
+		for node, status := range completion.failures {
+			transfer.failures.SetStatus(node, status)
+		}
+	})
+	if err == nil && completion.progress.pending != 0 {
+		go completion.watchPendingSlots()
 	}
 	return err
 }
 
-// awaitDurability receives the outcomes of finalStep on slots, and replaces those that fail or lag.
-func awaitDurability(ctx context.Context, network *peer.Network, finalStep *step, slots clustermap.SlotSet) error {
-	completion := &completion{step: finalStep, progress: newReplicaProgress(finalStep.view.Map, finalStep.group, slots)}
-	defer completion.watchPendingSlots()
+// awaitDurability receives the outcomes, and replaces the targets that fail or are late.
+func (completion *completion) awaitDurability(network *peer.Network) error {
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	startedAt := time.Now()
-	for unblockedAt := startedAt; !completion.progress.isDurable(completion.progress.stored); {
+	for unblockedAt := time.Now(); !completion.isDurable(completion.progress.acknowledged); {
 		select {
-		case received := <-completion.step.outcomes:
+		case received := <-completion.outcomes:
 			completion.recordOutcome(received)
-		case <-ctx.Done():
-			return ctx.Err()
 		case now := <-poll.C:
 			completion.followMap(network.GetView())
-			view := completion.step.view
-			responsive := view.GetResponsiveSlots(finalStep.group, view.GetCandidateSlots())
-			completion.startReplacements(ctx, responsive, now)
-			if !completion.progress.isBlocked(responsive, now) {
+			responsive := completion.view.GetResponsiveSlots(completion.group, completion.view.GetCandidateSlots())
+			completion.startReplacements(responsive)
+			if !completion.progress.isBlocked(responsive) {
 				unblockedAt = now
 			}
-			isOverdue := finalStep.request.Step == wire.WriteStepWhole && now.Sub(startedAt) >= wholeVideoTimeout
-			if isOverdue || completion.progress.isExhausted() || now.Sub(unblockedAt) >= blockedTimeout {
-				return completion.describeRefusal(now)
+			if completion.progress.isExhausted() || now.Sub(unblockedAt) >= blockedTimeout {
+				return completion.describeRefusal()
 			}
 		}
 	}
@@ -76,8 +80,8 @@ func awaitDurability(ctx context.Context, network *peer.Network, finalStep *step
 }
 
 func (completion *completion) recordOutcome(received outcome) {
-	node := completion.step.getNode(received.slot)
-	completion.progress.recordOutcome(received, time.Now())
+	node := completion.getNode(received.slot)
+	completion.progress.recordOutcome(received)
 	completion.failures.SetStatus(node, received.status)
 	if received.status == wire.StatusOK {
 		completion.sources = append(completion.sources, node)
@@ -86,67 +90,68 @@ func (completion *completion) recordOutcome(received outcome) {
 
 // followMap starts over if the group has changed: acknowledgements under two versions could count one copy twice.
 func (completion *completion) followMap(view peer.View) {
-	if previous := completion.step; !view.IsUnchangedSince(previous.group, previous.view.Epoch) {
-		completion.step = newStep(view, previous.group, previous.request)
-		completion.progress, completion.failures = newReplicaProgress(view.Map, previous.group, 0), nil
+	if sources := completion.sources; !view.IsUnchangedSince(completion.group, completion.view.Epoch) {
+		*completion = *newCompletion(destination{view: view, group: completion.group}, completion.request)
+		completion.sources = sources
 	}
 }
 
 // startReplacements sends a whole video again. A streamed one is fetched from a node that has stored it.
-func (completion *completion) startReplacements(ctx context.Context, responsive clustermap.SlotSet, now time.Time) {
+func (completion *completion) startReplacements(responsive clustermap.SlotSet) {
 	step, progress := completion.step, completion.progress
 	isWhole := step.request.Step == wire.WriteStepWhole
 	if !isWhole && len(completion.sources) == 0 && progress.pending != 0 {
 		return
 	}
-	slots := progress.chooseReplacements(responsive, now)
+	slow := step.view.GetStalledSlots(step.group, responsive&^progress.pending)
+	for _, planned := range completion.routes {
+		if !responsive.Has(planned.slot) {
+			slow |= planned.forwarded
+		}
+	}
+	slots := progress.chooseReplacements(responsive, slow)
 	progress.recordAttempts(slots)
 	for slot := range slots.All() {
 		if isWhole {
 			step.sendToSlot(slot)
-			continue
+		} else {
+			step.restoreReplica(slot, chooseSource(step.view.Map, completion.sources, step.getNode(slot)))
 		}
-		request := wire.RestoreRequest{IDs: []videoid.ID{step.request.ID}, Source: chooseSource(step.view.Map, completion.sources, step.getNode(slot))}
-		options := replicate.GetBulkOptions()
-		options.WaitsUntilDown = true
-		go func() {
-			for _, status := range peer.RestoreReplicas(ctx, step.view, clustermap.SlotSet(0).With(slot), request, options) {
-				step.outcomes <- outcome{slot, status}
-			}
-		}()
 	}
 }
 
-// chooseSource returns a source in the region of destination, else the last one, else NoNode.
-func chooseSource(clusterMap *clustermap.Map, sources []clustermap.NodeIndex, destination clustermap.NodeIndex) clustermap.NodeIndex {
-	chosen := clustermap.NoNode
-	for _, chosen = range sources {
-		if clusterMap.Nodes[chosen].Region == clusterMap.Nodes[destination].Region {
-			break
+// restoreReplica has the holder of slot fetch the video from source.
+func (step *step) restoreReplica(slot int, source clustermap.NodeIndex) {
+	request := &wire.RestoreRequest{IDs: []videoid.ID{step.request.ID}, Source: source}
+	peer.Start(step.view, step.getNode(slot), wire.Restore, request, replicate.GetBulkOptions(), func(response *wire.StatusList, err error) {
+		status := wire.StatusFailed
+		if err != nil {
+			status = peer.GetCallStatus(err)
+		} else if len(response.Statuses) == 1 {
+			status = response.Statuses[0]
 		}
-	}
-	return chosen
-}
-
-func (completion *completion) describeRefusal(now time.Time) error {
-	step, progress := completion.step, completion.progress
-	for slot := range progress.getLaggingSlots(now).All() {
-		completion.failures.SetStatus(step.getNode(slot), wire.StatusStalled)
-	}
-	completion.failures.AddUnresponsive(step.view, step.group, step.view.GetCandidateSlots()&^progress.stored)
-	return completion.failures.WrapError(step.view.Map, ErrNotDurable)
-}
-
-// watchPendingSlots makes later uploads avoid the targets that are still pending after peer.LagTimeout.
-func (completion *completion) watchPendingSlots() {
-	step, pending := completion.step, completion.progress.pending
-	if pending == 0 {
-		return
-	}
-	time.AfterFunc(peer.LagTimeout, func() {
-		for len(step.outcomes) > 0 {
-			pending = pending.Without((<-step.outcomes).slot)
-		}
-		step.trackLag(pending)
+		step.reportOutcome(slot, status)
 	})
+}
+
+func (completion *completion) describeRefusal() error {
+	view := completion.view
+	completion.failures.AddUnresponsive(view, completion.group, view.GetCandidateSlots()&^completion.progress.acknowledged)
+	return completion.failures.WrapError(view.Map, ErrNotDurable)
+}
+
+// watchPendingSlots records the targets of a durable video as stalled if they exceed the grace period.
+func (completion *completion) watchPendingSlots() {
+	progress := completion.progress
+	graceEnded := time.NewTimer(time.Until(progress.lateAt))
+	defer graceEnded.Stop()
+	for progress.pending != 0 {
+		select {
+		case received := <-completion.outcomes:
+			progress.recordOutcome(received)
+		case <-graceEnded.C:
+			completion.recordStalls(progress.pending)
+			return
+		}
+	}
 }

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -35,18 +34,25 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 	if err := checkAbsent(ctx, view, id); err != nil {
 		return err
 	}
-	targets := selectTargets(view, group)
-	if targets == 0 {
-		return describeUnusableGroup(view, group)
-	}
-	// The key names the staged chunks. A fresh one keeps concurrent imports of an ID apart.
-	transfer := &transfer{uploader: uploader, view: view, fields: videoid.Fields{Group: group}, targets: targets}
-	_, _ = cryptorand.Read(transfer.fields.Key[:]) // It never fails.
-	if err := transfer.stageVerified(ctx, id, io.LimitReader(body, id.GetSizeBytes()+1)); err != nil {
-		transfer.cancel()
+	chosen := selectDestination(view, group, view.GetCandidateSlots())
+	if err := chosen.checkUsable(); err != nil {
 		return err
 	}
-	return transfer.makeDurable(context.WithoutCancel(ctx), id)
+	source := uploader.openSource(io.LimitReader(body, id.GetSizeBytes()+1))
+	defer source.releaseChunks()
+	verifyBody := func() (videoid.ID, error) {
+		if source.sizeBytes != id.GetSizeBytes() || source.computeRootDigest() != id.GetRootDigest() {
+			return id, fmt.Errorf("the body is not the video that the ID names: expectedBytes=%d readBytes=%d: %w",
+				id.GetSizeBytes(), source.sizeBytes, videoid.ErrDigestMismatch)
+		}
+		return id, nil
+	}
+	// The transfer has a key of its own, which keeps the staged chunks of concurrent imports of an ID apart.
+	err := uploader.newTransfer(chosen, source).storeVideo(ctx, verifyBody)
+	if errors.Is(err, errEmptyBody) {
+		_, err = verifyBody()
+	}
+	return err
 }
 
 // checkAbsent fails for a video that is deleted or durable. If it misses a tombstone, the import
@@ -60,25 +66,6 @@ func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) error {
 	case view.AreReplicasDurable(group, locations.Replicas&view.GetCandidateSlots()),
 		view.AreReplicasDurable(group, locations.CommitMarkers&view.GetCandidateSlots()) && view.IsStripeDurable(group, locations.Fragments):
 		return ErrAlreadyStored
-	}
-	return nil
-}
-
-// stageVerified stages body on the targets, and checks it against id.
-func (transfer *transfer) stageVerified(ctx context.Context, id videoid.ID, body io.Reader) error {
-	firstChunk, err := transfer.uploader.readChunk(body)
-	if err != nil {
-		return err
-	}
-	if len(firstChunk) < videoid.ChunkBytes {
-		transfer.wholeVideo = firstChunk
-		transfer.addChunk(firstChunk)
-	} else if err := transfer.streamChunks(ctx, firstChunk, body); err != nil {
-		return err
-	}
-	if _, rootDigest := videoid.BuildManifest(transfer.chunkDigests); rootDigest != id.GetRootDigest() || transfer.fields.SizeBytes != id.GetSizeBytes() {
-		return fmt.Errorf("the body is not the video that the ID names: expectedBytes=%d readBytes=%d: %w",
-			id.GetSizeBytes(), transfer.fields.SizeBytes, videoid.ErrDigestMismatch)
 	}
 	return nil
 }

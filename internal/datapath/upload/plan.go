@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -28,9 +30,71 @@ func chooseTargets(clusterMap *clustermap.Map, group uint32, usable clustermap.S
 	return 0
 }
 
+// route is one call of a step: to slot, which passes it on to forwarded.
+type route struct {
+	slot      int
+	forwarded clustermap.SlotSet
+}
+
+// planRoutes addresses each target of ownRegion directly, and each other region through one forwarder.
+// The preferred targets rotate as forwarders by chunkIndex, because one connection carries only one
+// congestion window per round trip.
+func planRoutes(clusterMap *clustermap.Map, ownRegion int, targets, preferred clustermap.SlotSet, chunkIndex int) []route {
+	routes := make([]route, 0, targets.Count())
+	for region := range clustermap.RegionCount {
+		regional := targets & clusterMap.GetRegionSlots(region)
+		if region == ownRegion || regional == 0 {
+			for slot := range regional.All() {
+				routes = append(routes, route{slot: slot})
+			}
+			continue
+		}
+		forwarders := slices.AppendSeq(make([]int, 0, clustermap.CandidateCount), cmp.Or(regional&preferred, regional).All())
+		forwarder := forwarders[chunkIndex%len(forwarders)]
+		routes = append(routes, route{slot: forwarder, forwarded: regional.Without(forwarder)})
+	}
+	return routes
+}
+
+// chooseSource returns a source in the region of receiver, else the last one, else NoNode.
+func chooseSource(clusterMap *clustermap.Map, sources []clustermap.NodeIndex, receiver clustermap.NodeIndex) clustermap.NodeIndex {
+	chosen := clustermap.NoNode
+	for _, chosen = range sources {
+		if clusterMap.Nodes[chosen].Region == clusterMap.Nodes[receiver].Region {
+			break
+		}
+	}
+	return chosen
+}
+
 // isPermanent reports whether another attempt on the same node would end with the same status.
 func isPermanent(status wire.Status) bool {
 	return status == wire.StatusDiskFull || status == wire.StatusDiskFailed || status == wire.StatusDiskStalled || status == wire.StatusDeleted
+}
+
+// stepProgress tracks one step on several slots.
+type stepProgress struct {
+	pending, acknowledged clustermap.SlotSet
+	startedAt             time.Time
+	lateAt                time.Time // A grace period after the latest acknowledgement, or zero before the first.
+}
+
+func (progress *stepProgress) recordOutcome(received outcome) {
+	if progress.pending = progress.pending.Without(received.slot); received.status == wire.StatusOK {
+		progress.acknowledged = progress.acknowledged.With(received.slot)
+		progress.restartGracePeriod()
+	}
+}
+
+func (progress *stepProgress) restartGracePeriod() {
+	progress.lateAt = time.Now().Add(peer.GetGracePeriod(progress.startedAt))
+}
+
+func (progress *stepProgress) getLateSlots() clustermap.SlotSet {
+	if progress.lateAt.IsZero() || time.Now().Before(progress.lateAt) {
+		return 0
+	}
+	return progress.pending
 }
 
 // replicaProgress tracks the attempts to store one complete video, under one version of its group.
@@ -38,37 +102,33 @@ type replicaProgress struct {
 	clusterMap *clustermap.Map
 	group      uint32
 
-	stored, pending clustermap.SlotSet
-	// original holds the pending slots that received the upload itself, and so should finish together.
-	original      clustermap.SlotSet
-	attemptCounts map[int]int
-	firstStoredAt [clustermap.RegionCount]time.Time
+	stepProgress
+	original      clustermap.SlotSet // The pending slots that are not replacements.
+	attemptCounts [clustermap.RegionCount * clustermap.MaxWidth]uint8
 }
 
 func newReplicaProgress(clusterMap *clustermap.Map, group uint32, original clustermap.SlotSet) *replicaProgress {
-	progress := &replicaProgress{clusterMap: clusterMap, group: group, original: original, attemptCounts: map[int]int{}}
+	progress := &replicaProgress{clusterMap: clusterMap, group: group, stepProgress: stepProgress{startedAt: time.Now()}, original: original}
 	progress.recordAttempts(original)
 	return progress
 }
 
 func (progress *replicaProgress) recordAttempts(slots clustermap.SlotSet) {
-	progress.pending |= slots
 	for slot := range slots.All() {
 		progress.attemptCounts[slot]++
 	}
+	if progress.pending |= slots; slots != 0 && progress.acknowledged != 0 {
+		progress.restartGracePeriod()
+	}
 }
 
-func (progress *replicaProgress) recordOutcome(received outcome, now time.Time) {
-	progress.pending, progress.original = progress.pending.Without(received.slot), progress.original.Without(received.slot)
-	if isPermanent(received.status) {
+func (progress *replicaProgress) recordOutcome(received outcome) {
+	progress.stepProgress.recordOutcome(received)
+	progress.original = progress.original.Without(received.slot)
+	// A second attempt after a timeout would double the time of a refusal.
+	hasTimedOut := received.status == wire.StatusStalled && time.Since(progress.startedAt) >= minWriteTimeout
+	if isPermanent(received.status) || hasTimedOut {
 		progress.attemptCounts[received.slot] = maxAttemptCount
-	}
-	if received.status != wire.StatusOK {
-		return
-	}
-	progress.stored = progress.stored.With(received.slot)
-	if storedAt := &progress.firstStoredAt[received.slot/progress.clusterMap.Width]; storedAt.IsZero() {
-		*storedAt = now
 	}
 }
 
@@ -76,20 +136,9 @@ func (progress *replicaProgress) isDurable(slots clustermap.SlotSet) bool {
 	return progress.clusterMap.AreReplicasDurable(progress.group, slots)
 }
 
-// getLaggingSlots returns the original targets that are peer.LagTimeout behind another of their region.
-// Those share a link, so a full link makes none of them lag.
-func (progress *replicaProgress) getLaggingSlots(now time.Time) (lagging clustermap.SlotSet) {
-	for region, storedAt := range progress.firstStoredAt {
-		if !storedAt.IsZero() && now.Sub(storedAt) >= peer.LagTimeout {
-			lagging |= progress.original & progress.clusterMap.GetRegionSlots(region)
-		}
-	}
-	return lagging
-}
-
 // getIdleSlots returns the candidates that lack the video, are not pending, and had fewer attempts than attemptLimit.
-func (progress *replicaProgress) getIdleSlots(attemptLimit int) (idle clustermap.SlotSet) {
-	for slot := range (progress.clusterMap.GetCandidateSlots() &^ progress.stored &^ progress.pending).All() {
+func (progress *replicaProgress) getIdleSlots(attemptLimit uint8) (idle clustermap.SlotSet) {
+	for slot := range (progress.clusterMap.GetCandidateSlots() &^ progress.acknowledged &^ progress.pending).All() {
 		if progress.attemptCounts[slot] < attemptLimit {
 			idle = idle.With(slot)
 		}
@@ -99,25 +148,34 @@ func (progress *replicaProgress) getIdleSlots(attemptLimit int) (idle clustermap
 
 // isExhausted reports whether the video cannot become durable even if every remaining attempt succeeds.
 func (progress *replicaProgress) isExhausted() bool {
-	return !progress.isDurable(progress.stored | progress.pending | progress.getIdleSlots(maxAttemptCount))
+	return !progress.isDurable(progress.acknowledged | progress.pending | progress.getIdleSlots(maxAttemptCount))
 }
 
 // isBlocked reports whether the slots that are worth waiting for are too few to make the video durable.
-// An original target is worth it until it lags or its call fails, and a replacement while it is responsive.
-func (progress *replicaProgress) isBlocked(responsive clustermap.SlotSet, now time.Time) bool {
-	return !progress.isDurable(progress.stored | progress.original&^progress.getLaggingSlots(now) | progress.pending&^progress.original&responsive)
+// An original target is worth it until its call fails, and a replacement while it is responsive.
+func (progress *replicaProgress) isBlocked(responsive clustermap.SlotSet) bool {
+	return !progress.isDurable(progress.acknowledged | progress.original | progress.pending&responsive)
 }
 
-// chooseReplacements returns the further slots to write, if the pending ones that are responsive and do
-// not lag cannot make the video durable. It prefers the slots with the fewest attempts.
-func (progress *replicaProgress) chooseReplacements(responsive clustermap.SlotSet, now time.Time) clustermap.SlotSet {
-	expected := progress.stored | progress.pending&responsive&^progress.getLaggingSlots(now)
-	if progress.isDurable(expected) {
-		return 0
+// chooseReplacements returns the further slots to write, if the pending ones cannot make the video durable. It
+// does without these slots, as far as the others suffice: the slow ones, the late ones, and the other candidates of a
+// region that is late as a whole, because they share its link.
+func (progress *replicaProgress) chooseReplacements(responsive, slow clustermap.SlotSet) clustermap.SlotSet {
+	late := progress.getLateSlots()
+	var lateRegions clustermap.SlotSet
+	for region := range clustermap.RegionCount {
+		if slots := progress.clusterMap.GetRegionSlots(region); slots&late != 0 && slots&progress.acknowledged == 0 {
+			lateRegions |= slots
+		}
 	}
-	for attemptLimit := 1; attemptLimit <= maxAttemptCount; attemptLimit++ {
-		if targets := chooseTargets(progress.clusterMap, progress.group, expected|progress.getIdleSlots(attemptLimit)&responsive); targets != 0 {
-			return targets &^ expected
+	for _, avoided := range []clustermap.SlotSet{slow | late | lateRegions, slow | late, 0} {
+		usable := responsive &^ avoided
+		expected := progress.acknowledged | progress.pending&usable
+		// The slots with the fewest attempts come first, and a limit of 0 adds none.
+		for attemptLimit := range uint8(maxAttemptCount + 1) {
+			if targets := chooseTargets(progress.clusterMap, progress.group, expected|progress.getIdleSlots(attemptLimit)&usable); targets != 0 {
+				return targets &^ expected
+			}
 		}
 	}
 	return 0

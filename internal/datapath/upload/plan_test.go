@@ -3,6 +3,7 @@ package upload
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -57,34 +58,46 @@ func TestPlanRoutes(t *testing.T) {
 func TestReplicaProgress(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 3, 3)
 	testCases := map[string]struct {
-		stored, unreachable, full, silent clustermap.SlotSet
-		elapsed                           time.Duration
-		expectedReplacements              clustermap.SlotSet
-		isBlocked, isExhausted            bool
+		stored, unreachable, full, silent, slow clustermap.SlotSet
+		elapsed                                 time.Duration
+		expected                                clustermap.SlotSet // The replacements.
+		isBlocked, isExhausted                  bool
 	}{
-		"full link":            {stored: 0b000_000_011, elapsed: time.Hour},
-		"one target lags":      {stored: 0b000_001_011, elapsed: time.Hour},
-		"two targets are late": {stored: 0b001_001_011, elapsed: peer.LagTimeout - 1},
-		"two targets lag":      {stored: 0b001_001_011, elapsed: peer.LagTimeout, expectedReplacements: 0b100_100_000, isBlocked: true},
-		"silent region":        {stored: 0b000_011_011, silent: 0b111_000_000, expectedReplacements: 0b000_100_100},
+		"both links are full":  {stored: 0b000_000_011, elapsed: time.Hour},
+		"one target is late":   {stored: 0b011_001_011, elapsed: time.Hour},
+		"within grace period":  {stored: 0b001_001_011, elapsed: peer.LagTimeout - 1},
+		"two targets are late": {stored: 0b001_001_011, elapsed: peer.LagTimeout, expected: 0b100_100_000},
+		"late target needed":   {stored: 0b001_001_011, silent: 0b100_100_100, elapsed: time.Hour},
+		"late region":          {stored: 0b000_011_011, elapsed: peer.LagTimeout, expected: 0b000_100_100},
+		"silent region":        {stored: 0b000_011_011, silent: 0b111_000_000, expected: 0b000_100_100},
 		"two silent regions":   {stored: 0b000_000_011, silent: 0b111_111_000},
-		"untried slot first":   {stored: 0b000_011_011, unreachable: 0b011_000_000, expectedReplacements: 0b100_000_000, isBlocked: true},
-		"second attempt":       {stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expectedReplacements: 0b010_010_000, isBlocked: true},
-		"full disks":           {stored: 0b000_000_011, full: 0b011_011_000, isBlocked: true, isExhausted: true},
+		"silent forwarder":     {stored: 0b000_011_011, silent: 0b001_000_000, slow: 0b010_000_000, expected: 0b100_000_000},
+		"untried slot first":   {stored: 0b000_011_011, unreachable: 0b011_000_000, expected: 0b100_000_000, isBlocked: true},
+		"slow replacement needed": {
+			stored: 0b000_011_011, silent: 0b011_000_100, slow: 0b100_000_000, expected: 0b100_000_000,
+		},
+		"second attempt": {
+			stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expected: 0b010_010_000, isBlocked: true,
+		},
+		"full disks": {stored: 0b000_000_011, full: 0b011_011_000, isBlocked: true, isExhausted: true},
 	}
 	for name, testCase := range testCases {
-		progress, startedAt := newReplicaProgress(clusterMap, 0, primaries), time.Unix(1, 0)
-		for status, slots := range map[wire.Status]clustermap.SlotSet{wire.StatusOK: testCase.stored, wire.StatusUnreachable: testCase.unreachable, wire.StatusDiskFull: testCase.full} {
-			for slot := range slots.All() {
-				progress.recordOutcome(outcome{slot, status}, startedAt)
+		synctest.Test(t, func(t *testing.T) {
+			progress := newReplicaProgress(clusterMap, 0, primaries)
+			for status, slots := range map[wire.Status]clustermap.SlotSet{
+				wire.StatusOK: testCase.stored, wire.StatusUnreachable: testCase.unreachable, wire.StatusDiskFull: testCase.full,
+			} {
+				for slot := range slots.All() {
+					progress.recordOutcome(outcome{slot, status})
+				}
 			}
-		}
-		now := startedAt.Add(testCase.elapsed)
-		responsive := allCandidates &^ testCase.silent
-		replacements, isBlocked := progress.chooseReplacements(responsive, now), progress.isBlocked(responsive, now)
-		if replacements != testCase.expectedReplacements || isBlocked != testCase.isBlocked || progress.isExhausted() != testCase.isExhausted {
-			t.Errorf("%s: replacements=%09b isBlocked=%t isExhausted=%t, expected %+v", name, replacements, isBlocked, progress.isExhausted(), testCase)
-		}
+			time.Sleep(testCase.elapsed)
+			responsive := allCandidates &^ testCase.silent
+			actual, isBlocked := progress.chooseReplacements(responsive, testCase.slow), progress.isBlocked(responsive)
+			if actual != testCase.expected || isBlocked != testCase.isBlocked || progress.isExhausted() != testCase.isExhausted {
+				t.Errorf("%s: replacements=%09b isBlocked=%t isExhausted=%t, expected %+v", name, actual, isBlocked, progress.isExhausted(), testCase)
+			}
+		})
 	}
 }
 

@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
-	// stepTimeout ends a call that makes no progress. An upload waits that long only for a target
-	// without which it cannot be durable, and that nothing else shows to be stalled.
-	stepTimeout = 20 * time.Second
-	// wholeVideoTimeout bounds the upload of a single short write, so that its refusal comes within 5 s.
-	wholeVideoTimeout = 4 * time.Second
+	// A target has minWriteTimeout for a step, and writeTimePerChunk for each earlier chunk, which it may have to
+	// fsync. The time on a link does not count. minWriteTimeout exceeds the 3 s after which a disk is stalled, and
+	// leaves a refusal within 5 s.
+	minWriteTimeout   = 4 * time.Second
+	writeTimePerChunk = 500 * time.Millisecond
+	maxWriteTimeout   = 20 * time.Second
+	// forwardingMargin lets a forwarder report the timeouts of its region before its own call has one.
+	forwardingMargin = 500 * time.Millisecond
 	// pollInterval is how often a waiting upload looks at its targets' health and at the map.
 	pollInterval = 100 * time.Millisecond
 )
@@ -27,108 +29,83 @@ type outcome struct {
 	status wire.Status
 }
 
-// step is one request on its way from the gateway to several slots of a group. Each slot that it is
-// sent to yields exactly one outcome, independently of the others.
+// step is one request on its way from the gateway to several slots of a group.
 type step struct {
-	view     peer.View
-	group    uint32
-	request  wire.WriteReplicaRequest
-	body     []byte // The encoded request, of which request.Data is a part.
-	outcomes chan outcome
+	destination
+	request wire.WriteReplicaRequest
+	// handleOutcome runs exactly once each time that the step is sent to a slot. It must not block.
+	handleOutcome func(outcome)
 }
 
-func newStep(view peer.View, group uint32, request wire.WriteReplicaRequest) *step {
-	shared, body := peer.EncodeShared(&request)
-	// A slot has at most one call outstanding, so a callback never blocks.
-	return &step{view: view, group: group, request: *shared, body: body, outcomes: make(chan outcome, view.GetCandidateSlots().Count())}
-}
-
-// sendToRegions sends the step to targets, with one copy per remote region.
-func (step *step) sendToRegions(targets clustermap.SlotSet) {
+// sendToRegions sends the step to slots, with one copy per remote region, and returns the routes.
+func (step *step) sendToRegions(slots clustermap.SlotSet) []route {
 	view := step.view
-	for _, planned := range planRoutes(view.Map, view.Region, targets, view.GetResponsiveSlots(step.group, targets), step.request.ChunkIndex) {
+	preferred := view.GetResponsiveSlots(step.group, slots) &^ view.GetStalledSlots(step.group, slots)
+	routes := planRoutes(view.Map, view.Region, slots, preferred, step.request.ChunkIndex)
+	for _, planned := range routes {
 		if planned.forwarded == 0 {
 			step.sendToSlot(planned.slot)
 		} else {
-			go step.sendThroughForwarder(planned)
+			step.sendThroughForwarder(planned)
 		}
 	}
+	return routes
 }
 
 func (step *step) sendToSlot(slot int) {
-	startWrite(step.view, step.getNode(slot), &step.request, step.body, func(status wire.Status) { step.outcomes <- outcome{slot, status} })
+	startWrite(step.view, step.getNode(slot), &step.request, func(status wire.Status) { step.reportOutcome(slot, status) })
 }
 
-// sendThroughForwarder sends the step directly to each forwarded slot that the forwarder fails to reach.
 func (step *step) sendThroughForwarder(planned route) {
-	view, forwarder, request := step.view, step.getNode(planned.slot), step.request
+	request := step.request
 	for slot := range planned.forwarded.All() {
 		request.Forward = append(request.Forward, step.getNode(slot))
 	}
-	replies := make(chan peer.Reply[wire.WriteResponse], 1)
-	peer.Start(view, forwarder, wire.WriteReplica, &request, getStepOptions(request.Step), func(response *wire.WriteResponse, err error) {
-		replies <- peer.Reply[wire.WriteResponse]{Response: response, Err: err}
-	})
-	poll := time.NewTicker(pollInterval)
-	defer poll.Stop()
-	for watch := newForwarderWatch(step, planned); ; {
-		select {
-		case reply := <-replies:
-			for slot := range planned.forwarded.With(planned.slot).All() {
-				step.handleForwarderReply(planned.slot, slot, reply.Response, reply.Err)
-			}
-			return
-		case now := <-poll.C:
-			if !watch.isStalled(now) {
-				continue
-			}
-			for slot := range view.SelectSlots(step.group, planned.forwarded, health.Responsive, clustermap.CandidateCount).All() {
-				planned.forwarded = planned.forwarded.Without(slot)
+	options := getWriteOptions(&request)
+	options.Timeout += forwardingMargin
+	handleReply := step.newReplyHandler(planned.slot, planned.forwarded.With(planned.slot))
+	peer.Start(step.view, step.getNode(planned.slot), wire.WriteReplica, &request, options, handleReply)
+}
+
+// newReplyHandler returns the callback of a call in which a forwarder reports on slots. Until it has run, it has a
+// reference to the payload, which it sends directly to each slot that the forwarder failed to reach.
+func (step *step) newReplyHandler(forwarderSlot int, slots clustermap.SlotSet) func(*wire.WriteResponse, error) {
+	owner := step.request.Owner.Retain()
+	return func(response *wire.WriteResponse, err error) {
+		defer owner.Release()
+		for slot := range slots.All() {
+			switch status := getWriteStatus(step.getNode(slot), response, err); {
+			case err == nil && slices.Contains(response.Pending, step.getNode(slot)):
+				step.requestOutcome(forwarderSlot, slot)
+			case slot != forwarderSlot && (err != nil || status == wire.StatusUnreachable || status == wire.StatusFailed):
 				step.sendToSlot(slot)
+			default:
+				step.reportOutcome(slot, status)
 			}
 		}
 	}
 }
 
-func (step *step) handleForwarderReply(forwarderSlot, slot int, response *wire.WriteResponse, err error) {
-	node := step.getNode(slot)
-	if err == nil && slices.Contains(response.Pending, node) {
-		request := &wire.AwaitWriteRequest{UploadKey: step.request.UploadKey, ChunkIndex: step.request.ChunkIndex, Node: node}
-		peer.Start(step.view, step.getNode(forwarderSlot), wire.AwaitWrite, request, peer.Options{Timeout: stepTimeout}, func(response *wire.WriteResponse, err error) {
-			step.handleForwarderReply(forwarderSlot, slot, response, err)
-		})
-		return
-	}
-	status := getWriteStatus(node, response, err)
-	if slot != forwarderSlot && (err != nil || status == wire.StatusUnreachable || status == wire.StatusFailed) {
-		step.sendToSlot(slot)
-		return
-	}
-	step.outcomes <- outcome{slot, status}
+// requestOutcome asks a forwarder for the outcome on a slot that it has reported as pending.
+func (step *step) requestOutcome(forwarderSlot, slot int) {
+	request := &wire.AwaitWriteRequest{UploadKey: step.request.UploadKey, ChunkIndex: step.request.ChunkIndex, Node: step.getNode(slot)}
+	options := peer.Options{Timeout: getWriteOptions(&step.request).Timeout + forwardingMargin}
+	handleReply := step.newReplyHandler(forwarderSlot, clustermap.SlotSet(0).With(slot))
+	peer.Start(step.view, step.getNode(forwarderSlot), wire.AwaitWrite, request, options, handleReply)
 }
 
-// trackLag receives the outcomes of the slots in pending, which count as lagging until then.
-func (step *step) trackLag(pending clustermap.SlotSet) {
-	for slot := range pending.All() {
-		step.view.BeginLag(step.getNode(slot))
+func (step *step) reportOutcome(slot int, status wire.Status) {
+	// An append may reach only the page cache, so its success does not end a stall.
+	if status != wire.StatusOK || step.request.Step != wire.WriteStepAppend {
+		step.view.RecordStatus(step.getNode(slot), status)
 	}
-	// The calls keep what they still need of the chunk.
-	view, group, outcomes := step.view, step.group, step.outcomes
-	go func() {
-		for range pending.Count() {
-			view.EndLag(view.GetNode(group, (<-outcomes).slot))
-		}
-	}()
+	step.handleOutcome(outcome{slot, status})
 }
-
-func (step *step) getNode(slot int) clustermap.NodeIndex { return step.view.GetNode(step.group, slot) }
 
 // startWrite performs a step on one node. It does not give up on a node that is only unresponsive,
-// which any node behind a busy link or processor is at times. body is the encoded request, or nil.
-func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, body []byte, done func(wire.Status)) {
-	options := getStepOptions(request.Step)
-	options.Body = body
-	peer.Start(view, node, wire.WriteReplica, request, options, func(response *wire.WriteResponse, err error) {
+// which any node behind a busy link or processor is at times.
+func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, done func(wire.Status)) {
+	peer.Start(view, node, wire.WriteReplica, request, getWriteOptions(request), func(response *wire.WriteResponse, err error) {
 		done(getWriteStatus(node, response, err))
 	})
 }
@@ -140,9 +117,11 @@ func getWriteStatus(node clustermap.NodeIndex, response *wire.WriteResponse, err
 	return response.GetStatus(node)
 }
 
-func getStepOptions(writeStep wire.WriteStep) peer.Options {
-	if writeStep == wire.WriteStepAppend {
-		return peer.Options{Class: rpc.ClassBulk, Timeout: stepTimeout}
+func getWriteOptions(request *wire.WriteReplicaRequest) (options peer.Options) {
+	earlierCount := request.ID.GetChunkCount() - 1
+	if request.Step == wire.WriteStepAppend {
+		options.Class, earlierCount = rpc.ClassBulk, request.ChunkIndex
 	}
-	return peer.Options{Timeout: stepTimeout}
+	options.Timeout = min(minWriteTimeout+time.Duration(max(earlierCount, 0))*writeTimePerChunk, maxWriteTimeout)
+	return options
 }

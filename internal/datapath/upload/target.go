@@ -39,6 +39,7 @@ func registerTarget(network *peer.Network, local *localstore.Store) {
 }
 
 func (target *target) handleWriteReplica(ctx context.Context, origin peer.Origin, request *wire.WriteReplicaRequest) (*wire.WriteResponse, error) {
+	defer request.Release()
 	view := target.network.GetView()
 	if request.Step > wire.WriteStepCancel {
 		return nil, fmt.Errorf("write replica: step=%d is not supported", request.Step)
@@ -107,7 +108,7 @@ func (target *target) forwardStep(view peer.View, origin peer.Origin, request *w
 		}
 		write := &pendingWrite{done: make(chan struct{})}
 		writes[node] = write
-		startWrite(view, node, &forwarded, nil, func(status wire.Status) {
+		startWrite(view, node, &forwarded, func(status wire.Status) {
 			write.status = status
 			close(write.done)
 			answered <- node
@@ -135,7 +136,7 @@ func (target *target) deferWrites(request *wire.WriteReplicaRequest, writes map[
 	for node, write := range writes {
 		key := wire.AwaitWriteRequest{UploadKey: request.UploadKey, ChunkIndex: request.ChunkIndex, Node: node}
 		target.pendingWrites.Store(key, write)
-		time.AfterFunc(stepTimeout, func() { target.pendingWrites.Delete(key) })
+		time.AfterFunc(maxWriteTimeout, func() { target.pendingWrites.Delete(key) })
 		response.Pending = append(response.Pending, node)
 	}
 }

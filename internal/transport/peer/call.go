@@ -22,8 +22,6 @@ type Options struct {
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
-	// Body is ignored.
-	Body []byte
 }
 
 // Origin describes the caller to a handler.
@@ -111,9 +109,6 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 		done(decodeMessage[Response](response.Body, response.Owner))
 	})
 }
-
-// EncodeShared returns request. Calls share its payloads anyway.
-func EncodeShared[Request any](request *Request) (shared *Request, body []byte) { return request, nil }
 
 // startLocally runs the handler without encoding, under the same timeout and cancellation as a remote one.
 func startLocally[Request, Response any](view View, method wire.Method[Request, Response],

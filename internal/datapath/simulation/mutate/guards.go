@@ -12,12 +12,12 @@ func listGuards() []guard {
 	return []guard{
 		{
 			"an upload is acknowledged only when durable", "internal/datapath/upload/finish.go",
-			"return completion.describeRefusal(now)", "return nil",
+			"return completion.describeRefusal()", "return nil",
 			"TestUploadOnFourReplicasIsRefused",
 		},
 		{
-			"an upload is aborted only after a refusal, not after a disconnect", "internal/datapath/upload/uploader.go",
-			"context.WithoutCancel(ctx)", "ctx",
+			"an upload is aborted only after a refusal, not after a disconnect", "internal/datapath/upload/transfer.go",
+			"return transfer.makeDurable(request)", "return errors.Join(transfer.makeDurable(request), ctx.Err())",
 			"TestUploadOfDisconnectedClientIsKept",
 		},
 		{
