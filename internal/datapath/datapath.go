@@ -19,6 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -92,8 +93,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge:    func(id videoid.ID) { node.Cache.Remove(id); node.resolver.DropRebuilt(id) },
-		PurgeAll: func() { node.PurgeCache(); node.resolver.DropAllRebuilt(); node.repairer.RequestSync() },
+		Purge:    func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
+		PurgeAll: func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
@@ -109,11 +110,16 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.Cache, err = cache.New(options.CacheBytes); err != nil {
 		return nil, err
 	}
+	timer := &chunkfetch.Timer{}
 	node.Reader = read.NewReader(read.Options{
-		Network: network, Cache: node.Cache, HasReplica: node.Local.HasReplica, CanJoinTree: options.CacheBytes > 0, CheckServable: node.checkServable,
+		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
+		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
+		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
+			return node.resolver.Resolve(ctx, request)
+		},
 	})
-	node.resolver = rebuild.NewResolver(rebuild.Options{
-		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Batcher: smallobject.NewBatcher(network),
+	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
+		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
 		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})

@@ -19,9 +19,9 @@ type Backend interface {
 	// OpenStream is cheap, and is called at the first chunk that GetCachedChunk misses. Read-ahead ends at
 	// lastChunk. isStarted says that the response's header is written, so the read must not be refused.
 	OpenStream(id videoid.ID, lastChunk int, isStarted bool) Stream
-	// CheckReachable fails if the chunks from firstChunk to lastChunk are known to be out of reach. It is
-	// cheap while enough holders respond.
-	CheckReachable(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error
+	// AdmitRange fails if the chunks from firstChunk to lastChunk are refused, or are known to be out of reach. It is
+	// called before the header, for each range of several chunks that no stream has admitted, and is cheap if they are cached.
+	AdmitRange(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error
 	// GetManifest returns the verified manifest, which is empty for a one-chunk video.
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
 	// CheckVideo returns nil if the video is readable. It serves responses that have no video bytes.

@@ -81,7 +81,7 @@ func (backend *memoryBackend) OpenStream(id videoid.ID, lastChunk int, _ bool) S
 	return &memoryStream{backend, id, 0, lastChunk}
 }
 
-func (backend *memoryBackend) CheckReachable(context.Context, videoid.ID, int, int) error {
+func (backend *memoryBackend) AdmitRange(context.Context, videoid.ID, int, int) error {
 	if backend.isRestUnreachable.Load() {
 		return errUnavailable
 	}
@@ -145,6 +145,9 @@ type memoryStream struct {
 func (stream *memoryStream) ReadChunk(ctx context.Context, index int) (cache.Chunk, error) {
 	if index < stream.nextChunk || index > stream.lastChunk {
 		return cache.Chunk{}, fmt.Errorf("index=%d nextChunk=%d lastChunk=%d", index, stream.nextChunk, stream.lastChunk)
+	}
+	if stream.backend.isRestUnreachable.Load() && index < stream.lastChunk {
+		return cache.Chunk{}, errUnavailable
 	}
 	stream.nextChunk = index
 	stream.backend.fetchCount.Add(1)

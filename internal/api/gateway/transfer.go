@@ -25,21 +25,19 @@ func (read *videoRead) fetchChunk(ctx context.Context, remaining byteRange) (cac
 	return read.stream.ReadChunk(ctx, index)
 }
 
-// fetchFirstChunk is fetchChunk before the header. The first chunk may be in this region when the others are
+// fetchFirstChunk is fetchChunk before the header. The first chunk may be cached when the others are refused or
 // out of reach, and then an error is better than a truncated response.
 func (read *videoRead) fetchFirstChunk(ctx context.Context, ranges []byteRange) (cache.Chunk, error) {
-	for index, part := range ranges {
-		firstChunk, lastChunk := int(part.start/videoid.ChunkBytes), int((part.end-1)/videoid.ChunkBytes)
-		if index == 0 {
-			firstChunk++
-		}
-		if firstChunk <= lastChunk {
-			if err := read.server.options.Backend.CheckReachable(ctx, read.id, firstChunk, lastChunk); err != nil {
-				return cache.Chunk{}, err
+	chunk, err := read.fetchChunk(ctx, ranges[0])
+	for index := 0; index < len(ranges) && err == nil; index++ {
+		firstChunk, lastChunk := int(ranges[index].start/videoid.ChunkBytes), int((ranges[index].end-1)/videoid.ChunkBytes)
+		if index > 0 || read.stream == nil && firstChunk < lastChunk {
+			if err = read.server.options.Backend.AdmitRange(ctx, read.id, firstChunk, lastChunk); err != nil {
+				chunk.Release()
 			}
 		}
 	}
-	return read.fetchChunk(ctx, ranges[0])
+	return chunk, err
 }
 
 // fetchLaterChunk is fetchChunk after the header, when the cause can no longer reach the client.

@@ -92,25 +92,4 @@ func (codec *Codec) encodeChunk(chunk []byte) (*workspace, error) {
 	return space, nil
 }
 
-// decodeChunk fills chunk from the shards in pattern. The shard of fragment i starts at shards[i][offset].
-func (codec *Codec) decodeChunk(chunk []byte, shards [][]byte, offset int, pattern uint64) error {
-	shardBytes := codec.getShardBytes(len(chunk))
-	space := codec.acquireWorkspace(shardBytes)
-	defer codec.workspaces.Put(space)
-	for index, shard := range space.shards {
-		if pattern&(1<<index) == 0 {
-			space.shards[index] = shard[:0]
-			continue
-		}
-		copy(shard, shards[index][offset:offset+shardBytes])
-	}
-	if err := codec.getEncoder(pattern).ReconstructData(space.shards); err != nil {
-		return fmt.Errorf("decode chunk: pattern=%b: %w", pattern, err)
-	}
-	for _, shard := range space.shards[:codec.dataCount] {
-		chunk = chunk[copy(chunk, shard[:shardBytes]):]
-	}
-	return nil
-}
-
 func padToVector(sizeBytes int) int { return (sizeBytes + vectorBytes - 1) / vectorBytes * vectorBytes }

@@ -13,6 +13,9 @@ import (
 // fragment missing and one fragment wrong, one subset in nine is correct.
 const maxSubsetCount = 256
 
+// minInPlaceShardBytes is the size from which a copy costs more than coding a shard without its padding.
+const minInPlaceShardBytes = 8 << 10
+
 // ErrTooFewFragments reports that fewer fragments are present than the stripe has data fragments.
 var ErrTooFewFragments = errors.New("too few fragments")
 
@@ -23,18 +26,17 @@ type BadShard struct {
 	ExpectedDigest videoid.Digest
 }
 
-// Decode returns chunkCount verified chunks. shards[i] is the GetShardRange of fragment i, or nil.
-// If the first data-count fragments do not verify, it searches the others, and reports the bad shards.
-func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk, chunkCount int, shards [][]byte) ([][]byte, []BadShard, error) {
-	present := codec.listPresent(id, firstChunk, chunkCount, shards)
+// Decode fills chunks, which have the lengths of those from firstChunk on, and verifies them. shards[i] is the
+// GetShardRange of fragment i, or nil. If the first data-count fragments do not verify, it searches the others,
+// and reports the bad shards.
+func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk int, chunks, shards [][]byte) ([]BadShard, error) {
+	present := codec.listPresent(id, firstChunk, len(chunks), shards)
 	if len(present) < codec.dataCount {
-		return nil, nil, fmt.Errorf("decode: fragmentCount=%d requiredCount=%d: %w", len(present), codec.dataCount, ErrTooFewFragments)
+		return nil, fmt.Errorf("decode: fragmentCount=%d requiredCount=%d: %w", len(present), codec.dataCount, ErrTooFewFragments)
 	}
-	chunks := make([][]byte, chunkCount)
 	var badShards []BadShard
-	for position := range chunks {
+	for position, chunk := range chunks {
 		chunkIndex := firstChunk + position
-		chunk := make([]byte, id.GetChunkBytes(chunkIndex))
 		offset := position * codec.getShardBytes(videoid.ChunkBytes)
 		attemptCount, err := codec.searchSubsets(present, func(pattern uint64) error {
 			if err := codec.decodeChunk(chunk, shards, offset, pattern); err != nil {
@@ -43,14 +45,43 @@ func (codec *Codec) Decode(id videoid.ID, manifest videoid.Manifest, firstChunk,
 			return id.VerifyChunk(manifest, chunkIndex, chunk)
 		})
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if attemptCount > 1 {
 			badShards = append(badShards, codec.findBadShards(chunk, chunkIndex, shards, offset, present)...)
 		}
-		chunks[position] = chunk
 	}
-	return chunks, badShards, nil
+	return badShards, nil
+}
+
+// decodeChunk fills chunk from the shards in pattern. The shard of fragment i starts at shards[i][offset].
+// Large shards are read where they are, and the missing ones are computed straight into chunk.
+func (codec *Codec) decodeChunk(chunk []byte, shards [][]byte, offset int, pattern uint64) error {
+	shardBytes := codec.getShardBytes(len(chunk))
+	space, isInPlace := codec.acquireWorkspace(shardBytes), shardBytes >= minInPlaceShardBytes
+	defer codec.workspaces.Put(space)
+	var placed uint64 // The data shards that lie in chunk.
+	for index := range space.shards {
+		switch start, isPresent := index*shardBytes, pattern&(1<<index) != 0; {
+		case isPresent && isInPlace:
+			space.shards[index] = shards[index][offset : offset+shardBytes]
+		case isPresent:
+			copy(space.shards[index], shards[index][offset:offset+shardBytes])
+		case isInPlace && start+shardBytes <= len(chunk):
+			space.shards[index], placed = chunk[start:start:start+shardBytes], placed|1<<index
+		default:
+			space.shards[index] = space.shards[index][:0]
+		}
+	}
+	if err := codec.getEncoder(pattern).ReconstructData(space.shards); err != nil {
+		return fmt.Errorf("decode chunk: pattern=%b: %w", pattern, err)
+	}
+	for index := 0; index*shardBytes < len(chunk); index++ {
+		if placed&(1<<index) == 0 {
+			copy(chunk[index*shardBytes:], space.shards[index][:shardBytes])
+		}
+	}
+	return nil
 }
 
 // FindBadShards compares shards, as passed to Decode, with the encoding of the verified chunks from firstChunk.

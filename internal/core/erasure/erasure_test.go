@@ -33,6 +33,15 @@ func selectShards(codec *Codec, stripe *Stripe, id videoid.ID, firstChunk, chunk
 	return shards
 }
 
+func decodeRange(codec *Codec, id videoid.ID, manifest videoid.Manifest, first, count int, shards [][]byte) ([][]byte, []BadShard, error) {
+	var chunks [][]byte
+	for index := first; index < first+count; index++ {
+		chunks = append(chunks, bytes.Repeat([]byte{0xff}, id.GetChunkBytes(index)))
+	}
+	badShards, err := codec.Decode(id, manifest, first, chunks, shards)
+	return chunks, badShards, err
+}
+
 func listIndexes(first, end int) (indexes []int) {
 	for index := first; index < end; index++ {
 		indexes = append(indexes, index)
@@ -54,12 +63,12 @@ func TestAnyDataCountFragmentsDecodeAnyRange(t *testing.T) {
 		firstChunk := rapid.IntRange(0, id.GetChunkCount()-1).Draw(t, "firstChunk")
 		chunkCount := rapid.IntRange(1, id.GetChunkCount()-firstChunk).Draw(t, "chunkCount")
 		fragments := rapid.Permutation(listIndexes(0, codec.fragmentCount)).Draw(t, "fragments")[:codec.dataCount]
-		chunks, badShards, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectShards(codec, stripe, id, firstChunk, chunkCount, fragments))
+		chunks, badShards, err := decodeRange(codec, id, manifest, firstChunk, chunkCount, selectShards(codec, stripe, id, firstChunk, chunkCount, fragments))
 		expected := video[firstChunk*videoid.ChunkBytes : min(len(video), (firstChunk+chunkCount)*videoid.ChunkBytes)]
 		if err != nil || len(badShards) != 0 || !bytes.Equal(bytes.Join(chunks, nil), expected) {
 			t.Fatalf("decode: err=%v badShards=%v, or wrong bytes", err, badShards)
 		}
-		if _, _, err := codec.Decode(id, manifest, firstChunk, chunkCount, selectShards(codec, stripe, id, firstChunk, chunkCount, fragments[1:])); !errors.Is(err, ErrTooFewFragments) {
+		if _, _, err := decodeRange(codec, id, manifest, firstChunk, chunkCount, selectShards(codec, stripe, id, firstChunk, chunkCount, fragments[1:])); !errors.Is(err, ErrTooFewFragments) {
 			t.Fatalf("decode with one fragment too few: err=%v", err)
 		}
 	})
@@ -72,13 +81,13 @@ func TestDecodeIdentifiesWrongFragment(t *testing.T) {
 	for wrongFragment := 10; wrongFragment < 25; wrongFragment++ {
 		shards := selectShards(codec, stripe, id, 0, 1, listIndexes(10, 27))
 		shards[wrongFragment][3] ^= 1
-		chunks, badShards, err := codec.Decode(id, nil, 0, 1, shards)
+		chunks, badShards, err := decodeRange(codec, id, nil, 0, 1, shards)
 		expectedShards := []BadShard{{Fragment: wrongFragment, ExpectedDigest: videoid.ComputeDigest(stripe.Fragments[wrongFragment])}}
 		if err != nil || !bytes.Equal(chunks[0], video) || !slices.Equal(badShards, expectedShards) {
 			t.Fatalf("wrongFragment=%d: err=%v badShards=%v", wrongFragment, err, badShards)
 		}
 		shards[25], shards[26] = nil, nil
-		if _, _, err := codec.Decode(id, nil, 0, 1, shards); !errors.Is(err, videoid.ErrDigestMismatch) {
+		if _, _, err := decodeRange(codec, id, nil, 0, 1, shards); !errors.Is(err, videoid.ErrDigestMismatch) {
 			t.Fatalf("wrongFragment=%d with no spare fragment: err=%v", wrongFragment, err)
 		}
 	}
@@ -123,10 +132,11 @@ func BenchmarkCodec(b *testing.B) {
 			}
 		})
 		shards := selectShards(codec, stripe, id, 0, id.GetChunkCount(), listIndexes(9, 24))
+		chunks := slices.Collect(slices.Chunk(make([]byte, sizeBytes), videoid.ChunkBytes))
 		b.Run(fmt.Sprint("decode/", sizeBytes), func(b *testing.B) {
 			b.SetBytes(int64(sizeBytes))
 			for b.Loop() {
-				if _, _, err := codec.Decode(id, manifest, 0, id.GetChunkCount(), shards); err != nil {
+				if _, err := codec.Decode(id, manifest, 0, chunks, shards); err != nil {
 					b.Fatal(err)
 				}
 			}

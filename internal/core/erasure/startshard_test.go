@@ -28,7 +28,7 @@ func TestRegionDecodesFirstChunkWithoutAnyOneHolder(t *testing.T) {
 					shards[source], _ = ParseTrailer(record[trailerOffset:])
 				}
 			}
-			if chunks, _, err := codec.Decode(id, manifest, 0, 1, shards); err != nil || !bytes.Equal(chunks[0], video[:videoid.ChunkBytes]) {
+			if chunks, _, err := decodeRange(codec, id, manifest, 0, 1, shards); err != nil || !bytes.Equal(chunks[0], video[:videoid.ChunkBytes]) {
 				t.Errorf("width=%d lostFragment=%d: %v", width, lostFragment, err)
 			}
 		}

@@ -68,6 +68,14 @@ type priorityClass struct {
 	virtualTime int64
 }
 
+// getWaitTime returns for how long the front of the queue has waited.
+func (class *priorityClass) getWaitTime() time.Duration {
+	if class.queue.Len() == 0 {
+		return 0
+	}
+	return time.Since(class.queue.Front().Value.(waiter).queuedAt)
+}
+
 type waiter struct {
 	operation Operation
 	queuedAt  time.Time
@@ -101,11 +109,23 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 	return err
 }
 
+// HasRoom reports whether a client's operation would be admitted at once, after others of precedingBytes.
+func (window *Window) HasRoom(precedingBytes int64) bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	return window.getClientBytesLocked()+precedingBytes < window.limit.bytes
+}
+
 func (window *Window) acquire(ctx context.Context, operation Operation) error {
 	class := &window.classes[operation.Priority]
 	window.mutex.Lock()
 	if window.getClientBytesLocked() == 0 && time.Since(window.usedAt) > idleTimeout {
 		window.limit = byteLimit{bytes: initialLimitBytes}
+	}
+	// A view in slices queues only one at a time, so the wait shows its backlog long before the bytes do.
+	if operation.FollowingBytes > 0 && window.classes[wire.PriorityStarted].getWaitTime() > maxQueueDelay {
+		window.mutex.Unlock()
+		return wire.ErrOverloaded
 	}
 	if window.hasRoomLocked(operation.Priority) || operation.IsLocal && window.isUncongestedLocked() {
 		class.activeBytes += operation.getCost()
@@ -149,8 +169,7 @@ func (window *Window) isNewQueueFullLocked() bool {
 	if class.queue.Len() < minQueueLength || class.queuedBytes < 2*window.limit.bytes {
 		return false
 	}
-	front, _ := class.queue.Front().Value.(waiter)
-	return class.queuedBytes >= burstQueueBytes || time.Since(front.queuedAt) > maxBurstDelay
+	return class.queuedBytes >= burstQueueBytes || class.getWaitTime() > maxBurstDelay
 }
 
 func (window *Window) getClientBytesLocked() int64 {

@@ -4,31 +4,34 @@ import (
 	"bytes"
 
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // CopyFromCache returns a span that stays valid after eviction, if chunks has all of it.
-func CopyFromCache(chunks *cache.Cache, chunkRange wire.ChunkRange) (span localstore.Span, isCached bool) {
-	copyChunk := func(index int) []byte {
-		chunk, isCached := chunks.Get(chunkRange.ID, index)
-		if !isCached {
-			return nil
-		}
-		defer chunk.Release()
-		return bytes.Clone(chunk.Data)
+func CopyFromCache(chunks *cache.Cache, buffers *buffer.Pool, chunkRange wire.ChunkRange) (span localstore.Span, isCached bool) {
+	if chunkRange.Count > 0 && !chunks.Contains(chunkRange.ID, chunkRange.GetEnd()-1) {
+		return localstore.Span{}, false
 	}
 	if chunkRange.ID.GetManifestBytes() > 0 {
-		if span.Manifest = copyChunk(cache.ManifestIndex); span.Manifest == nil {
+		manifest, isCached := chunks.Get(chunkRange.ID, cache.ManifestIndex)
+		if !isCached {
 			return localstore.Span{}, false
 		}
+		span.Manifest = bytes.Clone(manifest.Data)
+		manifest.Release()
 	}
 	for index := chunkRange.First; index < chunkRange.GetEnd(); index++ {
-		chunk := copyChunk(index)
-		if chunk == nil {
+		chunk, isCached := chunks.Get(chunkRange.ID, index)
+		if !isCached {
+			span.Release()
 			return localstore.Span{}, false
 		}
-		span.Chunks = append(span.Chunks, chunk)
+		owner := buffers.Get(len(chunk.Data))
+		copy(owner.Bytes(), chunk.Data)
+		chunk.Release()
+		span.Chunks, span.Owners = append(span.Chunks, owner.Bytes()), append(span.Owners, owner)
 	}
 	return span, true
 }

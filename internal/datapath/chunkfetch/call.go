@@ -22,175 +22,141 @@ func IsFinal(err error) bool {
 	return err == nil || errors.Is(err, videoid.ErrDeleted) || errors.Is(err, wire.ErrOverloaded)
 }
 
-// Answer is the outcome of one ReadChunks request.
+// Answer is the outcome of a request for chunks.
 type Answer struct {
-	// Span is verified. It is set only if Err is nil and the answer is no redirect.
+	// Span is verified, and its receiver releases it. It is set only if Err is nil.
 	Span localstore.Span
 	Err  error
-	// Parent is the gateway that serves the range instead, or clustermap.NoNode.
+	// Parent is the gateway that serves the range instead, if Err is wire.ErrRedirect.
 	Parent clustermap.NodeIndex
-	// Resolver is the node that rebuilds the video, or clustermap.NoNode. Only wire.ErrCommitted has one.
-	Resolver clustermap.NodeIndex
+	Route  Route
 }
 
-func newFailure(err error) Answer {
-	return Answer{Err: err, Parent: clustermap.NoNode, Resolver: clustermap.NoNode}
+// Route is what a candidate without a replica says of a video. Its fields are those of wire.ReadChunksResponse.
+type Route struct {
+	IsCommitted, HasResolver, IsStripeUnreachable bool
+	// IsUncertain says that another candidate, which may have a replica, has not answered.
+	IsUncertain bool
+	Resolver    clustermap.NodeIndex
+	RepeatedEnd int
 }
 
-// Call asks nodes for a range, one at a time and in order. It moves on early from a node that is suspect,
-// and, as far as Hedges allows, from one that is slow or late.
+// Call asks nodes for a range of chunks, in order, until one answer is decisive.
 type Call struct {
 	View    peer.View
-	Nodes   []clustermap.NodeIndex
+	Timer   *Timer
 	Request wire.ReadChunksRequest
 	Options peer.Options
-	Hedges  *health.HedgeBudget
-	// IsDecisive reports whether an answer with this error ends the call.
-	IsDecisive func(err error) bool
-
-	attempts []attempt
-	replies  chan reply // Buffers every reply, so that no callback blocks.
+	// StopsIfCommitted makes wire.ErrCommitted decisive, as are a redirect and every final answer.
+	StopsIfCommitted bool
 }
 
-type attempt struct {
-	node           clustermap.NodeIndex
-	link           peer.Link
-	sentAt, lateAt time.Time
-	cancel         func()
-	isHedged       bool
+// callExchange is the state of a Call that its replies share, in one allocation.
+type callExchange struct {
+	Exchange
+	sources   [clustermap.CandidateCount]Source
+	request   wire.ReadChunksRequest
+	sentCount int
+
+	// The best reply so far.
+	node       clustermap.NodeIndex
+	response   *wire.ReadChunksResponse
+	err        error
+	isDecisive bool
 }
 
-type reply struct {
-	node     clustermap.NodeIndex
-	response *wire.ReadChunksResponse
-	err      error
-}
-
-// Run returns the first decisive answer. Without one, the error is wire.ErrCommitted if any node
-// answered so, and otherwise the last one.
-func (call *Call) Run(ctx context.Context) Answer {
-	if err := ctx.Err(); err != nil {
-		return newFailure(err)
+// Run returns the first decisive answer. Without one, the error is wire.ErrCommitted if any node answered
+// so, and otherwise the last one.
+func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer {
+	exchange := call.planExchange(nodes)
+	if err := exchange.Run(ctx, func(index int) func() { return call.sendRequest(exchange, index) }); err != nil {
+		exchange.parseResponse().Span.Release()
+		return Answer{Err: err}
 	}
-	call.replies = make(chan reply, len(call.Nodes))
-	defer call.cancelAttempts()
-	call.Hedges.AddRequest()
-	result := newFailure(wire.ErrFailed)
-	timer := time.NewTimer(DiskTimeout)
-	defer timer.Stop()
-	for call.startAttempts(); slices.ContainsFunc(call.attempts, call.isResponsive); call.startAttempts() {
-		newest := &call.attempts[len(call.attempts)-1]
-		timer.Reset(GetCheckDelay(time.Now(), newest.sentAt, newest.lateAt, newest.link.RoundTrip+call.Options.HandlerTime))
-		select {
-		case received := <-call.replies:
-			answer := call.acceptReply(received)
-			if call.IsDecisive(answer.Err) {
-				return answer
-			}
-			if !errors.Is(result.Err, wire.ErrCommitted) {
-				result = answer
-			}
-		case <-timer.C:
-		case <-ctx.Done():
-			return newFailure(ctx.Err())
-		}
+	answer := exchange.parseResponse()
+	// This node's own handler has verified the same memory.
+	if answer.Err != nil || call.Request.Mode == wire.ReadModeStatus || exchange.node == call.View.Self {
+		return answer
 	}
-	return result
-}
-
-func (call *Call) isResponsive(pending attempt) bool { return call.View.IsResponsive(pending.node) }
-
-// isMeasured excludes the modes whose handlers wait for other nodes.
-func (call *Call) isMeasured() bool {
-	return call.Request.Mode == wire.ReadModeReplica || call.Request.Mode == wire.ReadModeStatus
-}
-
-// startAttempts asks further nodes until one attempt can be counted on.
-func (call *Call) startAttempts() {
-	for len(call.Nodes) > 0 && !call.hasReliableAttempt() {
-		node := call.Nodes[0]
-		if call.Nodes = call.Nodes[1:]; !call.View.IsResponsive(node) {
-			continue
-		}
-		request, replies := call.Request, call.replies
-		call.Request.CanJoinTree = false // A gateway joins one tree per range.
-		started := attempt{node: node, link: call.View.GetLink(node), sentAt: time.Now()}
-		started.lateAt = started.sentAt.Add(call.Options.HandlerTime + started.link.GetLatencyLimit(request.Range.GetSizeBytes()))
-		started.cancel = peer.Start(call.View, node, wire.ReadChunks, &request, call.Options, func(response *wire.ReadChunksResponse, err error) {
-			replies <- reply{node: node, response: response, err: err}
-		})
-		call.attempts = append(call.attempts, started)
-	}
-}
-
-func (call *Call) hasReliableAttempt() bool {
-	for index := range call.attempts {
-		pending := &call.attempts[index]
-		if pending.isHedged || call.View.GetHealth(pending.node) != health.Responsive {
-			continue
-		}
-		isLate := call.View.IsSlow(pending.node) || !time.Now().Before(pending.lateAt)
-		if pending.isHedged = isLate && call.Hedges.TrySpend(); !pending.isHedged {
-			return true
-		}
-	}
-	return false
-}
-
-// GetCheckDelay returns the time after which an outstanding request should be judged again: when it
-// becomes late, or when its peer can have become suspect. expectedLatency is what a healthy peer needs.
-func GetCheckDelay(now, sentAt, lateAt time.Time, expectedLatency time.Duration) time.Duration {
-	elapsed := now.Sub(sentAt)
-	pollInterval := min(max(elapsed/4, health.DetectionDelay), health.UnresponsiveTimeout)
-	delay := max(expectedLatency+health.DetectionDelay-elapsed, pollInterval)
-	if now.Before(lateAt) {
-		return min(delay, lateAt.Sub(now))
-	}
-	return delay
-}
-
-func (call *Call) acceptReply(received reply) Answer {
-	index := slices.IndexFunc(call.attempts, func(pending attempt) bool { return pending.node == received.node })
-	answered := call.attempts[index]
-	call.attempts = slices.Delete(call.attempts, index, index+1)
-	if received.err != nil {
-		return newFailure(received.err)
-	}
-	if call.isMeasured() {
-		var sizeBytes int64
-		if len(received.response.Chunks) > 0 {
-			sizeBytes = call.Request.Range.GetSizeBytes()
-		}
-		answered.link.RecordResponse(answered.node, sizeBytes, answered.sentAt, answered.lateAt)
-	}
-	return call.parseResponse(received.node, received.response)
-}
-
-func (call *Call) parseResponse(node clustermap.NodeIndex, response *wire.ReadChunksResponse) Answer {
-	isTargetKnown := response.Target >= 0 && int(response.Target) < len(call.View.Nodes)
-	answer := newFailure(response.Status.GetError())
-	switch {
-	case response.Status == wire.StatusRedirect && isTargetKnown:
-		answer.Parent, answer.Err = response.Target, nil
-	case response.HasResolver && isTargetKnown:
-		answer.Resolver = response.Target
-	case answer.Err == nil && call.Request.Mode != wire.ReadModeStatus:
-		span := localstore.Span{Manifest: response.Manifest, Chunks: response.Chunks}
-		if node != call.View.Self { // This node's own handler has verified the same memory.
-			answer.Err = span.Verify(call.Request.Range)
-		}
-		if answer.Err == nil {
-			answer.Span = span
-		}
+	if answer.Span.Verify(call.Request.Range) != nil {
+		answer.Span.Release()
+		return call.Run(ctx, slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeIndex) bool { return node == exchange.node })...)
 	}
 	return answer
 }
 
-func (call *Call) cancelAttempts() {
-	for _, pending := range call.attempts {
-		if call.isMeasured() && !time.Now().Before(pending.lateAt) {
-			call.View.RecordLateCall(pending.node)
+func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
+	exchange := &callExchange{request: call.Request, err: wire.ErrFailed}
+	exchange.View, exchange.Timer = call.View, call.Timer
+	exchange.IsFromDisk = call.Request.Mode == wire.ReadModeReplica || call.Request.Mode == wire.ReadModeStatus
+	plan := &exchange.Plan
+	plan.Sources, plan.RequiredCount, plan.FailedHealth = exchange.sources[:0], 1, health.Unresponsive
+	for _, node := range nodes {
+		region := call.View.Nodes[node].Region
+		plan.Sources = append(plan.Sources, Source{Node: node, Region: uint8(region), Parts: 1})
+		if plan.Latencies[region].Limit == 0 {
+			plan.Latencies[region] = EstimateLatency(call.View.GetLink(node), call.Request.Range.GetSizeBytes(), call.Options.HandlerTime)
 		}
-		pending.cancel()
 	}
+	return exchange
+}
+
+// EstimateLatency describes a request for sizeBytes over link, which is known to wait for waitTime.
+func EstimateLatency(link peer.Link, sizeBytes int64, waitTime time.Duration) Latency {
+	return Latency{Minimum: waitTime + link.RoundTrip, Limit: waitTime + link.GetLatencyLimit(sizeBytes)}
+}
+
+func (call *Call) sendRequest(exchange *callExchange, index int) (cancel func()) {
+	node, request, stopsIfCommitted := exchange.Plan.Sources[index].Node, &exchange.request, call.StopsIfCommitted
+	if exchange.sentCount++; exchange.sentCount > 1 {
+		request = new(*request)
+		request.CanJoinTree = false // A gateway joins one tree per range.
+	}
+	return peer.Start(call.View, node, wire.ReadChunks, request, call.Options, func(response *wire.ReadChunksResponse, err error) {
+		if err == nil {
+			err = response.Status.GetError()
+		}
+		var parts clustermap.SlotSet
+		if IsFinal(err) || errors.Is(err, wire.ErrRedirect) || stopsIfCommitted && errors.Is(err, wire.ErrCommitted) {
+			parts = 1
+		}
+		isKept := false
+		latency := exchange.Receive(index, parts, func() {
+			if isKept = !exchange.isDecisive && (parts != 0 || !errors.Is(exchange.err, wire.ErrCommitted)); isKept {
+				exchange.node, exchange.response, exchange.err, exchange.isDecisive = node, response, err, parts != 0
+			}
+		})
+		if response != nil && !isKept {
+			response.Release()
+		}
+		if response != nil && exchange.IsFromDisk {
+			var sizeBytes int64
+			if err == nil {
+				sizeBytes = exchange.request.Range.GetSizeBytes()
+			}
+			exchange.View.RecordLatency(node, sizeBytes, latency)
+		}
+	})
+}
+
+func (exchange *callExchange) parseResponse() Answer {
+	answer, response := Answer{Err: exchange.err}, exchange.response
+	if response == nil {
+		return answer
+	}
+	isTargetKnown := response.Target >= 0 && int(response.Target) < len(exchange.View.Nodes)
+	switch {
+	case response.Status == wire.StatusOK:
+		answer.Span = localstore.Span{Manifest: response.Manifest, Chunks: response.Chunks, Owners: response.Owners}
+	case response.Status == wire.StatusCommitted:
+		answer.Route = Route{
+			IsCommitted: true, HasResolver: response.HasResolver && isTargetKnown, Resolver: response.Target,
+			IsStripeUnreachable: response.IsStripeUnreachable, RepeatedEnd: response.RepeatedEnd, IsUncertain: exchange.Plan.hasPendingRequest(),
+		}
+	case response.Status == wire.StatusRedirect && isTargetKnown:
+		answer.Parent = response.Target
+	case response.Status == wire.StatusRedirect:
+		answer.Err = wire.ErrStale
+	}
+	return answer
 }

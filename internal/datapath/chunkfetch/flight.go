@@ -1,142 +1,177 @@
-// Package chunkfetch has what both sides of a read use to get chunks: the table that coalesces
-// concurrent fetches (flight.go), and the hedged call to other nodes (call.go).
 package chunkfetch
 
 import (
 	"container/list"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
-	"github.com/coralreel/coralreel/internal/platform/workers"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// FetchFunc returns the verified chunks of a range. ctx ends once nobody waits for them.
-type FetchFunc func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
+// ErrAbandoned is the outcome of a flight whose leader was canceled. Its other requests must start another.
+var ErrAbandoned = errors.New("the fetch was abandoned")
 
-// Flight is one fetch of a chunk range, shared by every request for a chunk in it. Each of those holds a
-// reference, which it gives up with Leave.
+// Flight is one fetch of a chunk range, shared by every request for a chunk in it. The first of them, its
+// leader, runs the fetch and calls Finish. Each holds a reference, which keeps the chunks valid until Leave.
 type Flight struct {
-	Range wire.ChunkRange
+	Range  wire.ChunkRange
+	Answer // Valid after Finish or Wait.
 
-	table  *Table
-	cancel context.CancelFunc
-	done   chan struct{}
-	span   localstore.Span // Valid, as is err, once done is closed.
-	err    error
-
+	table *Table
 	// Guarded by the table's mutex.
+	done           chan struct{} // Nil unless a request joined before Finish.
 	referenceCount int
-	onLastLeave    func()
-	isFinished     bool
+	readEnd        int // No chunk from this index on has been read.
 	retention      *list.Element
 	usedAt         time.Time
 }
 
-// GetDone returns a channel that is closed once the fetch has ended.
-func (flight *Flight) GetDone() <-chan struct{} { return flight.done }
-
-// Wait returns the chunks of Range.
-func (flight *Flight) Wait(ctx context.Context) (localstore.Span, error) {
-	select {
-	case <-flight.done:
-		return flight.span, flight.err
-	case <-ctx.Done():
-		return localstore.Span{}, ctx.Err()
-	}
-}
-
-// Leave gives up a reference. The last one cancels a fetch that is still running.
-func (flight *Flight) Leave() {
-	table := flight.table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if flight.referenceCount--; flight.referenceCount > 0 {
-		return
-	}
-	if !flight.isFinished {
-		flight.cancel()
-		table.removeLocked(flight)
-	}
-	if flight.onLastLeave != nil {
-		flight.onLastLeave()
-		flight.onLastLeave = nil
-	}
-}
-
-// Table coalesces fetches chunk by chunk. The ranges of one video's flights never overlap. It is safe
-// for concurrent use.
+// Table coalesces fetches chunk by chunk. The ranges of one video's flights never overlap. The zero value
+// retains nothing. It is safe for concurrent use.
 type Table struct {
-	workers              *workers.Pool
-	retentionBudgetBytes int64
+	// RetentionBudgetBytes bounds the finished flights that can still be joined.
+	RetentionBudgetBytes int64
+	// KeepUnread gets the chunks that nobody has read when their flight expires or is evicted.
+	KeepUnread func(chunkRange wire.ChunkRange, span localstore.Span)
 
 	mutex         sync.Mutex
 	flights       map[videoid.ID][]*Flight
-	retained      list.List // Finished flights, least recently used first.
+	retained      list.List // Finished flights, least recently used first. Each has a reference of the table's.
 	retainedBytes int64
 }
 
-// NewTable returns a Table in which up to retentionBudgetBytes of finished flights can still be joined.
-func NewTable(pool *workers.Pool, retentionBudgetBytes int64) *Table {
-	return &Table{workers: pool, retentionBudgetBytes: retentionBudgetBytes, flights: map[videoid.ID][]*Flight{}}
+// Join returns the flight that covers the first chunk of chunkRange, with a reference. If there is none, the
+// caller leads a new one, for as much of the range as no other flight covers.
+func (table *Table) Join(chunkRange wire.ChunkRange) (flight *Flight, isLeader bool) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	others := table.flights[chunkRange.ID]
+	if joined := table.joinLocked(others, chunkRange.First); joined != nil {
+		return joined, false
+	}
+	for _, other := range others {
+		if other.Range.First > chunkRange.First {
+			chunkRange.Count = min(chunkRange.Count, other.Range.First-chunkRange.First)
+		}
+	}
+	if table.flights == nil {
+		table.flights = map[videoid.ID][]*Flight{}
+	}
+	flight = &Flight{Range: chunkRange, table: table, referenceCount: 1, readEnd: chunkRange.First}
+	table.flights[chunkRange.ID] = append(others, flight)
+	return flight, true
 }
 
 // Find returns the flight that covers a chunk, with a reference, or nil.
 func (table *Table) Find(id videoid.ID, index int) *Flight {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	return table.joinLocked(id, index)
+	return table.joinLocked(table.flights[id], index)
 }
 
-// Start returns the flight that covers the first chunk of chunkRange, with a reference. If there is none,
-// it runs fetch for as much of the range as no other flight covers. release, unless it is nil, runs once
-// this call no longer keeps any chunk in memory.
-func (table *Table) Start(chunkRange wire.ChunkRange, fetch FetchFunc, release func()) *Flight {
+// Contains reports whether a flight covers a chunk, without counting as its use.
+func (table *Table) Contains(id videoid.ID, index int) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if joined := table.joinLocked(chunkRange.ID, chunkRange.First); joined != nil {
-		if release != nil {
-			release()
-		}
-		return joined
-	}
-	for _, other := range table.flights[chunkRange.ID] {
-		if other.Range.First > chunkRange.First {
-			chunkRange.Count = min(chunkRange.Count, other.Range.First-chunkRange.First)
-		}
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	started := &Flight{Range: chunkRange, table: table, cancel: cancel, done: make(chan struct{}), referenceCount: 1, onLastLeave: release}
-	table.flights[chunkRange.ID] = append(table.flights[chunkRange.ID], started)
-	table.workers.Go(func() {
-		started.span, started.err = fetch(ctx, chunkRange)
-		table.finishFlight(started)
-	})
-	return started
+	return slices.ContainsFunc(table.flights[id], func(flight *Flight) bool { return flight.HasChunk(index) })
 }
 
-// Collect returns a non-empty chunkRange from the flights that cover it, and starts those that are missing.
-func (table *Table) Collect(ctx context.Context, chunkRange wire.ChunkRange, fetch FetchFunc) (collected localstore.Span, err error) {
-	var flights []*Flight
-	for next := chunkRange.First; next < chunkRange.GetEnd(); {
-		joined := table.Start(wire.ChunkRange{ID: chunkRange.ID, First: next, Count: chunkRange.GetEnd() - next}, fetch, nil)
-		defer joined.Leave()
-		flights, next = append(flights, joined), joined.Range.GetEnd()
-	}
-	for _, joined := range flights {
-		span, err := joined.Wait(ctx)
-		if err != nil {
-			return localstore.Span{}, err
+func (table *Table) joinLocked(flights []*Flight, index int) *Flight {
+	for _, flight := range flights {
+		if !flight.HasChunk(index) {
+			continue
 		}
-		first, end := max(chunkRange.First, joined.Range.First), min(chunkRange.GetEnd(), joined.Range.GetEnd())
-		collected.Manifest = span.Manifest
-		collected.Chunks = append(collected.Chunks, span.Chunks[first-joined.Range.First:end-joined.Range.First]...)
+		if flight.retention != nil {
+			flight.usedAt = time.Now()
+			table.retained.MoveToBack(flight.retention)
+		} else if flight.done == nil {
+			flight.done = make(chan struct{})
+		}
+		flight.referenceCount++
+		return flight
 	}
-	return collected, nil
+	return nil
+}
+
+// HasChunk reports whether index is in the flight's range.
+func (flight *Flight) HasChunk(index int) bool {
+	return flight.Range.First <= index && index < flight.Range.GetEnd()
+}
+
+// Finish publishes the outcome of the leader's fetch, which ran under ctx. It takes over the span's references.
+func (flight *Flight) Finish(ctx context.Context, answer Answer) {
+	table := flight.table
+	if flight.Answer = answer; answer.Err != nil && ctx.Err() != nil {
+		flight.Err = fmt.Errorf("%w: %w", ErrAbandoned, context.Cause(ctx))
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if flight.done != nil {
+		close(flight.done)
+	}
+	if answer.Err != nil || table.RetentionBudgetBytes == 0 || !slices.Contains(table.flights[flight.Range.ID], flight) {
+		table.removeLocked(flight)
+		return
+	}
+	flight.referenceCount++
+	flight.usedAt, flight.retention = time.Now(), table.retained.PushBack(flight)
+	for table.retainedBytes += flight.Range.GetSizeBytes(); table.retainedBytes > table.RetentionBudgetBytes; {
+		table.evictOldestLocked()
+	}
+}
+
+// Wait returns the error of the fetch, or of ctx.
+func (flight *Flight) Wait(ctx context.Context) error {
+	if flight.done != nil {
+		select {
+		case <-flight.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return flight.Err
+}
+
+// AppendChunks appends the chunks from first up to end to span, as far as the flight has them, with references of their own.
+func (flight *Flight) AppendChunks(span *localstore.Span, first, end int) {
+	end = min(end, flight.Range.GetEnd())
+	span.Manifest = flight.Span.Manifest
+	span.Chunks, span.Owners = slices.Grow(span.Chunks, end-first), slices.Grow(span.Owners, end-first)
+	for index := first; index < end; index++ {
+		chunk, owner := flight.GetChunk(index)
+		span.Chunks, span.Owners = append(span.Chunks, chunk), append(span.Owners, owner)
+	}
+	flight.table.mutex.Lock()
+	defer flight.table.mutex.Unlock()
+	flight.readEnd = max(flight.readEnd, end)
+}
+
+// GetChunk returns the chunk at index of the video, with a new reference to its buffer.
+func (flight *Flight) GetChunk(index int) (chunk []byte, owner *buffer.Buffer) {
+	if len(flight.Span.Owners) > 0 {
+		owner = flight.Span.Owners[index-flight.Range.First].Retain()
+	}
+	return flight.Span.Chunks[index-flight.Range.First], owner
+}
+
+// Leave gives up a reference.
+func (flight *Flight) Leave() {
+	flight.table.mutex.Lock()
+	defer flight.table.mutex.Unlock()
+	flight.leaveLocked()
+}
+
+func (flight *Flight) leaveLocked() {
+	if flight.referenceCount--; flight.referenceCount == 0 {
+		flight.Span.Release()
+	}
 }
 
 // Expire drops the retained flights that were last used at or before usedAt.
@@ -144,7 +179,7 @@ func (table *Table) Expire(usedAt time.Time) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	for table.retained.Len() > 0 && !table.getOldestLocked().usedAt.After(usedAt) {
-		table.removeLocked(table.getOldestLocked())
+		table.evictOldestLocked()
 	}
 }
 
@@ -158,54 +193,37 @@ func (table *Table) Clear() {
 	clear(table.flights)
 }
 
-// RemoveVideo drops the retained flights of a video.
+// RemoveVideo is Clear for one video.
 func (table *Table) RemoveVideo(id videoid.ID) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	for _, candidate := range slices.Clone(table.flights[id]) {
-		if candidate.retention != nil {
-			table.removeLocked(candidate)
-		}
-	}
-}
-
-func (table *Table) joinLocked(id videoid.ID, index int) *Flight {
-	for _, candidate := range table.flights[id] {
-		if candidate.Range.First <= index && index < candidate.Range.GetEnd() {
-			if candidate.retention != nil {
-				candidate.usedAt = time.Now()
-				table.retained.MoveToBack(candidate.retention)
-			}
-			candidate.referenceCount++
-			return candidate
-		}
-	}
-	return nil
-}
-
-func (table *Table) finishFlight(finished *Flight) {
-	defer close(finished.done)
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	finished.isFinished = true
-	if finished.err != nil || !slices.Contains(table.flights[finished.Range.ID], finished) || table.retentionBudgetBytes == 0 {
-		table.removeLocked(finished)
-		return
-	}
-	finished.usedAt, finished.retention = time.Now(), table.retained.PushBack(finished)
-	table.retainedBytes += finished.Range.GetSizeBytes()
-	for table.retainedBytes > table.retentionBudgetBytes {
-		table.removeLocked(table.getOldestLocked())
+	for len(table.flights[id]) > 0 {
+		table.removeLocked(table.flights[id][0])
 	}
 }
 
 func (table *Table) getOldestLocked() *Flight { return table.retained.Front().Value.(*Flight) }
+
+func (table *Table) evictOldestLocked() {
+	oldest := table.getOldestLocked()
+	if unreadCount := oldest.Range.GetEnd() - oldest.readEnd; unreadCount > 0 {
+		table.KeepUnread(oldest.GetTail(oldest.readEnd))
+	}
+	table.removeLocked(oldest)
+}
+
+// GetTail returns the chunks from index on. They are valid for as long as the caller's reference to the flight.
+func (flight *Flight) GetTail(index int) (wire.ChunkRange, localstore.Span) {
+	return wire.ChunkRange{ID: flight.Range.ID, First: index, Count: flight.Range.GetEnd() - index},
+		localstore.Span{Manifest: flight.Span.Manifest, Chunks: flight.Span.Chunks[index-flight.Range.First:]}
+}
 
 func (table *Table) removeLocked(removed *Flight) {
 	if removed.retention != nil {
 		table.retained.Remove(removed.retention)
 		table.retainedBytes -= removed.Range.GetSizeBytes()
 		removed.retention = nil
+		removed.leaveLocked()
 	}
 	id := removed.Range.ID
 	if remaining := slices.DeleteFunc(table.flights[id], func(other *Flight) bool { return other == removed }); len(remaining) > 0 {

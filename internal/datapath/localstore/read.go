@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -14,6 +15,14 @@ import (
 type Span struct {
 	Manifest videoid.Manifest
 	Chunks   [][]byte
+	Owners   []*buffer.Buffer // Empty, or a reference for each chunk.
+}
+
+// Release drops the span's references.
+func (span Span) Release() {
+	for _, owner := range span.Owners {
+		owner.Release()
+	}
 }
 
 // Verify checks that the span holds exactly the chunks of chunkRange.

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -27,101 +25,143 @@ const (
 	// parentTimeout leaves a new read half of its time for asking without the tree. It also ends a cycle
 	// of gateways that are each other's parents in the trees of two nodes.
 	parentTimeout = startTimeout / 2
+	// routeLifetime is how long a stream asks the resolver of a cold video without asking a candidate first. It is
+	// less than a candidate remembers that resolver.
+	routeLifetime = 2 * time.Second
 )
 
 // fetchRange returns a range from a replica in this region, or else from a resolver.
-func (reader *Reader) fetchRange(ctx context.Context, chunkRange wire.ChunkRange, priority wire.Priority) (localstore.Span, error) {
-	return reader.retryFetch(ctx, chunkRange.ID, func(view peer.View) (localstore.Span, error) {
-		request := wire.ReadChunksRequest{Range: chunkRange, CanJoinTree: reader.CanJoinTree, Priority: priority}
-		answer := reader.askCandidates(ctx, view, request)
-		if chunkfetch.IsFinal(answer.Err) {
-			return answer.Span, answer.Err
-		}
-		request.IsCommitted = errors.Is(answer.Err, wire.ErrCommitted)
-		for _, resolver := range listResolvers(view, chunkRange.ID.GetGroup(), answer.Resolver) {
-			if answer = reader.askResolver(ctx, view, resolver, request); chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
-				break
+func (stream *stream) fetchRange(ctx context.Context, chunkRange wire.ChunkRange) chunkfetch.Answer {
+	return stream.retryFetch(ctx, func(ctx context.Context, view peer.View) chunkfetch.Answer {
+		call := chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: wire.ReadChunksRequest{
+			Range: chunkRange, FollowingChunks: max(stream.lastChunk+1-chunkRange.GetEnd(), 0), Priority: stream.priority,
+		}}
+		if !stream.route.IsCommitted || time.Since(stream.routedAt) > routeLifetime {
+			answer := stream.askCandidates(ctx, call)
+			if chunkfetch.IsFinal(answer.Err) {
+				return answer
 			}
 		}
-		return answer.Span, answer.Err
+		return stream.askResolvers(ctx, call)
 	})
 }
 
 // retryFetch repeats fetch under a fresh view, which outlasts a restart, a move or a failover.
-func (reader *Reader) retryFetch(ctx context.Context, id videoid.ID, fetch func(peer.View) (localstore.Span, error)) (localstore.Span, error) {
+func (stream *stream) retryFetch(ctx context.Context, fetch func(context.Context, peer.View) chunkfetch.Answer) chunkfetch.Answer {
 	for attemptCount, delay := 1, firstRetryDelay; ; attemptCount, delay = attemptCount+1, 3*delay {
-		if err := reader.CheckServable(id); err != nil {
-			return localstore.Span{}, err
+		answer := chunkfetch.Answer{Err: wire.ErrStale}
+		if view := stream.reader.Network.GetView(); view.HasGroup(stream.id.GetGroup()) {
+			answer = fetch(ctx, view)
 		}
-		span, err := localstore.Span{}, wire.ErrStale
-		if view := reader.Network.GetView(); view.HasGroup(id.GetGroup()) {
-			span, err = fetch(view)
+		if chunkfetch.IsFinal(answer.Err) {
+			return answer
 		}
-		if chunkfetch.IsFinal(err) {
-			return span, err
+		if stream.route = (chunkfetch.Route{}); attemptCount == 1 {
+			var cancel context.CancelFunc
+			ctx, cancel = stream.applyDeadline(ctx, true)
+			defer cancel()
 		}
 		if attemptCount == maxAttemptCount || !wait.Sleep(ctx, delay) {
-			return localstore.Span{}, fmt.Errorf("no source has the video's bytes: attemptCount=%d: %w", attemptCount, err)
+			return chunkfetch.Answer{Err: fmt.Errorf("no source has the video's bytes: attemptCount=%d: %w", attemptCount, answer.Err)}
+		}
+		if err := stream.reader.CheckServable(stream.id); err != nil {
+			return chunkfetch.Answer{Err: err}
 		}
 	}
 }
 
 // askCandidates asks this region's replica candidates, which answer from their own disks only. So a hedge
-// never starts a rebuild. wire.ErrCommitted means that the video is cold in this region.
-func (reader *Reader) askCandidates(ctx context.Context, view peer.View, request wire.ReadChunksRequest) chunkfetch.Answer {
-	id := request.Range.ID
-	nodes := view.GetHolders(id.GetGroup(), view.GetRegionCandidates(view.Region))
-	if reader.HasReplica(id) {
-		nodes = slices.Insert(slices.DeleteFunc(nodes, func(node clustermap.NodeIndex) bool { return node == view.Self }), 0, view.Self)
-		request.CanJoinTree = false
+// never starts a rebuild. If none has a replica, their answer is the stream's route.
+func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) chunkfetch.Answer {
+	reader, view := stream.reader, call.View
+	if err := stream.reserveChunk(ctx, reader.budget.replica); err != nil {
+		return chunkfetch.Answer{Err: err}
 	}
-	request.Mode, request.NeedsResolver = wire.ReadModeReplica, true
-	return reader.runCall(ctx, chunkfetch.Call{
-		View: view, Nodes: nodes, Request: request, Options: peer.Options{Timeout: chunkfetch.DiskTimeout},
-		IsDecisive: func(err error) bool { return chunkfetch.IsFinal(err) || errors.Is(err, wire.ErrCommitted) },
-	})
+	nodes := view.GetHolders(stream.id.GetGroup(), view.GetRegionCandidates(view.Region))
+	call.Request.Mode, call.Request.NeedsResolver, call.Request.CanJoinTree = wire.ReadModeReplica, true, reader.CanJoinTree
+	if reader.HasReplica(stream.id) {
+		nodes = slices.Insert(slices.DeleteFunc(nodes, func(node clustermap.NodeIndex) bool { return node == view.Self }), 0, view.Self)
+		call.Request.CanJoinTree = false
+	}
+	if view.IsSlow(nodes[0]) && !view.IsSlow(nodes[1]) {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
+	call.Options, call.StopsIfCommitted = peer.Options{Timeout: chunkfetch.DiskTimeout}, true
+	answer := stream.runCall(ctx, call, nodes...)
+	if stream.route = answer.Route; stream.route.IsCommitted {
+		stream.routedAt = time.Now()
+	}
+	return answer
+}
+
+// askResolvers asks one resolver after another. A later slice of a view has no deadline until one has failed,
+// so it waits for a full link, but not for holders that are out of reach.
+func (stream *stream) askResolvers(ctx context.Context, call chunkfetch.Call) (answer chunkfetch.Answer) {
+	if err := stream.reserveChunk(ctx, stream.reader.budget.resolver); err != nil {
+		return chunkfetch.Answer{Err: err}
+	}
+	route, group := stream.route, stream.id.GetGroup()
+	call.Request.Mode, call.Request.IsCommitted = wire.ReadModeResolve, route.IsCommitted
+	// A member of a tree must cache the range for its children.
+	call.Request.CanJoinTree = stream.reader.CanJoinTree && (!route.IsCommitted || call.Request.Range.First < route.RepeatedEnd)
+	call.Options = peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * call.View.GetCrossRegionRoundTrip(group)}
+	for index, resolver := range listResolvers(call.View, group, route) {
+		answer = stream.askResolver(ctx, call, resolver, index > 0 || stream.priority == wire.PriorityNew)
+		if chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
+			break
+		}
+	}
+	return answer
 }
 
 // askResolver waits for resolver for as long as it is responsive.
-func (reader *Reader) askResolver(ctx context.Context, view peer.View, resolver clustermap.NodeIndex, request wire.ReadChunksRequest) chunkfetch.Answer {
-	request.Mode = wire.ReadModeResolve
-	request.CanJoinTree = request.CanJoinTree && resolver != view.Self
-	options := peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * view.GetCrossRegionRoundTrip(request.Range.ID.GetGroup())}
-	return reader.runCall(ctx, chunkfetch.Call{
-		View: view, Nodes: []clustermap.NodeIndex{resolver}, Request: request, Options: options, IsDecisive: chunkfetch.IsFinal,
-	})
+func (stream *stream) askResolver(
+	ctx context.Context, call chunkfetch.Call, resolver clustermap.NodeIndex, hasDeadline bool,
+) (answer chunkfetch.Answer) {
+	ctx, cancel := stream.applyDeadline(ctx, hasDeadline)
+	defer cancel()
+	if resolver == call.View.Self {
+		answer.Span, answer.Err = stream.reader.Resolve(ctx, call.Request)
+	} else {
+		answer = stream.runCall(ctx, call, resolver)
+	}
+	if answer.Err != nil && ctx.Err() != nil {
+		answer.Err = context.Cause(ctx)
+	}
+	return answer
 }
 
 // runCall follows a redirect to a parent. If the parent fails, it repeats the call outside the tree.
-func (reader *Reader) runCall(ctx context.Context, call chunkfetch.Call) chunkfetch.Answer {
-	call.Hedges = &reader.hedges
-	repeated := call
-	answer := call.Run(ctx)
-	if answer.Parent == clustermap.NoNode {
+func (stream *stream) runCall(ctx context.Context, call chunkfetch.Call, nodes ...clustermap.NodeIndex) chunkfetch.Answer {
+	answer := call.Run(ctx, nodes...)
+	if !errors.Is(answer.Err, wire.ErrRedirect) {
 		return answer
 	}
+	ctx, cancel := stream.applyDeadline(ctx, stream.priority == wire.PriorityNew)
+	defer cancel()
 	parentCall := chunkfetch.Call{
-		View: call.View, Nodes: []clustermap.NodeIndex{answer.Parent},
-		Request: wire.ReadChunksRequest{Range: call.Request.Range, Mode: wire.ReadModeParent},
-		Options: peer.Options{Timeout: parentTimeout, HandlerTime: call.Options.HandlerTime}, Hedges: call.Hedges, IsDecisive: chunkfetch.IsFinal,
+		View: call.View, Timer: call.Timer, Request: wire.ReadChunksRequest{Range: call.Request.Range, Mode: wire.ReadModeParent},
+		Options: peer.Options{Timeout: parentTimeout, HandlerTime: call.Options.HandlerTime},
 	}
-	if answer = parentCall.Run(ctx); answer.Err == nil {
+	if answer = parentCall.Run(ctx, answer.Parent); answer.Err == nil {
 		return answer
 	}
-	repeated.Request.CanJoinTree = false
-	return repeated.Run(ctx)
+	call.Request.CanJoinTree = false
+	return call.Run(ctx, nodes...)
 }
 
 // listResolvers returns the nodes to resolve a video, in order: the one that a candidate has named, this
 // region's candidates, and this node. Gateways that agree on the first healthy one share one rebuild.
-func listResolvers(view peer.View, group uint32, named clustermap.NodeIndex) []clustermap.NodeIndex {
+func listResolvers(view peer.View, group uint32, route chunkfetch.Route) []clustermap.NodeIndex {
 	resolvers := make([]clustermap.NodeIndex, 0, clustermap.CandidateCount+2)
 	addResolver := func(node clustermap.NodeIndex) {
-		if node != clustermap.NoNode && !slices.Contains(resolvers, node) {
+		if !slices.Contains(resolvers, node) {
 			resolvers = append(resolvers, node)
 		}
 	}
-	addResolver(named)
+	if route.HasResolver {
+		addResolver(route.Resolver)
+	}
 	for slot := range view.GetRegionCandidates(view.Region).All() {
 		addResolver(view.GetNode(group, slot))
 	}

@@ -1,11 +1,9 @@
 package read
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -15,159 +13,174 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxReadAheadDelay is how long read-ahead waits for the first chunk, with which it would compete for
-// the same disks, connections and cores. It is more than a local fetch takes, and less than a round trip
-// between regions.
-const maxReadAheadDelay = 25 * time.Millisecond
+// rangeChunks is what a stream fetches at once: 1 MiB, which stays in the processor's cache from the socket
+// to the client. Ranges end on its multiples, so whole reads, a CDN's slices and fan-out trees share them.
+const rangeChunks = 4
 
-var errStartTimeout = fmt.Errorf("the first chunk did not arrive within startTimeout=%v: the node is overloaded, or the holders are slow", startTimeout)
+var errStartTimeout = fmt.Errorf("the first chunk did not arrive within startTimeout=%v, so its holders are slow, or %w",
+	startTimeout, wire.ErrOverloaded)
 
-// stream reads a range of one video for one request. A run is the part of it between two suspensions.
+// stream reads a part of one video for one request, on that request's goroutine. It does not read ahead:
+// a replica is a local round trip away, and the resolver reads ahead between regions.
 type stream struct {
 	reader    *Reader
 	id        videoid.ID
 	lastChunk int
 	priority  wire.Priority
+	deadline  time.Time // Zero once the client has a part of its response.
 
-	runStart     int // The first chunk of the run; -1 before it.
-	runStartedAt time.Time
-	nextChunk    int                  // The first chunk that window does not cover and that was not seen cached.
-	window       []*chunkfetch.Flight // Ascending. The stream holds a reference to each.
+	route    chunkfetch.Route
+	routedAt time.Time
+
+	flight      *chunkfetch.Flight // The current range, or nil.
+	index       int                // The chunk of flight that was read last.
+	reservation reservation        // The memory of flight, if the stream leads it.
+	purgeCount  uint64             // The reader's, before the stream joined flight.
 }
 
 // OpenStream returns a stream that fetches nothing beyond lastChunk. isStarted says that the client
 // already has a part of its response.
 func (reader *Reader) OpenStream(id videoid.ID, lastChunk int, isStarted bool) cache.Stream {
-	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, runStart: -1}
-	if isStarted {
-		opened.priority = wire.PriorityStarted
+	return reader.newStream(id, lastChunk, isStarted)
+}
+
+func (reader *Reader) newStream(id videoid.ID, lastChunk int, isStarted bool) *stream {
+	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, priority: wire.PriorityStarted}
+	if !isStarted {
+		opened.deadline = time.Now().Add(startTimeout)
 	}
 	return opened
 }
 
-// ReadChunk returns one verified chunk. The first one is the stream's admission: it may be refused, and
-// it has a deadline. Later ones take as long as their sources make progress.
-func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if stream.priority == wire.PriorityNew {
-		startCtx, cancel := context.WithTimeout(ctx, startTimeout)
-		defer cancel()
-		chunk, err := stream.tryChunk(startCtx, index)
-		if err == nil {
-			stream.priority = wire.PriorityStarted
-			stream.extendWindow(index, minLookaheadChunks) // The rest arrives while the client takes this chunk.
-		} else if startCtx.Err() != nil {
-			err = cmp.Or(ctx.Err(), errStartTimeout)
-		}
-		return chunk, err
+// classifyRequest returns the priority of a request that has sent nothing. Only one that starts a view
+// may be refused: from the first chunk, or from a seek to the end. Any other may be a later slice of a
+// view that a proxy has begun to send, so its refusal would truncate that view.
+func classifyRequest(firstChunk, lastChunk, chunkCount int) wire.Priority {
+	if firstChunk == 0 || lastChunk == chunkCount-1 && lastChunk-firstChunk >= wire.MaxRangeChunks {
+		return wire.PriorityNew
 	}
-	for delay := time.Duration(0); ; delay = firstRetryDelay {
-		chunk, err := stream.tryChunk(ctx, index)
-		// The flight that was shed had been started for a read that was new at the time.
-		if !errors.Is(err, wire.ErrOverloaded) || !wait.Sleep(ctx, delay) {
-			return chunk, err
-		}
-		stream.Suspend()
-	}
+	return wire.PriorityStarted
 }
 
-func (stream *stream) tryChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if err := stream.reader.CheckServable(stream.id); err != nil {
-		return cache.Chunk{}, err
+// ReadChunk returns one verified chunk. The first one is the stream's admission.
+func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, error) {
+	if stream.deadline.IsZero() {
+		return stream.getChunk(ctx, index)
 	}
-	for len(stream.window) > 0 && stream.window[0].Range.GetEnd() <= index {
-		stream.leaveOldest()
-	}
-	if stream.runStart < 0 {
-		stream.runStart, stream.runStartedAt, stream.nextChunk = index, time.Now(), index
-		stream.extendWindow(index, 1)
-	}
-	if index < stream.lastChunk && (index > stream.runStart || !stream.waitForFirstChunk(ctx)) {
-		stream.extendWindow(index, computeLookahead(index-stream.runStart, time.Since(stream.runStartedAt)))
-	}
-	if len(stream.window) == 0 || stream.window[0].Range.First > index {
-		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
-			return chunk, nil
-		}
-		if err := stream.fetchOnDemand(ctx, index); err != nil {
-			return cache.Chunk{}, err
+	stream.priority = classifyRequest(index, stream.lastChunk, stream.id.GetChunkCount())
+	chunk, err := stream.getChunk(ctx, index)
+	// Start shards supply the first chunk even if the others are out of reach.
+	if err == nil && stream.route.IsStripeUnreachable {
+		if err = stream.probeChunks(ctx, index+1); err != nil {
+			chunk.Release()
 		}
 	}
-	span, err := stream.window[0].Wait(ctx)
 	if err != nil {
 		return cache.Chunk{}, err
 	}
-	return cache.Chunk{Data: span.Chunks[index-stream.window[0].Range.First]}, nil
+	stream.priority, stream.deadline = wire.PriorityStarted, time.Time{}
+	return chunk, nil
 }
 
-// waitForFirstChunk reports whether the fetch of the run's first chunk ended within maxReadAheadDelay.
-func (stream *stream) waitForFirstChunk(ctx context.Context) bool {
-	if len(stream.window) == 0 {
-		return false // The chunk is cached, or must be fetched on demand.
+// probeChunks fetches the first chunk from index on that is not cached, if there is one.
+func (stream *stream) probeChunks(ctx context.Context, index int) error {
+	if index = stream.reader.skipCachedChunks(stream.id, index, stream.lastChunk); index > stream.lastChunk {
+		return nil
 	}
-	select {
-	case <-stream.window[0].GetDone():
-		return true
-	case <-ctx.Done():
-		return true
-	case <-time.After(maxReadAheadDelay):
-		return false
-	}
+	chunk, err := stream.getChunk(ctx, index)
+	chunk.Release()
+	return err
 }
 
-// extendWindow starts fetches for lookahead chunks from index, as far as the read-ahead budget allows.
-func (stream *stream) extendWindow(index, lookahead int) {
-	reader := stream.reader
-	stream.nextChunk = max(stream.nextChunk, index)
-	for stream.nextChunk <= min(stream.lastChunk, index+lookahead-1) {
-		if reader.Cache.Contains(stream.id, stream.nextChunk) {
-			stream.nextChunk++
-			continue
+func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, error) {
+	if err := stream.reader.CheckServable(stream.id); err != nil {
+		return cache.Chunk{}, err
+	}
+	for delay := time.Duration(0); stream.flight == nil || !stream.flight.HasChunk(index); delay = firstRetryDelay {
+		stream.Close()
+		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
+			return chunk, nil
 		}
-		// Streams that share a flight share its memory, so only the one that starts it reserves bytes.
-		joined := reader.flights.Find(stream.id, stream.nextChunk)
-		if joined == nil {
-			end := min(getRangeEnd(stream.nextChunk, stream.runStart), stream.lastChunk+1)
-			chunkRange := wire.ChunkRange{ID: stream.id, First: stream.nextChunk, Count: end - stream.nextChunk}
-			sizeBytes := chunkRange.GetSizeBytes()
-			if !reader.readAhead.TryAcquire(sizeBytes) {
-				return
+		if err := stream.joinFlight(ctx, index); err != nil {
+			stream.Close()
+			// The flight may have been led by a read that could still be refused.
+			mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) || errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
+			if !mustRetry || stream.isPastDeadline() || !wait.Sleep(ctx, delay) {
+				return cache.Chunk{}, err
 			}
-			joined = reader.startFlight(chunkRange, stream.priority, func() { reader.readAhead.Release(sizeBytes) })
 		}
-		stream.window = append(stream.window, joined)
-		stream.nextChunk = joined.Range.GetEnd()
 	}
+	stream.index = index
+	return cache.NewBufferedChunk(stream.flight.GetChunk(index)), nil
 }
 
-// fetchOnDemand puts a flight for one chunk at the front of the window, once the process has memory for it.
-func (stream *stream) fetchOnDemand(ctx context.Context, index int) error {
-	reader := stream.reader
-	joined := reader.flights.Find(stream.id, index)
-	if joined == nil {
-		chunkRange := wire.ChunkRange{ID: stream.id, First: index, Count: 1}
-		sizeBytes := chunkRange.GetSizeBytes()
-		if err := reader.demand.Acquire(ctx, sizeBytes); err != nil {
-			return err
-		}
-		joined = reader.startFlight(chunkRange, stream.priority, func() { reader.demand.Release(sizeBytes) })
+// joinFlight makes the range that starts at index the current one, and fetches it unless another stream does.
+func (stream *stream) joinFlight(ctx context.Context, index int) error {
+	reader, chunkRange := stream.reader, wire.ChunkRange{ID: stream.id, First: index, Count: 1}
+	// The first chunk of a view is a range of its own, because its client waits for it.
+	extraCount := min(rangeChunks-1-index%rangeChunks, stream.lastChunk-index)
+	if stream.priority != wire.PriorityNew && stream.reservation.tryExtraChunks(&reader.budget, extraCount) {
+		chunkRange.Count += extraCount
 	}
-	stream.window = slices.Insert(stream.window, 0, joined)
+	stream.purgeCount = reader.purgeCount.Load()
+	flight, isLeader := reader.flights.Join(chunkRange)
+	stream.flight = flight
+	if !isLeader {
+		stream.reservation.release(&reader.budget)
+		return stream.waitForLeader(ctx)
+	}
+	answer := stream.fetchRange(ctx, flight.Range)
+	if answer.Err == nil && stream.isWorthCaching(flight.Range) {
+		reader.addToCache(flight.Range, answer.Span, stream.purgeCount)
+	}
+	answer.Route = stream.route
+	flight.Finish(ctx, answer)
+	return answer.Err
+}
+
+func (stream *stream) waitForLeader(ctx context.Context) error {
+	ctx, cancel := stream.applyDeadline(ctx, stream.priority == wire.PriorityNew)
+	defer cancel()
+	if err := stream.flight.Wait(ctx); err != nil {
+		return err
+	}
+	stream.route.IsStripeUnreachable = stream.flight.Route.IsStripeUnreachable
 	return nil
 }
 
-func (stream *stream) leaveOldest() {
-	stream.window[0].Leave()
-	stream.window[0] = nil
-	stream.window = stream.window[1:]
+func (stream *stream) isPastDeadline() bool {
+	return !stream.deadline.IsZero() && !time.Now().Before(stream.deadline)
 }
 
-// Suspend frees the read-ahead of a stalled client.
-func (stream *stream) Suspend() {
-	for len(stream.window) > 0 {
-		stream.leaveOldest()
+// applyDeadline returns ctx itself unless isEnforced, and the client has nothing yet.
+func (stream *stream) applyDeadline(ctx context.Context, isEnforced bool) (context.Context, context.CancelFunc) {
+	if !isEnforced || stream.deadline.IsZero() {
+		return ctx, func() {}
 	}
-	stream.runStart = -1
+	return context.WithDeadlineCause(ctx, stream.deadline, errStartTimeout)
 }
 
-// Close frees the read-ahead, and cancels the fetches that no other stream waits for.
-func (stream *stream) Close() { stream.Suspend() }
+// isWorthCaching admits a rebuilt range on its second read, by this gateway or recently by any of its region.
+// Most cold videos are read once.
+func (stream *stream) isWorthCaching(chunkRange wire.ChunkRange) bool {
+	return !stream.route.IsCommitted || chunkRange.First < stream.route.RepeatedEnd ||
+		stream.reader.Cache.RecordMiss(stream.id, chunkRange.First, int(chunkRange.GetSizeBytes()))
+}
+
+// Suspend leaves what a stalled client has yet to take of the current range to the cache.
+func (stream *stream) Suspend() {
+	if stream.flight != nil {
+		unsent, span := stream.flight.GetTail(stream.index)
+		stream.reader.addToCache(unsent, span, stream.purgeCount)
+	}
+	stream.Close()
+}
+
+// Close frees the current range.
+func (stream *stream) Close() {
+	if stream.flight != nil {
+		stream.flight.Leave()
+		stream.flight = nil
+	}
+	stream.reservation.release(&stream.reader.budget)
+}

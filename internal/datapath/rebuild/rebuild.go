@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -12,18 +11,15 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const (
-	// maxQueueingDelay is the latency of a rebuild, beyond its round trips, that signals congestion. A
-	// rebuild crosses about six run queues and a hot read one or two, so hot reads are then waiting too.
-	maxQueueingDelay = 120 * time.Millisecond
-	// initialCongestionWindowBytes is what Linux sends in the first round trip of a new or idle connection.
-	initialCongestionWindowBytes = 10 * 1400
-)
+// maxQueueingDelay is the latency of a rebuild, beyond its round trips, that signals congestion. A
+// rebuild crosses about six run queues and a hot read one or two, so hot reads are then waiting too.
+const maxQueueingDelay = 120 * time.Millisecond
 
 // rebuildRange decodes the range from fragments, once the window admits it.
 func (search *search) rebuildRange(ctx context.Context) (span localstore.Span, err error) {
@@ -35,35 +31,23 @@ func (search *search) rebuildRange(ctx context.Context) (span localstore.Span, e
 	case search.priority == wire.PriorityBackground || search.chunkRange.Count == 0:
 	case errors.Is(err, wire.ErrOverloaded):
 		search.shedCount.Inc()
-	case err == nil && !search.continuesRebuild():
+	case err == nil && !search.flights.Contains(search.chunkRange.ID, search.chunkRange.First-1): // Consecutive ranges count once.
 		search.rebuildCount.Inc()
 	}
 	return span, err
 }
 
-// continuesRebuild reports whether the preceding chunk was rebuilt too. Consecutive ranges count as one rebuild.
-func (search *search) continuesRebuild() bool {
-	preceding := search.flights.Find(search.chunkRange.ID, search.chunkRange.First-1)
-	if preceding != nil {
-		preceding.Leave()
-	}
-	return preceding != nil
-}
-
 // isLocalStart reports whether a client waits for chunk 0 of a video whose start shards put it in this region.
-func (search *search) isLocalStart() bool {
-	chunkRange := search.chunkRange
-	return chunkRange.First == 0 && chunkRange.Count == 1 && search.priority != wire.PriorityBackground && search.Codec.HasStartShards(chunkRange.ID)
+func (resolver *Resolver) isLocalStart(chunkRange wire.ChunkRange, priority wire.Priority) bool {
+	return chunkRange.First == 0 && chunkRange.Count == 1 && priority != wire.PriorityBackground && resolver.Codec.HasStartShards(chunkRange.ID)
 }
 
 func (search *search) describeOperation() admission.Operation {
 	chunkRange := search.chunkRange
-	// A connection in slow start doubles its bytes in each round trip.
-	shardBytes := chunkRange.GetSizeBytes() / int64(search.view.GetDataFragmentCount())
-	roundTripCount := bits.Len64(uint64(shardBytes/initialCongestionWindowBytes + 1))
+	roundTrip := search.view.GetCrossRegionRoundTrip(chunkRange.ID.GetGroup())
 	operation := admission.Operation{
-		Priority: search.priority, SizeBytes: chunkRange.GetSizeBytes(), IsLocal: search.isLocalStart(),
-		TargetLatency: time.Duration(roundTripCount)*search.view.GetCrossRegionRoundTrip(chunkRange.ID.GetGroup()) + maxQueueingDelay,
+		Priority: search.priority, SizeBytes: chunkRange.GetSizeBytes(), IsLocal: search.isLocalStart(chunkRange, search.priority),
+		TargetLatency: countRoundTrips(search.getShardBytes())*roundTrip + maxQueueingDelay,
 	}
 	if search.priority == wire.PriorityNew && chunkRange.Count == 1 {
 		operation.FollowingBytes = max(chunkRange.ID.GetSizeBytes()-int64(chunkRange.GetEnd())*videoid.ChunkBytes, 0)
@@ -71,33 +55,39 @@ func (search *search) describeOperation() admission.Operation {
 	return operation
 }
 
-func (search *search) fetchAndDecode(ctx context.Context) (localstore.Span, error) {
+func (search *search) fetchAndDecode(ctx context.Context) (span localstore.Span, err error) {
 	view, chunkRange, id := search.view, search.chunkRange, search.chunkRange.ID
 	if chunkRange.Count == 0 {
-		fetched, err := search.fetchShards(ctx, view.GetAllSlots(), 1)
+		fetched, err := search.fetchShards(ctx, 1)
 		return localstore.Span{Manifest: fetched.manifest}, err
 	}
-	fetched, err := search.fetchShards(ctx, view.GetAllSlots(), view.GetDataFragmentCount())
+	fetched, err := search.fetchShards(ctx, view.GetDataFragmentCount())
+	defer fetched.release()
 	if err != nil {
 		return localstore.Span{}, fmt.Errorf("rebuild video=%s: %w", id.GetLabel(), err)
 	}
-	manifest := fetched.manifest
-	chunks, badShards, err := search.Codec.Decode(id, manifest, chunkRange.First, chunkRange.Count, fetched.shards)
+	span.Manifest, span.Chunks, span.Owners = fetched.manifest, make([][]byte, chunkRange.Count), make([]*buffer.Buffer, chunkRange.Count)
+	for position := range span.Chunks {
+		span.Owners[position] = search.buffers.Get(id.GetChunkBytes(chunkRange.First + position))
+		span.Chunks[position] = span.Owners[position].Bytes()
+	}
+	badShards, err := search.Codec.Decode(id, span.Manifest, chunkRange.First, span.Chunks, fetched.shards)
 	if errors.Is(err, videoid.ErrDigestMismatch) {
 		// A fragment passed its own checksum and is wrong all the same. Any further ones help to identify it.
-		var refetched fetchedShards
-		if refetched, err = search.fetchShards(ctx, view.GetAllSlots(), view.GetAllSlots().Count()); err == nil || errors.Is(err, erasure.ErrTooFewFragments) {
-			chunks, _, err = search.Codec.Decode(id, manifest, chunkRange.First, chunkRange.Count, refetched.shards)
+		var refetched *shardSet
+		if refetched, err = search.fetchShards(ctx, view.GetAllSlots().Count()); err == nil || errors.Is(err, erasure.ErrTooFewFragments) {
+			_, err = search.Codec.Decode(id, span.Manifest, chunkRange.First, span.Chunks, refetched.shards)
 		}
-		if err == nil { // The second decode may have avoided the wrong shard, and has no start shards.
-			badShards = search.Codec.FindBadShards(id, chunkRange.First, chunks, fetched.shards)
+		if refetched.release(); err == nil { // The second decode may have avoided the wrong shard, and has no start shards.
+			badShards = search.Codec.FindBadShards(id, chunkRange.First, span.Chunks, fetched.shards)
 		}
 	}
 	if err != nil {
+		span.Release()
 		return localstore.Span{}, fmt.Errorf("rebuild video=%s: %w", id.GetLabel(), err)
 	}
 	search.reportBadShards(badShards)
-	return localstore.Span{Manifest: manifest, Chunks: chunks}, nil
+	return span, nil
 }
 
 func (search *search) reportBadShards(badShards []erasure.BadShard) {

@@ -1,10 +1,10 @@
 // Package rebuild is the side of a read that gateways call. As a replica candidate, a node answers from
-// its own disks, and names the resolver of a cold video (assign.go). As the resolver, it gets the chunks
+// its own disks, and names the resolver of a cold video (candidate.go). As the resolver, it gets the chunks
 // for the whole region:
 //
-//	resolver.go -> sources.go -> rebuild.go -> shards.go
-//	coalesce       fragments or   admit,        read enough shards,
-//	and retain     a replica?     decode        as shardplan.go decides
+//	resolver.go -> readahead.go -> sources.go -> rebuild.go -> shardfetch.go
+//	coalesce       follow each     fragments or   admit,        read enough shards,
+//	and retain     view            a replica?     decode        which shards.go collects
 //
 // Invariants:
 //   - Every chunk is verified against its ID before it is returned or retained.
@@ -16,6 +16,7 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -28,9 +29,9 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
-	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -49,14 +50,16 @@ type Batcher interface {
 	IsBatched(view peer.View, id videoid.ID) bool
 	// SelectResolver returns the node whose batches a new rebuild should join.
 	SelectResolver(view peer.View, id videoid.ID) clustermap.NodeIndex
-	// AddRead adds a read to the next message to node, and returns when that message leaves. It does not
-	// call receiver before it returns.
-	AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver ShardReceiver) (sendAt time.Time)
+	// OpenBatch returns the time until the next messages leave.
+	OpenBatch(view peer.View, id videoid.ID) time.Duration
+	// AddRead adds a read to the next message to node. receiver gets its result with index.
+	AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver ShardReceiver, index int)
 }
 
-// ShardReceiver takes the outcome of one read of shards. It must not block.
+// ShardReceiver takes the results of the request at index, which are nil after a failure, and returns its
+// latency. It does not block, and retains the buffers that it keeps.
 type ShardReceiver interface {
-	ReceiveShards(results []wire.ShardResult)
+	ReceiveShards(index int, ranges []wire.ShardRange, results []wire.ShardResult) (latency time.Duration)
 }
 
 // Options are the dependencies of a Resolver.
@@ -65,9 +68,10 @@ type Options struct {
 	Local   *localstore.Store
 	Codec   *erasure.Codec
 	Cache   *cache.Cache
+	Timer   *chunkfetch.Timer
 	Batcher Batcher
 	// ServeChild answers wire.ReadModeParent, for which this node acts as a gateway.
-	ServeChild chunkfetch.FetchFunc
+	ServeChild func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
 	// IsDeleted reports whether a deletion of the video has been announced recently.
 	IsDeleted  func(id videoid.ID) bool
 	Logger     *slog.Logger
@@ -77,26 +81,31 @@ type Options struct {
 // Resolver answers the read requests of gateways. It is safe for concurrent use.
 type Resolver struct {
 	Options
-	flights     *chunkfetch.Table
+	ctx         context.Context // Ends the read-ahead.
+	flights     chunkfetch.Table
+	buffers     buffer.Pool
 	trees       *fanOutTable
 	window      *admission.Window
-	assignments assignmentTable
-	hedges      health.HedgeBudget
+	assignments recentTable[assignment]
+	views       recentTable[viewProgress]
 
 	rebuildCount, shedCount, redirectCount prometheus.Counter
 }
 
-// NewResolver returns a Resolver, and registers its handlers.
-func NewResolver(options Options) *Resolver {
+// NewResolver returns a Resolver that works until ctx ends, and registers its handlers.
+func NewResolver(ctx context.Context, options Options) *Resolver {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	resolver := &Resolver{
-		Options: options, flights: chunkfetch.NewTable(&options.Network.Workers, retentionBudgetBytes), trees: newFanOutTable(), window: admission.NewWindow(),
+		Options: options, ctx: ctx, trees: newFanOutTable(), window: admission.NewWindow(),
 		rebuildCount:  newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
 		shedCount:     newCounter("coralreel_shed_rebuilds_total", "Rebuilds that admission control refused."),
 		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
 	}
+	resolver.flights.RetentionBudgetBytes = retentionBudgetBytes
+	// A slow or paused client may still come for what was read ahead.
+	resolver.flights.KeepUnread = func(unread wire.ChunkRange, span localstore.Span) { chunkfetch.AddToCache(options.Cache, unread, span) }
 	peer.Handle(options.Network, wire.ReadChunks, resolver.handleReadChunks)
 	return resolver
 }
@@ -110,10 +119,10 @@ func (resolver *Resolver) Run(ctx context.Context) {
 	})
 }
 
-// DropRebuilt frees the retained chunks of a video.
+// DropRebuilt frees the retained chunks of a video. They can move to the cache, so a purge calls it first.
 func (resolver *Resolver) DropRebuilt(id videoid.ID) { resolver.flights.RemoveVideo(id) }
 
-// DropAllRebuilt frees every retained chunk, and retains none of the rebuilds in progress.
+// DropAllRebuilt is DropRebuilt for every video.
 func (resolver *Resolver) DropAllRebuilt() { resolver.flights.Clear() }
 
 func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest) (*wire.ReadChunksResponse, error) {
@@ -129,11 +138,7 @@ func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Orig
 	}
 	switch request.Mode {
 	case wire.ReadModeReplica:
-		response := buildResponse(resolver.Local.ReadReplica(chunkRange))
-		if response.Status == wire.StatusCommitted && request.NeedsResolver {
-			response.Target, response.HasResolver = resolver.assignResolver(origin, chunkRange.ID), true
-		}
-		return response, nil
+		return resolver.answerAsCandidate(origin, request), nil
 	case wire.ReadModeStatus:
 		_, err := resolver.Local.GetServingEntry(chunkRange.ID)
 		return buildResponse(localstore.Span{}, err), nil
@@ -143,27 +148,52 @@ func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Orig
 	if request.Mode == wire.ReadModeParent {
 		return buildResponse(resolver.ServeChild(ctx, chunkRange)), nil
 	}
-	return buildResponse(resolver.resolveRange(ctx, request)), nil
+	return buildResponse(resolver.Resolve(ctx, *request)), nil
 }
 
 func buildResponse(span localstore.Span, err error) *wire.ReadChunksResponse {
-	return &wire.ReadChunksResponse{Status: wire.GetStatus(err), Manifest: span.Manifest, Chunks: span.Chunks}
+	return &wire.ReadChunksResponse{Status: wire.GetStatus(err), Manifest: span.Manifest, Chunks: span.Chunks, Owners: span.Owners}
 }
 
-// resolveRange coalesces the searches for a range, and retains their results.
-func (resolver *Resolver) resolveRange(ctx context.Context, request *wire.ReadChunksRequest) (localstore.Span, error) {
-	if span, isCached := chunkfetch.CopyFromCache(resolver.Cache, request.Range); isCached {
+// Resolve returns a range from any source. It coalesces the searches, and retains their results. The caller
+// releases the span.
+func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRequest) (span localstore.Span, err error) {
+	requested := request.Range
+	if span, isCached := chunkfetch.CopyFromCache(resolver.Cache, &resolver.buffers, requested); isCached {
 		return span, nil
 	}
 	base := search{Resolver: resolver, priority: request.Priority, isCommitted: request.IsCommitted, hint: clustermap.NoNode}
-	if request.Range.Count == 0 {
-		return base.findRange(ctx, request.Range)
+	if requested.Count == 0 {
+		answer := base.findRange(ctx, requested)
+		return answer.Span, answer.Err
 	}
-	return resolver.flights.Collect(ctx, request.Range, base.findRange)
+	demandEnd := requested.GetEnd()
+	if requested.ID.GetChunkCount() > 1 {
+		demandEnd = resolver.startReadAhead(&request)
+	}
+	for first := requested.First; first < requested.GetEnd(); first = requested.First + len(span.Chunks) {
+		next := wire.ChunkRange{ID: requested.ID, First: first, Count: min(getRangeEnd(first), demandEnd) - first}
+		flight, isLeader := resolver.flights.Join(next)
+		if isLeader {
+			flight.Finish(ctx, base.findRange(ctx, flight.Range))
+		}
+		if err = flight.Wait(ctx); err == nil {
+			flight.AppendChunks(&span, first, requested.GetEnd())
+		}
+		flight.Leave()
+		if err != nil && (!errors.Is(err, chunkfetch.ErrAbandoned) || ctx.Err() != nil || resolver.ctx.Err() != nil) {
+			span.Release()
+			return localstore.Span{}, err
+		}
+	}
+	return span, nil
 }
 
 // FetchInBackground reads a range for repair or demotion, from any source. hint is a node that is
-// known to have a replica, or clustermap.NoNode.
-func (resolver *Resolver) FetchInBackground(ctx context.Context, chunkRange wire.ChunkRange, hint clustermap.NodeIndex) (localstore.Span, error) {
-	return search{Resolver: resolver, priority: wire.PriorityBackground, hint: hint}.findRange(ctx, chunkRange)
+// known to have a replica, or clustermap.NoNode. The caller releases the span.
+func (resolver *Resolver) FetchInBackground(
+	ctx context.Context, chunkRange wire.ChunkRange, hint clustermap.NodeIndex,
+) (localstore.Span, error) {
+	answer := search{Resolver: resolver, priority: wire.PriorityBackground, hint: hint}.findRange(ctx, chunkRange)
+	return answer.Span, answer.Err
 }

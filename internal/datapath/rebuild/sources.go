@@ -8,7 +8,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -33,59 +32,53 @@ type search struct {
 // findRange tries the most likely source first. It rebuilds once: as soon as the stripe is known to be
 // committed, or else after the last replica source. Replicas are released only after the stripe is
 // committed, so a move between tiers cannot hide both.
-func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) (span localstore.Span, err error) {
+func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) (answer chunkfetch.Answer) {
 	search.view, search.chunkRange = search.Network.GetView(), chunkRange
 	if !search.view.HasGroup(chunkRange.ID.GetGroup()) {
-		return localstore.Span{}, wire.ErrStale
+		return chunkfetch.Answer{Err: wire.ErrStale}
 	}
 	if !search.isCommitted {
-		if span, err = search.Local.ReadReplica(chunkRange); chunkfetch.IsFinal(err) {
-			return span, err
+		answer.Span, answer.Err = search.Local.ReadReplica(chunkRange)
+		if !chunkfetch.IsFinal(answer.Err) && !errors.Is(answer.Err, wire.ErrCommitted) {
+			answer = search.askReplicas(ctx, true)
 		}
-		if !errors.Is(err, wire.ErrCommitted) {
-			if span, err = search.askReplicas(ctx, true); chunkfetch.IsFinal(err) {
-				return span, err
-			}
+		if chunkfetch.IsFinal(answer.Err) {
+			return answer
 		}
 	}
-	span, rebuildErr := search.rebuildRange(ctx)
-	if chunkfetch.IsFinal(rebuildErr) || ctx.Err() != nil {
-		return span, rebuildErr
+	if answer.Span, answer.Err = search.rebuildRange(ctx); chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
+		return answer
 	}
-	if span, err = search.askReplicas(ctx, false); chunkfetch.IsFinal(err) {
-		return span, err
+	if fromReplica := search.askReplicas(ctx, false); chunkfetch.IsFinal(fromReplica.Err) {
+		return fromReplica
 	}
-	return localstore.Span{}, rebuildErr
+	return answer
 }
 
 // askReplicas asks the other nodes that may have a replica, this region's first. With stopsIfCommitted it
 // gives up once one of them has released its own.
-func (search *search) askReplicas(ctx context.Context, stopsIfCommitted bool) (span localstore.Span, err error) {
-	view, group := search.view, search.chunkRange.ID.GetGroup()
-	ask := func(nodes []clustermap.NodeIndex, isRemote bool, isDecisive func(error) bool) error {
-		call := chunkfetch.Call{
-			View: view, Nodes: nodes, Request: wire.ReadChunksRequest{Range: search.chunkRange, Mode: wire.ReadModeReplica},
-			Options: search.getCallOptions(isRemote), Hedges: &search.hedges, IsDecisive: isDecisive,
-		}
-		answer := call.Run(ctx)
-		span = answer.Span
-		return answer.Err
+func (search *search) askReplicas(ctx context.Context, stopsIfCommitted bool) chunkfetch.Answer {
+	view := search.view
+	local := view.GetHolders(search.chunkRange.ID.GetGroup(), view.GetRegionCandidates(view.Region))
+	local = slices.DeleteFunc(local, func(node clustermap.NodeIndex) bool { return node == view.Self })
+	call := chunkfetch.Call{
+		View: view, Timer: search.Timer, Options: search.getCallOptions(false),
+		Request: wire.ReadChunksRequest{Range: search.chunkRange, Mode: wire.ReadModeReplica},
 	}
-	isDecisive := func(err error) bool {
-		return chunkfetch.IsFinal(err) || stopsIfCommitted && errors.Is(err, wire.ErrCommitted)
+	answer := call.Run(ctx, local...)
+	if chunkfetch.IsFinal(answer.Err) || stopsIfCommitted && errors.Is(answer.Err, wire.ErrCommitted) {
+		return answer
 	}
-	local := slices.DeleteFunc(view.GetHolders(group, view.GetRegionCandidates(view.Region)), func(node clustermap.NodeIndex) bool { return node == view.Self })
-	if err := ask(local, false, chunkfetch.IsFinal); isDecisive(err) {
-		return span, err
-	}
-	remote := search.listRemoteSources(local)
+	call.Options, call.StopsIfCommitted = search.getCallOptions(true), stopsIfCommitted
 	if search.priority != wire.PriorityBackground {
 		// A video with replicas is new or hot, and so goes ahead of every rebuild.
-		err = ask(remote, true, isDecisive)
-	} else {
-		err = search.window.Run(ctx, search.describeOperation(), func() error { return ask(remote, true, isDecisive) })
+		return call.Run(ctx, search.listRemoteSources(local)...)
 	}
-	return span, err
+	answer.Err = search.window.Run(ctx, search.describeOperation(), func() error {
+		answer = call.Run(ctx, search.listRemoteSources(local)...)
+		return answer.Err
+	})
+	return answer
 }
 
 // listRemoteSources returns the hint and then the other regions' candidates, alternating between the regions.
@@ -97,8 +90,10 @@ func (search *search) listRemoteSources(asked []clustermap.NodeIndex) (sources [
 		}
 	}
 	addSource(search.hint)
-	regions := orderRemoteRegions(view, search.chunkRange, uint64(group))
-	holders := [...][]clustermap.NodeIndex{view.GetHolders(group, view.GetRegionCandidates(regions[0])), view.GetHolders(group, view.GetRegionCandidates(regions[1]))}
+	regions := search.orderRemoteRegions(uint64(group))
+	holders := [...][]clustermap.NodeIndex{
+		view.GetHolders(group, view.GetRegionCandidates(regions[0])), view.GetHolders(group, view.GetRegionCandidates(regions[1])),
+	}
 	for position := range 2 * clustermap.CandidateCount {
 		for _, regional := range holders {
 			if position < len(regional) {
@@ -121,30 +116,32 @@ func (search *search) getCallOptions(isRemote bool) peer.Options {
 	return peer.Options{Timeout: chunkfetch.DiskTimeout}
 }
 
+func (search *search) getShardBytes() int64 {
+	return search.chunkRange.GetSizeBytes() / int64(search.view.GetDataFragmentCount())
+}
+
 // orderRemoteRegions returns the other two regions, the better one first. Between equals seed decides,
 // which spreads the traffic over both links.
-func orderRemoteRegions(view peer.View, chunkRange wire.ChunkRange, seed uint64) [2]int {
-	group := chunkRange.ID.GetGroup()
+func (search *search) orderRemoteRegions(seed uint64) [2]int {
+	view, group := search.view, search.chunkRange.ID.GetGroup()
 	first := (view.Region + 1 + int(seed%2)) % clustermap.RegionCount
 	second := clustermap.RegionCount - view.Region - first
 	// A region needs only enough holders for its share of a rebuild, and one to spare.
 	neededCount := view.Width - 2
-	countUsable := func(region int) int {
-		return view.SelectSlots(group, view.GetRegionSlots(region), health.Responsive, neededCount).Count()
-	}
-	firstCount := countUsable(first)
-	if firstCount < neededCount {
-		if countUsable(second) > firstCount {
-			return [2]int{second, first}
+	countUsable := func(region int) (usableCount int) {
+		for slot := region * view.Width; slot < (region+1)*view.Width && usableCount < neededCount; slot++ {
+			if node := view.GetNode(group, slot); view.GetHealth(node) == health.Responsive && !view.IsSlow(node) {
+				usableCount++
+			}
 		}
-		return [2]int{first, second}
+		return usableCount
 	}
 	firstLink, secondLink := view.GetLink(view.GetNode(group, first*view.Width)), view.GetLink(view.GetNode(group, second*view.Width))
-	shardBytes := chunkRange.GetSizeBytes() / int64(view.GetDataFragmentCount())
 	// A link that is avoided yields no measurements, so it is tried again once they are old.
-	isFirstFull := firstLink.PredictLatency(shardBytes) > secondLink.GetLatencyLimit(shardBytes)+secondLink.RoundTrip &&
+	isFirstFull := firstLink.PredictLatency(search.getShardBytes()) > secondLink.GetLatencyLimit(search.getShardBytes())+secondLink.RoundTrip &&
 		time.Since(firstLink.GetLastReadTime()) < health.DownTimeout
-	if (isFirstFull || firstLink.HasRecentOutage()) && !secondLink.HasRecentOutage() && countUsable(second) == neededCount {
+	if firstCount := countUsable(first); firstCount < neededCount && countUsable(second) > firstCount ||
+		isFirstFull && countUsable(second) == neededCount {
 		return [2]int{second, first}
 	}
 	return [2]int{first, second}

@@ -75,37 +75,25 @@ func TestUploadKeepsTargetWhoseForwarderFails(t *testing.T) {
 	})
 }
 
-// requireFetchCount reads only the first chunk of a hot video, whose fetches each take fetchDelay longer.
-func requireFetchCount(t *testing.T, fetchDelay time.Duration, expectedCount int32) {
-	t.Helper()
+func TestViewThatEndsAfterItsFirstChunkFetchesNoOther(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		gateway := cluster.getSpareNode(0)
 		hot, err := cluster.uploadVideo(gateway, 1, 3*videoid.ChunkBytes)
 		cluster.requireSuccess(err)
-		var fetchCount atomic.Int32
-		cluster.delaySteps(fetchDelay, func(current step) bool {
-			isFetch := current.write == nil && current.method == uint8(wire.ReadChunks) && !current.isResponse
-			if isFetch {
-				fetchCount.Add(1)
-			}
-			return isFetch
+		time.Sleep(time.Second)
+		fetches := cluster.recordSteps(func(current step) bool { return isRequest(current, wire.ReadChunks) }, func() {
+			_, err = cluster.readChunks(gateway, hot, 1)
+			time.Sleep(100 * time.Millisecond)
 		})
-		cluster.requireSuccess(cluster.runOperation("read", gateway, func(running *process) error {
-			stream := running.dataPath.OpenStream(hot.id, hot.id.GetChunkCount()-1, false)
-			defer stream.Close()
-			chunk, err := stream.ReadChunk(running.ctx, 0)
-			chunk.Release()
-			return err
-		}))
-		time.Sleep(100 * time.Millisecond)
-		if actualCount := fetchCount.Load(); actualCount != expectedCount {
-			cluster.t.Errorf("fetchDelay=%v: fetchCount=%d, expectedCount=%d", fetchDelay, actualCount, expectedCount)
+		if err != nil || len(fetches) != 1 {
+			t.Errorf("fetchCount=%d err=%v", len(fetches), err)
 		}
 	})
 }
 
-func TestReadAheadWaitsForFastFirstChunk(t *testing.T) { requireFetchCount(t, 0, 1) }
-
-func TestReadAheadDoesNotWaitForSlowFirstChunk(t *testing.T) {
-	requireFetchCount(t, 40*time.Millisecond, 2)
+func TestReadAheadDoesNotWaitForRemoteFirstChunk(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		requireReadWithin(cluster, cluster.getSpareNode(0), cluster.createColdVideoOfSize(7*videoid.ChunkBytes), crossRegionRoundTrip*13/10)
+	})
 }

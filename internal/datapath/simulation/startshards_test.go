@@ -167,7 +167,7 @@ func TestRestOfColdVideoIsKnownToBeOutOfReach(t *testing.T) {
 		hot, err := cluster.uploadVideo(cluster.getSpareNode(0), 2, startShardVideoBytes)
 		cluster.requireSuccess(err)
 		gateway := cluster.getProcess(cluster.getHolder(0))
-		checkRest := func(subject *video) error { return gateway.dataPath.CheckReachable(gateway.ctx, subject.id, 1, 7) }
+		checkRest := func(subject *video) error { return gateway.dataPath.AdmitRange(gateway.ctx, subject.id, 0, 7) }
 		cluster.requireSuccess(checkRest(cold))
 		defer cluster.isolateRegion(0)()
 		time.Sleep(time.Minute)
@@ -175,6 +175,13 @@ func TestRestOfColdVideoIsKnownToBeOutOfReach(t *testing.T) {
 			t.Error("the rest of the cold video counts as reachable")
 		}
 		cluster.requireSuccess(checkRest(hot))
-		cluster.requireLocalStart(0, cold)
+		if readCount, err := cluster.readChunks(gateway.node, cold, 1); readCount > 0 || err == nil {
+			t.Errorf("a whole read got readCount=%d chunks, expected a refusal", readCount)
+		}
+		time.Sleep(2 * rebuild.RetentionPeriod)
+		startedAt := time.Now()
+		if _, err := cluster.readSlice(gateway.node, cold, 0, 1); err != nil || time.Since(startedAt) >= crossRegionRoundTrip/2 {
+			t.Errorf("a prefetch took latency=%v: %v", time.Since(startedAt), err)
+		}
 	})
 }

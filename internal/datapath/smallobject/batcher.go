@@ -42,8 +42,13 @@ type Batcher struct {
 
 // batch is the next message to one holder.
 type batch struct {
-	request   wire.ReadShardsRequest
-	receivers []rebuild.ShardReceiver
+	request wire.ReadShardsRequest
+	reads   []pendingRead // One for each range of request.
+}
+
+type pendingRead struct {
+	receiver rebuild.ShardReceiver
+	index    int
 }
 
 // NewBatcher returns an idle Batcher.
@@ -55,8 +60,18 @@ func (batcher *Batcher) IsBatched(view peer.View, id videoid.ID) bool {
 		len(view.GetCellNodes(view.Groups[id.GetGroup()].Cell, view.Region)) <= maxCellNodeCount
 }
 
+// OpenBatch implements rebuild.Batcher.
+func (batcher *Batcher) OpenBatch(view peer.View, id videoid.ID) time.Duration {
+	batcher.mutex.Lock()
+	defer batcher.mutex.Unlock()
+	if batcher.batches == nil {
+		batcher.startLocked(view.GetCrossRegionRoundTrip(id.GetGroup()))
+	}
+	return max(time.Until(batcher.flushAt), 0)
+}
+
 // AddRead implements rebuild.Batcher. The resolver's window bounds the length of a batch.
-func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver rebuild.ShardReceiver) (sendAt time.Time) {
+func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver rebuild.ShardReceiver, index int) {
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	if batcher.batches == nil {
@@ -68,8 +83,7 @@ func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part 
 		next = &batch{}
 		batcher.batches[node] = next
 	}
-	next.request.Ranges, next.receivers = append(next.request.Ranges, part), append(next.receivers, receiver)
-	return batcher.flushAt
+	next.request.Ranges, next.reads = append(next.request.Ranges, part), append(next.reads, pendingRead{receiver, index})
 }
 
 // startLocked ends an idle period. Unless the period before it was busy, the first batch waits only for
@@ -104,13 +118,19 @@ func (batcher *Batcher) flush() {
 }
 
 func (next *batch) send(view peer.View, node clustermap.NodeIndex) {
-	peer.Start(view, node, wire.ReadShards, &next.request, peer.Options{Timeout: chunkfetch.DiskTimeout}, func(response *wire.ReadShardsResponse, err error) {
-		for index, receiver := range next.receivers {
-			if err != nil || len(response.Results) != len(next.receivers) {
-				receiver.ReceiveShards(nil)
-			} else {
-				receiver.ReceiveShards(response.Results[index : index+1])
+	sentAt, options := time.Now(), peer.Options{Timeout: chunkfetch.DiskTimeout}
+	peer.Start(view, node, wire.ReadShards, &next.request, options, func(response *wire.ReadShardsResponse, err error) {
+		isValid := err == nil && len(response.Results) == len(next.reads)
+		for position, read := range next.reads {
+			var results []wire.ShardResult
+			if isValid {
+				results = response.Results[position : position+1]
 			}
+			read.receiver.ReceiveShards(read.index, next.request.Ranges[position:position+1], results)
+		}
+		if isValid {
+			view.RecordLatency(node, 0, time.Since(sentAt))
+			response.Release()
 		}
 	})
 }

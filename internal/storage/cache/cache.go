@@ -119,6 +119,18 @@ func (cache *Cache) Add(id videoid.ID, index int, data []byte) {
 	}
 }
 
+// RecordMiss remembers a chunk that was fetched, as if sizeBytes had been added and evicted. It reports
+// whether the chunk was remembered already, and so is worth its Add.
+func (cache *Cache) RecordMiss(id videoid.ID, index, sizeBytes int) (isRepeated bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	key := computeKey(&id, index)
+	if isRepeated = cache.ghosts.contains(key); !isRepeated {
+		cache.ghosts.add(key, sizeBytes)
+	}
+	return isRepeated
+}
+
 // reserveSegment returns a segment of target with sizeBytes free, or nil.
 func (cache *Cache) reserveSegment(target *queue, sizeBytes int) *segment {
 	isPacked := int64(sizeBytes) <= cache.packedSegmentBytes/minPackedCount

@@ -11,7 +11,7 @@ const (
 	lateWeight   = 4
 	maxLateScore = 3 * lateWeight
 	// latePeriod is how long a late response counts, since nobody may ask the peer afterwards.
-	latePeriod = 3 * time.Second
+	latePeriod = 10 * time.Second
 	// A stall counts for as long as it has lasted, within these limits. Each period ends with one operation that waits for the peer.
 	minStallPeriod = 5 * time.Second
 	maxStallPeriod = 30 * time.Second

@@ -1,0 +1,170 @@
+package chunkfetch
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/health"
+)
+
+const testLimit = 100 * time.Millisecond
+
+type fakePeers struct {
+	health map[clustermap.NodeIndex]health.State
+	slow   []int
+}
+
+func (peers fakePeers) GetHealth(node clustermap.NodeIndex) health.State { return peers.health[node] }
+
+func (peers fakePeers) IsSlow(node clustermap.NodeIndex) bool {
+	return slices.Contains(peers.slow, int(node))
+}
+
+func listIndexes(first, end int) (indexes []int) {
+	for index := first; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func assignHealth(state health.State, nodes ...int) map[clustermap.NodeIndex]health.State {
+	states := map[clustermap.NodeIndex]health.State{}
+	for _, node := range nodes {
+		states[clustermap.NodeIndex(node)] = state
+	}
+	return states
+}
+
+// newTestPlan has 27 sources, 9 per region, whose nodes are their indexes. If it requires one part, all have the same.
+func newTestPlan(requiredCount int) *Plan {
+	latency := Latency{Limit: testLimit}
+	plan := &Plan{RequiredCount: requiredCount, FailedHealth: health.Down, Latencies: [...]Latency{latency, latency, latency}}
+	for index := range 27 {
+		source := Source{Node: clustermap.NodeIndex(index), Region: uint8(index / 9), Parts: 1}
+		if requiredCount > 1 {
+			source.Parts <<= index
+		}
+		plan.Sources = append(plan.Sources, source)
+	}
+	return plan
+}
+
+func TestPlanAsksAsFewSourcesAsItCanCountOn(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		requiredCount, spareCount int
+		joining                   []int
+		peers                     fakePeers
+		expected                  []int
+	}{
+		"a replica":                    {requiredCount: 1, expected: []int{0}},
+		"a slow replica":               {requiredCount: 1, peers: fakePeers{slow: []int{0}}, expected: []int{0, 1}},
+		"all replicas are slow":        {requiredCount: 1, peers: fakePeers{slow: listIndexes(0, 27)}, expected: []int{0, 1}},
+		"a rebuild":                    {requiredCount: 15, expected: listIndexes(0, 15)},
+		"a spare shard":                {requiredCount: 15, spareCount: 1, expected: listIndexes(0, 16)},
+		"a holder is down":             {requiredCount: 15, peers: fakePeers{health: assignHealth(health.Down, 0)}, expected: listIndexes(1, 16)},
+		"a holder is suspect":          {requiredCount: 15, peers: fakePeers{health: assignHealth(health.Suspect, 9)}, expected: listIndexes(0, 16)},
+		"a slot is moving":             {requiredCount: 2, joining: []int{2, 4}, expected: []int{0, 1, 2}},
+		"the first of a group is down": {requiredCount: 1, joining: []int{1, 2}, peers: fakePeers{health: assignHealth(health.Down, 0)}, expected: []int{1, 2}},
+	} {
+		plan := newTestPlan(testCase.requiredCount)
+		plan.SpareCount = testCase.spareCount
+		for _, index := range testCase.joining {
+			plan.Sources[index].JoinsPrevious = true
+		}
+		if asked, checkDelay := plan.Advance(0, testCase.peers, nil); !slices.Equal(asked, testCase.expected) || checkDelay <= 0 {
+			t.Errorf("%s: asked=%v expected=%v checkDelay=%v", name, asked, testCase.expected, checkDelay)
+		}
+	}
+}
+
+func TestPlanHedgesOnlyAFewLateRequests(t *testing.T) {
+	const overdue = overdueFactor * testLimit
+	for name, testCase := range map[string]struct {
+		requiredCount          int
+		silent, failed, paused []int
+		down                   []int
+		now                    time.Duration
+		expected               []int
+	}{
+		"a request is still on time":    {requiredCount: 15, silent: []int{3}, now: testLimit - 1},
+		"one slow local disk":           {requiredCount: 15, silent: []int{3}, now: testLimit, expected: []int{15}},
+		"one slow remote disk":          {requiredCount: 15, silent: []int{9}, now: testLimit, expected: []int{18}},
+		"a remote failure":              {requiredCount: 15, failed: []int{9}, expected: []int{18}},
+		"three are late":                {requiredCount: 15, silent: []int{1, 2, 3}, now: testLimit, expected: []int{15, 16, 17}},
+		"a full link makes six late":    {requiredCount: 15, silent: listIndexes(9, 15), now: overdue - 1},
+		"a region's disks are slow":     {requiredCount: 15, silent: listIndexes(9, 15), now: overdue, expected: listIndexes(18, 24)},
+		"the only link is full":         {requiredCount: 15, silent: listIndexes(9, 15), down: listIndexes(18, 27), now: overdue},
+		"a cut link loses six":          {requiredCount: 15, paused: listIndexes(9, 15), expected: listIndexes(18, 24)},
+		"one is lost on a full link":    {requiredCount: 15, silent: listIndexes(9, 14), paused: []int{14}, now: testLimit, expected: []int{18}},
+		"a failure with a region down":  {requiredCount: 15, failed: []int{9}, down: listIndexes(18, 27), expected: []int{15}},
+		"a narrow stripe hedges once":   {requiredCount: 3, silent: []int{0}, now: testLimit, expected: []int{3}},
+		"a replica is hedged once too":  {requiredCount: 1, silent: []int{0}, now: testLimit, expected: []int{1}},
+		"a candidate lacks the replica": {requiredCount: 1, failed: []int{0}, expected: []int{1}},
+	} {
+		plan := newTestPlan(testCase.requiredCount)
+		asked, _ := plan.Advance(0, fakePeers{}, nil)
+		for _, index := range asked {
+			if slices.Contains(testCase.failed, index) {
+				plan.Receive(0, index, 0)
+			} else if !slices.Contains(testCase.silent, index) && !slices.Contains(testCase.paused, index) {
+				plan.Receive(0, index, plan.Sources[index].Parts)
+			}
+		}
+		peers := fakePeers{health: assignHealth(health.Suspect, testCase.paused...)}
+		maps.Copy(peers.health, assignHealth(health.Down, testCase.down...))
+		if asked, _ = plan.Advance(testCase.now, peers, nil); !slices.Equal(asked, testCase.expected) {
+			t.Errorf("%s: asked=%v expected=%v", name, asked, testCase.expected)
+		}
+	}
+}
+
+func TestRebuildWakesOnceAndItsFirstReplyExtendsTheLimit(t *testing.T) {
+	plan := newTestPlan(15)
+	asked, _ := plan.Advance(0, fakePeers{}, nil)
+	for _, index := range asked[:14] {
+		if plan.Receive(testLimit, index, plan.Sources[index].Parts) {
+			t.Errorf("the reply of index=%d needs Advance", index)
+		}
+	}
+	if hedges, _ := plan.Advance(2*testLimit, fakePeers{}, nil); len(hedges) > 0 || !plan.Receive(2*testLimit, 14, 1<<14) || !plan.IsComplete() {
+		t.Errorf("hedges=%v isComplete=%t", hedges, plan.IsComplete())
+	}
+}
+
+func TestPlanCompletesWheneverEnoughSourcesDeliver(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		plan, indexes := newTestPlan(rapid.IntRange(2, 27).Draw(t, "requiredCount")), rapid.SliceOf(rapid.IntRange(0, 26))
+		failing, down := indexes.Draw(t, "failing"), indexes.Draw(t, "down")
+		peers := fakePeers{health: assignHealth(health.Down, down...), slow: indexes.Draw(t, "slow")}
+		var pending []int
+		var now, checkDelay time.Duration
+		for replyCount, needsAdvance := 0, true; ; replyCount++ {
+			if needsAdvance {
+				if pending, checkDelay = plan.Advance(now, peers, pending); checkDelay == 0 {
+					break
+				}
+			}
+			if len(pending) == 0 || replyCount == len(plan.Sources) {
+				t.Fatalf("the plan waits for pending=%v after replyCount=%d", pending, replyCount)
+			}
+			now += time.Duration(rapid.Int64Range(0, int64(testLimit)).Draw(t, "delay"))
+			position := rapid.IntRange(0, len(pending)-1).Draw(t, "position")
+			parts := plan.Sources[pending[position]].Parts
+			if slices.Contains(failing, pending[position]) {
+				parts = 0
+			}
+			needsAdvance, pending = plan.Receive(now, pending[position], parts), slices.Delete(pending, position, position+1)
+		}
+		deliveringCount := len(slices.DeleteFunc(listIndexes(0, 27), func(index int) bool {
+			return slices.Contains(failing, index) || slices.Contains(down, index)
+		}))
+		if plan.IsComplete() != (deliveringCount >= plan.RequiredCount) {
+			t.Fatalf("isComplete=%t deliveringCount=%d", plan.IsComplete(), deliveringCount)
+		}
+	})
+}

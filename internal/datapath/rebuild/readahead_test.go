@@ -1,0 +1,55 @@
+package rebuild
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+func TestViewProgress(t *testing.T) {
+	type request struct {
+		first, count, followingChunks int
+		elapsed                       time.Duration
+		expectedEnd                   int
+	}
+	const chunkCount, fast = 180, time.Millisecond
+	id := videotest.NewSigner().Issue(videoid.Fields{SizeBytes: chunkCount * videoid.ChunkBytes})
+	for name, requests := range map[string][]request{
+		"a whole video":         {{0, 1, 179, 0, 16}, {1, 3, 176, fast, 16}, {8, 4, 168, fast, 32}, {40, 4, 136, fast, 96}, {172, 4, 4, fast, 180}},
+		"a player at 256 KiB/s": {{0, 1, 179, 0, 16}, {36, 4, 140, 36 * time.Second, 48}, {40, 4, 136, 40 * time.Second, 64}},
+		"its first eighth":      {{0, 1, 21, 0, 16}, {1, 3, 18, fast, 16}, {20, 2, 0, fast, 22}},
+		"a prefetch of 1 MiB":   {{0, 1, 0, 0, 1}, {0, 1, 3, fast, 4}, {1, 3, 0, fast, 4}},
+		"slices of 1 MiB":       {{0, 1, 3, 0, 4}, {1, 3, 0, fast, 4}, {4, 4, 0, fast, 32}, {8, 4, 0, fast, 32}, {12, 4, 0, fast, 48}},
+		"a seek in slices":      {{0, 1, 3, 0, 4}, {100, 4, 0, fast, 104}, {104, 4, 0, fast, 128}, {20, 4, 0, fast, 24}},
+		"an invalid hint":       {{4, 4, -9, 0, 8}, {176, 4, 1 << 40, fast, 180}},
+	} {
+		var progress viewProgress
+		for _, next := range requests {
+			sent := wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id, First: next.first, Count: next.count}}
+			sent.FollowingChunks = next.followingChunks
+			if actualEnd := progress.addRequest(&sent, time.Unix(0, 0).Add(next.elapsed)); actualEnd != next.expectedEnd {
+				t.Errorf("%s: request=%+v actualEnd=%d", name, next, actualEnd)
+			}
+		}
+	}
+}
+
+func TestRecentTableForgetsAfterOneToTwoPeriods(t *testing.T) {
+	var table recentTable[int]
+	now := time.Now()
+	for index, step := range []struct {
+		delay    time.Duration
+		expected int
+	}{{0, 0}, {RetentionPeriod - 1, 1}, {RetentionPeriod, 2}, {RetentionPeriod, 3}, {2 * RetentionPeriod, 0}} {
+		now = now.Add(step.delay)
+		table.update(videoid.ID{}, now, func(updateCount int) int {
+			if updateCount != step.expected {
+				t.Errorf("index=%d updateCount=%d expected=%d", index, updateCount, step.expected)
+			}
+			return updateCount + 1
+		})
+	}
+}
