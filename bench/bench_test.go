@@ -45,10 +45,12 @@ func TestSelectRows(t *testing.T) {
 func TestReportShowsMedianRangeAndViolations(t *testing.T) {
 	result := systemResult{Row: "hot-small", System: systemNginx}
 	result.addRun(runResult{Value: 1500, Summary: loadgen.Summary{Violations: []string{"requests failed"}}})
-	result.addRun(runResult{Value: 20})
-	result.addRun(runResult{Value: 21.5})
+	summary := loadgen.Summary{Kinds: map[string]loadgen.KindSummary{"warm": {Distribution: loadgen.Distribution{P50: 0.5, P99: 7}}}}
+	result.addRun(runResult{Value: 20, Summary: summary})
+	result.addRun(runResult{Value: 21.5, Summary: summary})
 	report := formatResults([]systemResult{result})
-	if !strings.Contains(report, "| 21.5 | 20 to 1,500 |") || !strings.Contains(report, "run 1: requests failed") {
+	if !strings.Contains(report, "| 21.5 | 20 to 1,500 |") || !strings.Contains(report, "| 0.5 | 7.0 |  |") ||
+		!strings.Contains(report, "run 1: requests failed") {
 		t.Errorf("report:\n%s", report)
 	}
 }

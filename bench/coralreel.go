@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
@@ -30,7 +31,7 @@ type coralreelServer struct {
 }
 
 // startCoralreel uses all cores until the library is stored; the cluster inherits them from this process.
-func (c *comparison) startCoralreel(ctx context.Context, rowSettings []string, library *loadgen.Library, directory string) (server, error) {
+func (c *comparison) startCoralreel(ctx context.Context, r row, library *loadgen.Library, directory string) (server, error) {
 	if err := affinity.SetCores(os.Getpid(), slices.Sorted(slices.Values(slices.Concat(c.serverCores, c.clientCores)))); err != nil {
 		return nil, err
 	}
@@ -42,18 +43,27 @@ func (c *comparison) startCoralreel(ctx context.Context, rowSettings []string, l
 	}
 	cluster, err := devcluster.Up(ctx, devcluster.Options{
 		Directory: directory, Executable: c.executable, NodesPerRegion: c.nodesPerRegion, BasePort: c.basePort,
-		RegionRoundTrip: devcluster.DefaultRegionRoundTrip, Settings: slices.Concat(rowSettings, c.settings),
+		RegionRoundTrip: devcluster.DefaultRegionRoundTrip, Settings: slices.Concat(r.settings, c.settings),
 	})
 	if err != nil {
 		return nil, err
 	}
 	s := &coralreelServer{cluster: cluster, serverCores: c.serverCores}
+	if r.usesTLS {
+		certificatePath, keyPath := c.getCertificatePaths()
+		if err := cluster.EnableTLS(ctx, certificatePath, keyPath); err != nil {
+			return s, err
+		}
+	}
 	state, err := cluster.GetState()
 	if err != nil {
 		return s, err
 	}
 	s.target.Token = state.Token
 	for _, node := range state.Nodes {
+		if r.usesTLS {
+			node.URL = strings.Replace(node.URL, "http:", "https:", 1)
+		}
 		s.target.Nodes = append(s.target.Nodes, loadgen.Node{Name: node.Name, Region: node.Region, URL: node.URL, AdminURL: node.AdminURL})
 	}
 	batch := loadgen.Batch{Target: s.target, Library: library, Concurrency: getConcurrency(library, smallWriteConcurrency), Logger: c.logger}

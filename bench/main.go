@@ -39,6 +39,7 @@ type comparison struct {
 	basePort                 int
 	nodesPerRegion           int
 	coldVideoCount           int
+	expectedPeakRate         float64
 	settings                 []string
 	executable               string
 	directory                string
@@ -78,13 +79,15 @@ func newRootCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&serverCoreList, "server-cores", "", "`LIST` of cores for the measured system; the others generate load (default a third, at most 4)")
-	flags.StringSliceVar(&c.rowNames, "rows", nil, "rows to run: hot-small, hot-real, cold-small, upload, mix (default all)")
-	flags.StringSliceVar(&c.systemNames, "systems", nil, "systems to run: coralreel, sendfile, nginx, seaweedfs, minio (default all)")
+	flags.StringSliceVar(&c.rowNames, "rows", nil, "rows to run: hot-small, hot-real, hot-tls, cold-small, upload, mix, mix-real (default all)")
+	flags.StringSliceVar(&c.systemNames, "systems", nil,
+		"systems to run: coralreel, sendfile, nginx, seaweedfs, seaweedfs-degraded, minio (default all)")
 	flags.IntVar(&c.repeatCount, "repeats", minRepeatCount, "runs of each system in each row")
-	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured interval of a run; the mix row takes at least 20s")
+	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured interval of a run; Coralreel's mixes take at least 1m")
 	flags.IntVar(&c.basePort, "base-port", 18000, "first of 1,000 loopback ports; in the cold-small row SeaweedFS also takes this port + 10983")
 	flags.IntVar(&c.nodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "size of the Coralreel cluster")
-	flags.IntVar(&c.coldVideoCount, "cold-videos", 300_000, "size of the cold library in the mix row; the cold-small row has a third of it")
+	flags.IntVar(&c.coldVideoCount, "cold-videos", 100_000, "size of the cold library in the mix and cold-small rows")
+	flags.Float64Var(&c.expectedPeakRate, "expected-peak", 0, "reads/s at which the mix row starts Coralreel's search (default: calibrated)")
 	flags.StringArrayVar(&c.settings, "set", nil, "`KEY=VALUE` for Coralreel, over those of the row")
 	flags.StringVar(&c.executable, "coralreel", "", "`PATH` of the binary (default built from this module)")
 	flags.StringVar(&c.directory, "dir", os.TempDir(), "parent `DIR` of the servers' data, which needs 10 GB on a real disk")
@@ -138,6 +141,9 @@ func (c *comparison) runRows(ctx context.Context) (results []systemResult, err e
 		return nil, err
 	}
 	if err := os.Chmod(directory, 0o755); err != nil { // nginx started by root serves as another user
+		return nil, err
+	}
+	if err := c.createCertificate(ctx); err != nil {
 		return nil, err
 	}
 	for _, r := range rows {

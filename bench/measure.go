@@ -66,12 +66,18 @@ func (c *comparison) runRow(ctx context.Context, r row) (results []systemResult,
 	}()
 	for _, e := range r.entries {
 		c.logger.Info("start", "row", r.name, "system", e.systemName)
-		current := &measuredSystem{entry: e, rate: r.initialRate, peakStep: firstPeakStep, library: loadgen.NewLibrary(librarySeed, r.size, e.shape, loadgen.Shard{Count: 1})}
+		current := &measuredSystem{entry: e, rate: r.initialRate, peakStep: firstPeakStep}
+		current.library = loadgen.NewLibrary(librarySeed, r.size, e.shape, loadgen.Shard{Count: 1})
 		current.server, err = c.startServer(ctx, r, current, filepath.Join(rowDirectory, e.systemName))
 		if current.server != nil {
 			systems = append(systems, current)
 		}
-		if err == nil {
+		switch {
+		case r.ratePerCore > 0:
+			current.rate = r.ratePerCore * float64(len(c.serverCores))
+		case e.pattern == loadgen.PatternMix && c.expectedPeakRate > 0:
+			current.rate, current.peakStep = c.expectedPeakRate, laterPeakStep
+		case err == nil:
 			err = c.calibrateRate(ctx, current)
 		}
 		if err != nil {
@@ -98,11 +104,12 @@ func (c *comparison) startServer(ctx context.Context, r row, current *measuredSy
 		return nil, err
 	}
 	if current.systemName == systemCoralreel {
-		return c.startCoralreel(ctx, r.settings, current.library, directory)
+		return c.startCoralreel(ctx, r, current.library, directory)
 	}
-	p := &peer{comparison: c, directory: directory, library: current.library}
+	p := &peer{comparison: c, directory: directory, library: current.library, entry: current.entry, usesTLS: r.usesTLS}
 	starters := map[string]func(context.Context) error{
-		systemSendfile: p.startSendfile, systemNginx: p.startNginx, systemSeaweedFS: p.startSeaweedFS, systemMinIO: p.startMinIO,
+		systemSendfile: p.startSendfile, systemNginx: p.startNginx, systemMinIO: p.startMinIO,
+		systemSeaweedFS: p.startSeaweedFS, systemSeaweedFSDegraded: p.startSeaweedFS,
 	}
 	if err := starters[current.systemName](ctx); err != nil {
 		return p, err
@@ -181,22 +188,27 @@ func (c *comparison) getUtilization(result *loadgen.Result) float64 {
 }
 
 func (c *comparison) measureRun(ctx context.Context, r row, current *measuredSystem) (runResult, error) {
+	warmUp, duration := loadgen.HotAge, max(c.duration, loadgen.WindowLength)
+	isMix := current.pattern == loadgen.PatternMix
+	if isMix && current.systemName == systemCoralreel { // The warm-up lasts until the policy demotes its first uploads.
+		warmUp, duration = loadgen.MinSteadyLength, max(c.duration, loadgen.MinSteadyLength)
+	}
 	if r.getValue != nil {
-		result, err := current.runAtRate(ctx, current.rate, warmUpInterval, c.duration, false)
+		if !isMix {
+			warmUp, duration = warmUpInterval, c.duration
+		}
+		result, err := current.runAtRate(ctx, current.rate, warmUp, duration, isMix)
 		if err != nil {
 			return runResult{}, err
 		}
 		if result.Summary.ReadCount+result.Summary.UploadCount == 0 {
 			return runResult{}, fmt.Errorf("no request succeeded: failures=%v", result.Failures)
 		}
-		// A run this short classifies no read as hot. These rows compare cost, so that is of no concern.
-		result.Summary.Warnings = slices.DeleteFunc(result.Summary.Warnings, func(warning string) bool { return strings.HasPrefix(warning, "no read was hot") })
-		return runResult{r.getValue(current.systemName, result.Summary), current.rate, c.getUtilization(result), result.Summary}, nil
-	}
-	duration := max(c.duration, loadgen.WindowLength)
-	warmUp := loadgen.HotAge
-	if current.systemName == systemCoralreel { // The warm-up lasts until the policy demotes its first uploads.
-		warmUp, duration = loadgen.MinSteadyLength, max(c.duration, loadgen.MinSteadyLength)
+		// A short run classifies no read as hot, and a peer neither rebuilds nor demotes.
+		result.Summary.Warnings = slices.DeleteFunc(result.Summary.Warnings, func(warning string) bool {
+			return strings.HasPrefix(warning, "no read was hot") || current.systemName != systemCoralreel && strings.Contains(warning, "standard mix")
+		})
+		return runResult{r.getValue(result.Summary), current.rate, c.getUtilization(result), result.Summary}, nil
 	}
 	peak, err := loadgen.FindPeakNear(current.rate, current.peakStep, len(c.serverCores), func(rate float64) (*loadgen.Result, error) {
 		result, err := current.runAtRate(ctx, rate, warmUp, duration, true)

@@ -46,6 +46,8 @@ const (
 // peer is another system, running as one node with one copy of each video.
 type peer struct {
 	*comparison
+	entry
+	usesTLS   bool
 	directory string
 	library   *loadgen.Library
 	target    loadgen.Target
@@ -70,7 +72,13 @@ func (pathProtocol) ParseUploadResponse([]byte) (videoid.ID, error) { return vid
 
 func (p *peer) getPort(offset int) string    { return strconv.Itoa(p.basePort + offset) }
 func (p *peer) getAddress(offset int) string { return "127.0.0.1:" + p.getPort(offset) }
-func (p *peer) getURL(offset int) string     { return "http://" + p.getAddress(offset) }
+
+func (p *peer) getURL(offset int) string {
+	if p.usesTLS && offset != portSeaweedMaster {
+		return "https://" + p.getAddress(offset)
+	}
+	return "http://" + p.getAddress(offset)
+}
 
 func (p *peer) setTarget(portOffset int, protocol pathProtocol) {
 	p.target = loadgen.Target{Nodes: []loadgen.Node{{Name: "peer", Region: "local", URL: p.getURL(portOffset)}}, Protocol: protocol}

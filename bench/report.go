@@ -45,6 +45,25 @@ func (result *systemResult) listSorted(getField func(runResult) float64) (values
 	return values
 }
 
+// getMainKind returns the hot reads, or else the only kind of request that the run has.
+func (run runResult) getMainKind() loadgen.KindSummary {
+	for _, kind := range []loadgen.Kind{loadgen.KindHot, loadgen.KindWarm, loadgen.KindCold} {
+		if requests, isPresent := run.Summary.Kinds[kind.String()]; isPresent {
+			return requests
+		}
+	}
+	return run.Summary.Kinds[loadgen.KindUpload.String()]
+}
+
+// formatLatency returns the median over the runs, or nothing if they have no such requests.
+func (result *systemResult) formatLatency(getLatency func(runResult) loadgen.Milliseconds) string {
+	median := getMedian(result.listSorted(func(run runResult) float64 { return float64(getLatency(run)) }))
+	if median == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.1f", median)
+}
+
 func getMedian(sortedValues []float64) float64 {
 	return (sortedValues[len(sortedValues)/2] + sortedValues[(len(sortedValues)-1)/2]) / 2
 }
@@ -55,12 +74,16 @@ func formatResults(results []systemResult) string {
 		return ""
 	}
 	var table, notes strings.Builder
-	table.WriteString("| Row | System | Median | Range | Unit | Requests/s | Server cores busy |\n| --- | --- | --- | --- | --- | --- | --- |\n")
+	table.WriteString("| Row | System | Median | Range | Unit | Requests/s | Server cores busy | p50, ms | p99, ms | Cold p99, ms |\n")
+	table.WriteString(strings.Repeat("| --- ", 10) + "|\n")
 	for _, result := range results {
-		fmt.Fprintf(&table, "| %s | %s | %s | %s to %s | %s | %s | %.0f%% |\n", result.Row, result.System,
+		fmt.Fprintf(&table, "| %s | %s | %s | %s to %s | %s | %s | %.0f%% | %s | %s | %s |\n", result.Row, result.System,
 			formatValue(result.Median), formatValue(result.Min), formatValue(result.Max), result.Unit,
 			formatValue(getMedian(result.listSorted(func(run runResult) float64 { return run.Rate }))),
-			100*getMedian(result.listSorted(func(run runResult) float64 { return run.Utilization })))
+			100*getMedian(result.listSorted(func(run runResult) float64 { return run.Utilization })),
+			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.getMainKind().P50 }),
+			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.getMainKind().P99 }),
+			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.Summary.Kinds[loadgen.KindCold.String()].P99 }))
 		for index, run := range result.Runs {
 			remarks := slices.Concat(run.Summary.Violations, run.Summary.Warnings)
 			if run.Summary.RebuildShare > 0 {

@@ -18,21 +18,24 @@ const (
 	systemSendfile  = "sendfile"
 	systemNginx     = "nginx"
 	systemSeaweedFS = "seaweedfs"
-	systemMinIO     = "minio"
+	// systemSeaweedFSDegraded has lost 4 of its 10 data shards.
+	systemSeaweedFSDegraded = "seaweedfs-degraded"
+	systemMinIO             = "minio"
 )
-
-const replicaCount = 6 // copies of a new video in Coralreel; each peer stores one
 
 // row is one comparison.
 type row struct {
 	name, unit  string
 	size        loadgen.SizeClass
 	initialRate float64
+	// ratePerCore, if not 0, gives all systems one rate instead of a calibrated one.
+	ratePerCore float64
+	usesTLS     bool
 	settings    []string // for Coralreel
 	entries     []entry
 	// getValue extracts the compared figure from a run at the calibrated rate. If it is nil, the figure
 	// is the peak rate per core.
-	getValue func(systemName string, summary loadgen.Summary) float64
+	getValue func(summary loadgen.Summary) float64
 }
 
 // entry is one system's part in a row.
@@ -53,25 +56,35 @@ func listRows(coldVideoCount int) []row {
 	hotShape := loadgen.LibraryShape{HotCount: 3000}
 	// The cache holds the hot set but little of the cold library, and hours of tiering take seconds.
 	tieringSettings := []string{"cache.memory_bytes=32MiB", "heat.half_life=2s"}
-	getReadCost := func(_ string, summary loadgen.Summary) float64 { return summary.MicrosecondsPerRead }
+	getReadCost := func(summary loadgen.Summary) float64 { return summary.MicrosecondsPerRead }
+	getByteRate := func(summary loadgen.Summary) float64 { return summary.BytesPerCPUSecond / 1e9 }
+	realShape := loadgen.LibraryShape{HotCount: 24}
+	getRealMixShape := func(coldCount int) loadgen.LibraryShape {
+		return loadgen.LibraryShape{HotCount: realShape.HotCount, ReserveCount: 20, ColdCount: coldCount}
+	}
 	return []row{
 		{
 			name: "hot-small", unit: "CPU µs per read", initialRate: 8000, getValue: getReadCost,
 			entries: listEntries(loadgen.PatternHot, hotShape, allSystems...),
 		},
 		{
-			name: "hot-real", unit: "GB per CPU-second", size: loadgen.SizeReal, initialRate: 50,
-			entries:  listEntries(loadgen.PatternHot, loadgen.LibraryShape{HotCount: 24}, allSystems...),
-			getValue: func(_ string, summary loadgen.Summary) float64 { return summary.BytesPerCPUSecond / 1e9 },
+			name: "hot-real", unit: "GB per CPU-second", size: loadgen.SizeReal, initialRate: 50, getValue: getByteRate,
+			entries: listEntries(loadgen.PatternHot, realShape, allSystems...),
+		},
+		{
+			name: "hot-tls", unit: "GB per CPU-second", size: loadgen.SizeReal, initialRate: 50, getValue: getByteRate, usesTLS: true,
+			entries: listEntries(loadgen.PatternHot, realShape, systemCoralreel, systemNginx, systemSeaweedFS, systemMinIO),
 		},
 		{
 			name: "cold-small", unit: "CPU µs per read", initialRate: 300, getValue: getReadCost,
 			settings: slices.Concat(tieringSettings, []string{"cache.memory_bytes=0"}),
-			entries:  listEntries(loadgen.PatternCold, loadgen.LibraryShape{ColdCount: (coldVideoCount + 2) / 3}, systemCoralreel, systemSeaweedFS),
+			entries: listEntries(loadgen.PatternCold, loadgen.LibraryShape{ColdCount: coldVideoCount},
+				systemCoralreel, systemSeaweedFS, systemSeaweedFSDegraded),
 		},
 		{
-			name: "upload", unit: "CPU µs per stored copy", initialRate: 200, getValue: getCopyCost,
-			entries: listEntries(loadgen.PatternUploads, loadgen.LibraryShape{}, systemCoralreel, systemSeaweedFS, systemMinIO),
+			name: "upload", unit: "CPU µs per upload", initialRate: 200,
+			getValue: func(summary loadgen.Summary) float64 { return summary.MicrosecondsPerUpload },
+			entries:  listEntries(loadgen.PatternUploads, loadgen.LibraryShape{}, systemCoralreel, systemSeaweedFS, systemMinIO),
 		},
 		{
 			name: "mix", unit: "peak reads/s per core", initialRate: 5000, settings: tieringSettings,
@@ -80,14 +93,14 @@ func listRows(coldVideoCount int) []row {
 				{systemSeaweedFS, loadgen.PatternHot, hotShape},
 			},
 		},
+		{
+			name: "mix-real", unit: "GB per CPU-second", size: loadgen.SizeReal, ratePerCore: 75, getValue: getByteRate,
+			settings: slices.Concat(tieringSettings, []string{"cache.memory_bytes=384MiB"}),
+			// A peer serves every video from the page cache, so the size of its library does not matter.
+			entries: slices.Concat(listEntries(loadgen.PatternMix, getRealMixShape(600), systemCoralreel),
+				listEntries(loadgen.PatternMix, getRealMixShape(60), systemSeaweedFS, systemMinIO)),
+		},
 	}
-}
-
-func getCopyCost(systemName string, summary loadgen.Summary) float64 {
-	if systemName == systemCoralreel {
-		return summary.MicrosecondsPerUpload / replicaCount
-	}
-	return summary.MicrosecondsPerUpload
 }
 
 // selectRows keeps the named rows and systems; an empty list of names keeps all.
@@ -129,10 +142,12 @@ func matchNames(noun string, names, knownNames []string) (matched []string, err 
 
 // findPrograms fails before the first row if a later one would lack a program.
 func findPrograms(rows []row) error {
-	programsBySystem := map[string][]string{systemNginx: {"nginx"}, systemSeaweedFS: {"weed"}, systemMinIO: {"minio", "curl"}}
+	programsBySystem := map[string][]string{
+		systemNginx: {"nginx"}, systemSeaweedFS: {"weed"}, systemSeaweedFSDegraded: {"weed"}, systemMinIO: {"minio", "curl"},
+	}
 	for _, r := range rows {
 		for _, e := range r.entries {
-			for _, program := range append(programsBySystem[e.systemName], "taskset") {
+			for _, program := range append(programsBySystem[e.systemName], "taskset", "openssl") {
 				if _, err := exec.LookPath(program); err != nil {
 					return fmt.Errorf("system=%s: %w; install it, or choose others with --systems", e.systemName, err)
 				}

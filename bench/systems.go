@@ -14,7 +14,8 @@ import (
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
-// nginxConfiguration is tuned for static files; its arguments are the worker count, tcp_nopush and the address.
+// nginxConfiguration is tuned for static files; its arguments are the worker count, tcp_nopush, the
+// certificate, its key and the listener.
 const nginxConfiguration = `daemon off;
 worker_processes %d;
 worker_rlimit_nofile 16384;
@@ -29,6 +30,10 @@ http {
   open_file_cache_valid 1h;
   default_type video/mp4;
   client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
+  ssl_certificate "%s";
+  ssl_certificate_key "%s";
+  ssl_protocols TLSv1.3;
+  ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   server { listen %s reuseport backlog=4096; root videos; }
 }
 `
@@ -79,7 +84,12 @@ func (p *peer) startNginx(ctx context.Context) error {
 	if p.library.Size == loadgen.SizeReal {
 		noPush = "off"
 	}
-	configuration := fmt.Appendf(nil, nginxConfiguration, len(p.serverCores), noPush, p.getAddress(portNginx))
+	listener := p.getAddress(portNginx)
+	if p.usesTLS {
+		listener += " ssl"
+	}
+	certificatePath, keyPath := p.getCertificatePaths()
+	configuration := fmt.Appendf(nil, nginxConfiguration, len(p.serverCores), noPush, certificatePath, keyPath, listener)
 	if err := os.WriteFile(filepath.Join(p.directory, "nginx.conf"), configuration, 0o644); err != nil {
 		return err
 	}
@@ -94,16 +104,21 @@ func (p *peer) startMinIO(ctx context.Context) error {
 	p.setTarget(portMinIO, pathProtocol{prefix: "/videos/"})
 	password := rand.Text()
 	environment := []string{"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off", "MINIO_ROOT_USER=benchmark", "MINIO_ROOT_PASSWORD=" + password}
-	if err := p.startProcess([]int{portMinIO}, environment, "minio", "server", "--quiet", "--address", p.getAddress(portMinIO), filepath.Join(p.directory, "data")); err != nil {
+	arguments := []string{"minio", "server", "--quiet", "--address", p.getAddress(portMinIO)}
+	if p.usesTLS {
+		arguments = append(arguments, "--certs-dir", p.getCertificateDirectory())
+	}
+	if err := p.startProcess([]int{portMinIO}, environment, append(arguments, filepath.Join(p.directory, "data"))...); err != nil {
 		return err
 	}
 	if err := waitUntilOK(ctx, p.getURL(portMinIO)+"/minio/health/cluster"); err != nil {
 		return err
 	}
+	certificatePath, _ := p.getCertificatePaths()
 	for _, request := range []struct{ path, body string }{{"/videos", ""}, {"/videos?policy=", minioPolicy}} {
 		if err := runProgram(exec.CommandContext(ctx, "curl", "--silent", "--show-error", "--fail-with-body", "--noproxy", "*",
 			"--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "benchmark:"+password, "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-			"--request", "PUT", "--data", request.body, p.getURL(portMinIO)+request.path)); err != nil {
+			"--cacert", certificatePath, "--request", "PUT", "--data", request.body, p.getURL(portMinIO)+request.path)); err != nil {
 			return err
 		}
 	}
@@ -111,9 +126,16 @@ func (p *peer) startMinIO(ctx context.Context) error {
 }
 
 // startSeaweedFS addresses the volume server directly, which spares SeaweedFS its master and its filer.
-// A cold library is erasure coded and then loses shards, so that reads have to decode.
+// The library of the cold workload is erasure coded, with all shards on that server.
 func (p *peer) startSeaweedFS(ctx context.Context) error {
 	p.setTarget(portSeaweedVolume, pathProtocol{prefix: "/1,", suffix: "00000001"}) // volume 1, cookie 1
+	if p.usesTLS {
+		certificatePath, keyPath := p.getCertificatePaths()
+		configuration := fmt.Appendf(nil, "[https.volume]\ncert = %q\nkey = %q\n", certificatePath, keyPath)
+		if err := os.WriteFile(filepath.Join(p.directory, "security.toml"), configuration, 0o644); err != nil {
+			return err
+		}
+	}
 	err := p.startProcess([]int{portSeaweedMaster, portSeaweedMasterRPC}, nil, "weed", "master", "-mdir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-peers=none", "-telemetry=false",
 		"-port="+p.getPort(portSeaweedMaster), "-port.grpc="+p.getPort(portSeaweedMasterRPC))
 	if err != nil {
@@ -129,8 +151,8 @@ func (p *peer) startSeaweedFS(ctx context.Context) error {
 		return err
 	}
 	p.setTarget(portSeaweedVolume, pathProtocol{prefix: "/1,", suffix: "00000001", uploadQuery: "?fsync=true"}) // for measured uploads
-	if p.library.GetShape().ColdCount > 0 {
-		return p.degradeSeaweedVolume(ctx)
+	if p.pattern == loadgen.PatternCold {
+		return p.encodeSeaweedVolume(ctx)
 	}
 	return nil
 }
@@ -141,19 +163,22 @@ func (p *peer) getSeaweedMasterAddress() string {
 
 func (p *peer) startSeaweedVolumeServer() error {
 	rpcPort := portSeaweedVolumeRPC
-	if p.library.GetShape().ColdCount > 0 {
+	if p.pattern == loadgen.PatternCold {
 		rpcPort = portSeaweedDecodingRPC
 	}
 	return p.startProcess([]int{portSeaweedVolume, rpcPort}, nil, "weed", "volume", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-preStopSeconds=0",
 		"-master="+p.getSeaweedMasterAddress(), "-port="+p.getPort(portSeaweedVolume), "-port.grpc="+p.getPort(rpcPort))
 }
 
-func (p *peer) degradeSeaweedVolume(ctx context.Context) error {
+func (p *peer) encodeSeaweedVolume(ctx context.Context) error {
 	shell := exec.CommandContext(ctx, "weed", "shell", "-master="+p.getSeaweedMasterAddress())
 	shell.Dir, shell.Stdin = p.directory, strings.NewReader("lock; ec.encode -volumeId 1 -force; unlock\n")
 	shell.Env = []string{"HOME=" + p.directory}
 	if err := runProgram(shell); err != nil {
 		return err
+	}
+	if p.systemName != systemSeaweedFSDegraded {
+		return p.waitUntilReadable(ctx)
 	}
 	p.stopLastProcess()
 	for shardIndex := range seaweedLostShardCount {
