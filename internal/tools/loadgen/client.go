@@ -38,7 +38,7 @@ func newClient(target Target, library *Library) (*client, error) {
 		return nil, err
 	}
 	c := &client{protocol: target.Protocol, content: NewContent(library.Seed, library.Size), createdAt: time.Now()}
-	c.bufferPool.New = func() any { return new(buffers) }
+	c.bufferPool.New = func() any { return newBuffers(library.Size) }
 	if c.protocol == nil {
 		c.protocol = coralreelProtocol{}
 	}
@@ -105,7 +105,8 @@ type operation struct {
 }
 
 // execute returns when the original request ends. A hedge may have called onDone earlier or may do so later.
-func (o *operation) execute() {
+// isReusable says that no other goroutine refers to the operation.
+func (o *operation) execute() (isReusable bool) {
 	if !o.isRange {
 		o.lengthBytes = o.client.content.GetSizeBytes(o.video.Index)
 	}
@@ -114,18 +115,24 @@ func (o *operation) execute() {
 	first := o.selectFirstEndpoint()
 	o.mutex.Lock()
 	o.endpoint, o.runningCount = first, 1
-	if o.canHedge && len(o.region.endpoints) > 1 {
+	isWatched := o.canHedge && len(o.region.endpoints) > 1
+	if isWatched && o.watchdog == nil {
 		o.watchdog = time.AfterFunc(hedgeDelay, o.hedgeIfUnresponsive)
+	} else if isWatched {
+		o.watchdog.Reset(hedgeDelay)
 	}
 	o.mutex.Unlock()
 	o.sendWithFailover(first)
+	o.mutex.Lock() // hedgeIfUnresponsive resets the watchdog before it unlocks.
+	defer o.mutex.Unlock()
+	return !isWatched || o.watchdog.Stop()
 }
 
 func (o *operation) hedgeIfUnresponsive() {
 	o.mutex.Lock()
-	current := o.endpoint
+	current, wasDone := o.endpoint, o.isDone
 	o.mutex.Unlock()
-	isUnresponsive := o.client.hedgeBudget.canUse(hedgeLimit) && o.client.hasStoppedResponding(current)
+	isUnresponsive := !wasDone && o.client.hedgeBudget.canUse(hedgeLimit) && o.client.hasStoppedResponding(current)
 
 	o.mutex.Lock()
 	shouldHedge := !o.isDone && isUnresponsive && o.endpoint == current && o.client.hedgeBudget.tryUse(hedgeLimit)
@@ -187,13 +194,9 @@ func (o *operation) endAttempts(id videoid.ID, err error) {
 	isDeciding := !o.isDone && (err == nil || isWrong || o.runningCount == 0)
 	o.isDone = o.isDone || isDeciding
 	o.mutex.Unlock()
-	if !isDeciding {
-		return
+	if isDeciding {
+		o.onDone(id, err)
 	}
-	if o.watchdog != nil {
-		o.watchdog.Stop()
-	}
-	o.onDone(id, err)
 }
 
 func isConnectionError(err error) bool {

@@ -14,12 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
-	// The in-flight limits bound memory and file descriptors under overload. An attempt holds 72 KiB,
+	// The in-flight limits bound memory and file descriptors under overload. An attempt holds its buffers,
 	// and for a real-size video also megabytes of socket buffers.
 	maxSmallInFlightCount = 8192
 	maxRealInFlightCount  = 1024
@@ -59,6 +58,7 @@ type run struct {
 	maxInFlightCount int64
 	inFlightCount    atomic.Int64
 	victim           atomic.Pointer[victim]
+	senders          sync.Pool // of *sender
 	result           Result
 }
 
@@ -188,49 +188,12 @@ func (r *run) dispatchRequests(ctx context.Context, requests *schedule) error {
 		}
 		r.inFlightCount.Add(1)
 		r.inFlight.Add(1)
-		go r.sendRequest(request)
+		r.startRequest(request)
 		if err := cmp.Or(pace.countRequest(), ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (r *run) sendRequest(request arrival) {
-	scheduledTime := r.startTime + request.offset
-	lag := r.client.getElapsed() - scheduledTime
-	o := &operation{
-		client: r.client, region: r.client.regions[request.regionIndex], video: request.video,
-		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: true,
-		isViral:  request.subset == KindViral || request.subset == KindViralStart,
-		deadline: r.client.createdAt.Add(scheduledTime + r.timeout),
-	}
-	switch {
-	case o.isUpload:
-		o.video = &Video{Index: sectionUpload | rand.Uint64()>>8}
-	case request.isRecent:
-		o.video = cmp.Or(r.recentUploads.drawVideo(), request.video)
-	case request.subset == KindHot && r.victim.Load().hasReplica(o.region.name, o.video):
-		request.subset = KindHeld
-	}
-	if request.isPrefix {
-		o.lengthBytes = r.client.content.GetSizeBytes(o.video.Index) / prefixDivisor
-	} else if o.isRange {
-		o.lengthBytes = min(r.client.content.GetSizeBytes(o.video.Index), request.prefixBytes)
-	}
-	o.onDone = func(id videoid.ID, err error) {
-		if o.isUpload && err == nil {
-			r.recentUploads.addVideo(&Video{o.video.Index, id})
-		}
-		outcome := measurement{time.Duration(o.responseTime.Load()) - scheduledTime, lag, o.lengthBytes, err}
-		if request.isView {
-			outcome = r.finishView(request, o, outcome)
-		}
-		r.recorder.recordRequest(request, outcome)
-		r.inFlightCount.Add(-1)
-		r.inFlight.Done()
-	}
-	o.execute()
 }
 
 func (r *run) collectResult() *Result {

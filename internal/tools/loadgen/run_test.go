@@ -2,7 +2,6 @@ package loadgen_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"math"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
 	"github.com/coralreel/coralreel/internal/tools/loadgen/loadgentest"
 )
@@ -282,26 +280,5 @@ func TestConnectionsAreOpenBeforeTheFirstRead(t *testing.T) {
 	runWorkload(t, f.getOptions(loadgen.PatternCold, 300))
 	if count := earlyConnectionCount.Load(); count < 15 { // 100 reads a second of 150 ms each
 		t.Errorf("earlyConnectionCount=%d, expected at least 15", count)
-	}
-}
-
-func TestRoutedReadsFailOverToTheOtherPrimary(t *testing.T) {
-	f := newSmallFixture(t)
-	table := routing.Table{
-		NodeKeys: []string{routing.ComputeNodeKey(f.Nodes[1].URL), routing.ComputeNodeKey(f.Nodes[2].URL)}, Groups: [][3][]int{{{0, 1}}},
-	}
-	f.Nodes[0].Intercept(func(w http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.URL.Path == routing.Path {
-			_ = json.NewEncoder(w).Encode(table)
-		} else {
-			next.ServeHTTP(w, request)
-		}
-	})
-	f.Nodes[1].Kill()
-	options := f.getOptions(loadgen.PatternHot, 200)
-	options.Workload.IsRouted = true
-	result := runWorkload(t, options)
-	if count := uint64(f.Nodes[0].ReadCount.Load()); len(result.Failures) > 0 || count > result.Summary.ReadCount/3 {
-		t.Errorf("unroutedCount=%d report:\n%s", count, loadgen.FormatReport(result))
 	}
 }

@@ -57,14 +57,14 @@ func (run *saturationRun) downloadVideo(ctx context.Context, nodeURL string, tra
 	if expectedBytes := transfer.sizeBytes - transfer.receivedBytes; response.ContentLength != expectedBytes {
 		return fmt.Errorf("%w: videoIndex=%#x contentLength=%d expectedContentLength=%d", errWrongBytes, transfer.video.Index, response.ContentLength, expectedBytes)
 	}
-	for memory := new(buffers); transfer.receivedBytes < transfer.sizeBytes; {
-		byteCount, err := io.ReadAtLeast(response.Body, memory.transfer[:], 1)
+	for memory := newBuffers(SizeReal); transfer.receivedBytes < transfer.sizeBytes; {
+		byteCount, err := io.ReadAtLeast(response.Body, memory.transfer, 1)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("receivedBytes=%d sizeBytes=%d: %w", transfer.receivedBytes, transfer.sizeBytes, ctx.Err())
 		} else if err != nil {
 			return fmt.Errorf("%w: receivedBytes=%d sizeBytes=%d: %w", errTruncated, transfer.receivedBytes, transfer.sizeBytes, err)
 		}
-		if !run.content.isEqual(memory.transfer[:byteCount], transfer.video.Index, transfer.receivedBytes, memory.scratch[:]) {
+		if !run.content.isEqual(memory.transfer[:byteCount], transfer.video.Index, transfer.receivedBytes, memory.scratch) {
 			return fmt.Errorf("%w: videoIndex=%#x offset=%d length=%d", errWrongBytes, transfer.video.Index, transfer.receivedBytes, byteCount)
 		}
 		run.recordProgress(transfer, int64(byteCount))

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -45,7 +46,7 @@ type Protocol interface {
 type coralreelProtocol struct{}
 
 func (coralreelProtocol) AppendReadPath(buffer []byte, video *Video) []byte {
-	return append(append(buffer, "/v1/videos/"...), video.ID.String()...)
+	return base64.RawURLEncoding.AppendEncode(append(buffer, "/v1/videos/"...), video.ID[:]) // ID.String would allocate.
 }
 
 func (coralreelProtocol) GetUploadRequest(*Video) (method, path string) {

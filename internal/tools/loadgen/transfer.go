@@ -14,8 +14,15 @@ import (
 
 // buffers is the memory of one attempt, whatever the size of the video.
 type buffers struct {
-	transfer [64 << 10]byte
-	scratch  [contentBlockBytes]byte
+	transfer, scratch []byte
+}
+
+// newBuffers gives small videos, of which thousands can be in flight, enough to read nine in ten at once.
+func newBuffers(size SizeClass) *buffers {
+	if size == SizeSmall {
+		return &buffers{make([]byte, 20<<10), make([]byte, 2<<10)}
+	}
+	return &buffers{make([]byte, 64<<10), make([]byte, contentBlockBytes)}
 }
 
 // withConnection runs one exchange on a pooled connection, and keeps the connection if it is reusable.
@@ -45,7 +52,7 @@ func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers)
 	if _, err := connection.Write(append(request, "\r\n\r\n"...)); err != nil {
 		return false, err
 	}
-	received, headerBytes, err := readResponseHeader(connection, memory.transfer[:])
+	received, headerBytes, err := readResponseHeader(connection, memory.transfer)
 	if err != nil {
 		return false, err
 	}
@@ -71,7 +78,7 @@ func (o *operation) verifyBody(e *endpoint, connection net.Conn, data []byte, me
 	for offset := int64(0); ; {
 		arrivalTime := o.client.recordResponse(e)
 		endOffset := offset + int64(len(data))
-		if endOffset > o.lengthBytes || !o.client.content.isEqual(data, o.video.Index, o.startOffset+offset, memory.scratch[:]) {
+		if endOffset > o.lengthBytes || !o.client.content.isEqual(data, o.video.Index, o.startOffset+offset, memory.scratch) {
 			return fmt.Errorf("%w: videoIndex=%#x offset=%d length=%d", errWrongBytes, o.video.Index, o.startOffset+offset, len(data))
 		}
 		if offset = endOffset; offset >= min(o.lengthBytes, latencyBytes) {
@@ -80,7 +87,7 @@ func (o *operation) verifyBody(e *endpoint, connection net.Conn, data []byte, me
 		if offset == o.lengthBytes {
 			return nil
 		}
-		byteCount, err := io.ReadAtLeast(connection, memory.transfer[:], 1)
+		byteCount, err := io.ReadAtLeast(connection, memory.transfer, 1)
 		if err != nil {
 			return err
 		}

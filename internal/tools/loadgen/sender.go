@@ -1,0 +1,72 @@
+package loadgen
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// sender sends and records one scheduled request. It is reused with its timer and its function values, so
+// a read allocates nothing: under a backlog, the page faults of a growing heap would add to the lag.
+type sender struct {
+	*run
+	request      arrival
+	lag          time.Duration
+	operation    operation
+	sendFunction func() // sendRequest, bound once
+}
+
+func (r *run) startRequest(request arrival) {
+	s, isReused := r.senders.Get().(*sender)
+	if !isReused {
+		s = &sender{run: r}
+		s.sendFunction, s.operation.onDone = s.sendRequest, s.recordOutcome
+	}
+	s.request = request
+	go s.sendFunction()
+}
+
+func (s *sender) getScheduledTime() time.Duration { return s.startTime + s.request.offset }
+
+func (s *sender) sendRequest() {
+	request, o := &s.request, &s.operation
+	s.lag = s.client.getElapsed() - s.getScheduledTime()
+	*o = operation{
+		client: s.client, region: s.client.regions[request.regionIndex], video: request.video,
+		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: true,
+		isViral:  request.subset == KindViral || request.subset == KindViralStart,
+		deadline: s.client.createdAt.Add(s.getScheduledTime() + s.timeout), onDone: o.onDone, watchdog: o.watchdog,
+	}
+	switch {
+	case o.isUpload:
+		o.video = &Video{Index: sectionUpload | rand.Uint64()>>8}
+	case request.isRecent:
+		o.video = cmp.Or(s.recentUploads.drawVideo(), request.video)
+	case request.subset == KindHot && s.victim.Load().hasReplica(o.region.name, o.video):
+		request.subset = KindHeld
+	}
+	if request.isPrefix {
+		o.lengthBytes = s.client.content.GetSizeBytes(o.video.Index) / prefixDivisor
+	} else if o.isRange {
+		o.lengthBytes = min(s.client.content.GetSizeBytes(o.video.Index), request.prefixBytes)
+	}
+	if isReusable := o.execute(); isReusable {
+		s.senders.Put(s)
+	}
+}
+
+func (s *sender) recordOutcome(id videoid.ID, err error) {
+	o := &s.operation
+	if o.isUpload && err == nil {
+		s.recentUploads.addVideo(&Video{o.video.Index, id})
+	}
+	outcome := measurement{time.Duration(o.responseTime.Load()) - s.getScheduledTime(), s.lag, o.lengthBytes, err}
+	if s.request.isView {
+		outcome = s.finishView(s.request, o, outcome)
+	}
+	s.recorder.recordRequest(s.request, outcome)
+	s.inFlightCount.Add(-1)
+	s.inFlight.Done()
+}
