@@ -46,6 +46,7 @@ type connection struct {
 
 	request ReadRequest
 	writer  ResponseWriter
+	socket  tcpSocket // zero unless accepted is a TCP connection
 }
 
 func newConnection(server *Server, accepted net.Conn, isRefused bool) *connection {
@@ -83,39 +84,37 @@ func (connection *connection) open() error {
 	connection.reader = bufio.NewReaderSize(&connection.input, inputBufferBytes)
 	_ = connection.accepted.SetReadDeadline(time.Now().Add(options.Timeouts.Header))
 	if tcpConnection, isTCP := connection.accepted.(*net.TCPConn); isTCP {
-		if options.TLSConfig == nil {
-			socket, err := newTCPSocket(tcpConnection, &options.Timeouts)
-			connection.input.source, connection.writer.sender = socket, socket
+		if err := connection.socket.open(tcpConnection, &options.Timeouts); err != nil {
 			return err
 		}
-		setUnsentLimit(tcpConnection, initialUnsentBytes)
+		connection.input.source, connection.writer.sender = &connection.socket, &connection.socket
+	} else {
+		connection.input.source, connection.writer.sender = connection.accepted, blockingSender{connection.accepted, options.Timeouts.Transfer}
 	}
-	sender := newStreamSender(observedConn{connection.accepted, connection.extendBodyDeadline}, options.TLSConfig, &options.Timeouts)
-	connection.stream, connection.input.source, connection.writer.sender = sender.stream, sender.stream, sender
-	if tlsConnection, isTLS := sender.stream.(*tls.Conn); isTLS {
-		return connection.performHandshake(tlsConnection)
+	if options.TLSConfig == nil {
+		return nil
 	}
-	return nil
+	return connection.performHandshake()
 }
 
-func (connection *connection) performHandshake(tlsConnection *tls.Conn) error {
-	timeouts := &connection.server.options.Timeouts
-	_ = connection.accepted.SetWriteDeadline(time.Now().Add(timeouts.Header))
-	err := tlsConnection.Handshake()
+func (connection *connection) performHandshake() error {
+	sender := newTLSSender(connection.server, recordConn{
+		Conn: connection.accepted, input: connection.input.source, output: connection.writer.sender, beforeRead: connection.extendBodyDeadline,
+	})
+	err := sender.stream.Handshake()
 	if recordError, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordError.Conn != nil {
-		connection.stream = connection.accepted
-		connection.writer.sender = newStreamSender(connection.accepted, nil, timeouts)
 		connection.refuseRequest(http.StatusBadRequest, "this port serves HTTPS: use an https:// URL")
 		return nil
 	}
+	connection.stream, connection.input.source, connection.writer.sender = sender.stream, sender.stream, sender
 	return err
 }
 
 // serveRequests answers any number of plain reads and then one other request, or marks the connection as closing.
 func (connection *connection) serveRequests() {
-	if socket, isRaw := connection.input.source.(*tcpSocket); !isRaw {
+	if connection.socket.connection == nil {
 		connection.servePlainReads()
-	} else if socket.runReadLoop(connection.servePlainReads) != nil {
+	} else if connection.socket.runReadLoop(connection.servePlainReads) != nil {
 		connection.writer.isClosing = true
 	}
 	if !connection.writer.isClosing {

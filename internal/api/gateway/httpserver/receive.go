@@ -8,8 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// errWouldBlock is the result of a Read inside runReadLoop that has found no input.
-var errWouldBlock = errors.New("no input is available")
+// errWouldBlock is the result of a Read inside runReadLoop that has found no input. It is a temporary
+// net.Error, so a TLS connection survives it.
+const errWouldBlock = unix.EAGAIN
 
 // reception is the receiving state of a tcpSocket.
 type reception struct {

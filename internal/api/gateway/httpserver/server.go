@@ -23,6 +23,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 const (
@@ -75,6 +77,7 @@ type Server struct {
 	isShuttingDown atomic.Bool // set under mutex
 	goroutines     sync.WaitGroup
 	stalled        stalledList
+	buffers        buffer.Pool
 
 	mutex        sync.Mutex
 	listeners    []net.Listener
@@ -95,6 +98,7 @@ func New(options Options) *Server {
 	if options.TLSConfig != nil {
 		options.TLSConfig = options.TLSConfig.Clone()
 		options.TLSConfig.NextProtos = []string{"http/1.1"}
+		options.TLSConfig.DynamicRecordSizingDisabled = true // Small first records only help a browser to render a page.
 	}
 	server := &Server{options: options, startedAt: time.Now(), connections: map[*connection]struct{}{}}
 	server.ctx, server.abort = context.WithCancel(context.Background())

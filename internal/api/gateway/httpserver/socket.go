@@ -17,7 +17,7 @@ import (
 // maxRawCallCount bounds the raw system calls of a goroutine that does not park: see countRawCall.
 const maxRawCallCount = 8
 
-// tcpSocket is the input and the sender of a plain TCP connection. It makes its own non-blocking
+// tcpSocket is the input and the sender of a TCP connection. It makes its own non-blocking
 // system calls, and uses the runtime's poller only to wait.
 type tcpSocket struct {
 	connection      *net.TCPConn
@@ -44,17 +44,16 @@ type transfer struct {
 	errno          unix.Errno
 }
 
-func newTCPSocket(connection *net.TCPConn, timeouts *Timeouts) (*tcpSocket, error) {
-	rawConnection, err := connection.SyscallConn()
-	socket := &tcpSocket{connection: connection, rawConnection: rawConnection, timeouts: timeouts}
+func (socket *tcpSocket) open(connection *net.TCPConn, timeouts *Timeouts) (err error) {
+	if socket.rawConnection, err = connection.SyscallConn(); err != nil {
+		return err
+	}
+	socket.connection, socket.timeouts = connection, timeouts
 	socket.readHandler, socket.writeHandler = socket.continueReception, socket.continueTransfer
 	socket.message.Iov = &socket.vectors[0]
 	socket.message.SetIovlen(len(socket.vectors))
 	setUnsentLimit(connection, initialUnsentBytes)
-	if err != nil {
-		return nil, err
-	}
-	return socket, socket.prepareReception()
+	return socket.prepareReception()
 }
 
 // countRawCall precedes each raw system call. Unlike an ordinary call, a raw one does not wake the

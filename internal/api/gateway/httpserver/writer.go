@@ -3,7 +3,9 @@ package httpserver
 import (
 	"bytes"
 	"errors"
+	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,6 +27,20 @@ type sender interface {
 	// waitWritable blocks, for at most Timeouts.Transfer, until send can make progress.
 	waitWritable() error
 }
+
+// blockingSender is the sender of a connection that is not a *net.TCPConn. It never reports a stall.
+type blockingSender struct {
+	stream  net.Conn
+	timeout time.Duration
+}
+
+func (sender blockingSender) send(text []byte, chunk cache.Chunk, start, end int) (textBytes, chunkBytes int, err error) {
+	_ = sender.stream.SetWriteDeadline(time.Now().Add(sender.timeout))
+	byteCount, err := sender.stream.Write(slices.Concat(text, chunk.Data[start:end]))
+	return min(byteCount, len(text)), max(0, byteCount-len(text)), err
+}
+
+func (blockingSender) waitWritable() error { return nil }
 
 // ResponseWriter writes one response: WriteStatus, its fields, EndHeader, then its body.
 // Text is buffered and shares a system call with the next chunk.
