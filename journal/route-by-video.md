@@ -1,0 +1,39 @@
+# Proxies, and routing by video
+
+## Problem
+Each proxy had one timeout of 6 s. It was too long for a paused node, and too short for a chunk on a slow link. nginx had no other
+region, and its cache lock delayed a second request by 500 ms. Requests entered at random, so nearly every miss paid a hop.
+
+## Telling a hung node from a slow link
+Neither nginx 1.22 nor HAProxy 2.6 has separate timeouts for a response's header and its body. Only the chosen options were run.
+
+| Option | Result |
+| --- | --- |
+| A new TLS connection per request, whose handshake has the connect timeout | Costs a handshake per slice, and does nothing for plain HTTP |
+| A short timeout, with slices of one chunk, so that no body has gaps | Four times the requests, and any stall of a node cuts off its transfers |
+| HAProxy: `on-marked-down shutdown-sessions` | Also ends the transfers and uploads of a draining node |
+| **HAProxy: `tcp-response inspect-delay`, then `close`** | The retry rule sees an empty response. A variable limits it to once, so a slow cold read is repeated once and then waited for |
+| nginx: `error_page` or `auth_request` in the caching location | Access checks skip the slice module's subrequests, and an internal redirect loses its state |
+| **nginx: a second server, which checks `/healthz` before each slice** | One small request and one loopback copy per cache miss. It also notices draining |
+
+In nginx the check and the read choose their server separately. With routes, the upstream has one server. Without, the read can get
+the hung node if its `fail_timeout` ends between the two.
+
+HAProxy cannot send a retry to a backup server, so it learns of isolation from `/healthz/regions`. Failing `/healthz` instead would
+also stop the hot reads of a proxy that is isolated with its region.
+
+## Routes
+| Option | Result |
+| --- | --- |
+| Hash the ID | One stream and one cache per video, but the hop stays. It is what both files do without routes |
+| Learn from a response header | Works in HAProxy and Go. nginx has no writable map, and each group's first read is misrouted |
+| **One table, from which a command generates the proxies' files** | Chosen |
+
+- The table needs no token, because readers have none. So it has digests of the URLs, which a client matches against its endpoints.
+- Seven characters of an ID hold the group and two bits of the key. One of those bits selects the primary.
+- nginx's `map` ignores letter case, and base64 does not. A regular expression per group is a linear search, so the key has a flag per capital letter.
+
+## Heat of a sliced view
+A request counted for its share of the bytes, plus an eighth of the rest. Now the weight is the difference of a function of the offset, so slices add up to 1.
+The share of the bytes alone is additive too, but a prefetch of 1 MiB would be half a view of a 2 MB video. A weight of zero for prefetches
+would never promote a viral video of which only the start is read. So the first MiB counts as 1/32.
