@@ -37,8 +37,9 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check a local cluster's promises under load and random faults",
 		Long: `Upload, read, delete, list and demote videos while a seeded schedule impairs up to a region plus
 two machines at a time: it kills, pauses, wipes and cuts them off, fills their disks and injects I/O
-errors. It also replaces nodes, and leaves the removed ones running. Then read every video back, save
-the record of all requests, and check it against each promise. The exit code is 1 if any was violated.
+errors. It also replaces nodes, leaves failed disks in place once they are repaired, and restarts the
+surviving nodes during an outage. Then read every video back, save the record of all requests, and check
+it against each promise. The exit code is 1 if any was violated.
 
 Start the cluster with a heat.half_life of a few seconds, so that videos change tiers during the run.`,
 		Example: "  coralreel dev up --detach --set heat.half_life=3s\n  coralreel check --seed 7 --duration 5m\n  coralreel check --record .coralreel/history-7.jsonl",
@@ -49,11 +50,12 @@ Start the cluster with a heat.half_life of a few seconds, so that videos change 
 	flagSet := command.Flags()
 	flagSet.Uint64Var(&flags.options.Seed, "seed", 1, "seed of the fault schedule and the videos")
 	flagSet.DurationVar(&flags.options.Duration, "duration", time.Minute, "time after which no round of faults starts")
+	flagSet.IntVar(&flags.options.MinRoundCount, "rounds", 1, "rounds of faults that run even after --duration")
 	flagSet.IntVar(&flags.options.Rate, "rate", 200, "requests per second")
 	flagSet.StringVar(&flags.outputPath, "output", "", "`FILE` for the record (default DIR/history-SEED.jsonl)")
 	flagSet.StringVar(&flags.recordPath, "record", "", "check the saved record in `FILE`, and use no cluster")
 	flagSet.BoolVar(&flags.isJSON, "json", false, "print the report as JSON, and no progress")
-	for _, name := range []string{"seed", "duration", "rate", "output"} {
+	for _, name := range []string{"seed", "duration", "rounds", "rate", "output"} {
 		command.MarkFlagsMutuallyExclusive("record", name)
 	}
 	return command
@@ -123,6 +125,9 @@ func printCheckReport(output io.Writer, report checker.Report) {
 			}
 		}
 		fmt.Fprintf(output, "%-8s %8d%s\n", operation, totalCount, statusText)
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.Faults)) {
+		fmt.Fprintf(output, "fault    %8d  %s\n", report.Faults[name], name)
 	}
 	fmt.Fprintf(output, "Verified %.1f MB. The longest repair took %v.\n", float64(report.VerifiedBytes)/1e6, report.LongestRepair.Round(time.Millisecond))
 	for _, violation := range report.Violations[:min(len(report.Violations), maxPrintedViolations)] {

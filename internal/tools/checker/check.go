@@ -47,6 +47,7 @@ func (violation Violation) String() string {
 type Report struct {
 	// Outcomes counts the events by operation and HTTP status; 0 is no response, or a step of the schedule.
 	Outcomes      map[Operation]map[int]int `json:"outcomes"`
+	Faults        map[string]int            `json:"faults"` // The injected faults, by name.
 	VerifiedBytes int64                     `json:"verified_bytes"`
 	LongestRepair time.Duration             `json:"longest_repair_ns"`
 	Violations    []Violation               `json:"violations"`
@@ -69,7 +70,10 @@ type checker struct {
 
 // Check validates a record against every rule.
 func Check(record Record) Report {
-	c := &checker{Report: Report{Outcomes: map[Operation]map[int]int{}}, record: record, timeline: buildTimeline(record), videos: groupByVideo(record.Events)}
+	c := &checker{
+		Report: Report{Outcomes: map[Operation]map[int]int{}, Faults: map[string]int{}},
+		record: record, timeline: buildTimeline(record), videos: groupByVideo(record.Events),
+	}
 	for _, event := range record.Events {
 		c.checkEvent(event)
 	}
@@ -114,6 +118,9 @@ func (c *checker) checkEvent(event Event) {
 		c.Outcomes[event.Operation] = map[int]int{}
 	}
 	c.Outcomes[event.Operation][event.Status]++
+	if name := getFaultName(event, c.timeline.regions); name != "" {
+		c.Faults[name]++
+	}
 	isOfVideo := c.videos[event.Video] != nil && (event.Status == http.StatusNotFound || event.Status == http.StatusGone)
 	isUnavailable := event.Status == http.StatusServiceUnavailable && event.HasRetryAfter
 	if event.Status >= http.StatusMultipleChoices && !isOfVideo && !isUnavailable {

@@ -138,39 +138,3 @@ func (c *client) list(ctx context.Context, node string) (event Event, ids []stri
 	event.Start = startedAt
 	return event, ids
 }
-
-// checkRepaired fails unless the cluster can afford to lose a region plus two machines again.
-func (c *client) checkRepaired(ctx context.Context, node string) error {
-	var status struct {
-		DegradedVideos int `json:"degraded_videos"`
-		Totals         struct {
-			UnreadyGroups int `json:"unready_groups"`
-		}
-		Nodes []struct {
-			Name          string
-			Reachable     bool
-			FailedVolumes int `json:"failed_volumes"`
-		}
-		ControlPlane struct {
-			Controllers []struct{ Name, Problem string }
-		} `json:"control_plane"`
-	}
-	var event Event
-	if !c.sendForJSON(ctx, &event, http.MethodGet, c.nodes.getNode(node).AdminURL+"/v1/status", nil, &status) {
-		return fmt.Errorf("get status: node=%s: %s", node, event.Error)
-	}
-	for _, member := range status.Nodes {
-		if !member.Reachable || member.FailedVolumes > 0 {
-			return fmt.Errorf("node=%s reachable=%t failed_volumes=%d", member.Name, member.Reachable, member.FailedVolumes)
-		}
-	}
-	for _, controller := range status.ControlPlane.Controllers {
-		if controller.Problem != "" {
-			return fmt.Errorf("controller=%s: %s", controller.Name, controller.Problem)
-		}
-	}
-	if status.DegradedVideos > 0 || status.Totals.UnreadyGroups > 0 {
-		return fmt.Errorf("degraded_videos=%d unready_groups=%d", status.DegradedVideos, status.Totals.UnreadyGroups)
-	}
-	return nil
-}

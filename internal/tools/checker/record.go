@@ -3,8 +3,8 @@
 // Run records what HTTP clients send and receive while a seeded schedule injects faults. Check validates
 // such a record. It does no I/O and shares no code with the servers, so it can also validate a saved one.
 //
-// Invariant: the schedule never impairs more than one region plus two machines, and waits for repair
-// before it does so again. Every violation is therefore a defect of the cluster.
+// Invariant: the schedule impairs at most one region plus two machines, and then nothing more until status reports
+// that the fault budget is whole again. Every violation is therefore a defect of the cluster.
 package checker
 
 import (
@@ -71,6 +71,8 @@ type Event struct {
 	Targets   []string      `json:"targets,omitempty"`
 	DiskFault string        `json:"disk_fault,omitempty"`
 	DiskClass string        `json:"disk_class,omitempty"` // Empty: all disks.
+	// IsLasting marks a disk fault that stays in place after its repair, while later rounds use the whole budget.
+	IsLasting bool `json:"lasting,omitempty"`
 
 	Node  string `json:"node,omitempty"`
 	Video int    `json:"video,omitempty"` // From 1. With the seed, it determines the content.

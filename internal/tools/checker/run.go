@@ -34,12 +34,13 @@ const (
 
 // Options describes a run.
 type Options struct {
-	Cluster  *devcluster.Cluster
-	Seed     uint64        // Determines the fault schedule and the content of the videos.
-	Duration time.Duration // No round of faults starts after it.
-	Rate     int           // Operations per second; positive.
-	Output   io.Writer     // Receives the record.
-	Progress io.Writer     // Receives one line per step of the schedule.
+	Cluster       *devcluster.Cluster
+	Seed          uint64        // Determines the fault schedule and the content of the videos.
+	Duration      time.Duration // No round of faults starts after it, once MinRoundCount have run.
+	MinRoundCount int
+	Rate          int       // Operations per second; positive.
+	Output        io.Writer // Receives the record.
+	Progress      io.Writer // Receives one line per step of the schedule.
 }
 
 // recorder serializes events. It keeps the first error.
@@ -61,6 +62,8 @@ type runner struct {
 	recorder *recorder
 	library  *library
 	regions  map[string]string // Of the members, by node name. Only the schedule uses it.
+	// lastingFaults are the disk faults that are in place at present. Only the schedule uses it.
+	lastingFaults []step
 	// healthChecks ask the removed nodes for /healthz.
 	healthChecks sync.WaitGroup
 }
@@ -109,40 +112,16 @@ func Run(ctx context.Context, options Options) error {
 
 // runSchedule stops early if repair does not finish, because further faults would exceed the promise.
 func (r *runner) runSchedule(ctx context.Context) error {
-	random := rand.New(rand.NewPCG(r.Seed, 0))
-	for roundIndex := 0; r.waitForRepair(ctx) && r.client.getTime() < r.Duration && wait.Sleep(ctx, faultFreePeriod); roundIndex++ {
-		if roundIndex%replacementInterval == 0 {
-			if err := r.runSteps(ctx, drawReplacement(random, r.regions)); err != nil || !r.waitForRepair(ctx) {
-				return err
-			}
-		}
-		current := drawRound(random, r.regions)
-		err := r.runSteps(ctx, current.inject)
-		if err == nil && wait.Sleep(ctx, current.holdTime) {
-			videos, _ := r.library.getVideos()
-			r.auditVideos(ctx, sampleVideos(videos), current.connected)
-		}
-		// An interrupted run also leaves the cluster whole.
-		if err := errors.Join(err, r.runSteps(context.WithoutCancel(ctx), current.undo)); err != nil {
-			return err
-		}
+	// The openings and the restarts of survivors have their own generator, so a change to them keeps a seed's other faults.
+	schedule := &schedule{runner: r, random: rand.New(rand.NewPCG(r.Seed, 0)), budgetRandom: rand.New(rand.NewPCG(r.Seed, 2))}
+	err := r.waitForRepair(ctx)
+	for err == nil && schedule.hasNextRound() {
+		err = schedule.runCycle(ctx)
 	}
-	return nil
-}
-
-func (r *runner) waitForRepair(ctx context.Context) bool {
-	event := Event{Operation: OperationRepair, Start: r.client.getTime()}
-	members := r.listMembers()
-	err := r.client.checkRepaired(ctx, members[0])
-	for attempt := 1; err != nil && r.client.getTime() < event.Start+repairTimeout && wait.Sleep(ctx, 2*retryInterval); attempt++ {
-		err = r.client.checkRepaired(ctx, members[attempt%len(members)])
+	if errors.Is(err, errNotRepaired) {
+		return nil // It is in the record.
 	}
-	if event.End = r.client.getTime(); err != nil {
-		event.Error = err.Error()
-	}
-	fmt.Fprintf(r.Progress, "%8v waited %v for repair %s\n", event.End.Round(time.Second), (event.End - event.Start).Round(time.Millisecond), event.Error)
-	r.recorder.add(event)
-	return err == nil
+	return err
 }
 
 // sampleVideos returns the newest videos, which the faults interrupted, and a random sample of the rest.

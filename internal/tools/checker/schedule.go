@@ -16,8 +16,8 @@ const (
 	minHoldTime  = 3 * time.Second
 	maxHoldTime  = 12 * time.Second
 	maxFlapCount = 6
-	// The first round, and every replacementInterval-th after it, begins with the replacement of a node.
-	replacementInterval = 8
+	// A cycle is the replacement of a node, an opening round (see drawOpening) and eight random rounds.
+	roundsPerCycle = 9
 )
 
 // Faults of `coralreel dev disk`.
@@ -27,6 +27,7 @@ const (
 	diskBadSectors = "bad-sectors"
 	diskSlow       = "slow"
 	diskStalled    = "stalled"
+	diskDead       = "dead"
 
 	// slowDiskDelay is ten times the access time of a hard disk.
 	slowDiskDelay = 80 * time.Millisecond
@@ -41,10 +42,11 @@ type step struct {
 	operation            Operation
 	targets              []string
 	diskFault, diskClass string
+	isLasting            bool
 }
 
 func (s step) buildEvent() Event {
-	return Event{Operation: s.operation, Targets: s.targets, DiskFault: s.diskFault, DiskClass: s.diskClass}
+	return Event{Operation: s.operation, Targets: s.targets, DiskFault: s.diskFault, DiskClass: s.diskClass, IsLasting: s.isLasting}
 }
 
 // drawReplacement adds a node to a region, and then drains and removes an older one there. It uses no fault budget.
@@ -53,11 +55,13 @@ func drawReplacement(random *rand.Rand, regionsByNode map[string]string) []step 
 	return []step{{operation: OperationAdd, targets: []string{regionsByNode[node]}}, drawStep(random, OperationRemove, node)}
 }
 
-// round uses the fault budget once: it injects faults, holds them, and undoes them.
+// round uses the fault budget once: it injects faults, holds them, exhausts the rest of the budget, and undoes both.
 type round struct {
-	inject, undo []step
-	holdTime     time.Duration
-	connected    []string // The nodes that must serve every video while the faults are held.
+	inject, exhaust, undo []step
+	region                string // The one that the budget covers.
+	holdTime              time.Duration
+	connected             []string // The nodes that must serve every video while the faults are held.
+	survivors             []string // Those of connected that must do so after exhaust.
 	// failedDiskTargets restart after their disks work again, because a volume stays failed until then.
 	failedDiskTargets []string
 }
@@ -65,11 +69,11 @@ type round struct {
 // drawRound impairs at most one region, or one link, plus maxFailedMachines nodes outside that region.
 func drawRound(random *rand.Rand, regionsByNode map[string]string) round {
 	regions := slices.Compact(slices.Sorted(maps.Values(regionsByNode)))
-	random.Shuffle(len(regions), func(left, right int) { regions[left], regions[right] = regions[right], regions[left] })
+	shuffleElements(random, regions)
 	nodes := slices.Sorted(maps.Keys(regionsByNode))
-	random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+	shuffleElements(random, nodes)
 
-	result := round{holdTime: minHoldTime + drawDuration(random, maxHoldTime-minHoldTime)}
+	result := round{region: regions[0], holdTime: minHoldTime + drawDuration(random, maxHoldTime-minHoldTime)}
 	isRegionImpaired := true
 	switch choice := random.IntN(10); {
 	case choice < 5:
@@ -91,9 +95,10 @@ func drawRound(random *rand.Rand, regionsByNode map[string]string) round {
 	}
 	result.connected = nodes[failedCount:]
 	if random.IntN(3) == 0 { // A limit uses no fault budget.
-		result.inject, result.undo = append(result.inject, drawStep(random, OperationLimit)), append(result.undo, drawStep(random, OperationUnlimit))
+		result.inject = append(result.inject, drawStep(random, OperationLimit))
+		result.undo = append(result.undo, drawStep(random, OperationUnlimit))
 	}
-	random.Shuffle(len(result.undo), func(left, right int) { result.undo[left], result.undo[right] = result.undo[right], result.undo[left] })
+	shuffleElements(random, result.undo)
 	for _, target := range result.failedDiskTargets {
 		result.undo = append(result.undo, drawStep(random, OperationRestart, target))
 	}
@@ -112,7 +117,9 @@ func (r *round) addMachineFault(random *rand.Rand, target string) {
 // sectors without help, and in one of three rounds it must also start with the last two.
 func (r *round) addDiskFault(random *rand.Rand, target string) {
 	inject := drawStep(random, OperationDisk, target)
-	inject.diskFault = drawElement(random, []string{diskFull, diskFull, diskBadSectors, diskBadSectors, diskSlow, diskStalled, diskStalled, "write-errors", "sync-errors", "dead"})
+	inject.diskFault = drawElement(random, []string{
+		diskFull, diskFull, diskBadSectors, diskBadSectors, diskSlow, diskStalled, diskStalled, "write-errors", "sync-errors", diskDead,
+	})
 	inject.diskClass = drawElement(random, []string{"", "", "fast", "capacity"})
 	undo := drawStep(random, OperationDisk, target)
 	undo.diskFault = diskHealthy
@@ -148,6 +155,10 @@ func (r *round) addCut(random *rand.Rand, regions []string) {
 
 func drawStep(random *rand.Rand, operation Operation, targets ...string) step {
 	return step{delay: drawDuration(random, maxStepDelay), operation: operation, targets: targets}
+}
+
+func shuffleElements[Element any](random *rand.Rand, elements []Element) {
+	random.Shuffle(len(elements), func(left, right int) { elements[left], elements[right] = elements[right], elements[left] })
 }
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
