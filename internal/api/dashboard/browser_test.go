@@ -114,6 +114,7 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 	b.waitForText("not an admin token")
 	b.typeText("#token", " "+cluster.Token+" \r")
 	b.waitForText("3 of 3 nodes up")
+	b.waitForValue(`[...document.querySelectorAll("#storage .meter div")].every((fill) => fill.offsetWidth <= 2)`, "true")
 
 	b.runActions(chromedp.SetUploadFiles(chromedp.CSS("#upload-file"), []string{clipPath}), chromedp.Click(chromedp.CSS("#upload-submit")))
 	b.waitForText("replicas, and no committed stripe")
@@ -134,6 +135,8 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 			player.currentTime = %[2]d;
 		})`, player, seconds))
 	}
+	b.waitForValue(`[...document.querySelectorAll("#video-regions section")].every((region) => !region.innerText.includes("needs at least") ||
+		region.querySelector(".meter div").offsetWidth < region.querySelector(".meter").offsetWidth)`, "true")
 	b.saveScreenshot("video")
 	if _, body := cluster.CallAdmin(t, http.MethodGet, "/v1/status", cluster.Token, nil); !regexp.MustCompile(`"rebuilds":[1-9]`).MatchString(body) {
 		t.Error("playback rebuilt nothing from fragments")
@@ -157,12 +160,13 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 	if err := cluster.Client.Delete(t.Context(), id); err != nil {
 		t.Fatal(err)
 	}
-	b.typeText("#video-query", " "+cluster.Nodes[1].URL+"/v1/videos/"+id+"?t=1\r")
+	b.typeText("#video-query", " "+cluster.Nodes[1].URL+"/v1/videos/"+id+".mp4?t=1\r")
 	b.waitForText("video is deleted")
 	b.runActions(chromedp.Reload())
 	b.waitForText("video is deleted")
 	b.typeText("#video-query", "<img src=x>\r")
-	b.waitForText("invalid video ID")
+	b.waitForText("That is not a video ID")
+	b.waitForValue(`document.getElementById("video-query").value`, "<img src=x>")
 	b.evaluateText(`document.getElementById("sign-out").click()`)
 	b.runActions(chromedp.WaitVisible(chromedp.CSS("#token")))
 }

@@ -190,7 +190,7 @@ func testDiskFails(b browser, cluster *admintest.Cluster, _ string) {
 	b.requireSuccess(cluster.Kill(b.Context(), node.Name))
 	b.requireSuccess(os.Rename(node.FastDirectory, node.FastDirectory+".unmounted"))
 	b.requireSuccess(cluster.Restart(b.Context(), node.Name))
-	b.waitForBanner("Degraded", "A disk has failed on "+node.Name, "replace that disk")
+	b.waitForBanner("Degraded", "A disk has failed: "+node.Name, "replace that disk")
 	b.saveScreenshot("disk")
 	b.requireSuccess(cluster.Kill(b.Context(), node.Name))
 	b.requireSuccess(errors.Join(os.RemoveAll(node.FastDirectory), os.Rename(node.FastDirectory+".unmounted", node.FastDirectory)))

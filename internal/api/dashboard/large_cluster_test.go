@@ -44,6 +44,10 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 			if node.IsReachable = region != "west" || index/40 != 7; node.IsReachable {
 				node.Report, node.IsSafeToStop = buildReport(1, 100+int64(index*7%300)), index >= 400
 				node.FailedVolumes, node.RepairQueue = int64(index%311/310), int64(index%97/96)
+				node.Disks = []status.Disk{{Directory: "/fast", Class: "fast", State: status.DiskHealthy, LimitBytes: 2e12, AvailableBytes: 14e11}}
+				if node.FailedVolumes > 0 {
+					node.Disks = append(node.Disks, status.Disk{Directory: "/capacity", Class: "capacity", State: status.DiskFailed, Failure: markupName})
+				}
 			}
 			current.Nodes = append(current.Nodes, node)
 		}
@@ -95,6 +99,7 @@ func TestLargeClusterStaysReadable(t *testing.T) {
 	b.waitForValue(`document.querySelector("#traffic .scale").innerText`, "0 to 58")
 	b.runActions(chromedp.Click(chromedp.CSS(`[data-node="central-310"]`)))
 	b.waitForText("central-310 Failed volumes")
+	b.waitForValue(`document.querySelector(".disks").innerText.replace(/\s+/g, " ")`, "1.4 TB free /fast failedcapacity disk /capacity "+markupName)
 	b.waitForText("no: degraded videos would be at risk without its machine")
 	b.waitForText(markupName + " in central")
 	b.waitForValue(`document.querySelector("main img") === null`, "true")

@@ -27,9 +27,8 @@ export interface Report extends Counters {
   fast_limit_bytes: number;
   capacity_bytes: number;
   capacity_limit_bytes: number;
-  /** Absent if unknown. */
-  fast_available_bytes?: number;
-  capacity_available_bytes?: number;
+  fast_available_bytes: number;
+  capacity_available_bytes: number;
   replicas: number;
   fragments: number;
   repair_queue_records: number;
@@ -38,7 +37,27 @@ export interface Report extends Counters {
   hottest_videos?: { id: string; views_per_second: number }[];
 }
 
+export interface Disk {
+  directory: string;
+  class: "fast" | "capacity";
+  state: string;
+  failure?: string;
+  allocated_bytes: number;
+  /** 0 if the sizes are unknown. */
+  limit_bytes: number;
+  available_bytes: number;
+}
+
+export interface Cell {
+  index: number;
+  fast_fill: number;
+  capacity_fill: number;
+}
+
 export interface NodeStatus extends Report {
+  cell: number;
+  version?: string;
+  disks?: Disk[];
   name: string;
   region: string;
   machine: string;
@@ -93,6 +112,7 @@ export interface Status {
   totals: Report;
   regions: RegionStatus[];
   nodes: NodeStatus[];
+  cells?: Cell[];
   control_plane: { controllers: unknown[]; reachable_count: number };
 }
 
@@ -118,6 +138,8 @@ export interface Policy {
   views_per_half_life: number;
   promotion_threshold: number;
   release_threshold: number;
+  decayed_views: number[];
+  min_promotion_views: number;
 }
 
 export interface Explanation {

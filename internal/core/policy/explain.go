@@ -17,6 +17,8 @@ type Explanation struct {
 	ViewRate           float64 `json:"views_per_half_life"`
 	PromotionThreshold float64 `json:"promotion_threshold"`
 	ReleaseThreshold   float64 `json:"release_threshold"`
+	// MinPromotionViews is the least value of the last of DecayedViews at which a video is promoted, whatever its rate.
+	MinPromotionViews float64 `json:"min_promotion_views"`
 	// PriceFactor is 1 unless the fast tier is near its budget.
 	PriceFactor float64 `json:"price_factor"`
 	// DecayedViews are the view counts that halve every 1, 4 and 16 half-lives.
@@ -32,6 +34,7 @@ func (e *Engine) Explain(video Video, replica *Replica, now time.Time) Explanati
 		ViewRate:           e.predictRate(video, videoHeat, now),
 		PromotionThreshold: e.getPromotionThreshold(video),
 		ReleaseThreshold:   e.getReleaseThreshold(video, replica == nil || replica.IsCommitted),
+		MinPromotionViews:  minPromotionViews,
 		PriceFactor:        e.pressure.priceFactor,
 		DecayedViews:       videoHeat.Counts,
 	}

@@ -24,9 +24,9 @@ export function formatBytes(sizeBytes) {
   return `${formatNumber(sizeBytes / 1000 ** exponent)} ${BYTE_UNITS[exponent]}`;
 }
 
-/** @param {number} usedBytes @param {number | undefined} availableBytes */
+/** @param {number} usedBytes @param {number} availableBytes */
 export function formatUsage(usedBytes, availableBytes) {
-  return `${formatBytes(usedBytes)}, ${availableBytes === undefined ? "free space unknown" : `${formatBytes(availableBytes)} free`}`;
+  return `${formatBytes(usedBytes)}, ${formatBytes(availableBytes)} free`;
 }
 
 /** @param {number} seconds */

@@ -158,9 +158,9 @@ function addSubmitHandler(id, handleSubmit) {
 function openSearchedVideo() {
   const query = getElement("video-query", HTMLInputElement);
   const text = query.value.trim();
-  const id = VIDEO_HASH_PATTERN.exec(text)?.[1] ?? text.split(/[?#]/)[0].split("/").findLast(Boolean);
+  const id = VIDEO_HASH_PATTERN.exec(text)?.[1] ?? text.split(/[?#]/)[0].split("/").findLast(Boolean)?.split(".")[0];
   if (id) location.hash = `#/videos/${id}`;
-  query.value = "";
+  query.select(); // The text stays until the video is found, so that a mistake can be corrected.
 }
 
 function signOut() {

@@ -2,9 +2,9 @@
 
 import { createElement, createFacts, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatDuration, formatNumber, formatQuantity } from "./format.js";
-import { createTierMeters, getUsedFraction } from "./overview.js";
+import { createSpaceMeter, createTierMeters, getUsedFraction } from "./overview.js";
 
-/** @import { Finding, NodeStatus, RegionStatus, Sample, Status } from "../types.js" */
+/** @import { Disk, Finding, NodeStatus, RegionStatus, Sample, Status } from "../types.js" */
 
 const MAX_LISTED_NODES = 4;
 /** The squares of one region cover about this area, within these sizes. */
@@ -49,9 +49,13 @@ function getMeasure(sample) {
       };
     }
     case "fast":
-      return { colorClass: "fast", maxLabel: "full", getFraction: (node) => getUsedFraction(node, "fast") };
+      return { colorClass: "fast", maxLabel: "full", getFraction: (node) => getUsedFraction(node.fast_bytes, node.fast_available_bytes) };
     case "capacity":
-      return { colorClass: "cold", maxLabel: "full", getFraction: (node) => getUsedFraction(node, "capacity") };
+      return {
+        colorClass: "cold",
+        maxLabel: "full",
+        getFraction: (node) => getUsedFraction(node.capacity_bytes, node.capacity_available_bytes),
+      };
     default:
       return undefined;
   }
@@ -170,7 +174,7 @@ function createNodeDetail(node, describeNode, stopText, sample) {
   const rates = sample?.nodes.get(node.name);
   const title = createElement("h3", "", `${node.name} `, createElement("span", `badge ${colorClass}`, condition));
   const identity = createFacts([
-    ["Machine", `${node.machine} in ${node.region}`],
+    ["Machine", `${node.machine} in ${node.region}, cell ${node.cell}`],
     ["State in the map", node.state],
     ["Safe to stop", stopText],
   ]);
@@ -179,6 +183,22 @@ function createNodeDetail(node, describeNode, stopText, sample) {
     ["Reads", `${formatNumber(rates?.reads ?? Number.NaN)}/s · p99 ${formatDuration(rates?.p99Seconds ?? Number.NaN)}`],
     ["Records", `${formatQuantity(node.replicas, "replica")}, ${formatQuantity(node.fragments, "fragment")}`],
     ["Queued", `${formatNumber(node.repair_queue_records)} for repair, ${formatNumber(node.demotion_queue_replicas)} for demotion`],
+    ["Version", node.version ?? "unknown"],
   ]);
-  return [title, createElement("div", "columns three", identity, activity, createElement("div", "", ...createTierMeters(node)))];
+  return [
+    title,
+    createElement("div", "columns three", identity, activity, createElement("div", "disks", ...(node.disks ?? []).map(createDiskRow))),
+  ];
+}
+
+/** @param {Disk} disk */
+function createDiskRow(disk) {
+  const colorClass = disk.state === "healthy" ? "healthy" : disk.state === "failed" ? "critical" : "warning";
+  const state = createElement("span", `badge ${colorClass}`, disk.state.replace("_", " "));
+  const label = createElement("span", "", state, `${disk.class} disk`);
+  const figures =
+    disk.limit_bytes > 0
+      ? createSpaceMeter(label, disk.allocated_bytes, disk.available_bytes, disk.class)
+      : createElement("div", "row", label);
+  return createElement("div", "", figures, createElement("code", "muted", disk.directory), createElement("p", "error", disk.failure ?? ""));
 }

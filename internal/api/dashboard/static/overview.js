@@ -57,22 +57,48 @@ function renderTraffic(history, getRate, isPartial) {
   );
 }
 
-/** Counts whatever else fills the disks as used. NaN if unknown. @param {Report} report @param {"fast" | "capacity"} tier */
-export function getUsedFraction(report, tier) {
-  return 1 - (report[`${tier}_available_bytes`] ?? Number.NaN) / report[`${tier}_limit_bytes`];
+/**
+ * Leaves out the reserve and other programs' files, so an empty tier has an empty bar until no space is left.
+ * @param {number} usedBytes @param {number} availableBytes
+ */
+export function getUsedFraction(usedBytes, availableBytes) {
+  return availableBytes > 0 ? usedBytes / (usedBytes + availableBytes) : 1;
+}
+
+/** @param {Node | string} label @param {number} usedBytes @param {number} availableBytes @param {"fast" | "capacity"} tier */
+export function createSpaceMeter(label, usedBytes, availableBytes, tier) {
+  return createMeter(
+    label,
+    formatUsage(usedBytes, availableBytes),
+    getUsedFraction(usedBytes, availableBytes),
+    tier === "fast" ? "fast" : "cold",
+  );
 }
 
 /** @param {Report} report */
 export function createTierMeters(report) {
   return [
-    createMeter("Fast tier", formatUsage(report.fast_bytes, report.fast_available_bytes), getUsedFraction(report, "fast"), "fast"),
-    createMeter(
-      "Capacity tier",
-      formatUsage(report.capacity_bytes, report.capacity_available_bytes),
-      getUsedFraction(report, "capacity"),
-      "cold",
-    ),
+    createSpaceMeter("Fast tier", report.fast_bytes, report.fast_available_bytes, "fast"),
+    createSpaceMeter("Capacity tier", report.capacity_bytes, report.capacity_available_bytes, "capacity"),
   ];
+}
+
+/** @param {Status} status @returns {[string, string][]} */
+function listCellFacts({ cells }) {
+  if (!cells || cells.length < 2) return [];
+  const [fullest] = cells.toSorted((left, right) => right.capacity_fill - left.capacity_fill);
+  return [[`Fullest of ${cells.length} cells`, `cell ${fullest.index}, ${Math.round(100 * fullest.capacity_fill)}% of its capacity`]];
+}
+
+/** @param {Status} status */
+function formatVersions(status) {
+  const nodesByVersion = Map.groupBy(
+    status.nodes.filter((node) => node.version),
+    (node) => node.version,
+  );
+  return [...nodesByVersion]
+    .map(([version, nodes]) => (nodesByVersion.size > 1 ? `${version} on ${formatNumber(nodes.length)}` : version))
+    .join(", ");
 }
 
 /** @param {Status} status */
@@ -88,6 +114,7 @@ function renderStorage(status) {
       ["Hot", formatCount(status.hot_videos)],
       ["Cold or promoted", formatCount(status.committed_videos)],
       ["Deleted", formatCount(status.deleted_videos)],
+      ...listCellFacts(status),
     ]),
   );
 }
@@ -109,19 +136,20 @@ function createLayoutMeter(status, isCurrent) {
 /** @param {Status} status @param {(name: keyof Rates) => number} getRate @param {boolean} isCurrent */
 function renderProgress(status, getRate, isCurrent) {
   const { totals, control_plane: controlPlane } = status;
-  /** @param {"demotions" | "promotions" | "repaired_records"} name */
-  const formatCounter = (name) => `${formatNumber(totals[name])} · ${formatNumber(getRate(name))}/s`;
+  /** A counter's total would fall whenever a node restarts. @param {keyof Rates} name @param {string} unit */
+  const formatRate = (name, unit) => `${formatNumber(getRate(name))} ${unit}/s`;
   updateContent(
     "progress",
     createLayoutMeter(status, isCurrent),
     createFacts([
       ["Repair queue", formatQuantity(totals.repair_queue_records, "record")],
-      ["Repaired", formatCounter("repaired_records")],
+      ["Repair", formatRate("repaired_records", "records")],
       ["Demotion queue", `${formatQuantity(totals.demotion_queue_replicas, "replica")}${status.demotion_paused ? " (paused)" : ""}`],
-      ["Demoted", formatCounter("demotions")],
-      ["Promoted", formatCounter("promotions")],
+      ["Demotion", formatRate("demotions", "videos")],
+      ["Promotion", formatRate("promotions", "videos")],
       ["Slots moving", formatNumber(status.moving_slots)],
       ["Controllers", isCurrent ? `${controlPlane.reachable_count} of ${controlPlane.controllers.length} answer` : "unknown"],
+      ["Version", formatVersions(status)],
     ]),
   );
 }

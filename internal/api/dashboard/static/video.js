@@ -7,6 +7,7 @@ import { formatBytes, formatDuration, formatError, formatLabel, formatNumber, fo
 /** @import { Explanation, Location, Policy } from "../types.js" */
 
 const REFRESH_MILLISECONDS = 2000;
+const ID_LENGTH = 104;
 
 /** @type {Record<string, string>} */
 const TIER_DESCRIPTIONS = {
@@ -32,7 +33,7 @@ export async function showVideo(id, publicURL, regionNames, signal) {
     const result = document.hidden ? undefined : await fetchExplanation(id).catch((/** @type {Error} */ error) => error);
     if (signal.aborted) return;
     if (result instanceof Error) {
-      errorOutput.textContent = formatError(result);
+      errorOutput.textContent = describeLookupError(id, result);
       updateContent("video-facts");
       updateContent("video-regions");
       if (result instanceof StatusError && result.status < 500) {
@@ -42,12 +43,22 @@ export async function showVideo(id, publicURL, regionNames, signal) {
       }
     } else if (result) {
       errorOutput.textContent = "";
+      if (content.hidden) getElement("video-search", HTMLFormElement).reset();
       content.hidden = false;
       renderFacts(result, url);
       updateContent("video-regions", ...regionNames.map((name) => createRegion(result, name)));
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLISECONDS));
   }
+}
+
+/** @param {string} id @param {Error} error */
+function describeLookupError(id, error) {
+  const status = error instanceof StatusError ? error.status : undefined;
+  if (status === 410) return "This video is deleted.";
+  if (status !== 404) return formatError(error);
+  if (id.length === ID_LENGTH) return "This cluster has no video with that ID. It is mistyped, or belongs to another cluster.";
+  return `That is not a video ID or the URL of a video. An ID has ${ID_LENGTH} characters: check that you copied all of it.`;
 }
 
 /**
@@ -151,5 +162,15 @@ function createHeat(policy, hasReplica) {
   const threshold = hasReplica ? policy.release_threshold : policy.promotion_threshold;
   const heat = `Heat: ${formatNumber(policy.views_per_half_life)} views per ${formatDuration(policy.half_life_seconds)}`;
   const goal = `${hasReplica ? "release below" : "promote at"} ${formatNumber(threshold)}`;
-  return [createMeter(heat, goal, policy.views_per_half_life / threshold, "fast"), createElement("p", "row muted", policy.reason)];
+  const reason = createElement("p", "row muted", policy.reason);
+  // A promotion has two conditions, and the bar shows the one that is further from being met.
+  const viewCount = policy.decayed_views.at(-1) ?? 0;
+  const [rateFraction, countFraction] = [policy.views_per_half_life / threshold, viewCount / policy.min_promotion_views];
+  if (!hasReplica && countFraction < Math.min(rateFraction, 1)) {
+    return [
+      createMeter(`Heat: ${formatNumber(viewCount)} recent views`, `promote at ${policy.min_promotion_views}`, countFraction, "fast"),
+      reason,
+    ];
+  }
+  return [createMeter(heat, goal, rateFraction, "fast"), reason];
 }
