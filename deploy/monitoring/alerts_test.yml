@@ -15,8 +15,8 @@ tests:
       - { series: 'coralreel_cluster_controller_quorum{instance="a"}', values: 1x120 }
       - { series: 'coralreel_demotion_queue_videos{instance="a"}', values: 9x120 }
       - { series: 'coralreel_demotions_total{instance="a"}', values: 0+5x120 }
-      - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 50x120 }
-      - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x120 }
+      - { series: 'coralreel_disk_available_bytes{instance="a", class="fast"}', values: 50x120 }
+      - { series: 'coralreel_disk_limit_bytes{instance="a", class="fast"}', values: 100x120 }
       - { series: 'coralreel_http_requests_total{region="east", kind="read", status="2xx"}', values: 0+10000x120 }
       - { series: 'coralreel_http_requests_total{region="east", kind="read", status="5xx"}', values: 0+100x120 } # Mostly clients that left.
       - { series: 'coralreel_http_failed_requests_total{region="east", kind="read", reason="overloaded"}', values: 0+1x120 }
@@ -97,16 +97,16 @@ tests:
       - { series: 'coralreel_demotion_queue_videos{instance="a"}', values: 9x400 }
       - { series: 'coralreel_demotions_total{instance="a"}', values: 4x400 }
       - { series: 'coralreel_shed_rebuilds_total{region="east"}', values: 0+1x400 }
-      - { series: 'coralreel_storage_failed_volumes{instance="a", class="fast"}', values: 1x400 }
-      - { series: 'coralreel_storage_stalled_volumes{instance="a", class="fast"}', values: 1x400 }
+      - { series: 'coralreel_disk_failed{instance="a", class="fast"}', values: 1x400 }
+      - { series: 'coralreel_disk_stalled{instance="a", class="fast"}', values: 1x400 }
       - { series: 'coralreel_storage_erasure_overdue_volumes{instance="a"}', values: 1x400 }
       - { series: 'coralreel_cluster_finding{instance="a", kind="slow_disks"}', values: 1x400 }
       - { series: 'coralreel_cluster_finding{instance="a", kind="invalid_certificates"}', values: 1x400 }
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="process"}', values: 2000000x400 }
       - { series: 'coralreel_certificate_expiry_timestamp_seconds{instance="a", use="ca"}', values: 3000000x400 }
       - { series: 'coralreel_storage_corrupt_records_total{instance="a"}', values: 0+1x400 }
-      - { series: 'coralreel_storage_available_bytes{instance="a", class="fast"}', values: 5x400 }
-      - { series: 'coralreel_storage_limit_bytes{instance="a", class="fast"}', values: 100x400 }
+      - { series: 'coralreel_disk_available_bytes{instance="a", class="fast"}', values: 5x400 }
+      - { series: 'coralreel_disk_limit_bytes{instance="a", class="fast"}', values: 100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="2xx"}', values: 0+100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="5xx"}', values: 0+1x400 }
       - { series: 'coralreel_http_failed_requests_total{region="east", kind="upload", reason="overloaded"}', values: 0+1x400 }

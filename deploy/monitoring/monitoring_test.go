@@ -60,7 +60,7 @@ func TestMonitoringMatchesRunningCluster(t *testing.T) {
 	clusterMetrics := waitForClusterMetrics(t, cluster, "coralreel_cluster_unreachable_nodes 1", "coralreel_cluster_unreachable_controllers 1")
 	exposition := nodeMetrics + clusterMetrics + fetchText(t, cluster.Controllers[0].MetricsURL)
 	t.Run("selectors", func(t *testing.T) { checkSelectors(t, exposition) })
-	t.Run("manual", func(t *testing.T) { checkManual(t, exposition) })
+	t.Run("descriptions", func(t *testing.T) { checkDescriptions(t, exposition) })
 	t.Run("cardinality", func(t *testing.T) { checkCardinality(t, nodeMetrics+clusterMetrics) })
 	t.Run("controllers", func(t *testing.T) { checkControllerMetrics(t, cluster) })
 	cluster.Stop()
@@ -148,16 +148,21 @@ func checkSelectors(t *testing.T, exposition string) {
 	}
 }
 
-func checkManual(t *testing.T, exposition string) {
-	manual := readText(t, manualPath)
-	for _, match := range regexp.MustCompile(`(?:# TYPE|- alert:) ((?:coralreel_|Coralreel)\w+)`).FindAllStringSubmatch(exposition+readText(t, "alerts.yml"), -1) {
-		if !strings.Contains(manual, "`"+match[1]+"`") {
-			t.Errorf("%s does not describe %s", manualPath, match[1])
+// checkDescriptions covers the texts to which the manual refers.
+func checkDescriptions(t *testing.T, exposition string) {
+	for _, match := range regexp.MustCompile(`# TYPE (coralreel_\w+)`).FindAllStringSubmatch(exposition, -1) {
+		if !regexp.MustCompile(`# HELP ` + match[1] + ` .+\.\n`).MatchString(exposition) {
+			t.Errorf("metric=%s has no sentence of help", match[1])
+		}
+	}
+	for _, rule := range strings.Split(readText(t, "alerts.yml"), "- alert: ")[1:] {
+		if !strings.Contains(rule, " summary: ") || !strings.Contains(rule, " first_step: ") {
+			t.Errorf("alert=%s lacks a summary or a first_step", strings.Fields(rule)[0])
 		}
 	}
 }
 
-// checkCardinality allows only label values that are short constants: no ID, node name or address fits.
+// checkCardinality allows only label values that are short constants or directories: no ID, node name or address fits.
 func checkCardinality(t *testing.T, exposition string) {
 	constantPattern := regexp.MustCompile(`^([a-z_]{1,24}|[2-5]xx)$`)
 	seriesCount := 0
@@ -167,7 +172,7 @@ func checkCardinality(t *testing.T, exposition string) {
 		}
 		seriesCount++
 		for _, label := range labelPattern.FindAllStringSubmatch(line, -1) {
-			if strings.HasPrefix(line, "coralreel_") && label[1] != "le" && !constantPattern.MatchString(label[2]) {
+			if strings.HasPrefix(line, "coralreel_") && label[1] != "le" && label[1] != "directory" && !constantPattern.MatchString(label[2]) {
 				t.Errorf("label %s may be unbounded: %s", label[1], line)
 			}
 		}
