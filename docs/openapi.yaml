@@ -302,7 +302,9 @@ paths:
                 type: object
                 required: [erased, nodes_with_bytes, unknown_nodes]
                 properties:
-                  erased: {type: boolean, description: Both lists are empty}
+                  erased: {type: boolean, description: nodes_with_bytes and unknown_nodes are empty}
+                  failed_disks: {type: array, items: {type: object, properties: {node: {type: string}, region: {type: string}, directory: {type: string}}}}
+                  removed_nodes: {type: array, items: {type: object, properties: {node: {type: string}, region: {type: string}}}}
                   nodes_with_bytes: {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
                   unknown_nodes: {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -529,9 +531,9 @@ components:
         total_fragments: *count
         replicas: &locations {type: array, items: {type: object, required: [node, region], properties: {node: {type: string}, region: {type: string}}}}
         fragments: &fragments {type: array, items: {type: object, required: [node, region, index], properties: {node: {type: string}, region: {type: string}, index: *count}}}
-        unreachable_holders: *locations
+        unreachable_holders: *locations # They did not answer, so the lists above may omit their records.
         unreachable_fragments: *fragments
-        missing_fragments: *fragments
+        missing_fragments: *fragments # Their holders answered that they lack them.
         unreadable_reason: {type: string, description: Absent if there is a replica or there are enough fragments}
     Explanation:
       allOf:
@@ -559,6 +561,7 @@ components:
                       views_per_half_life: {type: number}
                       promotion_threshold: {type: number}
                       release_threshold: {type: number}
+                      min_promotion_views: {type: number, description: What a promotion needs of the last of decayed_views}
                       price_factor: {type: number}
                       decayed_views: {type: array, items: {type: number}}
                       pinned_until: *time
@@ -570,20 +573,25 @@ components:
         fast_limit_bytes: *count
         capacity_bytes: *count
         capacity_limit_bytes: *count
-        fast_available_bytes: &available {type: integer, format: int64, description: What the tier can still accept}
+        fast_available_bytes: &available {type: integer, format: int64, description: What the tier can still accept. Tiers and nodes on one file system each count its free space}
         capacity_available_bytes: *available
         max_replica_bytes: {type: integer, format: int64, description: The largest replica that a node admits. A sum has the largest}
         failed_volumes: *count
         disks:
           type: array
-          description: The healthy volumes of a node. Absent in a sum
+          description: The volumes of a node. Absent in a sum
           items:
             type: object
             properties:
               directory: {type: string}
               class: {type: string, enum: [fast, capacity]}
+              state: {type: string, enum: [failed, stalled, slow, full, nearly_full, healthy]}
+              failure: {type: string, description: The error of a failed disk}
               stalled: {type: boolean}
-              read_latency_seconds: {type: number, description: 'A recent median, or 0 if idle'}
+              allocated_bytes: *count
+              limit_bytes: *count
+              available_bytes: *count
+              read_latency_seconds: {type: number, description: The fastest of the last four direct reads}
               sync_latency_seconds: {type: number, description: 'A recent median, or 0 if idle'}
         replicas: *count
         replica_bytes: *count
@@ -609,7 +617,7 @@ components:
           additionalProperties: {type: object, properties: {total: *count, failed: {type: object, additionalProperties: *count}}}
         read_latency:
           type: object
-          description: A histogram of the time to the first chunk
+          description: "The time to the first chunk: cumulative counts at bounds_seconds, and then the total"
           properties: {bounds_seconds: {type: array, items: {type: number}}, counts: {type: array, items: *count}}
         hottest_videos: {type: array, items: {type: object, properties: {id: {$ref: "#/components/schemas/ID"}, views_per_second: {type: number}}}}
     Status:
@@ -625,8 +633,9 @@ components:
         moving_slots: *count
         videos: *count
         hot_videos: *count
-        committed_videos: *count
+        committed_videos: {type: integer, description: Cold or promoted}
         deleted_videos: *count
+        fault_budget_whole: {type: boolean, description: "No video is degraded, no group is unassessed or catching up, and no disk is stalled"}
         degraded_videos: {type: integer, description: Videos whose reachable holders fall short of the target layout}
         at_risk_videos: {type: integer, description: Videos that would not survive the further loss of a region plus two machines}
         unreadable_videos: {type: integer, description: Videos with no replica and too few fragments on the reachable holders}
@@ -637,7 +646,7 @@ components:
         links: {type: array, items: {type: object, properties: {regions: *names, state: {type: string, enum: [connected, cut, unknown]}}}}
         blocked_groups: {type: integer, description: Groups that cannot serve until enough candidates confirm their tombstones}
         unassessed_groups: {type: integer, description: Groups with too few reachable candidates to count their videos}
-        storage_ratio: {type: number}
+        storage_ratio: {type: number, description: "Bytes allocated to records, unreclaimed ones included, per byte of video. It leaves out the index"}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
         cells:
@@ -723,6 +732,7 @@ components:
               leader: {type: string}
               problem: {type: string, description: Why the controller refuses changes}
               needs_recovery: {type: boolean}
+              is_starting: {type: boolean, description: Its first election may still be in progress}
               certificates: *certificates
               silent_nodes: *names
               mass_failure_regions: *names

@@ -23,7 +23,7 @@ func newExplainCommand() *cobra.Command {
 		Long: `Show a video's tier, the nodes that hold its replicas and fragments, and each
 region's heat with the policy's decision. It needs the admin token, and does not
 count as a read. For a deleted video, show the nodes that still have its bytes
-on a disk, and those that could not tell.`,
+in a file, those that could not tell, and the disks that need wiping.`,
 		Example: `  coralreel explain "$ID"
   coralreel explain "$ID" --json | jq -r .tier`,
 		Args: cobra.ExactArgs(1),
@@ -61,11 +61,24 @@ type deletionReport struct {
 }
 
 func formatErasure(erasure status.Erasure) string {
+	lines := []string{"The video is deleted, but its erasure is not confirmed."}
 	if erasure.IsErased {
-		return "The video is deleted and erased: no node has its bytes on a disk."
+		lines[0] = "The video is deleted and erased: no file of a member node has its bytes."
 	}
-	return fmt.Sprintf("The video is deleted, but its erasure is not confirmed.\nNodes with bytes: %s\nNodes that did not answer or cannot tell: %s",
-		formatLocations(erasure.NodesWithBytes), formatLocations(erasure.UnknownNodes))
+	addLine := func(count int, label, names string) {
+		if count > 0 {
+			lines = append(lines, label+": "+names)
+		}
+	}
+	var diskNames []string
+	for _, disk := range erasure.FailedDisks {
+		diskNames = append(diskNames, disk.Node+":"+disk.Directory)
+	}
+	addLine(len(erasure.NodesWithBytes), "Nodes with bytes", formatLocations(erasure.NodesWithBytes))
+	addLine(len(erasure.UnknownNodes), "Nodes that did not answer or cannot tell", formatLocations(erasure.UnknownNodes))
+	addLine(len(diskNames), "Failed disks, which you must wipe", formatList(diskNames))
+	addLine(len(erasure.RemovedNodes), "Removed nodes, whose disks you must wipe", formatLocations(erasure.RemovedNodes))
+	return strings.Join(append(lines, "Freed blocks are not overwritten, and a disk that was replaced keeps its content."), "\n")
 }
 
 func formatExplanation(id videoid.ID, explanation admin.Explanation) string {

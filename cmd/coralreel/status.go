@@ -29,19 +29,21 @@ certificates allow a restart; the answer holds for one machine at a time.
 The exit code is 0 whenever the cluster answers, however unhealthy it is. With
 --node it is 0 only if that node is safe to stop.`,
 		Example: `  coralreel status
+  coralreel status --disks
   coralreel status --json | jq .degraded_videos
   coralreel status --node east-3 && ssh east-3 systemctl restart coralreel-node`,
 		Args: cobra.NoArgs,
 	}
 	flags := addReportFlags(command)
 	nodeName := command.Flags().String("node", "", "show one `NODE`, and fail unless it is safe to stop")
+	listsDisks := command.Flags().Bool("disks", false, "list every disk with its state and free space")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return runStatus(command, flags, strings.TrimSpace(*nodeName))
+		return runStatus(command, flags, strings.TrimSpace(*nodeName), *listsDisks)
 	}
 	return command
 }
 
-func runStatus(command *cobra.Command, flags *clientFlags, nodeName string) error {
+func runStatus(command *cobra.Command, flags *clientFlags, nodeName string, listsDisks bool) error {
 	if nodeName == "" && command.Flags().Changed("node") {
 		return newUsageError("--node is empty: name the node to stop")
 	}
@@ -52,6 +54,9 @@ func runStatus(command *cobra.Command, flags *clientFlags, nodeName string) erro
 	current, err := cluster.FetchStatus(command.Context())
 	if err != nil {
 		return err
+	}
+	if nodeName == "" && listsDisks {
+		return flags.printLine(command.OutOrStdout(), current, formatDisks(current.Nodes))
 	}
 	if nodeName == "" {
 		return flags.printLine(command.OutOrStdout(), current, formatStatus(current))

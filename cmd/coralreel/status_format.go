@@ -77,6 +77,9 @@ func formatNodeStatus(current admin.Status, node status.Node) string {
 		fmt.Fprint(table, "Safe to stop\tNO")
 	}
 	table.Flush()
+	if node.IsReachable {
+		text.WriteString("\n\n" + formatDisks([]status.Node{node}))
+	}
 	return text.String()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/diskfault"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
@@ -30,7 +31,8 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
 		EraseWithin: configuration.Delete.EraseWithin, MaxStallDuration: configuration.Repair.Delay, FileSystem: process.fileSystem,
-		MaxStartDelay: diskmonitor.StallTimeout,
+		MaxStartDelay:       diskmonitor.StallTimeout,
+		AllowsAnyFileSystem: os.Getenv(diskfault.ControlFileVariable) != "", // Only a local cluster sets it.
 		OnVolumeChange: func() {
 			if dataPath := process.dataPath.Load(); dataPath != nil {
 				dataPath.HandleVolumeReturn()
@@ -55,6 +57,8 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err := process.recordOrigin(store, options); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	process.metrics.MustRegister(blobstore.NewDiskCollector(store))
+	go store.RunProbes()
 	return store, nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/coralreel/coralreel/internal/control/membership"
 )
 
 func listClusterChecks() []check {
@@ -155,14 +157,22 @@ func detectDegradedVideos(cluster *Cluster) Finding {
 
 func detectLostQuorum(cluster *Cluster) Finding {
 	controlPlane := cluster.ControlPlane
-	if controlPlane.HasQuorum || cluster.isIsolated() {
+	hasMajority := 2*controlPlane.ReachableCount > len(controlPlane.Controllers)
+	isElecting := hasMajority && slices.ContainsFunc(controlPlane.Controllers, func(controller membership.ControllerReport) bool {
+		return controller.IsStarting
+	})
+	if controlPlane.HasQuorum || isElecting || cluster.isIsolated() {
 		return Finding{}
+	}
+	firstStep := "Start the stopped controllers."
+	if hasMajority {
+		firstStep = "Check the network between the controllers, and their disks."
 	}
 	return Finding{
 		Verdict: VerdictDegraded,
 		Summary: fmt.Sprintf("The controllers have no quorum (%d of %d answer), so the slots of dead nodes are not reassigned.",
 			controlPlane.ReachableCount, len(controlPlane.Controllers)),
-		FirstStep: "Start the stopped controllers. 'coralreel cluster show' names the problem of each.",
+		FirstStep: firstStep + " 'coralreel cluster show' names the problem of each.",
 	}
 }
 

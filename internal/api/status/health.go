@@ -58,8 +58,7 @@ type check struct {
 
 // listChecks returns every check. Among findings of one verdict, this order decides the summary and the first step.
 func listChecks() []check {
-	return slices.Concat(listClusterChecks(), listNodeChecks(), []check{
-		{"stalled_disks", "Stalled disks", detectStalledDisks}, {"slow_disks", "Slow disks", detectSlowDisks},
+	return slices.Concat(listClusterChecks(), listNodeChecks(), listDiskChecks(), []check{
 		{"invalid_certificates", "Invalid certificates", detectInvalidCertificates},
 		{"expiring_certificates", "Expiring certificates", detectExpiringCertificates},
 		{"failing_requests", "Requests failing", detectFailingRequests},

@@ -74,9 +74,11 @@ func TestDiagnose(t *testing.T) {
 		}, VerdictDegraded, "stalled_disks", "central-1:/b", "kernel log"},
 		{"disk ten times slower than its class", func(cluster *Cluster) {
 			for index := range cluster.Nodes {
-				cluster.Nodes[index].Disks = []Disk{{"/a", "fast", false, 1e-4, 1e-3}, {"/b", "capacity", false, 0.008, 0.03}}
+				cluster.Nodes[index].Disks = []Disk{
+					{Directory: "/a", Class: "fast", ReadLatencySeconds: 1e-4}, {Directory: "/b", Class: "capacity", ReadLatencySeconds: 0.008},
+				}
 			}
-			cluster.Nodes[1].Disks[0].SyncLatencySeconds *= 10 // It stays below minSlowLatency.
+			cluster.Nodes[1].Disks[0].ReadLatencySeconds *= 10 // It stays below minSlowLatency.
 			cluster.Nodes[4].Disks[1].ReadLatencySeconds *= 10
 		}, VerdictDegraded, "slow_disks", "class: central-1:/b.", "replace it"},
 		{"slow node", func(cluster *Cluster) { cluster.Nodes[4].IsSlow = true }, VerdictHealthy, "slow_nodes", "No video is degraded", "each slow node"},
@@ -89,7 +91,19 @@ func TestDiagnose(t *testing.T) {
 			cluster.Nodes[4].State = "down"
 		}, VerdictHealthy, "down_nodes", "No video is degraded", "replace or remove"},
 		{"failed disk", func(cluster *Cluster) { cluster.Nodes[1].FailedVolumes = 1 }, VerdictDegraded, "failed_volumes", "east-1", "replace that disk"},
-		{"no quorum", func(cluster *Cluster) { cluster.ControlPlane.HasQuorum = false }, VerdictDegraded, "no_quorum", "no quorum", "Start the stopped controllers"},
+		{"no quorum", func(cluster *Cluster) { cluster.ControlPlane.HasQuorum = false }, VerdictDegraded, "no_quorum", "no quorum", "Check the network"},
+		{"no quorum after the start of one controller", func(cluster *Cluster) {
+			cluster.ControlPlane.HasQuorum, cluster.ControlPlane.Controllers[0].IsStarting, cluster.ControlPlane.ReachableCount = false, true, 1
+		}, VerdictDegraded, "no_quorum", "1 of 3 answer", "Start the stopped controllers"},
+		{"first election", func(cluster *Cluster) {
+			cluster.ControlPlane.HasQuorum, cluster.ControlPlane.Controllers[0].IsStarting = false, true
+		}, VerdictHealthy, "", "No video is degraded", ""},
+		{"named failed disk", func(cluster *Cluster) {
+			cluster.Nodes[1].FailedVolumes, cluster.Nodes[1].Disks = 1, []Disk{{Directory: "/a"}, {Directory: "/b", Failure: "EIO"}}
+		}, VerdictDegraded, "failed_volumes", "failed: east-1:/b.", "--node east-1"},
+		{"one full disk of two", func(cluster *Cluster) {
+			cluster.Nodes[1].Disks = []Disk{{Directory: "/a", LimitBytes: 5e9, AvailableBytes: 4e9}, {Directory: "/b", LimitBytes: 5e9}}
+		}, VerdictDegraded, "full_disks", "free: east-1:/b.", "add nodes"},
 		{
 			"controller down", func(cluster *Cluster) { cluster.ControlPlane.Controllers[2].IsReachable = false },
 			VerdictDegraded, "unreachable_controllers", "west-controller", "Start or replace",
@@ -155,6 +169,7 @@ func TestDiagnose(t *testing.T) {
 	for _, testCase := range testCases {
 		cluster := buildHealthyCluster(3)
 		testCase.damage(cluster)
+		cluster.classifyDisks()
 		health := DiagnoseHealth(cluster)
 		var kinds []string
 		for _, finding := range health.Findings {

@@ -26,11 +26,6 @@ func listNodeChecks() (checks []check) {
 			"Check the machine and the network of each unreachable node, and start the node if it is stopped.",
 			func(node *Node) bool { return !node.IsReachable && node.State != clustermap.StateDown.String() },
 		},
-		{
-			"failed_volumes", "Failed volumes", VerdictDegraded, "A disk has failed on %s.",
-			"The node's log names the failed directory. Mount or replace that disk, and restart the node.",
-			func(node *Node) bool { return node.FailedVolumes > 0 },
-		},
 		{"full_nodes", "Full", VerdictDegraded, "No disk has space for an upload on %s.", freeSpaceStep, isFull},
 		{"nearly_full_nodes", "Over 90% full", VerdictDegraded, "A tier has under a tenth of its space free on %s.", freeSpaceStep, isNearlyFull},
 		{
@@ -54,7 +49,7 @@ func listNodeChecks() (checks []check) {
 	} {
 		checks = append(checks, check{condition.kind, condition.label, condition.detect})
 	}
-	return checks
+	return slices.Insert(checks, 1, check{"failed_volumes", "Failed volumes", detectFailedDisks})
 }
 
 func (condition nodeCheck) detect(cluster *Cluster) Finding {

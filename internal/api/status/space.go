@@ -29,8 +29,7 @@ func (space tierSpace) isNearlyFull() bool { return space.getFill() > nearlyFull
 
 // hasWorkingDisk reports whether some volume has neither failed nor stalled.
 func (report *Report) hasWorkingDisk() bool {
-	return report.FastLimitBytes+report.CapacityLimitBytes > 0 &&
-		slices.ContainsFunc(report.Disks, func(disk Disk) bool { return !disk.IsStalled })
+	return slices.ContainsFunc(report.Disks, Disk.isWorking)
 }
 
 // isFull reports whether a node with a working disk refuses the replica of a typical video, or a smaller one if its disks are tiny.

@@ -4,6 +4,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ type Cluster struct {
 	HotVideos       int `json:"hot_videos"`
 	CommittedVideos int `json:"committed_videos"` // Cold or promoted.
 	DeletedVideos   int `json:"deleted_videos"`
+	// IsFaultBudgetWhole means that every video stays readable and listed after the loss of any region plus two machines.
+	IsFaultBudgetWhole bool `json:"fault_budget_whole"`
 	// DegradedVideos fall short of the target layout on the reachable holders.
 	DegradedVideos int `json:"degraded_videos"`
 	// AtRiskVideos would not survive the further loss of a region plus two machines.
@@ -113,7 +116,16 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	if videoBytes > 0 {
 		cluster.StorageRatio = float64(cluster.Totals.FastBytes+cluster.Totals.CapacityBytes) / videoBytes
 	}
+	cluster.IsFaultBudgetWhole = cluster.hasWholeFaultBudget()
 	return cluster
+}
+
+// hasWholeFaultBudget counts a stalled disk even if no video needs it, because its node must catch up once it fails.
+func (cluster *Cluster) hasWholeFaultBudget() bool {
+	stalledNodes := cluster.selectNodeNames(func(node *Node) bool {
+		return node.State != clustermap.StateDown.String() && slices.ContainsFunc(node.Disks, func(disk Disk) bool { return disk.IsStalled })
+	})
+	return cluster.DegradedVideos == 0 && cluster.UnassessedGroups == 0 && cluster.Totals.UnreadyGroups == 0 && len(stalledNodes) == 0
 }
 
 func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports, isMachineCritical map[int]bool) {
@@ -144,6 +156,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		})
 	}
 	cluster.Totals.HottestVideos = selectHottest(viewRates)
+	cluster.classifyDisks()
 }
 
 func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth, reports nodeReports) (isMachineCritical map[int]bool) {

@@ -38,6 +38,9 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
+// maxElectionTime covers the start of etcd and a few election timeouts.
+const maxElectionTime = 8 * time.Second
+
 const (
 	// retryInterval separates the attempts to start a member or to fetch a map.
 	retryInterval = 200 * time.Millisecond
@@ -59,6 +62,7 @@ type controller struct {
 	configuration config.Config
 	self          clustermap.Controller
 	incarnation   uint64 // random and not 0; identifies this run of the process
+	startedAt     time.Time
 	credentials   *secrets.Credentials
 	directory     *dataDirectory
 	store         *mapstore.Store
@@ -163,7 +167,7 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 		return nil, err
 	}
 	c := &controller{
-		configuration: configuration, self: current.Controllers[index], incarnation: rand.Uint64() | 1,
+		configuration: configuration, self: current.Controllers[index], incarnation: rand.Uint64() | 1, startedAt: time.Now(),
 		credentials: credentials, directory: directory, store: store, logger: logger,
 		recoveries: make(chan recoveryRequest), rounds: make(chan leaderRound, 1), mapChanges: wait.NewTrigger(),
 		heartbeats: heartbeatTable{sources: wait.NewTrigger()},
@@ -197,7 +201,9 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 		})
 	case protocol.MethodGetState:
 		return protocol.Serve(incoming, func(struct{}) (protocol.StateReply, error) {
-			return protocol.StateReply{ControllerState: c.getState(), Certificates: c.credentials.InspectCertificates()}, nil
+			return protocol.StateReply{
+				ControllerState: c.getState(), Certificates: c.credentials.InspectCertificates(), IsStarting: time.Since(c.startedAt) < maxElectionTime,
+			}, nil
 		})
 	case protocol.MethodChange:
 		return protocol.Serve(incoming, func(request protocol.ChangeRequest) (protocol.ChangeReply, error) {

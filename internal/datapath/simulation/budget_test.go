@@ -104,15 +104,17 @@ func (rounds *budgetRounds) abandonMachine(random *rand.Rand) {
 	})
 }
 
-// waitForWholeBudget polls status as an operator does. The oracle then expects the readable records alone to
-// survive any region plus two machines.
+// waitForWholeBudget polls status as an operator does. Once no video is degraded, the oracle expects the readable
+// records alone to survive any region plus two machines.
 func (rounds *budgetRounds) waitForWholeBudget(random *rand.Rand) {
 	gateway := chooseElement(random, rounds.listRunningNodes())
 	for startedAt := time.Now(); !rounds.hasViolation(); time.Sleep(time.Second) {
 		actual := rounds.collectStatus(gateway)
 		if actual.DegradedVideos == 0 && actual.UnassessedGroups == 0 && actual.Totals.UnreadyGroups == 0 {
-			rounds.withLock(func() { rounds.traceLocked(nil, "%s reports a whole budget", gateway.name) })
 			rounds.resetFaultBudget()
+		}
+		if actual.IsFaultBudgetWhole {
+			rounds.withLock(func() { rounds.traceLocked(nil, "%s reports a whole budget", gateway.name) })
 			return
 		}
 		if time.Since(startedAt) > convergenceTimeout {

@@ -235,8 +235,9 @@ func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Stor
 	created.ctx, created.cancel = context.WithCancel(cluster.ctx)
 	created.maps = newMapSource(created, target.storedMap)
 	target.disk = target.disk.Clone(memorystore.Options{
-		OnWrite: created.handleWrite,
-		OnLoss:  func(keys []blobstore.Key) { created.dataPath.HandleLoss(keys) },
+		OnWrite:        created.handleWrite,
+		OnVolumeChange: func() { created.dataPath.HandleVolumeReturn() },
+		OnLoss:         func(keys []blobstore.Key) { created.dataPath.HandleLoss(keys) },
 	})
 	target.process = created
 	return created, target.disk

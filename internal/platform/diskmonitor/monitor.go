@@ -171,11 +171,11 @@ func (monitor *Monitor) CheckWrites() error {
 	return cmp.Or(monitor.writes.checkProgress("write"), monitor.syncs.checkProgress("fsync"), monitor.CheckReads())
 }
 
-// GetLatencies returns the recent median durations of a read and of an fsync. Each is 0 if there were too few.
-func (monitor *Monitor) GetLatencies() (readLatency, syncLatency time.Duration) {
+// GetSyncLatency returns the recent median duration of an fsync, or 0 if there were too few.
+func (monitor *Monitor) GetSyncLatency() time.Duration {
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
-	return monitor.reads.getLatency(), monitor.syncs.getLatency()
+	return monitor.syncs.getLatency()
 }
 
 // CountDiskReads returns the number of calls of ReadAt.

@@ -40,12 +40,18 @@ func TestMonitorReportsStallsAndLatencies(t *testing.T) {
 		}
 		expectAfter(0, true, true)
 		expectAfter(delay, false, false)
-		if readLatency, syncLatency := monitor.GetLatencies(); readLatency != delay || syncLatency != 0 {
-			t.Fatalf("readLatency=%v syncLatency=%v, expected %v and too few samples", readLatency, syncLatency, delay)
+		if latency := monitor.GetSyncLatency(); latency != 0 {
+			t.Fatalf("syncLatency=%v of too few samples", latency)
+		}
+		for range minSampleCount {
+			_ = file.Sync()
+		}
+		if latency := monitor.GetSyncLatency(); latency != delay {
+			t.Fatalf("syncLatency=%v, expected %v", latency, delay)
 		}
 		time.Sleep(maxSampleAge + 1)
-		if readLatency, _ := monitor.GetLatencies(); readLatency != 0 {
-			t.Fatalf("readLatency=%v of an idle disk", readLatency)
+		if latency := monitor.GetSyncLatency(); latency != 0 {
+			t.Fatalf("syncLatency=%v of an idle disk", latency)
 		}
 	})
 }

@@ -40,6 +40,7 @@ type volumeSpec struct {
 	owner
 	monitor       *diskmonitor.Monitor // of directory.fileSystem
 	limitBytes    int64                // 0: the size of the file system
+	probe         *diskProbe
 	residentLimit int
 	isCopy        bool // Set by loadCodec, before the store rewrites the state file.
 }
@@ -55,6 +56,7 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 		monitor := &diskmonitor.Monitor{}
 		spec := volumeSpec{
 			monitor:   monitor,
+			probe:     &diskProbe{page: newAlignedPage()},
 			directory: directory{monitor.WrapFileSystem(fileSystem), filepath.Clean(path)},
 			owner:     owner{formatVersion, options.ClusterID, options.NodeName, classCapacity},
 		}
@@ -86,7 +88,7 @@ func divideLimit(limitBytes int64, directoryCount int) int64 {
 func Format(options Options) (formattedCount int, err error) {
 	specs, err := options.listVolumeSpecs()
 	for _, spec := range specs {
-		isFormatted, formatErr := spec.formatIfEmpty()
+		isFormatted, formatErr := spec.formatIfEmpty(options.AllowsAnyFileSystem)
 		if formatErr != nil {
 			err = errors.Join(err, fmt.Errorf("format volume: directory=%q: %w", spec.path, formatErr))
 		} else if isFormatted {
@@ -96,7 +98,7 @@ func Format(options Options) (formattedCount int, err error) {
 	return formattedCount, err
 }
 
-func (spec *volumeSpec) formatIfEmpty() (isFormatted bool, err error) {
+func (spec *volumeSpec) formatIfEmpty(allowsAnyFileSystem bool) (isFormatted bool, err error) {
 	if err := spec.createDurably(); err != nil {
 		return false, err
 	}
@@ -108,6 +110,9 @@ func (spec *volumeSpec) formatIfEmpty() (isFormatted bool, err error) {
 		if name != "lost+found" && name != identityFileName+temporarySuffix {
 			return false, fmt.Errorf("%w and not empty: it contains %q", ErrUnformatted, name)
 		}
+	}
+	if err := checkFileSystemType(spec.path); err != nil && !allowsAnyFileSystem {
+		return false, err
 	}
 	document := identity{owner: spec.owner, Secret: make([]byte, secretBytes)}
 	_, _ = rand.Read(document.Secret) // crypto/rand.Read never fails.

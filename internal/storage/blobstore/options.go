@@ -27,6 +27,8 @@ type Options struct {
 	MaxStartDelay time.Duration
 	// FileSystem is the operating system's if nil.
 	FileSystem vfs.FS
+	// AllowsAnyFileSystem lets Format accept a copy-on-write or network file system, which suffices for a local cluster.
+	AllowsAnyFileSystem bool
 	// OnLoss receives the keys of records found corrupt, or nil when a volume with more than replicas fails.
 	// It is called without locks, and may call any method of the store except Close.
 	OnLoss func(keys []Key)

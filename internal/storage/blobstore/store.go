@@ -162,7 +162,7 @@ type Usage struct {
 	FragmentBytes  int64
 }
 
-// Disk is the responsiveness of one volume. A latency is a recent median, or 0 if the disk was idle.
+// Disk describes one volume. ReadLatency is that of its fastest recent probe, and SyncLatency a recent median or 0.
 type Disk struct {
 	Directory, Class                           string
 	IsStalled                                  bool
@@ -223,7 +223,7 @@ type Store interface {
 	SetValue(name string, value []byte) error
 	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage
-	// ListDisks describes the disk of each healthy volume, without I/O.
+	// ListDisks describes every volume. It reads no file.
 	ListDisks() []Disk
 }
 

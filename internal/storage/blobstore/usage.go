@@ -19,7 +19,9 @@ func (store *DiskStore) GetUsage() (usage Usage) {
 
 // measureClass counts the size and the free space of a file system once, however many volumes share it.
 func (set *volumeSet) measureClass(volumes []*volume) (class ClassUsage) {
-	countedByDevice := map[vfs.DeviceID]ClassUsage{}
+	// A volume that has met a quota reports its whole file system as full, so the largest diskBytes applies.
+	type deviceSpace struct{ limitBytes, volumeBytes, diskBytes int64 }
+	countedByDevice := map[vfs.DeviceID]deviceSpace{}
 	for _, volume := range volumes {
 		class.VolumeCount++
 		if !volume.isHealthy() {
@@ -33,15 +35,15 @@ func (set *volumeSet) measureClass(volumes []*volume) (class ClassUsage) {
 		totalBytes, _ := volume.measureDisk()
 		free := set.measureFreeSpace(volume)
 		class.MaxReplicaBytes = max(class.MaxReplicaBytes, free.replicaBytes-pendingBytes)
-		volumeBytes, diskBytes := volume.getAvailableBytes(free), volume.getAvailableBytes(set.measureFileSystem(volume))
 		counted := countedByDevice[volume.space.device]
-		counted.LimitBytes = min(counted.LimitBytes+volume.space.limitBytes, totalBytes)
-		counted.AvailableBytes = min(counted.AvailableBytes+max(0, volumeBytes-pendingBytes), diskBytes)
+		counted.limitBytes = min(counted.limitBytes+volume.space.limitBytes, totalBytes)
+		counted.volumeBytes += max(0, volume.getAvailableBytes(free)-pendingBytes)
+		counted.diskBytes = max(counted.diskBytes, volume.getAvailableBytes(set.measureFileSystem(volume)))
 		countedByDevice[volume.space.device] = counted
 	}
 	for _, counted := range countedByDevice {
-		class.LimitBytes += counted.LimitBytes
-		class.AvailableBytes += counted.AvailableBytes
+		class.LimitBytes += counted.limitBytes
+		class.AvailableBytes += min(counted.volumeBytes, counted.diskBytes)
 	}
 	return class
 }
@@ -52,14 +54,4 @@ func (volume *volume) getAvailableBytes(free freeSpace) int64 {
 		return max(0, free.replicaBytes)
 	}
 	return max(0, free.unreservedBytes)
-}
-
-// ListDisks implements Store.
-func (store *DiskStore) ListDisks() (disks []Disk) {
-	for _, volume := range store.volumes.Load().listHealthy() {
-		disk := Disk{Directory: volume.path, Class: volume.Class, IsStalled: volume.checkWritable() != nil}
-		disk.ReadLatency, disk.SyncLatency = volume.monitor.GetLatencies()
-		disks = append(disks, disk)
-	}
-	return disks
 }

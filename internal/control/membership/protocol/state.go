@@ -6,4 +6,6 @@ import "github.com/coralreel/coralreel/internal/platform/secrets"
 type StateReply struct {
 	ControllerState
 	Certificates []secrets.CertificateStatus `json:"certificates,omitempty"`
+	// IsStarting means that the process has run for less time than its first election may take.
+	IsStarting bool `json:"is_starting,omitempty"`
 }

@@ -22,10 +22,12 @@ const limitBytes = 1 << 40
 
 var errCrashed = fmt.Errorf("store has crashed: %w", blobstore.ErrUnavailable)
 
-// Options configures a Store. Both functions may be nil, and are called without locks.
+// Options configures a Store. Its functions may be nil, and are called without locks.
 type Options struct {
 	// OnLoss is blobstore.Options.OnLoss.
 	OnLoss func(keys []blobstore.Key)
+	// OnVolumeChange is blobstore.Options.OnVolumeChange.
+	OnVolumeChange func()
 	// OnWrite runs before and after every write. An error before it prevents the write, and an error
 	// after it hides its success. OnWrite may block, or call Crash.
 	OnWrite func(Write) error
@@ -260,9 +262,6 @@ func (store *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	entry.Fragments = 0
 	return entry, err
 }
-
-// ListDisks implements blobstore.Store. There are none.
-func (store *Store) ListDisks() []blobstore.Disk { return nil }
 
 // GetValue implements blobstore.Store.
 func (store *Store) GetValue(name string) ([]byte, error) {

@@ -2,6 +2,7 @@ package memorystore
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
@@ -62,17 +63,32 @@ func (store *Store) listVolumeStates() []volumeState {
 	return slices.Clone(store.volumes[:])
 }
 
-// FailVolume loses a volume's records, and all values if it had any. The volume takes no further record, also after Clone.
+// ListDisks implements blobstore.Store. It lists only the stalled volumes.
+func (store *Store) ListDisks() (disks []blobstore.Disk) {
+	for volumeIndex, state := range store.listVolumeStates() {
+		if state == volumeStalled {
+			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), IsStalled: true})
+		}
+	}
+	return disks
+}
+
+// FailVolume loses a volume's records, and all values unless it had only replicas. It stays failed after Clone.
 func (store *Store) FailVolume(volumeIndex int) {
 	store.mutex.Lock()
 	store.volumes[volumeIndex] = volumeFailed
-	hasLoss := store.removeMatches(func(stored record) bool { return stored.volumeIndex == volumeIndex })
-	if hasLoss {
+	store.removeMatches(func(stored record) bool {
+		return stored.volumeIndex == volumeIndex && stored.kind == blobstore.KindReplica
+	})
+	losesValues := store.removeMatches(func(stored record) bool { return stored.volumeIndex == volumeIndex })
+	if losesValues {
 		clear(store.values)
 	}
 	store.mutex.Unlock()
-	if hasLoss {
+	if losesValues {
 		store.reportVolumeLoss()
+	} else if store.options.OnVolumeChange != nil && store.checkRunning() == nil {
+		store.options.OnVolumeChange()
 	}
 }
 

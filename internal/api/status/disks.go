@@ -1,0 +1,161 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+)
+
+const (
+	// A disk is slow if its read latency is over minSlowLatency, and over slowFactor times the median of its class.
+	slowFactor     = 4
+	minSlowLatency = 20 * time.Millisecond
+)
+
+// DiskState is the most severe condition of a disk.
+type DiskState string
+
+// The states, the most severe first.
+const (
+	DiskFailed     DiskState = "failed"
+	DiskStalled    DiskState = "stalled"
+	DiskSlow       DiskState = "slow"
+	DiskFull       DiskState = "full"
+	DiskNearlyFull DiskState = "nearly_full"
+	DiskHealthy    DiskState = "healthy"
+)
+
+// Disk describes one volume of a node.
+type Disk struct {
+	Directory string `json:"directory"`
+	Class     string `json:"class"`
+	// State is set by the collecting node, because DiskSlow depends on all other disks.
+	State     DiskState `json:"state,omitempty"`
+	Failure   string    `json:"failure,omitempty"`
+	IsStalled bool      `json:"stalled"`
+	// The sizes are 0 for a failed disk, and on a node of release 0.2.0.
+	AllocatedBytes int64 `json:"allocated_bytes"`
+	LimitBytes     int64 `json:"limit_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
+	// ReadLatencySeconds is that of the fastest recent probe. SyncLatencySeconds is a recent median, or 0 without writes.
+	ReadLatencySeconds float64 `json:"read_latency_seconds"`
+	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
+}
+
+func (disk Disk) isWorking() bool { return disk.Failure == "" && !disk.IsStalled }
+
+func convertDisks(disks []blobstore.Disk) (converted []Disk) {
+	for _, disk := range disks {
+		described := Disk{
+			Directory: disk.Directory, Class: disk.Class, IsStalled: disk.IsStalled,
+			AllocatedBytes: disk.AllocatedBytes, LimitBytes: disk.LimitBytes, AvailableBytes: disk.AvailableBytes,
+			ReadLatencySeconds: disk.ReadLatency.Seconds(), SyncLatencySeconds: disk.SyncLatency.Seconds(),
+		}
+		if disk.Failure != nil {
+			described.Failure = disk.Failure.Error()
+		}
+		converted = append(converted, described)
+	}
+	return converted
+}
+
+// classifyDisks sets the State of every disk.
+func (cluster *Cluster) classifyDisks() {
+	latenciesByClass := map[string][]float64{}
+	for index := range cluster.Nodes {
+		for _, disk := range cluster.Nodes[index].Disks {
+			if disk.ReadLatencySeconds > 0 {
+				latenciesByClass[disk.Class] = append(latenciesByClass[disk.Class], disk.ReadLatencySeconds)
+			}
+		}
+	}
+	mediansByClass := map[string]float64{}
+	for class, latencies := range latenciesByClass {
+		slices.Sort(latencies)
+		mediansByClass[class] = latencies[(len(latencies)-1)/2]
+	}
+	for index := range cluster.Nodes {
+		for diskIndex, disk := range cluster.Nodes[index].Disks {
+			cluster.Nodes[index].Disks[diskIndex].State = disk.computeState(mediansByClass[disk.Class])
+		}
+	}
+}
+
+func (disk Disk) computeState(medianLatencySeconds float64) DiskState {
+	switch {
+	case disk.Failure != "":
+		return DiskFailed
+	case disk.IsStalled:
+		return DiskStalled
+	case disk.ReadLatencySeconds > max(minSlowLatency.Seconds(), slowFactor*medianLatencySeconds):
+		return DiskSlow
+	case !(tierSpace{disk.LimitBytes, disk.AvailableBytes}).isNearlyFull():
+		return DiskHealthy
+	case disk.AvailableBytes <= typicalVideoBytes:
+		return DiskFull
+	}
+	return DiskNearlyFull
+}
+
+func listDiskChecks() []check {
+	return []check{
+		{"stalled_disks", "Stalled disks", func(cluster *Cluster) Finding {
+			return cluster.describeDisks(func(_ *Node, disk Disk) bool { return disk.State == DiskStalled }, "A disk does not answer: %s.",
+				"Check the kernel log and the file system of that disk. It returns to service by itself once it answers.")
+		}},
+		{"slow_disks", "Slow disks", func(cluster *Cluster) Finding {
+			return cluster.describeDisks(func(_ *Node, disk Disk) bool { return disk.State == DiskSlow },
+				"A disk is much slower than the others of its class: %s.",
+				"Check the health and the other users of that disk, and replace it if it stays slow.")
+		}},
+		{"full_disks", "Full disks", func(cluster *Cluster) Finding {
+			return cluster.describeDisks(func(node *Node, disk Disk) bool {
+				return (disk.State == DiskFull || disk.State == DiskNearlyFull) && !isFull(node) && !isNearlyFull(node)
+			}, "A disk has under a tenth of its space free: %s.", freeSpaceStep)
+		}},
+	}
+}
+
+// detectFailedDisks names only the node if that does not list its failed disks, as one of release 0.2.0 does not.
+func detectFailedDisks(cluster *Cluster) (finding Finding) {
+	var names []string
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; node.FailedVolumes > 0 {
+			diskNames := node.selectDiskNames(func(_ *Node, disk Disk) bool { return disk.State == DiskFailed })
+			if diskNames == nil {
+				diskNames = []string{node.Name}
+			}
+			names, finding.Nodes = append(names, diskNames...), append(finding.Nodes, node.Name)
+		}
+	}
+	if names != nil {
+		finding.Verdict, finding.Summary = VerdictDegraded, "A disk has failed: "+formatNames(names)+"."
+		finding.FirstStep = "'coralreel status --node " + finding.Nodes[0] + "' shows the error. Mount or replace that disk, and restart the node."
+	}
+	return finding
+}
+
+func (node *Node) selectDiskNames(matches func(*Node, Disk) bool) (names []string) {
+	for _, disk := range node.Disks {
+		if matches(node, disk) {
+			names = append(names, node.Name+":"+disk.Directory)
+		}
+	}
+	return names
+}
+
+// describeDisks returns the finding for the disks that match. summaryFormat has one %s, for their names.
+func (cluster *Cluster) describeDisks(matches func(*Node, Disk) bool, summaryFormat, firstStep string) Finding {
+	var names, nodeNames []string
+	for index := range cluster.Nodes {
+		if diskNames := cluster.Nodes[index].selectDiskNames(matches); diskNames != nil {
+			names, nodeNames = append(names, diskNames...), append(nodeNames, cluster.Nodes[index].Name)
+		}
+	}
+	if names == nil {
+		return Finding{}
+	}
+	return Finding{Verdict: VerdictDegraded, Summary: fmt.Sprintf(summaryFormat, formatNames(names)), FirstStep: firstStep, Nodes: nodeNames}
+}

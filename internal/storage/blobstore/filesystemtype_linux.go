@@ -1,0 +1,32 @@
+package blobstore
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+const zfsSuperMagic = 0x2fc12fc1
+
+// checkFileSystemType refuses the file systems on which a promise of the store does not hold.
+func checkFileSystemType(path string) error {
+	var status unix.Statfs_t
+	_ = unix.Statfs(path, &status) // The first write reports an error of the path.
+	return checkFileSystemMagic(uint32(status.Type))
+}
+
+func checkFileSystemMagic(magic uint32) error {
+	const advice = "use ext4 or XFS"
+	copyOnWriteNames := map[uint32]string{
+		unix.BTRFS_SUPER_MAGIC: "btrfs", zfsSuperMagic: "zfs", unix.BCACHEFS_SUPER_MAGIC: "bcachefs",
+		unix.F2FS_SUPER_MAGIC: "f2fs", unix.NILFS_SUPER_MAGIC: "nilfs2",
+	}
+	networkNames := map[uint32]string{unix.NFS_SUPER_MAGIC: "nfs", unix.CIFS_SUPER_MAGIC: "cifs", unix.SMB2_SUPER_MAGIC: "smb"}
+	if name := copyOnWriteNames[magic]; name != "" {
+		return fmt.Errorf("fileSystem=%s never overwrites in place, so it cannot erase a deleted video while it is full: %s", name, advice)
+	}
+	if name := networkNames[magic]; name != "" {
+		return fmt.Errorf("fileSystem=%s is on another machine, whose failure the fault budget would not count: %s", name, advice)
+	}
+	return nil
+}
