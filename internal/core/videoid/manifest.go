@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -33,12 +34,17 @@ type Digest [DigestBytes]byte
 // The size in the ID tells the two cases apart.
 type Manifest []byte
 
+// hashers recycles the 18 KB of a hasher, which would be 7% of the bytes that it hashes.
+var hashers = sync.Pool{New: func() any { return blake3.New(DigestBytes, nil) }}
+
 // ComputeDigest returns the digest of a chunk or of a manifest.
 func ComputeDigest(data []byte) (digest Digest) {
 	if len(data) <= 2*serialHashBytes {
 		return blake3.Sum256(data)
 	}
-	hasher := blake3.New(DigestBytes, nil)
+	hasher := hashers.Get().(*blake3.Hasher)
+	defer hashers.Put(hasher)
+	hasher.Reset()
 	for part := range slices.Chunk(data, serialHashBytes) {
 		_, _ = hasher.Write(part) // A hash.Hash never fails.
 	}
