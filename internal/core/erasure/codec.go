@@ -77,14 +77,18 @@ func (codec *Codec) acquireWorkspace(shardBytes int) *workspace {
 	return space
 }
 
-// encodeChunk returns a workspace that holds every shard of chunk.
+// encodeChunk returns a workspace with every shard of chunk. A data shard is a part of chunk, with the start of the
+// next one as its padding, unless chunk ends before that.
 func (codec *Codec) encodeChunk(chunk []byte) (*workspace, error) {
 	shardBytes := codec.getShardBytes(len(chunk))
 	space := codec.acquireWorkspace(shardBytes)
-	for _, shard := range space.shards[:codec.dataCount] {
-		copiedBytes := copy(shard[:shardBytes], chunk)
-		clear(shard[copiedBytes:shardBytes])
-		chunk = chunk[copiedBytes:]
+	for index, shard := range space.shards[:codec.dataCount] {
+		if len(chunk) >= len(shard) {
+			space.shards[index] = chunk[:len(shard)]
+		} else {
+			clear(shard[copy(shard, chunk):])
+		}
+		chunk = chunk[min(shardBytes, len(chunk)):]
 	}
 	if err := codec.getEncoder(0).Encode(space.shards); err != nil {
 		return nil, fmt.Errorf("encode chunk: shardBytes=%d: %w", shardBytes, err)

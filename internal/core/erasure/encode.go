@@ -10,6 +10,9 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
+// maxFragmentCount is the number of bits in a selection.
+const maxFragmentCount = 64
+
 // Stripe accumulates selected fragments of one video, chunk by chunk.
 type Stripe struct {
 	// Fragments holds the payload of each selected fragment, and nil for the others.
@@ -31,8 +34,14 @@ func updateChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), data)
 }
 
-// StartStripe returns an empty stripe that keeps the fragments whose bits are set in selection.
-func (codec *Codec) StartStripe(id videoid.ID, manifest videoid.Manifest, selection uint64) *Stripe {
+// GetStripeBytes returns the memory that StartStripe needs for the fragments in selection, and their start shards.
+func (codec *Codec) GetStripeBytes(id videoid.ID, selection uint64) int {
+	return bits.OnesCount64(selection&(1<<codec.fragmentCount-1)) * (int(codec.GetFragmentBytes(id)) + codec.getStartShardBytes(id))
+}
+
+// StartStripe returns an empty stripe that keeps the fragments whose bits are set in selection. They overwrite
+// memory, which has GetStripeBytes.
+func (codec *Codec) StartStripe(id videoid.ID, manifest videoid.Manifest, selection uint64, memory []byte) *Stripe {
 	stripe := &Stripe{
 		Fragments:   make([][]byte, codec.fragmentCount),
 		Checksums:   make([]uint32, codec.fragmentCount),
@@ -41,13 +50,16 @@ func (codec *Codec) StartStripe(id videoid.ID, manifest videoid.Manifest, select
 		id:          id,
 	}
 	manifestChecksum, fragmentBytes := ComputeChecksum(manifest), int(codec.GetFragmentBytes(id))
-	payloads := make([]byte, bits.OnesCount64(selection&(1<<codec.fragmentCount-1))*fragmentBytes)
+	recordBytes := fragmentBytes + codec.getStartShardBytes(id)
 	for index := range stripe.Fragments {
-		stripe.Checksums[index] = manifestChecksum
-		if selection&(1<<index) != 0 {
-			stripe.Fragments[index] = append(payloads[:0:fragmentBytes], manifest...)
-			payloads = payloads[fragmentBytes:]
+		if stripe.Checksums[index] = manifestChecksum; selection&(1<<index) == 0 {
+			continue
 		}
+		stripe.Fragments[index] = append(memory[:0:fragmentBytes], manifest...)
+		if _, exists := codec.FindStartShard(id, index); exists {
+			stripe.StartShards[index] = memory[fragmentBytes:recordBytes:recordBytes]
+		}
+		memory = memory[recordBytes:]
 	}
 	return stripe
 }
@@ -105,7 +117,7 @@ func (codec *Codec) proveShards(chunk []byte, encoded *workspace, pattern uint64
 
 // GetFingerprint returns a value that covers every fragment of the stripe.
 func (stripe *Stripe) GetFingerprint() uint64 {
-	checksums := make([]byte, 0, 4*len(stripe.Checksums))
+	checksums := make([]byte, 0, crc32.Size*maxFragmentCount)
 	for _, checksum := range stripe.Checksums {
 		checksums = binary.BigEndian.AppendUint32(checksums, checksum)
 	}

@@ -15,7 +15,8 @@ import (
 
 func encodeVideo(t interface{ Fatal(...any) }, codec *Codec, id videoid.ID, video []byte) (*Stripe, videoid.Manifest) {
 	manifest, _ := videoid.ComputeManifest(video)
-	stripe := codec.StartStripe(id, manifest, 1<<codec.fragmentCount-1)
+	selection := uint64(1)<<codec.fragmentCount - 1
+	stripe := codec.StartStripe(id, manifest, selection, bytes.Repeat([]byte{0xff}, codec.GetStripeBytes(id, selection)))
 	for chunk := range slices.Chunk(video, videoid.ChunkBytes) {
 		if err := stripe.AppendChunk(chunk); err != nil {
 			t.Fatal(err)
@@ -122,8 +123,9 @@ func BenchmarkCodec(b *testing.B) {
 		stripe, manifest := encodeVideo(b, codec, id, video)
 		b.Run(fmt.Sprint("encode/", sizeBytes), func(b *testing.B) {
 			b.SetBytes(int64(sizeBytes))
+			memory := make([]byte, codec.GetStripeBytes(id, 1<<9-1))
 			for b.Loop() {
-				regionStripe := codec.StartStripe(id, manifest, 1<<9-1)
+				regionStripe := codec.StartStripe(id, manifest, 1<<9-1, memory)
 				for chunk := range slices.Chunk(video, videoid.ChunkBytes) {
 					if err := regionStripe.AppendChunk(chunk); err != nil {
 						b.Fatal(err)

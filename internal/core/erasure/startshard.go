@@ -26,6 +26,13 @@ func (codec *Codec) HasStartShards(id videoid.ID) bool {
 	return id.GetSizeBytes() >= minStartShardVideoBytes && codec.dataCount > codec.getWidth()
 }
 
+func (codec *Codec) getStartShardBytes(id videoid.ID) int {
+	if !codec.HasStartShards(id) {
+		return 0
+	}
+	return codec.getShardBytes(videoid.ChunkBytes)
+}
+
 // FindStartShard returns the index of the fragment whose first shard is the start shard of fragment.
 func (codec *Codec) FindStartShard(id videoid.ID, fragment int) (source int, exists bool) {
 	width := codec.getWidth()
@@ -44,13 +51,12 @@ func (codec *Codec) GetTrailerRange(id videoid.ID) (offset, length int64) {
 	return codec.GetFragmentBytes(id), 1 + int64(codec.getShardBytes(videoid.ChunkBytes))
 }
 
-// AppendTrailer returns a copy of a fragment's payload, followed by the trailer for startShard. It
-// returns payload itself unless the fragment has a start shard of that length.
-func (codec *Codec) AppendTrailer(id videoid.ID, fragment int, payload, startShard []byte) []byte {
-	if _, exists := codec.FindStartShard(id, fragment); !exists || len(startShard) != codec.getShardBytes(videoid.ChunkBytes) {
-		return payload
+// GetTrailerParts returns the parts of the trailer for startShard, or nil unless the fragment has a start shard of that length.
+func (codec *Codec) GetTrailerParts(id videoid.ID, fragment int, startShard []byte) [][]byte {
+	if _, exists := codec.FindStartShard(id, fragment); !exists || len(startShard) != codec.getStartShardBytes(id) {
+		return nil
 	}
-	return bytes.Join([][]byte{payload, startShard}, []byte{trailerVersion})
+	return [][]byte{{trailerVersion}, startShard}
 }
 
 // ParseTrailer returns the start shard in trailer, unless its version is unknown.
@@ -60,9 +66,8 @@ func ParseTrailer(trailer []byte) (startShard []byte, isValid bool) {
 
 // keepStartShards copies the start shards of the selected fragments from the shards of chunk 0.
 func (stripe *Stripe) keepStartShards(shards [][]byte) {
-	for fragment, payload := range stripe.Fragments {
-		if source, exists := stripe.codec.FindStartShard(stripe.id, fragment); exists && payload != nil {
-			stripe.StartShards[fragment] = bytes.Clone(shards[source][:stripe.codec.getShardBytes(videoid.ChunkBytes)])
-		}
+	for fragment, startShard := range stripe.StartShards {
+		source, _ := stripe.codec.FindStartShard(stripe.id, fragment)
+		copy(startShard, shards[source])
 	}
 }

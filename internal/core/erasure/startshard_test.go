@@ -20,7 +20,8 @@ func TestRegionDecodesFirstChunkWithoutAnyOneHolder(t *testing.T) {
 			holders := slices.DeleteFunc(listIndexes(firstFragment, firstFragment+width), func(fragment int) bool { return fragment == lostFragment })
 			shards := selectShards(codec, stripe, id, 0, 1, holders)
 			for _, fragment := range holders {
-				record := codec.AppendTrailer(id, fragment, stripe.Fragments[fragment], stripe.StartShards[fragment])
+				trailer := slices.Concat(codec.GetTrailerParts(id, fragment, stripe.StartShards[fragment])...)
+				record := slices.Concat(stripe.Fragments[fragment], trailer)
 				if source, exists := codec.FindStartShard(id, fragment); exists {
 					if holder, _ := codec.FindStartShardHolder(id, source); holder != fragment || int64(len(record)) != trailerOffset+trailerBytes {
 						t.Fatalf("width=%d fragment=%d: holder=%d recordBytes=%d", width, fragment, holder, len(record))
@@ -47,8 +48,8 @@ func TestStartShardCountDependsOnWidthAndSize(t *testing.T) {
 
 func TestTrailerRejectsWrongLengthAndUnknownVersion(t *testing.T) {
 	id, _ := videotest.GenerateVideo(1, 0, minStartShardVideoBytes)
-	if record := NewCodec(9).AppendTrailer(id, 0, []byte("payload"), []byte("short")); string(record) != "payload" {
-		t.Errorf("record=%q", record)
+	if parts := NewCodec(9).GetTrailerParts(id, 0, []byte("short")); parts != nil {
+		t.Errorf("parts=%q", parts)
 	}
 	for _, trailer := range [][]byte{nil, {trailerVersion + 1, 0}} {
 		if _, isValid := ParseTrailer(trailer); isValid {

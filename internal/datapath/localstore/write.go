@@ -136,6 +136,7 @@ func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, r
 }
 
 func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, request *wire.PutFragmentsRequest) (*wire.StatusList, error) {
+	defer request.Release()
 	if expectedProfile := uint32(local.Codec.GetProfile()); request.Profile != expectedProfile {
 		return nil, fmt.Errorf("put fragments: profile=%08x expectedProfile=%08x", request.Profile, expectedProfile)
 	}
@@ -152,8 +153,10 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 	records, recordIndexes := make([]blobstore.Record, 0, len(fragments)), make([]int, 0, len(fragments))
 	for index, fragment := range fragments {
 		if errs[index] == nil {
-			payload := local.Codec.AppendTrailer(fragment.ID, fragment.Index, fragment.Payload, fragment.StartShard)
-			records = append(records, blobstore.Record{Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(local.Codec.GetProfile()), Payload: payload})
+			records = append(records, blobstore.Record{
+				Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(local.Codec.GetProfile()),
+				Payload: fragment.Payload, Trailer: local.Codec.GetTrailerParts(fragment.ID, fragment.Index, fragment.StartShard),
+			})
 			recordIndexes = append(recordIndexes, index)
 		}
 	}
@@ -161,7 +164,9 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 		record := &records[position]
 		errs[recordIndexes[position]] = translateError(err)
 		local.DetectMisplacedRecords(blobstore.Entry{ID: record.ID, Fragments: 1 << record.Fragment})
-		local.DetectMissingStartShard(record.ID, int(record.Fragment))
+		if record.Trailer == nil {
+			local.DetectMissingStartShard(record.ID, int(record.Fragment))
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -69,13 +70,14 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	}
 	defer replicator.encoding.Release(sizeBytes)
 
-	stripes := make([]*erasure.Stripe, len(tasks))
+	stripes, owners := make([]*erasure.Stripe, len(tasks)), make([]*buffer.Buffer, len(tasks))
 	var fetches errgroup.Group
 	fetches.SetLimit(maxConcurrentFetches)
 	for index, task := range tasks {
+		owners[index] = replicator.buffers.Get(replicator.Codec.GetStripeBytes(task.ID, uint64(task.Slots)))
 		encode := func() error {
 			var err error
-			stripes[index], err = replicator.EncodeVideo(ctx, task)
+			stripes[index], err = replicator.encodeIntoMemory(ctx, task, owners[index].Bytes())
 			encodings[index].Status = wire.GetStatus(err)
 			return nil
 		}
@@ -88,14 +90,18 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	}
 	_ = fetches.Wait() // Each outcome is in encodings.
 
-	batch := replicator.newFragmentBatch(ids,
-		func(index int) clustermap.SlotSet {
-			if stripes[index] == nil {
-				return 0
-			}
-			return tasks[index].Slots
-		},
-		SelectFragments(ids, stripes))
+	getSlots := func(index int) clustermap.SlotSet {
+		if stripes[index] == nil {
+			return 0
+		}
+		return tasks[index].Slots
+	}
+	getFragment := SelectFragments(ids, stripes)
+	batch := replicator.newFragmentBatch(ids, getSlots, func(target peer.Target) wire.Fragment {
+		fragment := getFragment(target)
+		fragment.Owner, fragment.StartShardOwner = owners[target.Index], owners[target.Index]
+		return fragment
+	})
 	batch.IsSufficient = isSufficient
 	for target, status := range batch.Scatter(ctx, view, GetBulkOptions()) {
 		if encoding := &encodings[target.Index]; status == wire.StatusOK {
@@ -105,7 +111,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 		}
 	}
 	for index, stripe := range stripes {
-		if stripe != nil {
+		if owners[index].Release(); stripe != nil {
 			encodings[index].Fingerprint = stripe.GetFingerprint()
 		}
 	}
@@ -114,24 +120,31 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 
 // EncodeVideo computes the fragments of a task from verified bytes of any source.
 func (replicator *Replicator) EncodeVideo(ctx context.Context, task EncodeTask) (*erasure.Stripe, error) {
-	var stripe *erasure.Stripe
-	for chunkRange := range wire.SplitVideo(task.ID) {
+	return replicator.encodeIntoMemory(ctx, task, make([]byte, replicator.Codec.GetStripeBytes(task.ID, uint64(task.Slots))))
+}
+
+func (replicator *Replicator) encodeIntoMemory(ctx context.Context, task EncodeTask, memory []byte) (stripe *erasure.Stripe, err error) {
+	chunkCount, rangeChunks := task.ID.GetChunkCount(), wire.MaxRangeChunks
+	if replicator.Local.HasReplica(task.ID) {
+		rangeChunks = 1 // The chunk is then encoded while it is still in the processor's cache.
+	}
+	for first := 0; first < chunkCount; first += rangeChunks {
+		chunkRange := wire.ChunkRange{ID: task.ID, First: first, Count: min(rangeChunks, chunkCount-first)}
 		span, err := replicator.Resolver.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
-		if err != nil {
-			// Only this node's own commit marker may tell a coordinator that the video is committed.
-			if errors.Is(err, wire.ErrCommitted) {
-				err = wire.ErrMissing
-			}
+		if errors.Is(err, wire.ErrCommitted) {
+			return nil, wire.ErrMissing // Only this node's own commit marker may tell a coordinator that the video is committed.
+		} else if err != nil {
 			return nil, err
 		}
 		if stripe == nil {
-			stripe = replicator.Codec.StartStripe(task.ID, span.Manifest, uint64(task.Slots))
+			stripe = replicator.Codec.StartStripe(task.ID, span.Manifest, uint64(task.Slots), memory)
 		}
-		for _, chunk := range span.Chunks {
-			if err := stripe.AppendChunk(chunk); err != nil {
-				replicator.Logger.Error("encode a verified chunk", "video", task.ID.GetLabel(), "error", err)
-				return nil, err
-			}
+		for position := 0; err == nil && position < len(span.Chunks); position++ {
+			err = stripe.AppendChunk(span.Chunks[position])
+		}
+		if span.Release(); err != nil {
+			replicator.Logger.Error("encode a verified chunk", "video", task.ID.GetLabel(), "error", err)
+			return nil, err
 		}
 	}
 	return stripe, nil

@@ -3,6 +3,7 @@
 package replicate
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -11,11 +12,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
-	"github.com/coralreel/coralreel/internal/datapath/read"
-	"github.com/coralreel/coralreel/internal/datapath/rebuild"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -30,12 +31,22 @@ const (
 	stepTimeout         = time.Minute
 )
 
+// Reader fetches verified chunks as a client's read does, and so shares that read's rebuild.
+type Reader interface {
+	FetchSharedRange(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
+}
+
+// Resolver fetches verified chunks from any source. hint is a node that has a replica, or clustermap.NoNode.
+type Resolver interface {
+	FetchInBackground(ctx context.Context, chunkRange wire.ChunkRange, hint clustermap.NodeIndex) (localstore.Span, error)
+}
+
 // Options are the dependencies of a Replicator.
 type Options struct {
 	Network    *peer.Network
 	Local      *localstore.Store
-	Reader     *read.Reader
-	Resolver   *rebuild.Resolver
+	Reader     Reader
+	Resolver   Resolver
 	Codec      *erasure.Codec
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -45,6 +56,7 @@ type Options struct {
 type Replicator struct {
 	Options
 	encoding       *semaphore.Weighted
+	buffers        buffer.Pool
 	restores       singleflight.Group
 	promotionCount prometheus.Counter
 }

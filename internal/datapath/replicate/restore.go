@@ -72,6 +72,7 @@ func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRang
 		if err != nil {
 			return err
 		}
+		defer span.Release()
 		return replicator.Local.PutReplica(id, span.Chunks[0])
 	}
 	replica, err := replicator.Local.StageReplica()
@@ -83,7 +84,7 @@ func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRang
 		for position := 0; err == nil && position < len(span.Chunks); position++ {
 			err = replica.WriteChunk(chunkRange.First+position, span.Chunks[position])
 		}
-		if err != nil {
+		if span.Release(); err != nil {
 			replica.Cancel()
 			return err
 		}

@@ -39,7 +39,7 @@ func (cluster *cluster) storeLibraries(wipedSlots []int, libraries ...coldLibrar
 		for range library.videoCount {
 			seed++
 			id, content := videotest.GenerateVideo(seed, 0, library.sizeBytes)
-			stripe := codec.StartStripe(id, nil, uint64(allSlots))
+			stripe := codec.StartStripe(id, nil, uint64(allSlots), make([]byte, codec.GetStripeBytes(id, uint64(allSlots))))
 			cluster.requireSuccess(stripe.AppendChunk(content))
 			for slot := range allSlots.All() {
 				if !slices.Contains(library.missingSlots, slot) {

@@ -61,7 +61,7 @@ func (cluster *cluster) overwriteStartShard(slot int, subject *video, startShard
 	cluster.requireSuccess(err)
 	cluster.requireSuccess(local.Blobs.Put([]blobstore.Record{{
 		Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Codec.GetProfile()),
-		Payload: local.Codec.AppendTrailer(subject.id, slot, payload, startShard),
+		Payload: payload, Trailer: local.Codec.GetTrailerParts(subject.id, slot, startShard),
 	}})[0])
 }
 
