@@ -30,6 +30,20 @@ func setUnsentLimit(connection *net.TCPConn, limitBytes int) {
 	})
 }
 
+// setCork makes the end of each chunk share a packet with the start of the next, for which it waits at most 200 ms.
+func (socket *tcpSocket) setCork(isCorked bool) {
+	if !socket.canCork || socket.isCorked == isCorked {
+		return
+	}
+	value := 0
+	if socket.isCorked = isCorked; isCorked {
+		value = 1
+	}
+	_ = socket.rawConnection.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+	})
+}
+
 func (socket *tcpSocket) countSentBytes(sentBytes int) {
 	wasLimited := socket.bytesSinceStall < minBytesSinceStall
 	if socket.bytesSinceStall += int64(sentBytes); wasLimited && socket.bytesSinceStall >= minBytesSinceStall {

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/congestion"
 )
 
 const (
@@ -111,6 +112,7 @@ func (server *Server) Serve(listener net.Listener) error {
 	if !server.addListener(listener) {
 		return nil
 	}
+	listener = congestion.WrapListener(listener)
 	for isFailing := false; ; {
 		accepted, err := listener.Accept()
 		switch {

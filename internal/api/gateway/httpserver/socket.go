@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/congestion"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -20,11 +21,12 @@ const maxRawCallCount = 8
 // tcpSocket is the input and the sender of a TCP connection. It makes its own non-blocking
 // system calls, and uses the runtime's poller only to wait.
 type tcpSocket struct {
-	connection      *net.TCPConn
-	rawConnection   syscall.RawConn
-	timeouts        *Timeouts
-	rawCallCount    int   // since the goroutine last parked
-	bytesSinceStall int64 // sent since the last stall
+	connection        *net.TCPConn
+	rawConnection     syscall.RawConn
+	timeouts          *Timeouts
+	rawCallCount      int   // since the goroutine last parked
+	bytesSinceStall   int64 // sent since the last stall
+	canCork, isCorked bool
 
 	// The callbacks of rawConnection are bound once, and their state is here, to avoid allocations.
 	readHandler, writeHandler func(descriptor uintptr) bool
@@ -49,6 +51,7 @@ func (socket *tcpSocket) open(connection *net.TCPConn, timeouts *Timeouts) (err 
 		return err
 	}
 	socket.connection, socket.timeouts = connection, timeouts
+	socket.canCork = !congestion.IsPaced(socket.rawConnection) // With pacing, TCP_CORK costs more than it saves.
 	socket.readHandler, socket.writeHandler = socket.continueReception, socket.continueTransfer
 	socket.message.Iov = &socket.vectors[0]
 	socket.message.SetIovlen(len(socket.vectors))

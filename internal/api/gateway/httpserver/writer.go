@@ -45,14 +45,15 @@ func (blockingSender) waitWritable() error { return nil }
 // ResponseWriter writes one response: WriteStatus, its fields, EndHeader, then its body.
 // Text is buffered and shares a system call with the next chunk.
 type ResponseWriter struct {
-	server     *Server
-	connection *connection
-	sender     sender
-	text       []byte
-	date       time.Time
-	isHTTP10   bool
-	isClosing  bool  // this response is the last one
-	err        error // the failure of the connection
+	server       *Server
+	connection   *connection
+	sender       sender
+	text         []byte
+	date         time.Time
+	isHTTP10     bool
+	hasSentChunk bool  // in this response
+	isClosing    bool  // this response is the last one
+	err          error // the failure of the connection
 }
 
 // commonFields are the encoded fields that all responses of one second share.
@@ -118,6 +119,8 @@ func (writer *ResponseWriter) WriteText(text []byte) { writer.text = append(writ
 // WriteChunk sends chunk.Data[start:end] and returns the number of those bytes that it sent.
 // It keeps no reference to chunk.
 func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int, error) {
+	writer.connection.socket.setCork(writer.hasSentChunk) // The first chunk starts the player, so none of it waits.
+	writer.hasSentChunk = end > start
 	textBytes, chunkBytes, err := writer.sender.send(writer.text, chunk, start, end)
 	writer.text = writer.text[:copy(writer.text, writer.text[textBytes:])]
 	if err != nil && !errors.Is(err, ErrStalled) {
@@ -134,6 +137,8 @@ func (writer *ResponseWriter) WaitWritable() error {
 
 // flush sends the buffered text. A failure closes the connection.
 func (writer *ResponseWriter) flush() {
+	writer.hasSentChunk = false
+	writer.connection.socket.setCork(false)
 	for len(writer.text) > 0 && writer.err == nil {
 		if _, err := writer.WriteChunk(cache.Chunk{}, 0, 0); errors.Is(err, ErrStalled) {
 			_ = writer.WaitWritable() // sets writer.err
