@@ -235,8 +235,8 @@ func (node *Node) CheckNotDeleted(id videoid.ID) error {
 }
 
 // RecordRead counts a read toward the video's heat.
-func (node *Node) RecordRead(id videoid.ID, servedBytes int64) {
-	node.reporter.RecordRead(id, servedBytes)
+func (node *Node) RecordRead(id videoid.ID, start, end int64) {
+	node.reporter.RecordRead(id, start, end)
 }
 
 // Upload stores body, and returns its ID once it is durable.

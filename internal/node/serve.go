@@ -42,9 +42,9 @@ type backend struct {
 	scheduling *scheduling.Monitor
 }
 
-func (backend *backend) RecordRead(id videoid.ID, servedBytes int64) {
+func (backend *backend) RecordRead(id videoid.ID, start, end int64) {
 	backend.scheduling.CountRequest()
-	backend.Node.RecordRead(id, servedBytes)
+	backend.Node.RecordRead(id, start, end)
 }
 
 func (backend *backend) CheckHealth() error {

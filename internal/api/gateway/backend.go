@@ -26,8 +26,8 @@ type Backend interface {
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
 	// CheckVideo returns nil if the video is readable. It serves responses that have no video bytes.
 	CheckVideo(ctx context.Context, id videoid.ID) error
-	// RecordRead is called once per GET that sent video bytes, when it ends. It is cheap.
-	RecordRead(id videoid.ID, servedBytes int64)
+	// RecordRead is called with the offsets of the bytes sent of each range, when that ends. It is cheap.
+	RecordRead(id videoid.ID, start, end int64)
 	// Upload reads body to io.EOF and returns once the video is durable.
 	// Any other error of body publishes nothing and is returned wrapped.
 	Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error)

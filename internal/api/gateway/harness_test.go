@@ -99,8 +99,8 @@ func (backend *memoryBackend) CheckVideo(_ context.Context, id videoid.ID) error
 	return err
 }
 
-func (backend *memoryBackend) RecordRead(_ videoid.ID, servedBytes int64) {
-	backend.servedBytes.Add(servedBytes)
+func (backend *memoryBackend) RecordRead(_ videoid.ID, start, end int64) {
+	backend.servedBytes.Add(end - start)
 	backend.recordCount.Add(1)
 }
 

@@ -32,6 +32,8 @@ type metrics struct {
 	failures      [kindCount]*prometheus.CounterVec
 	servedBytes   prometheus.Counter
 	uploadedBytes prometheus.Counter
+	cacheHits     prometheus.Counter
+	cacheMisses   prometheus.Counter
 	abortedReads  prometheus.Counter
 	stalls        prometheus.Counter
 	readLatency   prometheus.Histogram
@@ -45,6 +47,8 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 	created := &metrics{
 		servedBytes:   newCounter("coralreel_http_served_bytes_total", "Video bytes sent to clients."),
 		uploadedBytes: newCounter("coralreel_http_uploaded_bytes_total", "Video bytes of acknowledged uploads."),
+		cacheHits:     newCounter("coralreel_cache_hits_total", "Reads served entirely from this node's memory cache."),
+		cacheMisses:   newCounter("coralreel_cache_misses_total", "Reads that needed a chunk from a disk or from another node."),
 		abortedReads:  newCounter("coralreel_http_aborted_reads_total", "Reads that lacked a chunk after their header was sent."),
 		stalls:        newCounter("coralreel_http_stalls_total", "Reads suspended because the client accepted no bytes."),
 		readLatency: factory.NewHistogram(prometheus.HistogramOpts{

@@ -21,6 +21,7 @@ type videoRead struct {
 	tag     entityTag
 
 	stream      Stream // nil until the current range misses the cache
+	hasMissed   bool
 	servedBytes int64
 }
 
@@ -77,9 +78,13 @@ func (read *videoRead) serveBody(ctx context.Context, status int, ranges []byteR
 
 func (read *videoRead) finishRead() {
 	read.closeStream()
+	if read.hasMissed {
+		read.server.metrics.cacheMisses.Inc()
+	} else {
+		read.server.metrics.cacheHits.Inc()
+	}
 	if read.servedBytes > 0 {
 		read.server.metrics.servedBytes.Add(float64(read.servedBytes))
-		read.server.options.Backend.RecordRead(read.id, read.servedBytes)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
 )
 
 func TestDelete(t *testing.T) {
@@ -80,5 +82,21 @@ func TestExtensionIsIgnored(t *testing.T) {
 	expectStatus(t, fixture.sendRequest("DELETE", path+".mp4", nil, adminAuthorization), 204)
 	for _, extension := range extensions {
 		expectProblem(t, fixture.sendRequest("GET", path+extension, nil), 410, "deleted")
+	}
+}
+
+func TestCacheHitsAreCounted(t *testing.T) {
+	fixture := startFixture(t, Options{})
+	path, _ := fixture.addVideo(600_000)
+	client := fixture.dialRaw("")
+	for _, byteRange := range []string{"0-1", "0-199999", "0-", "0-", "-1"} {
+		client.sendText(formatRequest("GET", path, "Range: bytes="+byteRange))
+		expectStatus(t, client.readReply("GET"), 206)
+	}
+	client.sendText(formatRequest("GET", "/healthz")) // Its response follows the end of the last read.
+	client.readReply("GET")
+	metrics := fixture.server.metrics
+	if hitCount, missCount := testutil.ToFloat64(metrics.cacheHits), testutil.ToFloat64(metrics.cacheMisses); hitCount != 3 || missCount != 2 {
+		t.Errorf("hitCount=%v missCount=%v", hitCount, missCount)
 	}
 }

@@ -20,6 +20,7 @@ func (read *videoRead) fetchChunk(ctx context.Context, remaining byteRange) (cac
 		if chunk, ok := backend.GetCachedChunk(read.id, index); ok {
 			return chunk, nil
 		}
+		read.hasMissed = true
 		read.stream = backend.OpenStream(read.id, int((remaining.end-1)/videoid.ChunkBytes), read.servedBytes > 0)
 	}
 	return read.stream.ReadChunk(ctx, index)
@@ -60,6 +61,11 @@ func (read *videoRead) closeStream() {
 
 // sendRange sends remaining, which starts in chunk, and releases chunk.
 func (read *videoRead) sendRange(ctx context.Context, chunk cache.Chunk, remaining byteRange) error {
+	defer func(start int64) {
+		if remaining.start > start {
+			read.server.options.Backend.RecordRead(read.id, start, remaining.start)
+		}
+	}(remaining.start)
 	for {
 		writtenBytes, err := read.sendChunk(chunk, remaining)
 		remaining.start += writtenBytes

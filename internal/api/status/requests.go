@@ -75,13 +75,13 @@ func NewRequestWindow(gatewayMetrics prometheus.Gatherer) *RequestWindow {
 
 // Run advances the window until ctx ends.
 func (window *RequestWindow) Run(ctx context.Context) {
-	for wait.Sleep(ctx, requestSampleInterval) {
+	wait.RunOnTicks(ctx, requestSampleInterval, func() {
 		window.mutex.Lock()
 		if sample, err := window.gatherRequests(); err == nil { // getRecent returns the same error.
 			window.samples = [requestSampleCount]Requests(append(window.samples[1:], sample))
 		}
 		window.mutex.Unlock()
-	}
+	})
 }
 
 func (window *RequestWindow) getRecent() (Requests, error) {

@@ -76,7 +76,7 @@ func (cluster *cluster) readVideo(gateway *node, subject *video) error {
 			}
 			chunk.Release()
 		}
-		running.dataPath.RecordRead(subject.id, subject.id.GetSizeBytes())
+		running.dataPath.RecordRead(subject.id, 0, subject.id.GetSizeBytes())
 		return nil
 	})
 	cluster.withLock(func() {

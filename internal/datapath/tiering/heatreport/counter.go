@@ -4,7 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/transport/wire"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
@@ -15,25 +16,30 @@ const (
 )
 
 type entry struct {
-	heat        wire.Heat
-	firstReadAt time.Time
+	id          videoid.ID
+	views       float32
+	firstReadAt time.Duration // since the start of the Reporter
 }
 
 // counter sums heat by video. A read only appends to a log, because a lookup per read would wait for
 // main memory several times. The log is merged in batches, during which the table stays in the CPU
 // cache. The zero value is ready, and is safe for concurrent use.
 type counter struct {
+	firstEntries wait.Trigger // fires when the counter stops being empty
+
 	mutex   sync.Mutex
 	log     []entry
 	indexes map[uint64]int // Into entries, by the ID's hash. A collision would only misattribute heat.
 	entries []entry
 }
 
-func (counter *counter) addHeat(heat *wire.Heat) {
-	firstReadAt := time.Now().Add(-time.Duration(heat.AgeMillis) * time.Millisecond)
+func (counter *counter) addEntry(added *entry) {
 	counter.mutex.Lock()
 	defer counter.mutex.Unlock()
-	if counter.log = append(counter.log, entry{*heat, firstReadAt}); len(counter.log) == maxLogLength {
+	if len(counter.log)+len(counter.entries) == 0 {
+		counter.firstEntries.Fire()
+	}
+	if counter.log = append(counter.log, *added); len(counter.log) == maxLogLength {
 		counter.mergeLogLocked()
 	}
 }
@@ -44,10 +50,9 @@ func (counter *counter) mergeLogLocked() {
 	}
 	for position := range counter.log {
 		logged := &counter.log[position]
-		hash := logged.heat.ID.GetHash()
+		hash := logged.id.GetHash()
 		if index, isKnown := counter.indexes[hash]; isKnown {
-			counter.entries[index].heat.ReadCount += logged.heat.ReadCount
-			counter.entries[index].heat.Views += logged.heat.Views
+			counter.entries[index].views += logged.views
 		} else if len(counter.entries) < maxEntryCount {
 			counter.indexes[hash] = len(counter.entries)
 			counter.entries = append(counter.entries, *logged)

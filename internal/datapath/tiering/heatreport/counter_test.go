@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/transport/wire"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 func newID(number uint64) videoid.ID {
@@ -20,19 +20,23 @@ func newID(number uint64) videoid.ID {
 func TestCounterSumsEachIntervalOnce(t *testing.T) {
 	ids := []videoid.ID{newID(1), newID(2), newID(3)}
 	rapid.Check(t, func(t *rapid.T) {
-		var sums counter
+		sums := counter{firstEntries: wait.NewTrigger()}
 		for range 3 {
-			expected, actual := map[videoid.ID]uint32{}, map[videoid.ID]uint32{}
+			expected, actual := map[videoid.ID]float32{}, map[videoid.ID]float32{}
 			for index := range rapid.IntRange(0, 3*maxLogLength).Draw(t, "readCount") {
 				id := ids[index*index%len(ids)]
-				sums.addHeat(&wire.Heat{ID: id, ReadCount: 2, Views: 1})
+				sums.addEntry(&entry{id: id, views: 2})
 				expected[id] += 2
 			}
+			if len(sums.firstEntries) != min(1, len(expected)) {
+				t.Fatalf("triggerCount=%d videoCount=%d", len(sums.firstEntries), len(expected))
+			}
+			sums.firstEntries.Clear()
 			sums.drainEntries(func(counted *entry) {
-				if actual[counted.heat.ID] != 0 || counted.heat.Views != float32(counted.heat.ReadCount/2) {
-					t.Fatalf("heat=%+v is repeated, or has the wrong views", counted.heat)
+				if actual[counted.id] != 0 {
+					t.Fatalf("entry=%+v is repeated", counted)
 				}
-				actual[counted.heat.ID] = counted.heat.ReadCount
+				actual[counted.id] = counted.views
 			})
 			if !maps.Equal(actual, expected) {
 				t.Fatalf("actual=%v expected=%v", actual, expected)
@@ -44,7 +48,7 @@ func TestCounterSumsEachIntervalOnce(t *testing.T) {
 func TestCounterIsBounded(t *testing.T) {
 	var sums counter
 	for number := range uint64(maxEntryCount + maxLogLength + 1) {
-		sums.addHeat(&wire.Heat{ID: newID(number), ReadCount: 1})
+		sums.addEntry(&entry{id: newID(number), views: 1})
 	}
 	entryCount := 0
 	if sums.drainEntries(func(*entry) { entryCount++ }); entryCount != maxEntryCount {

@@ -8,10 +8,12 @@ package heatreport
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -27,21 +29,24 @@ func GetReportInterval(halfLife time.Duration) time.Duration {
 
 // Reporter counts reads and routes reports. It is safe for concurrent use.
 type Reporter struct {
-	network *peer.Network
-	deliver func(entries []wire.Heat)
-	counter counter
+	network   *peer.Network
+	deliver   func(entries []wire.Heat)
+	startedAt time.Time
+	counter   counter
+	// reportLengths are those of the previous interval. Only Run uses them.
+	reportLengths map[destination]int
 }
 
 // NewReporter returns a Reporter that passes reports addressed to this node to deliver.
 func NewReporter(network *peer.Network, deliver func(entries []wire.Heat)) *Reporter {
-	reporter := &Reporter{network: network, deliver: deliver}
+	reporter := &Reporter{network: network, deliver: deliver, startedAt: time.Now(), counter: counter{firstEntries: wait.NewTrigger()}}
 	peer.Handle(network, wire.ReportHeat, reporter.handleReport)
 	return reporter
 }
 
-// RecordRead counts one read that served servedBytes of a video.
-func (reporter *Reporter) RecordRead(id videoid.ID, servedBytes int64) {
-	reporter.counter.addHeat(&wire.Heat{ID: id, ReadCount: 1, Views: min(1, float32(servedBytes)/float32(id.GetSizeBytes()))})
+// RecordRead counts the bytes of a video from start to end.
+func (reporter *Reporter) RecordRead(id videoid.ID, start, end int64) {
+	reporter.counter.addEntry(&entry{id, float32(policy.ComputeViews(id.GetSizeBytes(), start, end)), time.Since(reporter.startedAt)})
 }
 
 func (reporter *Reporter) handleReport(_ context.Context, _ peer.Origin, report *wire.HeatReport) (*wire.Empty, error) {
@@ -49,16 +54,19 @@ func (reporter *Reporter) handleReport(_ context.Context, _ peer.Origin, report 
 		reporter.deliver(report.Entries)
 		return &wire.Empty{}, nil
 	}
-	for index := range report.Entries {
-		reporter.counter.addHeat(&report.Entries[index])
+	now := time.Since(reporter.startedAt)
+	for _, heat := range report.Entries {
+		reporter.counter.addEntry(&entry{heat.ID, heat.Views, now - time.Duration(heat.AgeMillis)*time.Millisecond})
 	}
 	return &wire.Empty{}, nil
 }
 
-// Run reports once per interval until ctx ends.
+// Run reports at the end of each interval that had a read, until ctx ends.
 func (reporter *Reporter) Run(ctx context.Context, interval time.Duration) {
-	wait.Sleep(ctx, rand.N(interval)) // Nodes that start together must not report together.
-	wait.RunPeriodically(ctx, interval, reporter.flushReports)
+	phase := rand.N(interval) // Nodes that start together must not report together.
+	for reporter.counter.firstEntries.WaitForRequest(ctx) && wait.Sleep(ctx, interval-(time.Since(reporter.startedAt)+phase)%interval) {
+		reporter.flushReports()
+	}
 }
 
 type destination struct {
@@ -67,22 +75,28 @@ type destination struct {
 }
 
 func (reporter *Reporter) flushReports() {
-	view, now := reporter.network.GetView(), time.Now()
+	view, now := reporter.network.GetView(), time.Since(reporter.startedAt)
 	routes := map[uint32][]destination{}
 	reports := map[destination][]wire.Heat{}
 	reporter.counter.drainEntries(func(counted *entry) {
-		group := counted.heat.ID.GetGroup()
+		group := counted.id.GetGroup()
 		route, isRouted := routes[group]
 		if !isRouted {
 			route = findRoute(view, group)
 			routes[group] = route
 		}
-		counted.heat.AgeMillis = uint32(max(0, now.Sub(counted.firstReadAt).Milliseconds()))
+		heat := wire.Heat{ID: counted.id, Views: counted.views, AgeMillis: uint32(max(0, now-counted.firstReadAt).Milliseconds())}
+		heat.ReadCount = uint32(math.Ceil(float64(heat.Views))) // Release 0.2.0 limits the views to it.
 		for _, next := range route {
-			reports[next] = append(reports[next], counted.heat)
+			if reports[next] == nil {
+				reports[next] = make([]wire.Heat, 0, reporter.reportLengths[next]*5/4+1)
+			}
+			reports[next] = append(reports[next], heat)
 		}
 	})
+	reporter.reportLengths = map[destination]int{}
 	for next, entries := range reports {
+		reporter.reportLengths[next] = len(entries)
 		peer.Notify(view, next.node, wire.ReportHeat, &wire.HeatReport{Entries: entries, IsFinal: next.isFinal}, peer.Options{Timeout: reportTimeout})
 	}
 }

@@ -72,9 +72,7 @@ func (tracker *Tracker) GetEvaluationInterval() time.Duration {
 
 // Run reports the fast tier's fill to the policy and saves snapshots, until ctx ends.
 func (tracker *Tracker) Run(ctx context.Context) {
-	for wait.Sleep(ctx, tracker.GetEvaluationInterval()) {
-		tracker.runMaintenance(tracker.Local.Blobs.GetUsage())
-	}
+	wait.RunOnTicks(ctx, tracker.GetEvaluationInterval(), func() { tracker.runMaintenance(tracker.Local.Blobs.GetUsage()) })
 	tracker.saveSnapshot()
 }
 
