@@ -62,6 +62,7 @@ type Engine struct {
 	meanSize      meanSize
 	pressure      pressure
 	pins          map[uint64]time.Time // at most MaxPinCount
+	revision      uint64
 }
 
 // NewEngine returns an engine without heat that starts at now.
@@ -104,7 +105,10 @@ func (e *Engine) ShouldRelease(video Video, replica Replica, now time.Time) bool
 // replicas, about four times per half-life. It also removes expired pins.
 func (e *Engine) ObservePressure(usedBytes, budgetBytes int64, now time.Time) {
 	e.latestTime = now
-	e.pressure.observeUsage(usedBytes, budgetBytes, e.convertTime(now))
+	priceFactor := e.pressure.priceFactor
+	if e.pressure.observeUsage(usedBytes, budgetBytes, e.convertTime(now)); e.pressure.priceFactor > priceFactor {
+		e.revision++
+	}
 	maps.DeleteFunc(e.pins, func(_ uint64, until time.Time) bool { return !now.Before(until) })
 }
 
@@ -112,6 +116,7 @@ func (e *Engine) ObservePressure(usedBytes, budgetBytes int64, now time.Time) {
 func (e *Engine) Reset(video Video) {
 	e.table.RemoveKey(video.Key)
 	delete(e.pins, video.Key)
+	e.revision++
 }
 
 // Pin makes the region promote video and keep its replicas until the given
@@ -131,6 +136,7 @@ func (e *Engine) pinKey(key uint64, until time.Time) bool {
 		return false
 	}
 	e.pins[key] = until
+	e.revision++
 	return true
 }
 

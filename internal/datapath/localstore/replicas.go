@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/idmap"
 )
@@ -30,6 +32,8 @@ type replicaTable struct {
 	mutex     sync.RWMutex
 	positions idmap.Map[int] // of each replica within its group
 	groups    map[uint32][]Replica
+	added     []Replica // since the last TakeNewReplicas
+	onAdd     wait.Trigger
 }
 
 func (table *replicaTable) reload() error {
@@ -72,7 +76,9 @@ func (table *replicaTable) applyEntry(entry blobstore.Entry) {
 		table.removeReplica(group, *position)
 	case entry.HasReplica:
 		table.positions.Set(&entry.ID, len(table.groups[group]))
-		table.groups[group] = append(table.groups[group], Replica{ID: entry.ID, StoredAt: time.Now(), IsCommitted: entry.IsCommitted})
+		replica := Replica{ID: entry.ID, StoredAt: time.Now(), IsCommitted: entry.IsCommitted}
+		table.groups[group], table.added = append(table.groups[group], replica), append(table.added, replica)
+		table.onAdd.Fire()
 	}
 }
 
@@ -104,6 +110,23 @@ func (local *Store) FindReplica(id videoid.ID) (Replica, bool) {
 		return local.replicas.groups[id.GetGroup()][*position], true
 	}
 	return Replica{ID: id}, false
+}
+
+// TakeNewReplicas returns the replicas that were stored or loaded since its last call.
+func (local *Store) TakeNewReplicas() (added []Replica) {
+	local.replicas.mutex.Lock()
+	defer local.replicas.mutex.Unlock()
+	local.replicas.onAdd.Clear()
+	added, local.replicas.added = local.replicas.added, nil
+	return added
+}
+
+// WaitForNewReplica returns once TakeNewReplicas has one, or ctx ends.
+func (local *Store) WaitForNewReplica(ctx context.Context) {
+	select {
+	case <-local.replicas.onAdd:
+	case <-ctx.Done():
+	}
 }
 
 // ListReplicaGroups returns the groups in which this node has a replica, ascending.

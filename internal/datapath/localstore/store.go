@@ -18,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -62,7 +63,7 @@ func Open(options Options) (*Store, error) {
 	if local.Sequences, err = openSequenceTable(options.Blobs); err != nil {
 		return nil, err
 	}
-	local.replicas = &replicaTable{store: options.Blobs}
+	local.replicas = &replicaTable{store: options.Blobs, onAdd: wait.NewTrigger()}
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
 	}

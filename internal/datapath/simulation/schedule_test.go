@@ -230,11 +230,7 @@ func (schedule *schedule) delayMaps(random *rand.Rand) {
 
 func (schedule *schedule) pauseDemotion(random *rand.Rand) {
 	for _, isPaused := range []bool{true, false} {
-		schedule.withLock(func() {
-			next := schedule.currentMap.Clone()
-			next.Epoch, next.IsDemotionPaused = next.Epoch+1, isPaused
-			schedule.publishMapLocked(next)
-		})
+		schedule.setDemotionPaused(isPaused)
 		sleepDuringFault(random)
 	}
 }

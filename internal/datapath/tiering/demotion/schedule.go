@@ -37,6 +37,9 @@ const (
 // scheduler finds the replicas that the policy no longer needs, and demotes them.
 type scheduler struct {
 	*Demoter
+	// Every replica is in evaluations or in polled, which holds those that are due or not in a primary slot.
+	evaluations *evaluationQueue
+	polled      []localstore.Replica
 	// startAt holds, for each due replica, the time from which this node coordinates its demotion. It is keyed by
 	// ID.GetHash: a collision only changes that time.
 	startAt     map[uint64]time.Time
@@ -47,11 +50,15 @@ type scheduler struct {
 
 // Run demotes until the demoter's context ends.
 func (demoter *Demoter) Run() {
-	scheduler := &scheduler{Demoter: demoter, spacing: min(spacingHalfLives*demoter.Heat.HalfLife, maxSpacing)}
 	interval := demoter.Heat.GetEvaluationInterval()
+	scheduler := &scheduler{
+		Demoter: demoter, evaluations: newEvaluationQueue(interval, time.Now()), spacing: min(spacingHalfLives*demoter.Heat.HalfLife, maxSpacing),
+	}
 	// Random intervals keep the nodes' batches from arriving together, which would delay reads.
 	for wait.Sleep(demoter.ctx, interval/2+rand.N(interval)) {
-		scheduler.scanReplicas(time.Now())
+		if scheduler.scanReplicas(time.Now()); len(scheduler.polled) == 0 && scheduler.evaluations.isEmpty() {
+			demoter.Local.WaitForNewReplica(demoter.ctx)
+		}
 	}
 	demoter.forced.closeAndWait()
 }
@@ -103,34 +110,60 @@ func (scheduler *scheduler) selectStartable(due []dueReplica, now time.Time) (id
 	return ids
 }
 
+// evaluateReplicas asks the policy about the replicas that are new, polled or at the end of their predicted
+// retention. It returns those that the policy no longer needs, by group.
+func (scheduler *scheduler) evaluateReplicas(view peer.View, now time.Time) map[uint32][]localstore.Replica {
+	evaluated := append(scheduler.polled, scheduler.Local.TakeNewReplicas()...)
+	evaluated = append(evaluated, scheduler.evaluations.takeReplicas(evaluationBasis{view.Epoch, scheduler.Heat.GetRevision()}, now)...)
+	scheduler.polled = evaluated[:0]
+	dueByGroup := map[uint32][]localstore.Replica{}
+	for _, queued := range evaluated {
+		replica, exists := scheduler.Local.FindReplica(queued.ID)
+		if !exists || !replica.StoredAt.Equal(queued.StoredAt) {
+			continue
+		}
+		// An over-replicated video without a stripe is left to the handoff.
+		group, isDue := replica.ID.GetGroup(), replica.IsCommitted
+		if isPrimary := view.HoldsSlotIn(group, view.GetPrimarySlots()); isPrimary || view.IsActingPrimary(group) {
+			retention := scheduler.Heat.PredictRetention(replica, now)
+			if isDue = retention == 0; isPrimary && !isDue {
+				scheduler.evaluations.addReplica(replica, now.Add(retention))
+				continue
+			}
+		}
+		if scheduler.polled = append(scheduler.polled, replica); isDue {
+			dueByGroup[group] = append(dueByGroup[group], replica)
+		}
+	}
+	return dueByGroup
+}
+
 // listDueReplicas also updates the gauge of the queue, and records one failure if a due demotion cannot start.
 func (scheduler *scheduler) listDueReplicas(now time.Time) []dueReplica {
-	due := make([]dueReplica, 0, len(scheduler.startAt))
 	view := scheduler.Network.GetView()
-	dueCount, blocked := 0, &demotion{}
-	for _, group := range scheduler.Local.ListReplicaGroups() {
-		isActingPrimary := view.IsActingPrimary(group)
-		canStart := !view.IsDemotionPaused && canHoldStripe(view, group)
-		rank := getCoordinatorRank(view, group)
-		scheduler.Local.VisitReplicas(group, func(replica localstore.Replica) {
-			// An over-replicated video without a stripe is left to the handoff.
-			if isActingPrimary && !scheduler.Heat.ShouldRelease(replica, now) || !isActingPrimary && !replica.IsCommitted {
-				return
+	dueByGroup := scheduler.evaluateReplicas(view, now)
+	due, dueCount, blocked := make([]dueReplica, 0, len(scheduler.polled)), 0, &demotion{}
+	for group, replicas := range dueByGroup {
+		switch dueCount += len(replicas); {
+		case view.IsDemotionPaused:
+		case !canHoldStripe(view, group):
+			blocked.id = replicas[0].ID
+		default:
+			rank := getCoordinatorRank(view, group)
+			for _, replica := range replicas {
+				if replica.IsCommitted {
+					// It needs no encoding, so the three regions' holders share a rank: a duplicate batch costs little.
+					due = append(due, dueReplica{replica.ID, rank / clustermap.RegionCount})
+				} else {
+					due = append(due, dueReplica{replica.ID, rank})
+				}
 			}
-			dueCount++
-			if !canStart && !view.IsDemotionPaused && blocked.err == nil {
-				blocked = &demotion{id: replica.ID, err: describeUnreachableHolders(view, group)}
-			}
-			if canStart && replica.IsCommitted {
-				// A committed video needs no encoding, so the three regions' holders share a rank: a duplicate batch costs
-				// little.
-				due = append(due, dueReplica{replica.ID, rank / clustermap.RegionCount})
-			} else if canStart {
-				due = append(due, dueReplica{replica.ID, rank})
-			}
-		})
+		}
 	}
-	scheduler.recordFailure(blocked)
+	if blocked.id != (videoid.ID{}) {
+		blocked.err = describeUnreachableHolders(view, blocked.id.GetGroup())
+		scheduler.recordFailure(blocked)
+	}
 	scheduler.dueCount.Set(float64(dueCount))
 	return due
 }

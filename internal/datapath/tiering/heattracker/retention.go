@@ -1,0 +1,22 @@
+package heattracker
+
+import (
+	"time"
+
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+)
+
+// PredictRetention returns for how long this region needs replica at least, or 0 if it should be released. The result
+// holds until GetRevision changes.
+func (tracker *Tracker) PredictRetention(replica localstore.Replica, now time.Time) time.Duration {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.engine.PredictRetention(describeVideo(replica.ID), describeReplica(replica), now, tracker.GetEvaluationInterval())
+}
+
+// GetRevision returns policy.Engine.GetRevision.
+func (tracker *Tracker) GetRevision() uint64 {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.engine.GetRevision()
+}
