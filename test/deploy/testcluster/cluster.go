@@ -203,7 +203,7 @@ func (cluster *Cluster) Run(arguments ...string) string {
 }
 
 // Require ends the test if err is not nil.
-func Require(t *testing.T, err error) {
+func Require(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -211,7 +211,7 @@ func Require(t *testing.T, err error) {
 }
 
 // WaitUntil polls check until it returns nil, and ends the test after waitTimeout.
-func WaitUntil(t *testing.T, condition string, check func() error) {
+func WaitUntil(t testing.TB, condition string, check func() error) {
 	t.Helper()
 	deadline := time.Now().Add(waitTimeout)
 	for err := check(); err != nil; err = check() {

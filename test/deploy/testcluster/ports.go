@@ -17,12 +17,12 @@ const (
 
 // ReservePorts returns the first of portCount free loopback ports. Until the test ends, no other test and no
 // `coralreel dev up --base-port 0` takes or probes them, even while the test's own processes are stopped.
-func ReservePorts(t *testing.T, portCount int) (basePort int) {
+func ReservePorts(t testing.TB, portCount int) (basePort int) {
 	return reservePorts(t, loopbackHost, 0, portCount)
 }
 
 // reservePorts waits for the ports from fixedBasePort, or for any range if fixedBasePort is 0.
-func reservePorts(t *testing.T, host string, fixedBasePort, portCount int) (basePort int) {
+func reservePorts(t testing.TB, host string, fixedBasePort, portCount int) (basePort int) {
 	basePorts, err := devcluster.ListPortBlocks(firstPort)
 	if Require(t, err); fixedBasePort != 0 {
 		basePorts = []int{fixedBasePort}
@@ -39,7 +39,7 @@ func reservePorts(t *testing.T, host string, fixedBasePort, portCount int) (base
 }
 
 // reserveRange binds each block's marker before it probes that block's TCP ports.
-func reserveRange(t *testing.T, host string, basePort, endPort int) error {
+func reserveRange(t testing.TB, host string, basePort, endPort int) error {
 	var markers []net.PacketConn
 	closeMarkers := func() {
 		for _, marker := range markers {
