@@ -84,7 +84,8 @@ func newRootCommand() *cobra.Command {
 		"systems to run: coralreel, sendfile, nginx, seaweedfs, seaweedfs-degraded, minio (default all)")
 	flags.IntVar(&c.repeatCount, "repeats", minRepeatCount, "runs of each system in each row")
 	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured interval of a run; Coralreel's mixes take at least 1m")
-	flags.IntVar(&c.basePort, "base-port", 18000, "first of 1,000 loopback ports; in the cold-small row SeaweedFS also takes this port + 10983")
+	flags.IntVar(&c.basePort, "base-port", 18000,
+		"first of 1,000 loopback ports; in the cold-small row SeaweedFS also takes this port + 10983 and + 10993")
 	flags.IntVar(&c.nodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "size of the Coralreel cluster")
 	flags.IntVar(&c.coldVideoCount, "cold-videos", 100_000, "size of the cold library in the mix and cold-small rows")
 	flags.Float64Var(&c.expectedPeakRate, "expected-peak", 0, "reads/s at which the mix row starts Coralreel's search (default: calibrated)")

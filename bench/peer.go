@@ -70,7 +70,13 @@ func (protocol pathProtocol) GetUploadRequest(video *loadgen.Video) (method, pat
 
 func (pathProtocol) ParseUploadResponse([]byte) (videoid.ID, error) { return videoid.ID{}, nil }
 
-func (p *peer) getPort(offset int) string    { return strconv.Itoa(p.basePort + offset) }
+func (p *peer) getPort(offset int) string {
+	if p.systemName == systemSeaweedFSDegraded { // It runs beside the healthy one.
+		offset += 10
+	}
+	return strconv.Itoa(p.basePort + offset)
+}
+
 func (p *peer) getAddress(offset int) string { return "127.0.0.1:" + p.getPort(offset) }
 
 func (p *peer) getURL(offset int) string {

@@ -23,6 +23,9 @@ const (
 	systemMinIO             = "minio"
 )
 
+// smallVideosPerRealVideo scales --cold-videos to a real-size library, of about 5 GB by default.
+const smallVideosPerRealVideo = 167
+
 // row is one comparison.
 type row struct {
 	name, unit  string
@@ -97,7 +100,7 @@ func listRows(coldVideoCount int) []row {
 			name: "mix-real", unit: "GB per CPU-second", size: loadgen.SizeReal, ratePerCore: 75, getValue: getByteRate,
 			settings: slices.Concat(tieringSettings, []string{"cache.memory_bytes=384MiB"}),
 			// A peer serves every video from the page cache, so the size of its library does not matter.
-			entries: slices.Concat(listEntries(loadgen.PatternMix, getRealMixShape(600), systemCoralreel),
+			entries: slices.Concat(listEntries(loadgen.PatternMix, getRealMixShape(1+coldVideoCount/smallVideosPerRealVideo), systemCoralreel),
 				listEntries(loadgen.PatternMix, getRealMixShape(60), systemSeaweedFS, systemMinIO)),
 		},
 	}

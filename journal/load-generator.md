@@ -50,3 +50,25 @@ A test compares that with the reads actually drawn.
 
 CPU time was first divided by the requests *scheduled* in the measured interval. In an overloaded real-size run most of them completed after the last CPU sample, and the bare sendfile server appeared to serve 93 and 201 GB per CPU-second; its one run without a backlog gave 3.9.
 Cost now divides by the requests that *completed* between the samples, and the report warns when those are under 90% of the scheduled ones.
+
+## 160,000 reads a second from 8 cores
+
+On a loaded guest the generator fell 2.5 s behind at this rate. Allocation took 13% of its profile, nearly all of it in new spans, and timers 12%.
+At its limit of 8,192 requests in flight it held 590 MB of buffers, and the first touch of a page is slow on such a guest.
+Senders are now reused with their timers, the ID is encoded in place, and a small read holds 22 KiB instead of 72. The three were not measured apart.
+
+| Hot small reads of 30 local nodes, idle guest, three alternating runs | Cores | Lag at p99, ms |
+| --- | --- | --- |
+| Before (d6aea96) | 6.5, 6.0, 5.8 | 23.3, 2.8, 2.1 |
+| After (6490c90) | 5.3, 5.5, 5.1 | 1.8, 1.6, 1.8 |
+
+## Connections before a step
+
+A pool dials one connection at a time, so a step of the rate waited for dials. The generator now opens, per node, the mean number of requests in flight at the
+peak rate plus four standard deviations. A pool reuses its newest connection, which would let the node close the spare ones after two minutes; the resulting error
+would eject a healthy node. So every 64th request takes the oldest. Neither change was measured alone.
+
+## The margin of the steady state
+
+The demotion queue could grow by a tenth of the run's uploads, which for five minutes is more than its whole length. The margin is now a tenth of the queue, or the
+replicas of one second's uploads if that is more.

@@ -81,9 +81,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 			return nil, err
 		}
 	}
-	if r.Target.Protocol == nil && r.Target.ProxyURL == "" { // Another server may close idle connections within the run.
-		r.client.openConnections(r.Workload.estimateInFlightCount() / float64(r.Shard.Count))
-	}
+	r.client.openConnections(r.Workload.estimateInFlightCount() / float64(r.Shard.Count))
 	sampledAt := time.Now()
 	r.meter.sampleProcesses(ctx, "")
 	r.result.SampleLead, r.result.IsPartial = r.computeSampleLead(time.Since(sampledAt)), !options.StartAt.IsZero()
