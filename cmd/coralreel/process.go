@@ -18,6 +18,7 @@ type processFlags struct {
 	configPath string
 	overrides  []string
 	format     formatOptions
+	isCheck    bool
 }
 
 // formatOptions converts to node.RunOptions and to controller.RunOptions.
@@ -30,6 +31,7 @@ func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage strin
 	command.Flags().BoolVar(&flags.format.Initialize, "initialize", false, initializeUsage)
 	command.Flags().BoolVar(&flags.format.Replace, "replace", false, replaceUsage)
 	command.Flags().BoolVar(&flags.format.FormatOnly, "format-only", false, "exit after --initialize or --replace has formatted")
+	command.Flags().BoolVar(&flags.isCheck, "check", false, "only check the configuration and the files that it names; the process may be running")
 	return flags
 }
 
@@ -56,6 +58,14 @@ func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
 	flags.logOutput.Output = flags.command.ErrOrStderr()
 	handler := slog.NewTextHandler(&flags.logOutput, &slog.HandlerOptions{Level: configuration.Log.Level})
 	return configuration, slog.New(handler).With("process", configuration.Name), nil
+}
+
+// reportCheck ends a run with --check, whose outcome is checkErr.
+func (flags *processFlags) reportCheck(checkErr error) error {
+	if checkErr == nil {
+		fmt.Fprintf(flags.command.OutOrStdout(), "%s is valid.\n", flags.configPath)
+	}
+	return checkErr
 }
 
 // detectRole returns the command whose listener alone the configuration has, or "".

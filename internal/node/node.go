@@ -4,7 +4,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -67,10 +66,6 @@ type process struct {
 
 // Run serves until ctx ends, then drains and stops.
 func Run(ctx context.Context, configuration config.Config, options RunOptions, logger *slog.Logger) (err error) {
-	if err := configuration.Require("name", "credentials_directory", "map_file", "network.listen_address",
-		"http.listen_address", "admin.listen_address", "storage.fast_directories", "storage.capacity_directories"); err != nil {
-		return err
-	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	process := &process{configuration: configuration, logger: logger, metrics: prometheus.NewRegistry()}
 	process.gatewayMetrics = prometheus.NewRegistry()
@@ -80,11 +75,8 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	defer signal.Stop(process.hangups)
 	process.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	process.metrics.MustRegister(process.gatewayMetrics)
-	if process.credentials, err = secrets.LoadCredentials(configuration.CredentialsDirectory); err != nil {
+	if err := process.loadCredentials(); err != nil {
 		return err
-	}
-	if name := process.credentials.GetName(); name != configuration.Name {
-		return fmt.Errorf("credentials_directory=%q was issued to %q, not to name=%q", configuration.CredentialsDirectory, name, configuration.Name)
 	}
 	process.metrics.MustRegister(process.credentials.NewExpiryCollector())
 	process.signer = videoid.NewSigner(process.credentials.GetClusterKey())
@@ -111,6 +103,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	if process.agent, err = membership.Open(membership.Options{
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, StateDirectories: mapDirectories,
 		CanStore: store.CanStoreFragments, FileSystem: process.fileSystem, Logger: process.logger, Registerer: process.metrics,
+		MeasureFreeBytes: func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 func TestOutdatedNodes(t *testing.T) {
 	c := startCluster(t, 4, 3)
 	kept := c.uploadMixed()
+	c.runStep("configuration check", verifyConfigurationCheck)
 	// East misses the delete, central loses its tombstones, and only west has them.
 	expectNoBytesWithoutWest := func(c cluster, deleted []video) {
 		c.runDev("kill", "west")

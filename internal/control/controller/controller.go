@@ -140,39 +140,17 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 }
 
 func openController(configuration config.Config, options RunOptions, logger *slog.Logger) (*controller, error) {
-	if err := configuration.Require("name", "credentials_directory", "map_file", "network.listen_address",
-		"controller.data_directory", "controller.peer_listen_address"); err != nil {
-		return nil, err
-	}
-	credentials, err := secrets.LoadCredentials(configuration.CredentialsDirectory)
+	c, err := loadController(configuration, logger)
 	if err != nil {
 		return nil, err
 	}
-	if credentials.GetName() != configuration.Name {
-		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q", configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
-	}
-	store, err := mapstore.Open(mapstore.Options{
-		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
-	})
-	if err != nil {
+	owner := identity{ClusterID: c.store.GetMap().ClusterID, Name: configuration.Name}
+	if c.directory, err = openDataDirectory(configuration.Controller.DataDirectory, owner, options); err != nil {
 		return nil, err
 	}
-	current := store.GetMap()
-	index, ok := protocol.FindController(current, configuration.Name)
-	if !ok {
-		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)
-	}
-	directory, err := openDataDirectory(configuration.Controller.DataDirectory, identity{ClusterID: current.ClusterID, Name: configuration.Name}, options)
-	if err != nil {
-		return nil, err
-	}
-	c := &controller{
-		configuration: configuration, self: current.Controllers[index], incarnation: rand.Uint64() | 1, startedAt: time.Now(),
-		credentials: credentials, directory: directory, store: store, logger: logger,
-		recoveries: make(chan recoveryRequest), rounds: make(chan leaderRound, 1), mapChanges: wait.NewTrigger(),
-		heartbeats: heartbeatTable{sources: wait.NewTrigger()},
-	}
-	store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
+	c.incarnation, c.recoveries, c.rounds = rand.Uint64()|1, make(chan recoveryRequest), make(chan leaderRound, 1)
+	c.startedAt, c.mapChanges, c.heartbeats.sources = time.Now(), wait.NewTrigger(), wait.NewTrigger()
+	c.store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
 	c.lastRound.Store(&pollRound{})
 	c.waitReason.Store(new("starting"))
 	return c, nil

@@ -31,6 +31,7 @@ type heartbeatTable struct {
 type heartbeatRecord struct {
 	receivedAt time.Time
 	moveEnds   []placement.MoveEnd
+	freeBytes  *int64
 }
 
 // moveReport is a move end and the node that reported it.
@@ -49,7 +50,7 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 		if table.nodes == nil {
 			table.nodes = map[clustermap.NodeIndex]heartbeatRecord{}
 		}
-		table.nodes[index] = heartbeatRecord{receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds}
+		table.nodes[index] = heartbeatRecord{receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, freeBytes: heartbeat.FreeBytes}
 	}
 	return protocol.HeartbeatReply{Epoch: current.Epoch, IsRelayed: time.Since(table.polledAt) < relayWindow}
 }
@@ -87,6 +88,19 @@ func (t *heartbeatTable) collectReports(current *clustermap.Map) (responsive liv
 		}
 	}
 	return responsive, reports
+}
+
+// collectFreeBytes returns the free space of the responsive nodes that report it.
+func (t *heartbeatTable) collectFreeBytes() map[clustermap.NodeIndex]int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	freeBytes := map[clustermap.NodeIndex]int64{}
+	for node, record := range t.nodes {
+		if record.freeBytes != nil && time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
+			freeBytes[node] = *record.freeBytes
+		}
+	}
+	return freeBytes
 }
 
 // takeSource returns, once, a peer that reported a newer map.

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
@@ -38,11 +39,13 @@ type leader struct {
 	// idleEpoch is the last epoch at which no deferred move could start.
 	idleEpoch   clustermap.Epoch
 	lastBatchAt time.Time
+	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
+	freeBytes map[clustermap.NodeIndex]int64
 }
 
 // runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
 func (c *controller) runLeader(ctx context.Context) {
-	l := leader{controller: c}
+	l := leader{controller: c, freeBytes: map[clustermap.NodeIndex]int64{}}
 	for {
 		select {
 		case round := <-c.rounds:
@@ -81,7 +84,7 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 	return l.commitMap(ctx, round.session, current, next)
 }
 
-// planNextMap returns the most urgent change, or nil: state changes, then move ends, then deferred moves.
+// planNextMap returns the most urgent change, or nil: state changes, then upload weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
 		plan, err := placement.PlanChange(current, change)
@@ -89,6 +92,9 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
 		}
 		return plan.Map, err
+	}
+	if next := l.planUploadWeights(current, round); next != nil {
+		return next, nil
 	}
 	if time.Since(l.lastBatchAt) >= baseBatchInterval+time.Duration(len(current.Nodes))*batchIntervalPerNode {
 		if next, hasChanged := placement.EndMoves(current, selectMoveEnds(current, round.reports)); hasChanged {
@@ -106,6 +112,24 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))
 	return plan.Map, nil
+}
+
+// planUploadWeights returns nil unless round has collected free space that calls for other weights.
+func (l *leader) planUploadWeights(current *clustermap.Map, round leaderRound) *clustermap.Map {
+	reportCount := 0
+	for _, reply := range round.replies {
+		maps.Copy(l.freeBytes, reply.FreeBytes)
+		reportCount += len(reply.FreeBytes)
+	}
+	if reportCount == 0 {
+		return nil
+	}
+	next, hasChanged := placement.FollowFreeSpace(current, l.freeBytes)
+	if !hasChanged {
+		return nil
+	}
+	l.logger.Info("adjusting the upload weights to the free space")
+	return next
 }
 
 // selectStateChanges returns the part of verdict that current does not reflect yet.

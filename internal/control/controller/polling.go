@@ -20,8 +20,9 @@ const (
 )
 
 type pollRequest struct {
-	IsLeader   bool   `json:"is_leader,omitempty"`
-	Generation uint64 `json:"generation,omitempty"`
+	IsLeader       bool   `json:"is_leader,omitempty"`
+	Generation     uint64 `json:"generation,omitempty"`
+	NeedsFreeBytes bool   `json:"needs_free_bytes,omitempty"`
 }
 
 type pollReply struct {
@@ -30,6 +31,8 @@ type pollReply struct {
 	HighestEpoch clustermap.Epoch `json:"highest_epoch"`
 	Responsive   liveness.NodeSet `json:"responsive,omitempty"`
 	MoveReports  []moveReport     `json:"move_reports,omitempty"` // only for the leader
+
+	FreeBytes map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool   `json:"is_member,omitempty"`
@@ -59,6 +62,9 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 		c.heartbeats.recordLeaderPoll()
 		reply.MoveReports = reports
 	}
+	if request.NeedsFreeBytes {
+		reply.FreeBytes = c.heartbeats.collectFreeBytes()
+	}
 	if active := c.getSession(); active != nil && active.generation == request.Generation {
 		status := active.GetStatus()
 		reply.IsMember, reply.IsLeader, reply.AppliedIndex = true, status.IsLeader, status.AppliedIndex
@@ -75,9 +81,10 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 // poller is the state of runPolling.
 type poller struct {
 	*controller
-	observedNodes liveness.NodeSet
-	detector      *liveness.Detector // nil unless this controller is the leader
-	detectorTerm  uint64
+	observedNodes     liveness.NodeSet
+	detector          *liveness.Detector // nil unless this controller is the leader
+	detectorTerm      uint64
+	freeBytesPolledAt time.Time
 }
 
 func (c *controller) runPolling(ctx context.Context) {
@@ -94,7 +101,11 @@ func (p *poller) runRound(ctx context.Context) {
 	startedAt := time.Now()
 	active, status := p.getRaftStatus()
 	round := &pollRound{generation: p.store.GetMap().Epoch.GetGeneration()}
-	round.replies = p.pollControllers(ctx, pollRequest{IsLeader: status.IsLeader, Generation: round.generation})
+	request := pollRequest{IsLeader: status.IsLeader, Generation: round.generation}
+	if status.IsLeader && startedAt.Sub(p.freeBytesPolledAt) >= protocol.FreeSpaceInterval {
+		request.NeedsFreeBytes, p.freeBytesPolledAt = true, startedAt
+	}
+	round.replies = p.pollControllers(ctx, request)
 
 	current := p.store.GetMap()
 	_, statusAfterPoll := p.getRaftStatus()

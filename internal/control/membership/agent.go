@@ -41,6 +41,7 @@ type Options struct {
 	// StateDirectories each receive a copy of the map; the newest valid copy is used at startup.
 	// A missing directory is created if its parent exists.
 	StateDirectories []string
+	MeasureFreeBytes func() int64          // of the capacity tier; may be nil
 	CanStore         func() bool           // whether the node has a working capacity volume; nil: it has
 	FileSystem       vfs.FS                // holds StateDirectories; nil: the operating system's
 	Logger           *slog.Logger          // nil discards
@@ -49,21 +50,24 @@ type Options struct {
 
 // Agent is safe for concurrent use.
 type Agent struct {
-	name     string
-	index    clustermap.NodeIndex
-	region   int
-	store    *mapstore.Store
-	logger   *slog.Logger
-	canStore func() bool
+	name             string
+	index            clustermap.NodeIndex
+	region           int
+	store            *mapstore.Store
+	logger           *slog.Logger
+	canStore         func() bool
+	measureFreeBytes func() int64
 
-	caller    atomic.Pointer[rpc.Caller] // nil before Run
-	moveEnds  atomic.Pointer[[]placement.MoveEnd]
-	isRelayed prometheus.Gauge
+	caller      atomic.Pointer[rpc.Caller] // nil before Run
+	moveEnds    atomic.Pointer[[]placement.MoveEnd]
+	freeBytes   atomic.Pointer[int64]
+	isMeasuring atomic.Bool
+	isRelayed   prometheus.Gauge
 }
 
 // Open loads the newest valid map from disk. It uses no network and writes nothing.
 func Open(options Options) (*Agent, error) {
-	agent := &Agent{name: options.NodeName, canStore: options.CanStore, logger: options.Logger}
+	agent := &Agent{name: options.NodeName, canStore: options.CanStore, measureFreeBytes: options.MeasureFreeBytes, logger: options.Logger}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
 	}

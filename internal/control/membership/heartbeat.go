@@ -16,7 +16,7 @@ const heartbeatTimeout = 1500 * time.Millisecond
 // Run sends heartbeats and installs the maps that their replies announce, until ctx ends.
 func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 	a.caller.Store(&caller)
-	// Fetches run apart from heartbeats, so a slow disk or a large map cannot make the node look dead.
+	// Fetches and measurements run apart from heartbeats, so a slow disk or a large map cannot make the node look dead.
 	announcements := make(chan announcement, 1)
 	stopped := make(chan struct{})
 	go func() {
@@ -26,7 +26,12 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 	defer func() { <-stopped }()
 	defer close(announcements)
 
+	var measuredAt time.Time
 	for isActive := true; isActive; isActive = wait.SleepUntilTick(ctx, protocol.HeartbeatInterval) {
+		if a.measureFreeBytes != nil && time.Since(measuredAt) >= protocol.FreeSpaceInterval && !a.isMeasuring.Swap(true) {
+			measuredAt = time.Now()
+			go func() { a.freeBytes.Store(new(a.measureFreeBytes())); a.isMeasuring.Store(false) }()
+		}
 		a.sendHeartbeat(ctx, caller, announcements)
 	}
 }
@@ -49,6 +54,7 @@ func (a *Agent) fetchAnnouncedMaps(ctx context.Context, announcements <-chan ann
 func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announcements chan<- announcement) {
 	current := a.GetMap()
 	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
+	heartbeat.FreeBytes = a.freeBytes.Load()
 	for _, controller := range orderControllers(current, a.index) {
 		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)
 		if err != nil {

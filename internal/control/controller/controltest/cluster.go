@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,8 +50,9 @@ type Cluster struct {
 // Node is a membership agent with its admin API.
 type Node struct {
 	*membership.Agent
-	AdminURL string
-	stop     func()
+	AdminURL  string
+	FreeBytes *atomic.Int64
+	stop      func()
 }
 
 // Start returns a cluster whose controllers have a quorum. Its repair.delay is the minimum.
@@ -168,8 +170,11 @@ func (c *Cluster) WipeController(name string) {
 func (c *Cluster) StartNode(name string) *Node {
 	c.t.Helper()
 	logger := c.newLogger(name)
+	freeBytes := &atomic.Int64{}
+	freeBytes.Store(1 << 40)
 	agent, err := membership.Open(membership.Options{
-		NodeName: name, BootstrapMapPath: c.getMapPath(), StateDirectories: []string{c.GetDataDirectory(name)}, Logger: logger,
+		MeasureFreeBytes: freeBytes.Load,
+		NodeName:         name, BootstrapMapPath: c.getMapPath(), StateDirectories: []string{c.GetDataDirectory(name)}, Logger: logger,
 	})
 	testsupport.RequireSuccess(c.t, err)
 	credentials, err := secrets.LoadCredentials(c.issueCredentials(name))
@@ -184,7 +189,7 @@ func (c *Cluster) StartNode(name string) *Node {
 	running.Go(func() { _ = transport.Serve(listener) }) // It ends with Close.
 	running.Go(func() { agent.Run(ctx, transport) })
 	server := httptest.NewServer(agent.NewAdminHandler())
-	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, stop: func() {
+	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, FreeBytes: freeBytes, stop: func() {
 		cancel()
 		server.Close()
 		_ = transport.Close()

@@ -38,6 +38,9 @@ const (
 // HeartbeatInterval is the period of node heartbeats.
 const HeartbeatInterval = time.Second
 
+// FreeSpaceInterval is the period in which nodes measure their free space, and the leader collects it.
+const FreeSpaceInterval = 5 * time.Second
+
 // EpochMessage names one version of the cluster map.
 type EpochMessage struct {
 	Epoch clustermap.Epoch `json:"epoch"`
@@ -55,6 +58,8 @@ type Heartbeat struct {
 	MoveEnds []placement.MoveEnd `json:"move_ends,omitempty"`
 	// CannotStore is true if the node has no working capacity volume. It then counts as silent, so that its slots move.
 	CannotStore bool `json:"cannot_store,omitempty"`
+	// FreeBytes is what its capacity tier can still accept. It is nil if unknown, as on release 0.2.0.
+	FreeBytes *int64 `json:"free_bytes,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+// CheckConfiguration returns the error that the configuration, or a file that it names, would cause at a start.
+// It writes, locks and binds nothing, so the controller may be running.
+func CheckConfiguration(configuration config.Config, logger *slog.Logger) error {
+	_, err := loadController(configuration, logger)
+	return err
+}
+
+// loadController returns a controller that has only its credentials and its map.
+func loadController(configuration config.Config, logger *slog.Logger) (*controller, error) {
+	if err := configuration.Require("name", "credentials_directory", "map_file", "network.listen_address",
+		"controller.data_directory", "controller.peer_listen_address"); err != nil {
+		return nil, err
+	}
+	credentials, err := secrets.LoadCredentials(configuration.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if credentials.GetName() != configuration.Name {
+		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q", configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
+	}
+	store, err := mapstore.Open(mapstore.Options{
+		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	current := store.GetMap()
+	index, ok := protocol.FindController(current, configuration.Name)
+	if !ok {
+		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)
+	}
+	return &controller{configuration: configuration, self: current.Controllers[index], credentials: credentials, store: store, logger: logger}, nil
+}

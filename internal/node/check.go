@@ -1,0 +1,41 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+// CheckConfiguration returns the error that the settings, the credentials, the certificates or the map file would
+// cause at a start. It writes, locks and binds nothing, so the node may be running.
+func CheckConfiguration(configuration config.Config, logger *slog.Logger) error {
+	process := &process{configuration: configuration, logger: logger}
+	if err := process.loadCredentials(); err != nil {
+		return err
+	}
+	loadTLSConfig := process.credentials.LoadListenerTLSConfig
+	_, publicErr := loadTLSConfig(secrets.UseHTTP, configuration.HTTP.TLSCertificateFile, configuration.HTTP.TLSKeyFile)
+	_, adminErr := loadTLSConfig(secrets.UseAdmin, configuration.Admin.TLSCertificateFile, configuration.Admin.TLSKeyFile)
+	_, mapErr := readMap(configuration.MapFile)
+	return errors.Join(publicErr, adminErr, mapErr)
+}
+
+// loadCredentials first checks that the required settings are present.
+func (process *process) loadCredentials() (err error) {
+	configuration := process.configuration
+	if err := configuration.Require("name", "credentials_directory", "map_file", "network.listen_address",
+		"http.listen_address", "admin.listen_address", "storage.fast_directories", "storage.capacity_directories"); err != nil {
+		return err
+	}
+	if process.credentials, err = secrets.LoadCredentials(configuration.CredentialsDirectory); err != nil {
+		return err
+	}
+	if name := process.credentials.GetName(); name != configuration.Name {
+		return fmt.Errorf("credentials_directory=%q was issued to %q, not to name=%q",
+			configuration.CredentialsDirectory, name, configuration.Name)
+	}
+	return nil
+}
