@@ -24,20 +24,22 @@ func TestThirtyNodes(t *testing.T) {
 	c.runStep("region plus two machines wiped", func(c cluster) { checkRegionLosses(c, append(c.uploadBothTiers(), realSizeVideos...)) })
 }
 
-// checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file.
-// It returns the videos.
+// checkColdStorageRatio needs an empty cluster, because it counts the indexes and every other file. The files of the
+// empty cluster have their own limit: they are 1% of these videos, and nothing in a library. It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
-	const videoCount, sizeBytes = 24, 8_300_000
-	// 24 of the 27 holders also keep a start shard, which is one of the 15 parts of a chunk.
-	const maxRatio = 1.83 + 24.0/15*chunkBytes/sizeBytes
+	const videoCount, sizeBytes, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.86, 80 << 10
+	c.waitForRepair()
+	emptyBytes := c.getAllocatedBytes()
+	nodeBytes := emptyBytes / int64(len(c.getNodes()))
+	c.expect(nodeBytes <= maxEmptyNodeBytes, "an empty node has nodeBytes=%d, expected at most %d", nodeBytes, maxEmptyNodeBytes)
 	videos := c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
 	var ratio float64
 	c.waitUntil(func() error {
-		ratio = float64(c.getAllocatedBytes()) / (videoCount * sizeBytes)
+		ratio = float64(c.getAllocatedBytes()-emptyBytes) / (videoCount * sizeBytes)
 		return checkCondition(ratio <= maxRatio, "allocated bytes per uploaded byte: %.4f, expected at most %.4f", ratio, maxRatio)
 	})
-	c.Logf("allocated bytes per uploaded byte: %.4f", ratio)
+	c.Logf("allocated bytes per uploaded byte: %.4f; per empty node: %d", ratio, nodeBytes)
 	return videos
 }
 
