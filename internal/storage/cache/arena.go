@@ -11,11 +11,13 @@ import (
 // extentBytes is the address space of one extent: one huge page. Only the pages in use are committed.
 const extentBytes = 2 << 20
 
+// maxSpareCount covers one eviction, which can free a segment for each queue.
+const maxSpareCount = 2
+
 // extent is a page-aligned region of the arena.
 type extent struct {
 	offset int64
 	data   []byte
-	isHuge bool // the extent was collapsed since the pages were last dropped
 }
 
 // arena allocates extents in a sparse, memory-mapped memfd, outside the Go heap.
@@ -25,8 +27,9 @@ type arena struct {
 	reservation []byte // address space that contains memory
 	memory      []byte // aligned to extentBytes
 	nextOffset  int64
-	freeOffsets []int64 // extents with no committed page
-	spare       extent  // at most one free extent that keeps its pages, so that churn needs no system call
+	freeOffsets []int64  // extents with no committed page
+	spares      []extent // free extents that keep their pages, so that churn needs no system call
+	spareBytes  int64
 	usedCount   int
 }
 
@@ -65,8 +68,8 @@ func (arena *arena) mapFile(sizeBytes int) (err error) {
 // A full-size extent gets a huge page, from which sendfile is 1.6 times as fast. The calls are only
 // advice: if one fails, the first write to each small page commits it.
 func (target *extent) commitPages() {
-	if len(target.data) == extentBytes && !target.isHuge {
-		target.isHuge, target.data[0] = true, 0 // The kernel collapses only a range that has a page.
+	if len(target.data) == extentBytes {
+		target.data[0] = 0 // The kernel collapses only a range that has a page.
 		_ = unix.Madvise(target.data, unix.MADV_HUGEPAGE)
 		_ = unix.Madvise(target.data, unix.MADV_COLLAPSE)
 		_ = unix.Madvise(target.data, unix.MADV_NOHUGEPAGE)
@@ -74,49 +77,57 @@ func (target *extent) commitPages() {
 	_ = unix.Madvise(target.data, unix.MADV_POPULATE_WRITE)
 }
 
-// allocate returns an extent of sizeBytes, a multiple of the page size. The capacity check of the
+// allocate returns a committed extent of sizeBytes, a multiple of the page size. The capacity check of the
 // caller guarantees that one is free.
-func (arena *arena) allocate(sizeBytes int64) extent {
-	var offset int64
-	isHuge := false
-	switch {
-	case arena.spare.data != nil:
-		offset, isHuge = arena.spare.offset, arena.spare.isHuge && sizeBytes == extentBytes
-		if excessBytes := int64(len(arena.spare.data)) - sizeBytes; excessBytes > 0 {
-			arena.dropPages(offset+sizeBytes, excessBytes)
-		}
-		arena.spare = extent{}
-	case len(arena.freeOffsets) > 0:
-		offset = arena.freeOffsets[len(arena.freeOffsets)-1]
-		arena.freeOffsets = arena.freeOffsets[:len(arena.freeOffsets)-1]
-	default:
-		offset = arena.nextOffset
-		arena.nextOffset += extentBytes
-	}
+func (arena *arena) allocate(sizeBytes int64) (allocated extent) {
 	arena.usedCount++
-	return extent{offset: offset, data: arena.memory[offset : offset+sizeBytes], isHuge: isHuge}
+	if lastIndex := len(arena.spares) - 1; lastIndex >= 0 && int64(len(arena.spares[lastIndex].data)) == sizeBytes {
+		return arena.takeSpare()
+	}
+	arena.limitSpares(0)
+	if lastIndex := len(arena.freeOffsets) - 1; lastIndex >= 0 {
+		allocated.offset, arena.freeOffsets = arena.freeOffsets[lastIndex], arena.freeOffsets[:lastIndex]
+	} else {
+		allocated.offset, arena.nextOffset = arena.nextOffset, arena.nextOffset+extentBytes
+	}
+	allocated.data = arena.memory[allocated.offset : allocated.offset+sizeBytes]
+	allocated.commitPages()
+	return allocated
+}
+
+func (arena *arena) takeSpare() (spare extent) {
+	spare, arena.spares = arena.spares[len(arena.spares)-1], arena.spares[:len(arena.spares)-1]
+	arena.spareBytes -= int64(len(spare.data))
+	return spare
 }
 
 // free returns an extent. Unless canKeepPages is set, its next user gets new pages.
 func (arena *arena) free(freed extent, canKeepPages bool) {
 	arena.usedCount--
-	if canKeepPages && arena.spare.data == nil {
-		arena.spare = freed
-		return
+	if canKeepPages && len(arena.spares) < maxSpareCount {
+		arena.spares, arena.spareBytes = append(arena.spares, freed), arena.spareBytes+int64(len(freed.data))
+	} else {
+		arena.dropPages(freed.offset)
 	}
-	arena.dropPages(freed.offset, extentBytes)
-	arena.freeOffsets = append(arena.freeOffsets, freed.offset)
 }
 
-// dropPages detaches pages from the file. A socket that references them keeps their contents.
-func (arena *arena) dropPages(offset, sizeBytes int64) {
+// limitSpares drops the pages of the latest spare extents, until at most limitBytes remain.
+func (arena *arena) limitSpares(limitBytes int64) {
+	for arena.spareBytes > max(limitBytes, 0) {
+		arena.dropPages(arena.takeSpare().offset)
+	}
+}
+
+// dropPages detaches the pages of a free extent from the file. A socket that references them keeps their contents.
+func (arena *arena) dropPages(offset int64) {
+	arena.freeOffsets = append(arena.freeOffsets, offset)
 	for {
-		err := unix.Fallocate(arena.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, sizeBytes)
+		err := unix.Fallocate(arena.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, extentBytes)
 		if err == nil {
 			return
 		}
 		if err != unix.EINTR {
-			panic(fmt.Sprintf("punch hole in cache memfd: offset=%d sizeBytes=%d: %v", offset, sizeBytes, err))
+			panic(fmt.Sprintf("punch hole in cache memfd: offset=%d: %v", offset, err))
 		}
 	}
 }

@@ -37,7 +37,7 @@ type Cache struct {
 
 	packedSegmentBytes int64
 	limitBytes         int64 // bounds usedBytes after Add
-	reserveLimitBytes  int64 // one segment more, for relocation during eviction or the arena's spare extent
+	reserveLimitBytes  int64 // bounds usedBytes during a relocation, together with the arena's spare extents
 	usedBytes          atomic.Int64
 	expiryCursor       atomic.Uint64
 
@@ -171,7 +171,10 @@ func (cache *Cache) Remove(id videoid.ID) {
 func (cache *Cache) Clear() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.removeAll()
+	if !cache.isClosed && cache.arena != nil {
+		cache.removeAll()
+		cache.arena.limitSpares(0)
+	}
 }
 
 // Close drops every chunk. The memory is unmapped once the last pinned chunk is released.

@@ -313,3 +313,34 @@ func TestConcurrentUse(t *testing.T) {
 		t.Errorf("usedBytes=%d after Clear", cache.GetUsedBytes())
 	}
 }
+
+func TestChurnReusesPages(t *testing.T) {
+	cache, dropCount := newCache(t, 4<<20), 0
+	for number := range 20_000 {
+		committedBytes := getCommittedBytes(cache)
+		if readThrough(cache, number, 3000); number%4 == 0 {
+			readThrough(cache, number, 3000) // Eviction relocates this chunk.
+		}
+		if getCommittedBytes(cache) < committedBytes || len(cache.arena.freeOffsets) > 0 {
+			dropCount++
+		}
+	}
+	if dropCount > 0 {
+		t.Errorf("pages were missing after dropCount=%d additions", dropCount)
+	}
+}
+
+func TestSecondMissIsRepeatedOnlyWithinTheCapacity(t *testing.T) {
+	const capacityBytes, sizeBytes = 1 << 20, 64 << 10
+	for otherCount, expected := range map[int]bool{1: true, capacityBytes / sizeBytes: false} {
+		cache := newCache(t, capacityBytes)
+		for number := range 1 + otherCount {
+			if cache.RecordMiss(newID(number), 0, sizeBytes) {
+				t.Errorf("the first miss of number=%d counts as repeated", number)
+			}
+		}
+		if actual := cache.RecordMiss(newID(0), 0, sizeBytes); actual != expected {
+			t.Errorf("otherCount=%d: isRepeated=%t", otherCount, actual)
+		}
+	}
+}

@@ -71,7 +71,6 @@ func (segment *segment) release() {
 
 func (cache *Cache) allocateSegment(sizeBytes int64, isPacked bool) *segment {
 	created := &segment{cache: cache, extent: cache.arena.allocate(sizeBytes), isPacked: isPacked}
-	created.extent.commitPages()
 	created.referenceCount.Store(1)
 	cache.usedBytes.Add(sizeBytes)
 	return created
@@ -118,7 +117,7 @@ func (cache *Cache) freeSegment(freed *segment) {
 func (cache *Cache) linkEntry(linked *entry, destination *segment, data []byte) {
 	destination.entries = append(destination.entries, linked)
 	destination.liveCount++
-	cache.usedBytes.Add(entryOverheadBytes)
+	cache.arena.limitSpares(cache.reserveLimitBytes - cache.usedBytes.Add(entryOverheadBytes))
 	shard := cache.getShard(linked.getKey())
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
