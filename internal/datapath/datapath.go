@@ -110,17 +110,19 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.Cache, err = cache.New(options.CacheBytes); err != nil {
 		return nil, err
 	}
-	timer := &chunkfetch.Timer{}
+	timer, shedCount := &chunkfetch.Timer{}, promauto.With(options.Registerer).NewCounter(
+		prometheus.CounterOpts{Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused."})
 	node.Reader = read.NewReader(read.Options{
 		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
-		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
+		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable, ShedCount: shedCount,
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)
 		},
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
 		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
-		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Logger: options.Logger, Registerer: options.Registerer,
+		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, ShedCount: shedCount,
+		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})
 	pacer := admission.NewPacer(options.GetSchedulingDelay)
@@ -155,8 +157,8 @@ func (node *Node) Run() {
 	loops.Go(func() { node.repairer.Run(node.ctx) })
 	loops.Go(func() { node.reporter.Run(node.ctx, heatreport.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
-	loops.Go(func() { wait.RunPeriodically(node.ctx, time.Second, node.Local.ExpireUploads) })
-	loops.Go(func() { wait.RunPeriodically(node.ctx, cache.ExpiryInterval, node.Cache.ExpireNextPartition) })
+	loops.Go(func() { wait.RunOnTicks(node.ctx, time.Second, node.Local.ExpireUploads) })
+	loops.Go(func() { wait.RunOnTicks(node.ctx, cache.ExpiryInterval, node.Cache.ExpireNextPartition) })
 	loops.Wait()
 }
 
@@ -236,6 +238,7 @@ func (node *Node) CheckNotDeleted(id videoid.ID) error {
 
 // RecordRead counts a read toward the video's heat.
 func (node *Node) RecordRead(id videoid.ID, start, end int64) {
+	node.Shedder.CountRead()
 	node.reporter.RecordRead(id, start, end)
 }
 

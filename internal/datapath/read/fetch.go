@@ -71,7 +71,7 @@ func (stream *stream) retryFetch(ctx context.Context, fetch func(context.Context
 }
 
 // askCandidates asks this region's replica candidates, which answer from their own disks only. So a hedge
-// never starts a rebuild. If none has a replica, their answer is the stream's route.
+// never starts a rebuild. If none has a replica, their answer is the stream's route, unless the read is shed.
 func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) chunkfetch.Answer {
 	reader, view := stream.reader, call.View
 	if err := stream.reserveChunk(ctx, reader.budget.replica); err != nil {
@@ -87,9 +87,17 @@ func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) c
 		nodes[0], nodes[1] = nodes[1], nodes[0]
 	}
 	call.Options, call.StopsIfCommitted = peer.Options{Timeout: chunkfetch.DiskTimeout}, true
+	askedAt := time.Now()
 	answer := stream.runCall(ctx, call, nodes...)
-	if stream.route = answer.Route; stream.route.IsCommitted {
-		stream.routedAt = time.Now()
+	if stream.route = answer.Route; !stream.route.IsCommitted {
+		return answer
+	}
+	stream.routedAt = time.Now()
+	// A video that others are reading too is rebuilt already, or may be hot before its promotion.
+	isSheddable := stream.priority == wire.PriorityNew && !stream.route.IsUncertain && call.Request.Range.First >= stream.route.RepeatedEnd
+	if reader.Shedder.ShouldShed(stream.routedAt.Sub(askedAt), stream.routedAt) && isSheddable {
+		reader.ShedCount.Inc()
+		answer.Err = wire.ErrOverloaded
 	}
 	return answer
 }

@@ -15,7 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -40,11 +43,14 @@ type Options struct {
 	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
+	ShedCount     prometheus.Counter
 }
 
 // Reader serves reads as a gateway. It is safe for concurrent use.
 type Reader struct {
 	Options
+	Shedder admission.Shedder
+
 	flights chunkfetch.Table
 	buffers buffer.Pool
 	budget  memoryBudget
@@ -86,7 +92,7 @@ func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk,
 	probe := reader.newStream(id, lastChunk, false)
 	defer probe.Close()
 	probe.priority = classifyRequest(firstChunk, lastChunk, id.GetChunkCount())
-	call := chunkfetch.Call{View: view, Timer: reader.Timer, Request: wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id}}}
+	call := chunkfetch.Call{View: view, Timer: reader.Timer, Request: wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id, First: index}}}
 	if answer := probe.askCandidates(ctx, call); chunkfetch.IsFinal(answer.Err) {
 		return answer.Err
 	}

@@ -30,7 +30,7 @@ func (search *search) rebuildRange(ctx context.Context) (span localstore.Span, e
 	switch {
 	case search.priority == wire.PriorityBackground || search.chunkRange.Count == 0:
 	case errors.Is(err, wire.ErrOverloaded):
-		search.shedCount.Inc()
+		search.ShedCount.Inc()
 	case err == nil && !search.flights.Contains(search.chunkRange.ID, search.chunkRange.First-1): // Consecutive ranges count once.
 		search.rebuildCount.Inc()
 	}

@@ -74,6 +74,7 @@ type Options struct {
 	ServeChild func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
 	// IsDeleted reports whether a deletion of the video has been announced recently.
 	IsDeleted  func(id videoid.ID) bool
+	ShedCount  prometheus.Counter
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -89,7 +90,7 @@ type Resolver struct {
 	assignments recentTable[assignment]
 	views       recentTable[viewProgress]
 
-	rebuildCount, shedCount, redirectCount prometheus.Counter
+	rebuildCount, redirectCount prometheus.Counter
 }
 
 // NewResolver returns a Resolver that works until ctx ends, and registers its handlers.
@@ -100,7 +101,6 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 	resolver := &Resolver{
 		Options: options, ctx: ctx, trees: newFanOutTable(), window: admission.NewWindow(),
 		rebuildCount:  newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
-		shedCount:     newCounter("coralreel_shed_rebuilds_total", "Rebuilds that admission control refused."),
 		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
 	}
 	resolver.flights.RetentionBudgetBytes = retentionBudgetBytes
@@ -112,7 +112,7 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 
 // Run expires retained rebuilds and fan-out trees until ctx ends.
 func (resolver *Resolver) Run(ctx context.Context) {
-	wait.RunPeriodically(ctx, RetentionPeriod/4, func() {
+	wait.RunOnTicks(ctx, time.Second, func() {
 		usedAt := time.Now().Add(-RetentionPeriod)
 		resolver.flights.Expire(usedAt)
 		resolver.trees.expire(usedAt)

@@ -19,7 +19,8 @@ const rotationPeriod = 64 * time.Millisecond
 func (batcher *Batcher) SelectResolver(view peer.View, id videoid.ID) clustermap.NodeIndex {
 	cell, period := view.Groups[id.GetGroup()].Cell, int(time.Now().UnixNano()/int64(rotationPeriod))
 	for offset := range view.GetCellNodes(cell, view.Region) {
-		if node := view.SelectCellNode(cell, view.Region, period+offset); view.GetHealth(node) == health.Responsive {
+		node := view.SelectCellNode(cell, view.Region, period+offset)
+		if view.GetHealth(node) == health.Responsive && !view.IsSlow(node) {
 			return node
 		}
 	}
