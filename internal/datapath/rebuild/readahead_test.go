@@ -37,13 +37,13 @@ func TestViewProgress(t *testing.T) {
 	}
 }
 
-func TestRecentTableForgetsAfterOneToTwoPeriods(t *testing.T) {
+func TestRecentTableForgetsWithTheResolver(t *testing.T) {
 	var table recentTable[int]
 	now := time.Now()
 	for index, step := range []struct {
 		delay    time.Duration
 		expected int
-	}{{0, 0}, {RetentionPeriod - 1, 1}, {RetentionPeriod, 2}, {RetentionPeriod, 3}, {2 * RetentionPeriod, 0}} {
+	}{{0, 0}, {RetentionPeriod - 1, 1}, {RetentionPeriod - 1, 2}, {RetentionPeriod / 2, 3}, {RetentionPeriod, 0}} {
 		now = now.Add(step.delay)
 		table.update(videoid.ID{}, now, func(updateCount int) int {
 			if updateCount != step.expected {

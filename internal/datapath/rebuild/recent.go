@@ -10,24 +10,29 @@ import (
 // recentTable has a value for each video that was read recently. The zero value is ready, and is safe for concurrent use.
 type recentTable[Value any] struct {
 	mutex sync.Mutex
-	// A value moves to current whenever it is updated. Both are keyed by the ID's hash: a collision costs one more rebuild.
-	current, previous map[uint64]Value
+	// An entry moves to current whenever it is updated. Both are keyed by the ID's hash: a collision costs one more rebuild.
+	current, previous map[uint64]recentEntry[Value]
 	rotatedAt         time.Time
 }
 
-// update replaces a video's value, which lasts between one and two RetentionPeriods, and is then zero again.
+type recentEntry[Value any] struct {
+	value     Value
+	expiresAt int64 // In Unix nanoseconds.
+}
+
+// update replaces a video's value, which is zero again after RetentionPeriod.
 func (table *recentTable[Value]) update(id videoid.ID, now time.Time, change func(Value) Value) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if age := now.Sub(table.rotatedAt); age >= 2*RetentionPeriod {
-		table.current, table.previous, table.rotatedAt = map[uint64]Value{}, nil, now
-	} else if age >= RetentionPeriod {
-		table.current, table.previous = make(map[uint64]Value, len(table.current)), table.current
-		table.rotatedAt = table.rotatedAt.Add(RetentionPeriod)
+	if now.Sub(table.rotatedAt) >= RetentionPeriod {
+		table.current, table.previous, table.rotatedAt = make(map[uint64]recentEntry[Value], len(table.current)), table.current, now
 	}
-	value, isCurrent := table.current[id.GetHash()]
+	entry, isCurrent := table.current[id.GetHash()]
 	if !isCurrent {
-		value = table.previous[id.GetHash()]
+		entry = table.previous[id.GetHash()]
 	}
-	table.current[id.GetHash()] = change(value)
+	if entry.expiresAt <= now.UnixNano() {
+		entry = recentEntry[Value]{}
+	}
+	table.current[id.GetHash()] = recentEntry[Value]{change(entry.value), now.Add(RetentionPeriod).UnixNano()}
 }
