@@ -1,40 +1,42 @@
 package localstore
 
 import (
-	"maps"
+	"errors"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// HandleVolumeReturn takes note of the records of a volume that has returned to service. The node has lost
-// nothing, so it stays synced.
+// HasReturnedVolume reports whether HandleVolumeReturn is due.
+func (local *Store) HasReturnedVolume() bool {
+	value, _ := local.Blobs.GetValue(blobstore.ReturnedValueName) // Only a closed store fails.
+	return value != nil
+}
+
+// HandleVolumeReturn takes note of a change of the volumes that has cost no tombstone, so the node stays synced.
 func (local *Store) HandleVolumeReturn() {
-	if local.Groups.recheckAll() == nil {
-		_ = local.Blobs.SetValue(blobstore.ReturnedValueName, nil) // After a failure, the next start repeats this.
+	// The value is removed first, because another volume may set it again. If a write fails, only this process knows.
+	if local.HasReturnedVolume() {
+		_ = errors.Join(local.Blobs.SetValue(blobstore.ReturnedValueName, nil), local.Groups.recheckAll())
 	}
 	if err := local.replicas.reload(); err != nil {
 		local.Logger.Error("reload the replica table", "error", err)
 	}
 }
 
-// recheckAll makes the handoff scan every group again. A group without a slot here must also pull its tombstones
-// again, because it pulled only those of the records that it had.
+// recheckAll makes every group pull its tombstones again, because most have only those of the records that they had,
+// and makes the handoff scan it.
 func (table *GroupTable) recheckAll() error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.generation++
-	slots, ready := map[uint32]SlotState{}, maps.Clone(*table.ready.Load())
+	slots := map[uint32]SlotState{}
 	for group, state := range table.stored.Slots {
 		state.IsClean = false
 		slots[group] = state
 	}
-	maps.DeleteFunc(ready, func(group uint32, _ struct{}) bool {
-		_, hasSlot := slots[group]
-		return !hasSlot
-	})
-	table.ready.Store(&ready)
+	table.ready.Store(&map[uint32]struct{}{})
 	table.stored.Slots = slots
 	return saveGroups(table.store, table.stored)
 }

@@ -65,6 +65,8 @@ type Repairer struct {
 	isBackfilling atomic.Bool // runBackfill is working on the backlog.
 	sums          *partialsum.Rebuilder
 	decodedBytes  *semaphore.Weighted
+	// comparedBuckets maps a group to its last [videoid.BucketCount]bucketComparison.
+	comparedBuckets sync.Map
 
 	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger wait.Trigger
 
@@ -104,6 +106,7 @@ func (repairer *Repairer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, runLoop := range []func(context.Context){
 		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runStartShardCopying,
+		repairer.runTombstoneExpiry,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

@@ -2,15 +2,12 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -29,6 +26,9 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	view := repairer.Network.GetView()
 	var checked crossCheck
 	if !repairer.hasCaughtUp {
+		if repairer.Local.HasReturnedVolume() { // It may have returned before the store had anyone to report to.
+			repairer.Local.HandleVolumeReturn()
+		}
 		checked = repairer.crossCheckCell(ctx, view)
 	}
 	observation := repairer.Local.Groups.StartObservation(view)
@@ -68,17 +68,15 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 
 // pullTombstones returns the nodes whose tombstones this node now has, and whether each was synced.
 func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, group uint32, answers []answer) map[clustermap.NodeIndex]bool {
-	isHolder := view.HoldsSlotIn(group, view.GetAllSlots())
-	isMissing := func(entry blobstore.Entry) bool {
-		// A node without a slot pulls a tombstone only if it still has a live record of that video.
-		return isHolder || localstore.HasLiveRecord(entry)
+	pull := repairer.pullTombstonesOfLiveRecords
+	if view.HoldsSlotIn(group, view.GetCandidateSlots()) {
+		pull = repairer.pullAllTombstones
 	}
 	pulled := map[clustermap.NodeIndex]bool{}
 	pulledDigests := []wire.Digest{repairer.Local.GetDigest(group, blobstore.KindTombstone), {}}
 	for _, answer := range answers {
 		if !slices.Contains(pulledDigests, answer.summary.Tombstones) {
-			comparison := comparison{group: group, node: answer.node, inventory: wire.InventoryTombstones, own: wire.InventoryTombstones, isMissing: isMissing}
-			compared, err := repairer.compareInventories(ctx, view, comparison, func(ids []videoid.ID) error { return errors.Join(repairer.Local.PutTombstones(ids)...) })
+			compared, err := pull(ctx, view, group, answer)
 			// A current holder's tombstones are a superset of those in answer.summary. A previous holder may have handed
 			// some off since, so it counts only if compared equals that summary.
 			if _, isCurrentHolder := view.FindSlot(group, answer.node); err != nil || !isCurrentHolder && compared != answer.summary.Tombstones {

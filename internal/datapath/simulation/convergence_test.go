@@ -113,8 +113,10 @@ func getTargetRecords(allRecords recordSet, slot, position int) (required, optio
 		marker = markerRecord
 	}
 	switch {
-	case allRecords&tombstoneRecord != 0:
+	case allRecords&tombstoneRecord != 0 && position < clustermap.CandidateCount:
 		return tombstoneRecord, 0
+	case allRecords&tombstoneRecord != 0:
+		return 0, 0
 	case allRecords&markerRecord != 0:
 		return 1<<slot | marker, replica
 	default:

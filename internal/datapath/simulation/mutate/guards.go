@@ -101,6 +101,11 @@ func listGuards() []guard {
 			"TestTombstoneStaysUntilCandidatesAreDurable",
 		},
 		{
+			"a fragment holder drops a tombstone only when every candidate has it", "internal/datapath/repair/tombstones.go",
+			"stored[index] == view.GetCandidateSlots()", "stored[index] != 0",
+			"TestFragmentHolderKeepsTombstoneUntilEveryCandidateHasIt",
+		},
+		{
 			"a delete is acknowledged only when durable", "internal/datapath/deletion/deleter.go",
 			"view.AreReplicasDurable(id.GetGroup(), stored)", "stored != 0",
 			"TestDeleteInIsolatedRegionIsRefused",

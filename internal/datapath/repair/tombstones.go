@@ -1,0 +1,152 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Only a group's candidates keep its tombstones. Any other node stores one to delete its own records of the video, and
+// drops it again. If such a record reappears, through a delayed write or a returning volume, the next round deletes it.
+
+const (
+	// tombstoneRetention is the least time for which a fragment holder keeps a tombstone, and so refuses delayed writes.
+	tombstoneRetention = 30 * time.Second
+	// maxExpiringCount bounds the tombstones that a node drops per tombstoneRetention.
+	maxExpiringCount = 16 << 10
+)
+
+// bucketComparison is the state of a bucket in which none of this node's fragments had one of a peer's tombstones.
+type bucketComparison struct{ tombstones, ownFragments wire.Digest }
+
+// pullAllTombstones stores each tombstone of a peer, and returns the digest of those that it compared.
+func (repairer *Repairer) pullAllTombstones(ctx context.Context, view peer.View, group uint32, source answer) (wire.Digest, error) {
+	tombstones := comparison{
+		group: group, node: source.node, inventory: wire.InventoryTombstones, own: wire.InventoryTombstones,
+		isMissing: func(blobstore.Entry) bool { return true },
+	}
+	return repairer.compareInventories(ctx, view, tombstones, repairer.storeTombstones)
+}
+
+func (repairer *Repairer) storeTombstones(ids []videoid.ID) error {
+	return errors.Join(repairer.Local.PutTombstones(ids)...)
+}
+
+// pullTombstonesOfLiveRecords is pullAllTombstones for the videos of which this node has a live record. A video
+// whose commit marker the peer has cannot have a tombstone there, so usually no ID is listed.
+func (repairer *Repairer) pullTombstonesOfLiveRecords(ctx context.Context, view peer.View, group uint32, source answer) (wire.Digest, error) {
+	local := repairer.Local
+	hasOnlyFragments := local.GetDigest(group, blobstore.KindReplica).Count+local.GetDigest(group, blobstore.KindCommitMarker).Count == 0
+	isUndeleted := func(fragments, markers wire.Digest) bool {
+		return hasOnlyFragments && (fragments.Count == 0 || fragments == markers)
+	}
+	if isUndeleted(local.GetDigest(group, blobstore.KindFragment), source.summary.CommitMarkers) {
+		return source.summary.Tombstones, nil
+	}
+	tombstones := comparison{group: group, node: source.node, inventory: wire.InventoryTombstones, isMissing: localstore.HasLiveRecord}
+	tombstoneDigests, err := fetchBucketDigests(ctx, view, tombstones)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	markerDigests, err := fetchBucketDigests(ctx, view, comparison{group: group, node: source.node, inventory: wire.InventoryCommitMarkers})
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	stored, _ := repairer.comparedBuckets.Load(group)
+	previous, _ := stored.([videoid.BucketCount]bucketComparison)
+	var current [videoid.BucketCount]bucketComparison
+	var compared, expected wire.Digest
+	var buckets uint64
+	for index, fragments := range local.DigestBuckets(group, wire.InventoryFragments) {
+		digest := tombstoneDigests[index]
+		current[index] = bucketComparison{digest, fragments}
+		if digest.Count == 0 || isUndeleted(fragments, markerDigests[index]) || hasOnlyFragments && current[index] == previous[index] {
+			compared.Count, compared.Sum = compared.Count+digest.Count, compared.Sum+digest.Sum
+		} else {
+			buckets, expected = buckets|1<<index, wire.Digest{Count: expected.Count + digest.Count, Sum: expected.Sum + digest.Sum}
+		}
+	}
+	listed, err := repairer.listMissing(ctx, view, tombstones, buckets, repairer.storeTombstones)
+	for index, fragments := range local.DigestBuckets(group, wire.InventoryFragments) {
+		if listed != expected || fragments != current[index].ownFragments {
+			current[index] = bucketComparison{}
+		}
+	}
+	repairer.comparedBuckets.Store(group, current)
+	return wire.Digest{Count: compared.Count + listed.Count, Sum: compared.Sum + listed.Sum}, err
+}
+
+// runTombstoneExpiry drops the tombstones of the slots that are no candidates.
+func (repairer *Repairer) runTombstoneExpiry(ctx context.Context) {
+	var expiring map[uint32][]videoid.ID
+	for wait.Sleep(ctx, tombstoneRetention) {
+		for group, ids := range expiring {
+			for batch := range slices.Chunk(ids, replicate.MaxBatchCount) {
+				repairer.dropTombstones(ctx, group, batch)
+			}
+		}
+		expiring = repairer.listExpiringTombstones(repairer.Network.GetView())
+	}
+}
+
+// canDropTombstones reports whether this node holds a slot that is no candidate, and could ask all candidates.
+func canDropTombstones(view peer.View, group uint32) bool {
+	candidates := view.GetCandidateSlots()
+	return view.HoldsSlotIn(group, view.GetAllSlots()&^candidates) && view.GetResponsiveSlots(group, candidates) == candidates
+}
+
+func (repairer *Repairer) listExpiringTombstones(view peer.View) map[uint32][]videoid.ID {
+	expiring, expiringCount := map[uint32][]videoid.ID{}, 0
+	for _, group := range view.GetNodeGroups(view.Self) {
+		for bucket, digest := range repairer.Local.Blobs.GetDigests(group, blobstore.KindTombstone) {
+			if digest.Count == 0 || expiringCount >= maxExpiringCount || !canDropTombstones(view, group) {
+				continue
+			}
+			entries, _ := repairer.Local.Blobs.ListBucket(group, bucket) // After an error, the next listing has the bucket.
+			for _, entry := range entries {
+				if entry.IsDeleted {
+					expiring[group], expiringCount = append(expiring[group], entry.ID), expiringCount+1
+				}
+			}
+		}
+	}
+	return expiring
+}
+
+// dropTombstones drops the tombstones of those of ids that every candidate has.
+func (repairer *Repairer) dropTombstones(ctx context.Context, group uint32, ids []videoid.ID) {
+	view := repairer.Network.GetView()
+	if !canDropTombstones(view, group) {
+		return
+	}
+	batch := peer.Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding]{
+		Method: wire.Inspect, IDs: ids, GetSlots: peer.SelectEach(view.GetCandidateSlots()),
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.InspectRequest {
+			return &wire.InspectRequest{IDs: ids}
+		},
+		GetResults: func(_ clustermap.NodeIndex, response *wire.InspectResponse) []wire.Holding { return response.Holdings },
+	}
+	lease, stored := repairer.Local.IssueLease(), make([]clustermap.SlotSet, len(ids))
+	for target, holding := range batch.Scatter(ctx, view, peer.Options{Timeout: callTimeout}) {
+		if holding.Status == wire.StatusDeleted {
+			stored[target.Index] = stored[target.Index].With(target.Slot)
+		}
+	}
+	var keys []blobstore.Key
+	for index, id := range ids {
+		if stored[index] == view.GetCandidateSlots() {
+			keys = append(keys, blobstore.Key{ID: id, Kind: blobstore.KindTombstone})
+		}
+	}
+	_ = repairer.Local.DropHandedOff(lease, group, keys, view.Epoch) // After a failure, they are listed again.
+}
