@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -43,6 +44,9 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 				dataPath.HandleLoss(keys)
 			}
 		},
+	}
+	if os.Getenv("GOGC") == "" {
+		storeOptions.SetGCPercent = debug.SetGCPercent
 	}
 	if err := formatStore(storeOptions, options); err != nil {
 		return nil, err

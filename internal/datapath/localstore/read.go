@@ -1,8 +1,10 @@
 package localstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -74,20 +76,28 @@ func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, er
 	id := chunkRange.ID
 	key := GetReplicaKey(id)
 	if manifestBytes := int64(id.GetManifestBytes()); manifestBytes > 0 {
-		if span.Manifest, err = local.Blobs.Read(key, 0, id.GetSizeBytes(), manifestBytes); err != nil {
+		manifest, owner, err := local.Blobs.ReadRange(blobstore.Range{Key: key, Offset: id.GetSizeBytes(), Length: manifestBytes})
+		if err != nil {
 			return Span{}, translateError(err)
 		}
+		span.Manifest = bytes.Clone(manifest)
+		owner.Release()
 	}
 	err = id.VerifyManifest(span.Manifest)
+	span.Chunks, span.Owners = make([][]byte, 0, chunkRange.Count), make([]*buffer.Buffer, 0, chunkRange.Count)
 	// A chunk is hashed while it is still in the processor's cache, which a whole range exceeds.
 	for index := chunkRange.First; index < chunkRange.GetEnd() && err == nil; index++ {
-		chunk, readErr := local.Blobs.Read(key, 0, int64(index)*videoid.ChunkBytes, int64(id.GetChunkBytes(index)))
+		request := blobstore.Range{Key: key, Offset: int64(index) * videoid.ChunkBytes, Length: int64(id.GetChunkBytes(index))}
+		chunk, owner, readErr := local.Blobs.ReadRange(request)
 		if readErr != nil {
+			span.Release()
 			return Span{}, translateError(readErr)
 		}
-		span.Chunks, err = append(span.Chunks, chunk), id.VerifyChunk(span.Manifest, index, chunk)
+		span.Chunks, span.Owners = append(span.Chunks, chunk), append(span.Owners, owner)
+		err = id.VerifyChunk(span.Manifest, index, chunk)
 	}
 	if err != nil {
+		span.Release()
 		local.discardRecord(key)
 		return Span{}, wire.ErrMissing
 	}
@@ -97,51 +107,56 @@ func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, er
 // VerifyReplica checks this node's whole replica against the ID.
 func (local *Store) VerifyReplica(id videoid.ID) error {
 	for chunkRange := range wire.SplitVideo(id) {
-		if _, err := local.readReplicaRecord(chunkRange); err != nil {
+		span, err := local.readReplicaRecord(chunkRange)
+		if err != nil {
 			return err
 		}
+		span.Release()
 	}
 	return nil
 }
 
-// ReadShards returns the part of one of this node's fragments that encodes chunkRange.
-func (local *Store) ReadShards(chunkRange wire.ChunkRange, fragment int) ([]byte, error) {
-	if !local.Groups.IsReady(chunkRange.ID.GetGroup()) {
-		return nil, wire.ErrNotReady
+// ReadShards returns the part of one of this node's fragments that encodes part.Range.
+func (local *Store) ReadShards(part wire.ShardRange, skipsReadAhead bool) ([]byte, *buffer.Buffer, error) {
+	id := part.Range.ID
+	if err := part.Range.Validate(); err != nil {
+		return nil, nil, err
 	}
-	return local.readFragmentRecord(chunkRange, fragment)
+	if holder, exists := local.findStartShardHolder(part); exists {
+		return local.readStartShard(id, holder, skipsReadAhead)
+	}
+	request := local.getFragmentRange(id, part.Fragment, 0, int64(id.GetManifestBytes()))
+	if request.SkipsReadAhead = skipsReadAhead; part.Range.Count > 0 {
+		request.Offset, request.Length = local.Codec.GetShardRange(id, part.Range.First, part.Range.Count)
+	}
+	shards, owner, err := local.Blobs.ReadRange(request)
+	return shards, owner, translateError(err)
 }
 
-func (local *Store) readFragmentRecord(chunkRange wire.ChunkRange, fragment int) ([]byte, error) {
-	if err := chunkRange.Validate(); err != nil {
-		return nil, err
-	}
-	if holder, exists := local.findStartShardHolder(wire.ShardRange{Range: chunkRange, Fragment: fragment}); exists {
-		return local.ReadStartShard(chunkRange.ID, holder)
-	}
-	offset, length := int64(0), int64(chunkRange.ID.GetManifestBytes())
-	if chunkRange.Count > 0 {
-		offset, length = local.Codec.GetShardRange(chunkRange.ID, chunkRange.First, chunkRange.Count)
-	}
-	shards, err := local.Blobs.Read(GetFragmentKey(chunkRange.ID, fragment), uint32(local.Codec.GetProfile()), offset, length)
-	return shards, translateError(err)
+func (local *Store) getFragmentRange(id videoid.ID, fragment int, offset, length int64) blobstore.Range {
+	return blobstore.Range{Key: GetFragmentKey(id, fragment), Profile: uint32(local.Codec.GetProfile()), Offset: offset, Length: length}
 }
 
 // ReadFragment returns the whole payload of one of this node's fragments, without its start shard.
 func (local *Store) ReadFragment(id videoid.ID, fragment int) ([]byte, error) {
-	payload, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), 0, local.Codec.GetFragmentBytes(id))
+	payload, _, err := local.Blobs.ReadRange(local.getFragmentRange(id, fragment, 0, local.Codec.GetFragmentBytes(id)))
 	return payload, translateError(err)
 }
 
 func (local *Store) handleReadShards(_ context.Context, _ peer.Origin, request *wire.ReadShardsRequest) (*wire.ReadShardsResponse, error) {
 	results := make([]wire.ShardResult, len(request.Ranges))
+	skipsReadAhead := request.IsPrefetch && !slices.ContainsFunc(request.Ranges, local.isStartShardInFirstWindow)
 	for index, part := range request.Ranges {
-		shards, err := local.ReadShards(part.Range, part.Fragment)
+		if !local.Groups.IsReady(part.Range.ID.GetGroup()) {
+			results[index].Status = wire.StatusNotReady
+			continue
+		}
+		shards, owner, err := local.ReadShards(part, skipsReadAhead)
 		if err == nil && part.Range.Count == 0 && part.Range.ID.VerifyManifest(shards) != nil {
 			local.discardRecord(GetFragmentKey(part.Range.ID, part.Fragment))
-			shards, err = nil, wire.ErrMissing
+			shards, owner, err = nil, nil, wire.ErrMissing
 		}
-		results[index] = wire.ShardResult{Status: wire.GetStatus(err), Shards: shards}
+		results[index] = wire.ShardResult{Status: wire.GetStatus(err), Shards: shards, Owner: owner}
 	}
 	return &wire.ReadShardsResponse{Results: results}, nil
 }
@@ -150,7 +165,7 @@ func (local *Store) handleReadShards(_ context.Context, _ peer.Origin, request *
 // shard may have been damaged on its way to the reporter.
 func (local *Store) handleBadShardReport(_ context.Context, _ peer.Origin, report *wire.BadShardReport) (*wire.Empty, error) {
 	part := wire.ShardRange{Range: wire.ChunkRange{ID: report.ID, First: report.Chunk, Count: 1}, Fragment: report.Fragment}
-	if shard, err := local.readFragmentRecord(part.Range, part.Fragment); err != nil || videoid.ComputeDigest(shard) == report.ExpectedDigest {
+	if shard, _, err := local.ReadShards(part, true); err != nil || videoid.ComputeDigest(shard) == report.ExpectedDigest {
 		return &wire.Empty{}, nil
 	}
 	if holder, exists := local.findStartShardHolder(part); exists {

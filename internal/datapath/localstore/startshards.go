@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -38,15 +39,22 @@ func (set *GroupSet) TakeGroups() []uint32 {
 
 // ReadStartShard returns the start shard that is stored with one of this node's fragments.
 func (local *Store) ReadStartShard(id videoid.ID, fragment int) ([]byte, error) {
+	startShard, _, err := local.readStartShard(id, fragment, true)
+	return startShard, err
+}
+
+func (local *Store) readStartShard(id videoid.ID, fragment int, skipsReadAhead bool) ([]byte, *buffer.Buffer, error) {
 	offset, length := local.Codec.GetTrailerRange(id)
-	trailer, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), offset, length)
+	request := local.getFragmentRange(id, fragment, offset, length)
+	request.SkipsReadAhead = skipsReadAhead
+	trailer, owner, err := local.Blobs.ReadRange(request)
 	if err != nil && !errors.Is(err, blobstore.ErrInvalid) { // ErrInvalid is a record without a trailer.
-		return nil, translateError(err)
+		return nil, nil, translateError(err)
 	}
 	if startShard, isValid := erasure.ParseTrailer(trailer); isValid {
-		return startShard, nil
+		return startShard, owner, nil
 	}
-	return nil, wire.ErrMissing
+	return nil, nil, wire.ErrMissing
 }
 
 // IsStartShardMissing reports, from the index alone, whether this node has the fragment without its start shard.
@@ -55,7 +63,7 @@ func (local *Store) IsStartShardMissing(id videoid.ID, fragment int) bool {
 		return false
 	}
 	offset, length := local.Codec.GetTrailerRange(id)
-	_, err := local.Blobs.Read(GetFragmentKey(id, fragment), uint32(local.Codec.GetProfile()), offset+length, 0)
+	_, _, err := local.Blobs.ReadRange(local.getFragmentRange(id, fragment, offset+length, 0))
 	return errors.Is(err, blobstore.ErrInvalid)
 }
 
@@ -86,4 +94,12 @@ func (local *Store) findStartShardHolder(part wire.ShardRange) (fragment int, ex
 	view := local.Network.GetView()
 	fragment, exists = local.Codec.FindStartShardHolder(part.Range.ID, part.Fragment)
 	return fragment, exists && fragment/view.Width == view.Region
+}
+
+// isStartShardInFirstWindow reports whether part is a start shard that the read-ahead for its holder's own first shard
+// loads, which saves a seek.
+func (local *Store) isStartShardInFirstWindow(part wire.ShardRange) bool {
+	_, isStartShard := local.findStartShardHolder(part)
+	offset, length := local.Codec.GetTrailerRange(part.Range.ID)
+	return isStartShard && offset+length <= blobstore.ReadAheadBytes
 }

@@ -44,7 +44,8 @@ func (cluster *cluster) requireStartShards(subject *video) {
 	for slot := range cluster.getMap().GetAllSlots().All() {
 		local := cluster.getLocalStore(slot)
 		if source, exists := local.Codec.FindStartShard(subject.id, slot); exists {
-			expected, err := cluster.getLocalStore(source).ReadShards(wire.ChunkRange{ID: subject.id, Count: 1}, source)
+			part := wire.ShardRange{Range: wire.ChunkRange{ID: subject.id, Count: 1}, Fragment: source}
+			expected, _, err := cluster.getLocalStore(source).ReadShards(part, false)
 			cluster.requireSuccess(err)
 			if actual, err := local.ReadStartShard(subject.id, slot); err != nil || !bytes.Equal(actual, expected) {
 				cluster.t.Errorf("slot=%d has no correct start shard: %v", slot, err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
@@ -96,6 +97,29 @@ func BenchmarkOpen(b *testing.B) {
 			for b.Loop() {
 				harness.restartWith(func() {})
 			}
+		})
+	}
+}
+
+// BenchmarkLargeRead reads from the page cache: a chunk of a replica, and one and sixteen shards of a fragment.
+func BenchmarkLargeRead(b *testing.B) {
+	const recordCount, payloadBytes, shardBytes = 200, 560_000, 17_477
+	harness := newDiskHarness(b)
+	for _, testCase := range []struct {
+		kind   blobstore.Kind
+		length int64
+	}{{blobstore.KindReplica, videoid.ChunkBytes}, {blobstore.KindFragment, shardBytes}, {blobstore.KindFragment, 16 * shardBytes}} {
+		storetest.PutRecords(b, harness, newSyntheticRecords(0, recordCount, testCase.kind, make([]byte, payloadBytes))...)
+		b.Run(fmt.Sprint(testCase.kind, testCase.length), func(b *testing.B) {
+			b.ReportAllocs()
+			start := measureCPUTime(b)
+			for b.Loop() {
+				_, owner, err := harness.ReadRange(blobstore.Range{Key: newSyntheticKey(rand.IntN(recordCount), testCase.kind), Length: testCase.length})
+				if owner.Release(); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(measureCPUTime(b)-start)/float64(b.N), "cpu-ns/read")
 		})
 	}
 }

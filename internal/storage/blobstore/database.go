@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -42,6 +45,8 @@ type database struct {
 	badSectors *badSectorTracker
 	cache      *pebble.Cache
 	onError    func(error) // receives the errors of Pebble's background goroutines
+
+	hasNewTables atomic.Bool // since the last call of compactGarbage
 
 	fatalOnce sync.Once
 	fatal     chan struct{} // closed once Pebble has called Fatalf; it may hold its locks for ever
@@ -230,12 +235,37 @@ func (database *database) ingestChanges(writeChanges func(set setFunction)) erro
 	}
 	if err == nil {
 		database.scheduler.isPaused.Store(false)
+		database.hasNewTables.Store(true)
 		err = database.runUntilFatal(func() error { return database.pebble.Ingest(context.Background(), []string{path}) })
 	}
 	if err != nil {
 		return errors.Join(markCorruption(err), database.directory.removeFile(ingestFileName))
 	}
 	return nil
+}
+
+// compactGarbage merges all tables if the newer ones may hide an eighth of the oldest level. Pebble compacts only to
+// keep up with writes, so a store that has gone idle would keep its deleted entries. It must not overlap ingestChanges.
+func (database *database) compactGarbage(isShortOfSpace bool) error {
+	const minGarbageBytes, timeout = 32 << 10, time.Minute
+	if !database.hasNewTables.Swap(false) || isShortOfSpace || database.scheduler.isPaused.Load() {
+		return nil
+	}
+	var metrics *pebble.Metrics
+	if err := database.runUntilFatal(func() error { metrics = database.pebble.Metrics(); return nil }); err != nil {
+		return err
+	}
+	oldestBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize
+	if metrics.Total().TablesSize-oldestBytes < max(minGarbageBytes, oldestBytes/8) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	err := database.runUntilFatal(func() error { return database.pebble.Compact(ctx, []byte{0}, []byte{math.MaxUint8}, false) })
+	if errors.Is(err, context.DeadlineExceeded) { // A compaction that has started goes on.
+		return nil
+	}
+	return markCorruption(err)
 }
 
 // checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.

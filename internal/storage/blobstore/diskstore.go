@@ -40,6 +40,7 @@ type DiskStore struct {
 	isServing       bool
 	isClosed        atomic.Bool
 	failureHandlers sync.WaitGroup
+	gcPercent       atomic.Int32 // the last argument of Options.SetGCPercent
 	rebuildCount    atomic.Int32
 }
 

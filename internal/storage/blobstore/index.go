@@ -177,10 +177,10 @@ func (index *index) addDigests(total *[BucketCount]Digest, group uint32, kind Ki
 // volumeUsage includes blob files.
 type volumeUsage struct {
 	summary
-	liveBytes, allocatedBytes  int64
-	tailRecordCount, tailBytes int64
-	hasGarbage, needsLocators  bool
-	reconciliationRequestCount uint64
+	liveBytes, allocatedBytes             int64
+	tailRecordCount, tailBytes            int64
+	hasGarbage, needsLocators, isResident bool
+	reconciliationRequestCount            uint64
 }
 
 func (index *index) getUsage() volumeUsage {
@@ -190,7 +190,7 @@ func (index *index) getUsage() volumeUsage {
 		summary: index.summary, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		liveBytes: index.liveBytes + index.summary.BlobBytes, allocatedBytes: index.allocatedBytes + index.summary.BlobBytes,
 		hasGarbage: len(index.garbageSegments)+len(index.unerasedSince)+len(index.deadBlobs) > 0, needsLocators: index.needsLocators,
-		reconciliationRequestCount: index.reconciliationRequestCount,
+		isResident: index.isResident, reconciliationRequestCount: index.reconciliationRequestCount,
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 // tagKindMask selects the low bits of a tag, which hold the record's kind. The other bits are a hash of the ID.
 const tagKindMask = 7
 
+// The sizes of the elements of a locatorBucket.
+const markerBytes, locatorBytes = 8, 16
+
 // kindSet has one bit per Kind.
 type kindSet uint8
 
@@ -151,6 +154,9 @@ func (index *index) loadLocators(number uint32) error {
 
 // loadLocators reads the database in key order, and lets checkpoints pass between two groups.
 func (store *DiskStore) loadLocators(volume *volume) (err error) {
+	if percent := store.computeGCPercent(); store.options.SetGCPercent != nil && int(store.gcPercent.Swap(int32(percent))) != percent {
+		store.options.SetGCPercent(percent)
+	}
 	for _, number := range volume.index.listGroupsWithoutLocators() {
 		if err != nil || store.isClosed.Load() {
 			break
@@ -160,4 +166,21 @@ func (store *DiskStore) loadLocators(volume *volume) (err error) {
 		volume.checkpointMutex.Unlock()
 	}
 	return err
+}
+
+// computeGCPercent returns the GOGC with which the locator tables are not counted twice. At the default of 100, garbage
+// would accumulate up to their size. They hold no pointers, so a collection does not scan them.
+func (store *DiskStore) computeGCPercent() int {
+	const otherHeapBytes, minPercent = 64 << 20, 10
+	var tableBytes int64
+	for _, volume := range store.volumes.Load().listHealthy() {
+		if usage := volume.index.getUsage(); !usage.isResident {
+			for kind, recordCount := range usage.RecordCounts {
+				if tableBytes += recordCount * markerBytes; !isMarkerKind(Kind(kind)) {
+					tableBytes += recordCount * (locatorBytes - markerBytes)
+				}
+			}
+		}
+	}
+	return max(minPercent, int(100*otherHeapBytes/(otherHeapBytes+tableBytes)))
 }

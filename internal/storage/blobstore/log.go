@@ -104,13 +104,14 @@ func (log *segmentLog) runAsLeader(action func()) {
 	log.leaderLeft.Broadcast()
 }
 
-// sealSegment ensures that the segment receives no more records.
-func (log *segmentLog) sealSegment(number uint32) {
+// sealSegment ensures that the segment receives no more records, and reports whether it was the active one.
+func (log *segmentLog) sealSegment(number uint32) (wasActive bool) {
 	log.runExclusively(func() {
-		if log.end.Segment == number {
+		if wasActive = log.end.Segment == number && log.file != nil; wasActive {
 			log.closeSegment()
 		}
 	})
+	return wasActive
 }
 
 func (log *segmentLog) closeSegment() {

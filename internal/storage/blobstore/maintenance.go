@@ -101,6 +101,8 @@ func (volume *volume) scheduleMaintenance() {
 		volume.maintenance.requestRun(0)
 	case usage.hasGarbage || usage.needsLocators || !volume.space.ballast.hasSize(volume.getBallastBytes(usage.allocatedBytes)):
 		volume.maintenance.requestRun(reclaimDelay)
+	case volume.index.database.hasNewTables.Load():
+		volume.maintenance.requestRun(idleDelay)
 	case usage.tailRecordCount > 0:
 		volume.maintenance.requestRun(time.Duration(volume.maintenance.tailDelay.Load()))
 	}
@@ -139,6 +141,11 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 		if checkpointErr := volume.writeCheckpoint(); err == nil {
 			err = checkpointErr
 		}
+	}
+	if err == nil && isIdle {
+		volume.checkpointMutex.Lock()
+		err = volume.handleError(volume.index.database.compactGarbage(isShortOfSpace))
+		volume.checkpointMutex.Unlock()
 	}
 	switch {
 	case !volume.isHealthy() || store.isClosed.Load():

@@ -25,6 +25,8 @@ type Options struct {
 	// MaxStartDelay is the time after which Open returns without the volumes that are stalled, rebuild their index or
 	// return after an absence. They join later. Zero is no limit.
 	MaxStartDelay time.Duration
+	// SetGCPercent, if set, is called like debug.SetGCPercent as the locator tables grow.
+	SetGCPercent func(percent int) int
 	// FileSystem is the operating system's if nil.
 	FileSystem vfs.FS
 	// AllowsAnyFileSystem lets Format accept a copy-on-write or network file system, which suffices for a local cluster.

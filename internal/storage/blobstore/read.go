@@ -10,12 +10,6 @@ import (
 // maxReadAttemptCount bounds the retries of a read whose record keeps being moved or replaced.
 const maxReadAttemptCount = 8
 
-// Read implements Store.
-func (store *DiskStore) Read(key Key, profile uint32, offset, length int64) ([]byte, error) {
-	data, _, err := store.ReadRange(Range{Key: key, Profile: profile, Offset: offset, Length: length})
-	return data, err
-}
-
 // ReadRange implements Store.
 func (store *DiskStore) ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error) {
 	length := request.Length

@@ -59,9 +59,13 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 	}
 	selected := volume.index.selectSegments(func(segment *segmentState) bool { return isIdle || volume.space.shouldCompactWhenBusy(segment, now) })
 	selected = selected[:min(len(selected), maxRoundSegmentCount)]
-	for _, number := range selected {
-		volume.log.sealSegment(number)
-	}
+	selected = slices.DeleteFunc(selected, func(number uint32) (isDeferred bool) {
+		// The live bytes of the active segment are also stable if new records replace dying ones. Sealed, it soon empties.
+		if volume.log.sealSegment(number) && !isIdle {
+			volume.index.updateSegment(number, func(segment *segmentState) { segment.stableSince, isDeferred = now, true })
+		}
+		return isDeferred
+	})
 	for _, number := range selected {
 		// On a full disk a later segment may be empty, and free the space that this one needs.
 		if compactErr := volume.handleError(store.compactSegment(volume, number)); compactErr != nil && err == nil {

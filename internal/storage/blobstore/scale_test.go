@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync"
@@ -48,6 +49,7 @@ func newSyntheticKey(number int, kind blobstore.Kind) blobstore.Key {
 // newScaleOptions describes one fast volume and scaleCapacityCount capacity volumes.
 func newScaleOptions(root string) blobstore.Options {
 	options := newOptions(vfs.Default, root)
+	options.SetGCPercent = debug.SetGCPercent
 	for number := 2; number <= scaleCapacityCount; number++ {
 		options.CapacityDirectories = append(options.CapacityDirectories, fmt.Sprintf("%s/capacity-%d", root, number))
 	}

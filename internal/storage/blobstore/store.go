@@ -193,8 +193,6 @@ type Store interface {
 	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
 	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
 	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
-	// Read is ReadRange into ordinary memory.
-	Read(key Key, profile uint32, offset, length int64) ([]byte, error)
 	// Verify checks a whole record, with the same errors and consequences as ReadRange.
 	Verify(key Key) error
 	// VerifyAll is Verify for each key, at less cost for small records.

@@ -108,7 +108,10 @@ type ShardRange struct {
 }
 
 // ReadShardsRequest asks a holder for parts of its fragments.
-type ReadShardsRequest struct{ Ranges []ShardRange }
+type ReadShardsRequest struct {
+	Ranges     []ShardRange
+	IsPrefetch bool // The client's range ends inside the first chunk.
+}
 
 // ShardResult carries the shards of one ShardRange.
 type ShardResult struct {

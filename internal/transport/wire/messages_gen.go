@@ -2709,8 +2709,8 @@ func (z ReadMode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -2722,6 +2722,7 @@ func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendInt(o, z.Ranges[za0001].Fragment)
 	}
+	o = msgp.AppendBool(o, z.IsPrefetch)
 	return
 }
 
@@ -2785,6 +2786,14 @@ func (z *ReadShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPrefetch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPrefetch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2803,6 +2812,7 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += 1 + z.Ranges[za0001].Range.Msgsize() + msgp.IntSize
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -174,12 +174,6 @@ func (store *Store) getRecord(key blobstore.Key) (record, error) {
 	}
 }
 
-// Read implements blobstore.Store.
-func (store *Store) Read(key blobstore.Key, profile uint32, offset, length int64) ([]byte, error) {
-	data, _, err := store.ReadRange(blobstore.Range{Key: key, Profile: profile, Offset: offset, Length: length})
-	return data, err
-}
-
 // ReadRange implements blobstore.Store.
 func (store *Store) ReadRange(request blobstore.Range) ([]byte, *buffer.Buffer, error) {
 	stored, err := store.getRecord(request.Key)
