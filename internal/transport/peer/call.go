@@ -149,6 +149,7 @@ func startLocally[Request, Response any](view View, method wire.Method[Request, 
 
 // Notify calls a method whose outcome does not matter.
 func Notify[Request, Response any](view View, node clustermap.NodeIndex, method wire.Method[Request, Response], request *Request, options Options) {
+	options.HandlerTime = rpc.BackgroundHandlerTime
 	Start(view, node, method, request, options, func(*Response, error) {})
 }
 

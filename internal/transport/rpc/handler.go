@@ -32,6 +32,7 @@ func (source *inbound) startHandler(request message) {
 		return
 	}
 	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
+	source.peer.calledAt.Store(int64(handler.startedAt))
 	source.handlerMutex.Lock()
 	source.handlers[request.callID] = handler
 	source.handlerMutex.Unlock()

@@ -87,10 +87,23 @@ func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, don
 		done: done, method: request.Method, sentAt: now, dueAt: now + request.HandlerTime,
 		timer: health.StartCallTimer(min(request.Timeout, never/2), now, target.transferTime),
 	}
+	if request.Class == ClassBulk {
+		added.dueAt = max(added.dueAt, now+BackgroundHandlerTime)
+	}
 	target.calls[target.lastCallID], target.usedAt = added, now
-	pingAt := health.GetPingDeadline(added.dueAt, now, target.peer.GetRoundTrip())
+	pingAt := target.getPingDeadlineLocked(added)
 	target.peer.scheduleCheckLocked(min(added.timer.GetNextCheck(target.transferTime), pingAt))
 	return isBurst, nil
+}
+
+// getPingDeadlineLocked returns when a call makes its connection ping. A ping is put off while the peer shows on another
+// connection that it is running, and by the delay for which no peer is blamed, so pings do not add to an overload.
+func (target *outbound) getPingDeadlineLocked(pending call) instant {
+	peer := target.peer
+	runningAt := max(peer.lastReceivedAt, instant(peer.calledAt.Load()))
+	runningAt = min(runningAt, max(pending.dueAt, target.lastReceivedAt)+health.UnresponsiveTimeout)
+	allowance := health.QueueDelay(peer.getQueueDelayLocked().Load()).GetAllowance()
+	return health.GetPingDeadline(pending.dueAt, runningAt, peer.GetRoundTrip()) + allowance
 }
 
 func (target *outbound) handleMessage(incoming message) error {

@@ -23,6 +23,8 @@ type peer struct {
 	checkAt   atomic.Int64 // the instant at which the monitor must call check, besides its sweeps
 
 	isRefused atomic.Bool // the process that answered last is of release 0.1.0
+	// calledAt is the instant of the latest request from the peer.
+	calledAt atomic.Int64
 	// neededAt is the instant of the latest call or health query while the peer was down.
 	neededAt atomic.Int64
 	// answerDueAt is the instant until which probes wait for a handshake in progress or for the timed-out

@@ -30,6 +30,9 @@ import (
 // MaxMessageBytes is the largest body of a request or a response.
 const MaxMessageBytes = 512 << 20
 
+// BackgroundHandlerTime is the Request.HandlerTime of a call whose failover can wait. Calls of ClassBulk have at least this.
+const BackgroundHandlerTime = 200 * time.Millisecond
+
 // Errors of calls, for errors.Is.
 var (
 	// ErrTimeout reports that Request.Timeout elapsed. It wraps context.DeadlineExceeded.
