@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,10 +27,6 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
-
-// ballastBytes is never written, so it takes no memory, but it lets that much more garbage accumulate between
-// collections. A node's own heap is a few MiB, and one range is 4 MiB. See journal/one-data-path.md.
-const ballastBytes = 32 << 20
 
 // mapDirectoryName is the directory of each volume that holds a copy of the cluster map.
 const mapDirectoryName = "map"
@@ -66,7 +61,7 @@ type process struct {
 
 // Run serves until ctx ends, then drains and stops.
 func Run(ctx context.Context, configuration config.Config, options RunOptions, logger *slog.Logger) (err error) {
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	defer prepareHeap()()
 	process := &process{configuration: configuration, logger: logger, metrics: prometheus.NewRegistry()}
 	process.gatewayMetrics = prometheus.NewRegistry()
 	// Until this call, SIGHUP would end the process. One that arrives while the store opens is handled afterwards.
