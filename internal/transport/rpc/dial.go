@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/platform/congestion"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
@@ -59,7 +61,12 @@ func (peer *peer) dial(ctx context.Context, route Route) (*session, time.Duratio
 			return nil, 0, fmt.Errorf("parse source address: %w", err)
 		}
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
-		dialer.Control = deferPortSelection
+	}
+	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
+		if !route.IsCrossRegion {
+			congestion.AvoidPacing(raw)
+		}
+		return deferPortSelection(raw)
 	}
 	raw, err := dialer.DialContext(ctx, "tcp", route.Address)
 	if err != nil {

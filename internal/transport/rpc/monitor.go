@@ -158,8 +158,7 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 	if isSweep && len(target.calls) == 0 && !target.isAwaitingAnswer {
 		target.calls = nil // a map never shrinks
 		isPersistent := target.peer.isPersistent && target.class == ClassInteractive
-		isKept := isPersistent || target.peer.isPreconnected && target.class == ClassInteractive
-		if !isKept && state.now-target.usedAt >= idleTimeout {
+		if !target.peer.isKeptLocked(target.class) && state.now-target.usedAt >= idleTimeout {
 			target.removeLocked(errIdle, nil)
 			return
 		}

@@ -164,6 +164,9 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error
 		return errUnsupportedRelease
 	}
 	peer.version.Store(uint32(target.session.version))
+	if peer.isKeptLocked(ClassBulk) && peer.connections[ClassBulk] == nil {
+		peer.transport.preconnectTrigger.Fire()
+	}
 	target.recordAnswerLocked(now)
 	return nil
 }

@@ -28,20 +28,36 @@ func (transport *Transport) runPreconnect() {
 		peers := transport.listPeers()
 		// In the same order, all processes would dial one peer at once.
 		for _, index := range rand.Perm(len(peers)) {
-			if peers[index].preconnect() && !wait.Sleep(transport.networkContext, preconnectInterval) {
+			if peers[index].preconnect(false) && !wait.Sleep(transport.networkContext, preconnectInterval) {
 				return
 			}
 		}
 	}
 }
 
-// preconnect reports whether it has started a dial.
-func (peer *peer) preconnect() bool {
+// preconnect dials one connection that is kept but not open, and reports whether there was one. A peer that has been
+// down is not dialed again unless hasCalled.
+func (peer *peer) preconnect(hasCalled bool) bool {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	if !peer.isPreconnected || peer.connections[ClassInteractive] != nil {
+	class := ClassInteractive
+	if peer.GetVersion() != 0 && peer.connections[class] != nil {
+		class = ClassBulk
+	} else if peer.downErr != nil && !hasCalled {
 		return false
 	}
-	_, err := peer.getConnectionLocked(ClassInteractive, peer.transport.readClock())
+	if !peer.isKeptLocked(class) || peer.connections[class] != nil {
+		return false
+	}
+	_, err := peer.getConnectionLocked(class, peer.transport.readClock())
 	return err == nil
+}
+
+// isKeptLocked reports whether a connection stays open without calls. A bulk one does only where its handshake would
+// add two cross-region round trips to a cold read.
+func (peer *peer) isKeptLocked(class Class) bool {
+	if class == ClassBulk {
+		return peer.isPersistent && peer.isCrossRegion
+	}
+	return peer.isPersistent || peer.isPreconnected
 }

@@ -140,7 +140,20 @@ func TestPreconnectedPeersConnectWithoutCallsAndStayConnected(t *testing.T) {
 	if makeIdle(client); getInteractiveConnection(client) == nil {
 		t.Error("the idle connection was closed")
 	}
-	if other := client.getPeer("same-machine"); other.preconnect() || other.GetVersion() != 0 {
+	if other := client.getPeer("same-machine"); other.preconnect(true) || other.GetVersion() != 0 {
 		t.Error("a loopback address was dialed")
+	}
+}
+
+func TestPersistentPeerInAnotherRegionKeepsBothConnections(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	cluster.insertLink("server", 0)
+	client := cluster.startTransport("client", Options{})
+	client.KeepConnected([]string{"server"})
+	testsupport.WaitUntil(t, testTimeout, "both are open", func() bool { return readMetric(t, client.metrics.connections) == 2 })
+	if makeIdle(client); client.getPeer("server").preconnect(false) {
+		t.Error("an idle connection was closed")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/platform/congestion"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -33,9 +34,10 @@ func (transport *Transport) Serve(listener net.Listener) error {
 	}
 	defer transport.goroutines.Done()
 	defer context.AfterFunc(transport.networkContext, func() { _ = listener.Close() })()
+	accepting := congestion.WrapListener(listener)
 	handshakes := make(chan struct{}, maxHandshakeCount)
 	for {
-		accepted, err := listener.Accept()
+		accepted, err := accepting.Accept()
 		switch {
 		case err == nil:
 			handshakes <- struct{}{} // every handshake ends by its timeout or at Close
@@ -74,7 +76,7 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 		_ = accepted.Close()
 	}
 	source.peer.probeIfDown()
-	source.peer.preconnect()
+	source.peer.preconnect(true)
 	if established.version == Version1 {
 		source.peer.checkRelease()
 	}

@@ -98,7 +98,8 @@ func (transport *Transport) GetRoundTrip(peerName string) time.Duration {
 	return transport.getPeer(peerName).GetRoundTrip()
 }
 
-// KeepConnected replaces the set of peers whose interactive connection is opened now and stays open.
+// KeepConnected replaces the set of peers whose interactive connection is opened now and stays open, as does the
+// bulk one between regions.
 // A connection that opens on demand closes after ten minutes without calls.
 func (transport *Transport) KeepConnected(peerNames []string) {
 	transport.selectPeers(peerNames, func(known *peer, isSelected bool) {
