@@ -196,7 +196,8 @@ func (window *Window) dispatchLocked() {
 		var next *priorityClass
 		for index := range window.classes {
 			class := &window.classes[index]
-			if class.queue.Len() > 0 && window.hasRoomLocked(wire.Priority(index)) && (next == nil || class.virtualTime < next.virtualTime) {
+			if class.queue.Len() > 0 && window.hasRoomLocked(wire.Priority(index)) &&
+				(next == nil || class.virtualTime < next.virtualTime) {
 				next = class
 			}
 		}

@@ -80,7 +80,8 @@ func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer
 	}
 	if answer.Span.Verify(call.Request.Range) != nil {
 		answer.Span.Release()
-		return call.Run(ctx, slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.NodeIndex) bool { return node == exchange.node })...)
+		index := slices.Index(nodes, exchange.node)
+		return call.Run(ctx, slices.Concat(nodes[:index], nodes[index+1:])...)
 	}
 	return answer
 }
@@ -151,7 +152,8 @@ func (exchange *callExchange) parseResponse() Answer {
 	case response.Status == wire.StatusCommitted:
 		answer.Route = Route{
 			IsCommitted: true, HasResolver: response.HasResolver && isTargetKnown, Resolver: response.Target,
-			IsStripeUnreachable: response.IsStripeUnreachable, RepeatedEnd: response.RepeatedEnd, IsUncertain: exchange.Plan.hasPendingRequest(),
+			IsStripeUnreachable: response.IsStripeUnreachable, RepeatedEnd: response.RepeatedEnd,
+			IsUncertain: exchange.Plan.hasPendingRequest(),
 		}
 	case response.Status == wire.StatusRedirect && isTargetKnown:
 		answer.Parent = response.Target

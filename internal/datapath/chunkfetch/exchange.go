@@ -35,7 +35,8 @@ func (exchange *Exchange) Run(ctx context.Context, send func(index int) (cancel 
 	exchange.Plan.LocalRegion, exchange.startedAt, exchange.alarm.trigger = exchange.View.Region, time.Now(), wait.NewTrigger()
 	asked, requests := make([]int, 0, 16), make([]sentRequest, 0, 16)
 	err := ctx.Err()
-	for now, checkDelay := time.Duration(0), time.Duration(0); err == nil; now = time.Since(exchange.startedAt) {
+	var now, checkDelay time.Duration
+	for ; err == nil; now = time.Since(exchange.startedAt) {
 		exchange.mutex.Lock()
 		asked, checkDelay = exchange.Plan.Advance(now, &exchange.View, asked[:0])
 		exchange.mutex.Unlock()

@@ -32,12 +32,12 @@ func listIndexes(first, end int) (indexes []int) {
 	return indexes
 }
 
-func assignHealth(state health.State, nodes ...int) map[clustermap.NodeIndex]health.State {
+func newPeers(state health.State, nodes ...int) fakePeers {
 	states := map[clustermap.NodeIndex]health.State{}
 	for _, node := range nodes {
 		states[clustermap.NodeIndex(node)] = state
 	}
-	return states
+	return fakePeers{health: states}
 }
 
 // newTestPlan has 27 sources, 9 per region, whose nodes are their indexes. If it requires one part, all have the same.
@@ -61,15 +61,15 @@ func TestPlanAsksAsFewSourcesAsItCanCountOn(t *testing.T) {
 		peers                     fakePeers
 		expected                  []int
 	}{
-		"a replica":                    {requiredCount: 1, expected: []int{0}},
-		"a slow replica":               {requiredCount: 1, peers: fakePeers{slow: []int{0}}, expected: []int{0, 1}},
-		"all replicas are slow":        {requiredCount: 1, peers: fakePeers{slow: listIndexes(0, 27)}, expected: []int{0, 1}},
-		"a rebuild":                    {requiredCount: 15, expected: listIndexes(0, 15)},
-		"a spare shard":                {requiredCount: 15, spareCount: 1, expected: listIndexes(0, 16)},
-		"a holder is down":             {requiredCount: 15, peers: fakePeers{health: assignHealth(health.Down, 0)}, expected: listIndexes(1, 16)},
-		"a holder is suspect":          {requiredCount: 15, peers: fakePeers{health: assignHealth(health.Suspect, 9)}, expected: listIndexes(0, 16)},
-		"a slot is moving":             {requiredCount: 2, joining: []int{2, 4}, expected: []int{0, 1, 2}},
-		"the first of a group is down": {requiredCount: 1, joining: []int{1, 2}, peers: fakePeers{health: assignHealth(health.Down, 0)}, expected: []int{1, 2}},
+		"a replica":             {requiredCount: 1, expected: []int{0}},
+		"a slow replica":        {requiredCount: 1, peers: fakePeers{slow: []int{0}}, expected: []int{0, 1}},
+		"all replicas are slow": {requiredCount: 1, peers: fakePeers{slow: listIndexes(0, 27)}, expected: []int{0, 1}},
+		"a rebuild":             {requiredCount: 15, expected: listIndexes(0, 15)},
+		"a spare shard":         {requiredCount: 15, spareCount: 1, expected: listIndexes(0, 16)},
+		"a holder is down":      {requiredCount: 15, peers: newPeers(health.Down, 0), expected: listIndexes(1, 16)},
+		"a holder is suspect":   {requiredCount: 15, peers: newPeers(health.Suspect, 9), expected: listIndexes(0, 16)},
+		"a slot is moving":      {requiredCount: 2, joining: []int{2, 4}, expected: []int{0, 1, 2}},
+		"a joined one is down":  {requiredCount: 1, joining: []int{1, 2}, peers: newPeers(health.Down, 0), expected: []int{1, 2}},
 	} {
 		plan := newTestPlan(testCase.requiredCount)
 		plan.SpareCount = testCase.spareCount
@@ -91,16 +91,17 @@ func TestPlanHedgesOnlyAFewLateRequests(t *testing.T) {
 		now                    time.Duration
 		expected               []int
 	}{
-		"a request is still on time":    {requiredCount: 15, silent: []int{3}, now: testLimit - 1},
-		"one slow local disk":           {requiredCount: 15, silent: []int{3}, now: testLimit, expected: []int{15}},
-		"one slow remote disk":          {requiredCount: 15, silent: []int{9}, now: testLimit, expected: []int{18}},
-		"a remote failure":              {requiredCount: 15, failed: []int{9}, expected: []int{18}},
-		"three are late":                {requiredCount: 15, silent: []int{1, 2, 3}, now: testLimit, expected: []int{15, 16, 17}},
-		"a full link makes six late":    {requiredCount: 15, silent: listIndexes(9, 15), now: overdue - 1},
-		"a region's disks are slow":     {requiredCount: 15, silent: listIndexes(9, 15), now: overdue, expected: listIndexes(18, 24)},
-		"the only link is full":         {requiredCount: 15, silent: listIndexes(9, 15), down: listIndexes(18, 27), now: overdue},
-		"a cut link loses six":          {requiredCount: 15, paused: listIndexes(9, 15), expected: listIndexes(18, 24)},
-		"one is lost on a full link":    {requiredCount: 15, silent: listIndexes(9, 14), paused: []int{14}, now: testLimit, expected: []int{18}},
+		"a request is still on time": {requiredCount: 15, silent: []int{3}, now: testLimit - 1},
+		"one slow local disk":        {requiredCount: 15, silent: []int{3}, now: testLimit, expected: []int{15}},
+		"one slow remote disk":       {requiredCount: 15, silent: []int{9}, now: testLimit, expected: []int{18}},
+		"a remote failure":           {requiredCount: 15, failed: []int{9}, expected: []int{18}},
+		"three are late":             {requiredCount: 15, silent: []int{1, 2, 3}, now: testLimit, expected: []int{15, 16, 17}},
+		"a full link makes six late": {requiredCount: 15, silent: listIndexes(9, 15), now: overdue - 1},
+		"a region's disks are slow":  {requiredCount: 15, silent: listIndexes(9, 15), now: overdue, expected: listIndexes(18, 24)},
+		"the only link is full":      {requiredCount: 15, silent: listIndexes(9, 15), down: listIndexes(18, 27), now: overdue},
+		"a cut link loses six":       {requiredCount: 15, paused: listIndexes(9, 15), expected: listIndexes(18, 24)},
+		"one is lost on a full link": {requiredCount: 15, silent: listIndexes(9, 14), paused: []int{14},
+			now: testLimit, expected: []int{18}},
 		"a failure with a region down":  {requiredCount: 15, failed: []int{9}, down: listIndexes(18, 27), expected: []int{15}},
 		"a narrow stripe hedges once":   {requiredCount: 3, silent: []int{0}, now: testLimit, expected: []int{3}},
 		"a replica is hedged once too":  {requiredCount: 1, silent: []int{0}, now: testLimit, expected: []int{1}},
@@ -115,8 +116,8 @@ func TestPlanHedgesOnlyAFewLateRequests(t *testing.T) {
 				plan.Receive(0, index, plan.Sources[index].Parts)
 			}
 		}
-		peers := fakePeers{health: assignHealth(health.Suspect, testCase.paused...)}
-		maps.Copy(peers.health, assignHealth(health.Down, testCase.down...))
+		peers := newPeers(health.Suspect, testCase.paused...)
+		maps.Copy(peers.health, newPeers(health.Down, testCase.down...).health)
 		if asked, _ = plan.Advance(testCase.now, peers, nil); !slices.Equal(asked, testCase.expected) {
 			t.Errorf("%s: asked=%v expected=%v", name, asked, testCase.expected)
 		}
@@ -131,7 +132,8 @@ func TestRebuildWakesOnceAndItsFirstReplyExtendsTheLimit(t *testing.T) {
 			t.Errorf("the reply of index=%d needs Advance", index)
 		}
 	}
-	if hedges, _ := plan.Advance(2*testLimit, fakePeers{}, nil); len(hedges) > 0 || !plan.Receive(2*testLimit, 14, 1<<14) || !plan.IsComplete() {
+	if hedges, _ := plan.Advance(2*testLimit, fakePeers{}, nil); len(hedges) > 0 || !plan.Receive(2*testLimit, 14, 1<<14) ||
+		!plan.IsComplete() {
 		t.Errorf("hedges=%v isComplete=%t", hedges, plan.IsComplete())
 	}
 }

@@ -19,7 +19,9 @@ type memoryBudget struct {
 }
 
 func newMemoryBudget() memoryBudget {
-	return memoryBudget{semaphore.NewWeighted(budgetPartBytes), semaphore.NewWeighted(budgetPartBytes), semaphore.NewWeighted(budgetPartBytes)}
+	return memoryBudget{
+		semaphore.NewWeighted(budgetPartBytes), semaphore.NewWeighted(budgetPartBytes), semaphore.NewWeighted(budgetPartBytes),
+	}
 }
 
 // reservation is one stream's share of a memoryBudget.

@@ -104,7 +104,8 @@ func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, err
 		if err := stream.joinFlight(ctx, index); err != nil {
 			stream.Close()
 			// The flight may have been led by a read that could still be refused.
-			mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) || errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
+			mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) ||
+				errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
 			if !mustRetry || stream.isPastDeadline() || !wait.Sleep(ctx, delay) {
 				return cache.Chunk{}, err
 			}

@@ -3,7 +3,6 @@ package rebuild
 import (
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -84,7 +83,7 @@ func (resolver *Resolver) startReadAhead(request *wire.ReadChunksRequest) (deman
 		}
 		startedBytes += next.GetSizeBytes()
 		flight, isLeader := resolver.flights.Join(next)
-		ahead := search{Resolver: resolver, priority: request.Priority, isCommitted: request.IsCommitted, hint: clustermap.NoNode}
+		ahead := resolver.newSearch(request)
 		resolver.Network.Workers.Go(func() {
 			if isLeader {
 				flight.Finish(resolver.ctx, ahead.findRange(resolver.ctx, flight.Range))

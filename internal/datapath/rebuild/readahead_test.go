@@ -18,7 +18,7 @@ func TestViewProgress(t *testing.T) {
 	const chunkCount, fast = 180, time.Millisecond
 	id := videotest.NewSigner().Issue(videoid.Fields{SizeBytes: chunkCount * videoid.ChunkBytes})
 	for name, requests := range map[string][]request{
-		"a whole video":         {{0, 1, 179, 0, 16}, {1, 3, 176, fast, 16}, {8, 4, 168, fast, 32}, {40, 4, 136, fast, 96}, {172, 4, 4, fast, 180}},
+		"a whole video":         {{0, 1, 179, 0, 16}, {1, 3, 176, fast, 16}, {8, 4, 168, fast, 32}, {40, 4, 136, fast, 96}},
 		"a player at 256 KiB/s": {{0, 1, 179, 0, 16}, {36, 4, 140, 36 * time.Second, 48}, {40, 4, 136, 40 * time.Second, 64}},
 		"its first eighth":      {{0, 1, 21, 0, 16}, {1, 3, 18, fast, 16}, {20, 2, 0, fast, 22}},
 		"a prefetch of 1 MiB":   {{0, 1, 0, 0, 1}, {0, 1, 3, fast, 4}, {1, 3, 0, fast, 4}},

@@ -39,7 +39,8 @@ func (search *search) rebuildRange(ctx context.Context) (span localstore.Span, e
 
 // isLocalStart reports whether a client waits for chunk 0 of a video whose start shards put it in this region.
 func (resolver *Resolver) isLocalStart(chunkRange wire.ChunkRange, priority wire.Priority) bool {
-	return chunkRange.First == 0 && chunkRange.Count == 1 && priority != wire.PriorityBackground && resolver.Codec.HasStartShards(chunkRange.ID)
+	return chunkRange.First == 0 && chunkRange.Count == 1 && priority != wire.PriorityBackground &&
+		resolver.Codec.HasStartShards(chunkRange.ID)
 }
 
 func (search *search) describeOperation() admission.Operation {
@@ -47,7 +48,7 @@ func (search *search) describeOperation() admission.Operation {
 	roundTrip := search.view.GetCrossRegionRoundTrip(chunkRange.ID.GetGroup())
 	operation := admission.Operation{
 		Priority: search.priority, SizeBytes: chunkRange.GetSizeBytes(), IsLocal: search.isLocalStart(chunkRange, search.priority),
-		TargetLatency: countRoundTrips(search.getShardBytes())*roundTrip + maxQueueingDelay,
+		TargetLatency: computeSlowStartLatency(search.getShardBytes(), roundTrip) + maxQueueingDelay,
 	}
 	if search.priority == wire.PriorityNew && chunkRange.Count == 1 {
 		operation.FollowingBytes = max(chunkRange.ID.GetSizeBytes()-int64(chunkRange.GetEnd())*videoid.ChunkBytes, 0)

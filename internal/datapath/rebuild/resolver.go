@@ -125,7 +125,9 @@ func (resolver *Resolver) DropRebuilt(id videoid.ID) { resolver.flights.RemoveVi
 // DropAllRebuilt is DropRebuilt for every video.
 func (resolver *Resolver) DropAllRebuilt() { resolver.flights.Clear() }
 
-func (resolver *Resolver) handleReadChunks(ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest) (*wire.ReadChunksResponse, error) {
+func (resolver *Resolver) handleReadChunks(
+	ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest,
+) (*wire.ReadChunksResponse, error) {
 	chunkRange := request.Range
 	if err := request.Validate(); err != nil {
 		return nil, err
@@ -162,7 +164,7 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 	if span, isCached := chunkfetch.CopyFromCache(resolver.Cache, &resolver.buffers, requested); isCached {
 		return span, nil
 	}
-	base := search{Resolver: resolver, priority: request.Priority, isCommitted: request.IsCommitted, hint: clustermap.NoNode}
+	base := resolver.newSearch(&request)
 	if requested.Count == 0 {
 		answer := base.findRange(ctx, requested)
 		return answer.Span, answer.Err

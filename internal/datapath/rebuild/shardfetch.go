@@ -17,9 +17,9 @@ import (
 // initialCongestionWindowBytes is what Linux sends in the first round trip of a new or idle connection.
 const initialCongestionWindowBytes = 10 * 1400
 
-// countRoundTrips returns how many a response takes on a connection in slow start, which doubles its bytes in each.
-func countRoundTrips(sizeBytes int64) time.Duration {
-	return time.Duration(bits.Len64(uint64(sizeBytes/initialCongestionWindowBytes + 1)))
+// computeSlowStartLatency returns the latency of a response on such a connection, which doubles its bytes in each round trip.
+func computeSlowStartLatency(sizeBytes int64, roundTrip time.Duration) time.Duration {
+	return roundTrip * time.Duration(bits.Len64(uint64(sizeBytes/initialCongestionWindowBytes+1)))
 }
 
 // shardFetch is the exchange that reads the shards of one range straight from their holders.
@@ -63,7 +63,7 @@ func (search *search) planShards(requiredCount int, seed uint64, waitTime time.D
 		link := view.GetLink(view.GetNode(group, region*view.Width))
 		latency := chunkfetch.EstimateLatency(link, shardBytes, waitTime)
 		// The limit follows the median, but this request's connection may be in slow start.
-		latency.Limit = max(latency.Limit, (countRoundTrips(shardBytes)-1)*link.RoundTrip)
+		latency.Limit = max(latency.Limit, computeSlowStartLatency(shardBytes, link.RoundTrip)-link.RoundTrip)
 		plan.Latencies[region] = latency
 	}
 	return plan
@@ -80,6 +80,7 @@ func (search *search) runDirectly(ctx context.Context, fetch *shardFetch) error 
 	return fetch.Run(ctx, func(index int) (cancel func()) {
 		source := &fetch.Plan.Sources[index]
 		request, shardBytes := &wire.ReadShardsRequest{Ranges: fetch.appendRanges(nil, source)}, search.getShardBytes()
+		request.IsPrefetch = search.isPrefetch && chunkRange.GetEnd() == 1
 		options := search.getCallOptions(int(source.Region) != view.Region)
 		cancel = peer.Start(view, source.Node, wire.ReadShards, request, options, func(response *wire.ReadShardsResponse, err error) {
 			if err != nil {

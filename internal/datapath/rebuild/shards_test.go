@@ -39,8 +39,8 @@ func TestShardRequests(t *testing.T) {
 			slots = append(slots, clustermap.Slot{Node: node, Previous: clustermap.NoNode})
 		}
 		slots[testCase.movingSlot].Previous = previousNode
-		plan := chunkfetch.Plan{Sources: listShardSources(slots, [...]int{1, 2, 0}), RequiredCount: requiredCount, FailedHealth: health.Down}
-		plan.Latencies = [...]chunkfetch.Latency{{Limit: 1}, {Limit: 1}, {Limit: 1}}
+		plan := chunkfetch.Plan{Sources: listShardSources(slots, [...]int{1, 2, 0}), RequiredCount: requiredCount}
+		plan.FailedHealth, plan.Latencies = health.Down, [...]chunkfetch.Latency{{Limit: 1}, {Limit: 1}, {Limit: 1}}
 		if testCase.isStart {
 			addStartShards(plan.Sources, erasure.NewCodec(width), id)
 		}

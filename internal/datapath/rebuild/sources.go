@@ -22,11 +22,19 @@ type search struct {
 	*Resolver
 	priority    wire.Priority
 	isCommitted bool                 // A candidate of this region has the commit marker and no replica.
+	isPrefetch  bool                 // The client needs no later chunk.
 	hint        clustermap.NodeIndex // A node that has a replica, or clustermap.NoNode.
 
 	// Set by findRange.
 	view       peer.View
 	chunkRange wire.ChunkRange
+}
+
+func (resolver *Resolver) newSearch(request *wire.ReadChunksRequest) search {
+	return search{
+		Resolver: resolver, priority: request.Priority, hint: clustermap.NoNode,
+		isCommitted: request.IsCommitted, isPrefetch: request.FollowingChunks == 0,
+	}
 }
 
 // findRange tries the most likely source first. It rebuilds once: as soon as the stripe is known to be
@@ -138,7 +146,8 @@ func (search *search) orderRemoteRegions(seed uint64) [2]int {
 	}
 	firstLink, secondLink := view.GetLink(view.GetNode(group, first*view.Width)), view.GetLink(view.GetNode(group, second*view.Width))
 	// A link that is avoided yields no measurements, so it is tried again once they are old.
-	isFirstFull := firstLink.PredictLatency(search.getShardBytes()) > secondLink.GetLatencyLimit(search.getShardBytes())+secondLink.RoundTrip &&
+	shardBytes := search.getShardBytes()
+	isFirstFull := firstLink.PredictLatency(shardBytes) > secondLink.GetLatencyLimit(shardBytes)+secondLink.RoundTrip &&
 		time.Since(firstLink.GetLastReadTime()) < health.DownTimeout
 	if firstCount := countUsable(first); firstCount < neededCount && countUsable(second) > firstCount ||
 		isFirstFull && countUsable(second) == neededCount {

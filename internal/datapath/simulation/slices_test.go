@@ -156,7 +156,8 @@ func TestHotReadNeverWaitsForResumedColdReads(t *testing.T) {
 	t.Parallel()
 	const chunkCount = 300 // As many chunks exceed a gateway's memory for cold reads.
 	simulateWideStripe(t, func(cluster *cluster) {
-		cold, hot, gateway := cluster.createColdVideoOfSize(chunkCount*videoid.ChunkBytes), cluster.createHotVideo(), cluster.getSpareNode(0)
+		cold := cluster.createColdVideoOfSize(chunkCount * videoid.ChunkBytes)
+		hot, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
 		cluster.limitLinks(1 << 20)
 		defer cluster.limitLinks(0)
 		var clients sync.WaitGroup
@@ -184,7 +185,8 @@ func TestIsolatedRegionRefusesEveryColdReadInTime(t *testing.T) {
 			time.Sleep(isolationTime)
 			cluster.startNodes(gateway)
 			startedAt := time.Now()
-			if readCount, err := cluster.readSlice(gateway, cold, first, first+sliceChunks); readCount > 0 || time.Since(startedAt) > 5*time.Second {
+			readCount, err := cluster.readSlice(gateway, cold, first, first+sliceChunks)
+			if readCount > 0 || time.Since(startedAt) > 5*time.Second {
 				t.Errorf("first=%d: readCount=%d elapsed=%v err=%v", first, readCount, time.Since(startedAt), err)
 			}
 		})
@@ -209,7 +211,8 @@ func TestCanceledReadsHarmNoOtherRead(t *testing.T) {
 	simulateWideStripe(t, func(cluster *cluster) {
 		hot, err := cluster.uploadVideo(cluster.getSpareNode(0), 2, startShardVideoBytes)
 		cluster.requireSuccess(err)
-		subjects, gateways := []*video{hot, cluster.createColdVideo(), cluster.createColdVideoOfSize(startShardVideoBytes)}, cluster.listRegionNodes(0)
+		subjects := []*video{hot, cluster.createColdVideo(), cluster.createColdVideoOfSize(startShardVideoBytes)}
+		gateways := cluster.listRegionNodes(0)
 		for timeout := localRoundTrip / 2; timeout < 2*crossRegionRoundTrip; timeout *= 3 {
 			var clients sync.WaitGroup
 			for index := range 18 {

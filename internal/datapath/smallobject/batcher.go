@@ -38,6 +38,8 @@ type Batcher struct {
 	interval  time.Duration
 	flushAt   time.Time
 	readCount int // Since the batcher was last idle.
+	// batchCapacity is the length of the longest recent batch, so that a batch rarely grows.
+	batchCapacity int
 }
 
 // batch is the next message to one holder.
@@ -71,7 +73,9 @@ func (batcher *Batcher) OpenBatch(view peer.View, id videoid.ID) time.Duration {
 }
 
 // AddRead implements rebuild.Batcher. The resolver's window bounds the length of a batch.
-func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver rebuild.ShardReceiver, index int) {
+func (batcher *Batcher) AddRead(
+	view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver rebuild.ShardReceiver, index int,
+) {
 	batcher.mutex.Lock()
 	defer batcher.mutex.Unlock()
 	if batcher.batches == nil {
@@ -80,7 +84,8 @@ func (batcher *Batcher) AddRead(view peer.View, node clustermap.NodeIndex, part 
 	batcher.readCount++
 	next := batcher.batches[node]
 	if next == nil {
-		next = &batch{}
+		next = &batch{reads: make([]pendingRead, 0, batcher.batchCapacity)}
+		next.request.Ranges = make([]wire.ShardRange, 0, batcher.batchCapacity)
 		batcher.batches[node] = next
 	}
 	next.request.Ranges, next.reads = append(next.request.Ranges, part), append(next.reads, pendingRead{receiver, index})
@@ -106,6 +111,10 @@ func (batcher *Batcher) scheduleFlushLocked(delay time.Duration) {
 func (batcher *Batcher) flush() {
 	batcher.mutex.Lock()
 	batches := batcher.batches
+	batcher.batchCapacity -= batcher.batchCapacity / 8
+	for _, next := range batches {
+		batcher.batchCapacity = max(batcher.batchCapacity, len(next.reads))
+	}
 	if batcher.batches = nil; len(batches) > 0 {
 		batcher.batches = make(map[clustermap.NodeIndex]*batch, len(batches))
 		batcher.scheduleFlushLocked(batcher.interval)
