@@ -74,12 +74,13 @@ func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer
 		return Answer{Err: err}
 	}
 	answer := exchange.parseResponse()
-	// This node's own handler has verified the same memory.
-	if answer.Err != nil || call.Request.Mode == wire.ReadModeStatus || exchange.node == call.View.Self {
+	if answer.Err != nil || call.Request.Mode == wire.ReadModeStatus {
 		return answer
 	}
 	if answer.Span.Verify(call.Request.Range) != nil {
 		answer.Span.Release()
+		// Unless a gateway asks, the holder verifies its replica itself, and discards it if the bytes on its disk are wrong.
+		peer.Notify(call.View, exchange.node, wire.ReadChunks, &wire.ReadChunksRequest{Range: call.Request.Range}, call.Options)
 		index := slices.Index(nodes, exchange.node)
 		return call.Run(ctx, slices.Concat(nodes[:index], nodes[index+1:])...)
 	}

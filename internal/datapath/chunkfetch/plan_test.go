@@ -142,7 +142,7 @@ func TestPlanCompletesWheneverEnoughSourcesDeliver(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		plan, indexes := newTestPlan(rapid.IntRange(2, 27).Draw(t, "requiredCount")), rapid.SliceOf(rapid.IntRange(0, 26))
 		failing, down := indexes.Draw(t, "failing"), indexes.Draw(t, "down")
-		peers := fakePeers{health: assignHealth(health.Down, down...), slow: indexes.Draw(t, "slow")}
+		peers := fakePeers{health: newPeers(health.Down, down...).health, slow: indexes.Draw(t, "slow")}
 		var pending []int
 		var now, checkDelay time.Duration
 		for replyCount, needsAdvance := 0, true; ; replyCount++ {

@@ -56,12 +56,21 @@ func (local *Store) GetServingEntry(id videoid.ID) (blobstore.Entry, error) {
 // ReadReplica returns verified chunks from this node's replica. Without one, it returns
 // wire.ErrCommitted if the node has the commit marker, and otherwise wire.ErrMissing.
 func (local *Store) ReadReplica(chunkRange wire.ChunkRange) (Span, error) {
+	return local.serveReplica(chunkRange, false)
+}
+
+// ReadReplicaForGateway is ReadReplica with only the store's checksums, because a gateway verifies what it gets.
+func (local *Store) ReadReplicaForGateway(chunkRange wire.ChunkRange) (Span, error) {
+	return local.serveReplica(chunkRange, true)
+}
+
+func (local *Store) serveReplica(chunkRange wire.ChunkRange, skipsDigests bool) (Span, error) {
 	entry, err := local.GetServingEntry(chunkRange.ID)
 	if err != nil {
 		return Span{}, err
 	}
 	if entry.HasReplica {
-		if span, err := local.readReplicaRecord(chunkRange); !errors.Is(err, wire.ErrMissing) {
+		if span, err := local.readReplicaRecord(chunkRange, skipsDigests); !errors.Is(err, wire.ErrMissing) {
 			return span, err
 		}
 	}
@@ -72,7 +81,7 @@ func (local *Store) ReadReplica(chunkRange wire.ChunkRange) (Span, error) {
 }
 
 // readReplicaRecord reads a replica's payload, which is the video followed by its manifest.
-func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, err error) {
+func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange, skipsDigests bool) (span Span, err error) {
 	id := chunkRange.ID
 	key := GetReplicaKey(id)
 	if manifestBytes := int64(id.GetManifestBytes()); manifestBytes > 0 {
@@ -83,7 +92,9 @@ func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, er
 		span.Manifest = bytes.Clone(manifest)
 		owner.Release()
 	}
-	err = id.VerifyManifest(span.Manifest)
+	if !skipsDigests {
+		err = id.VerifyManifest(span.Manifest)
+	}
 	span.Chunks, span.Owners = make([][]byte, 0, chunkRange.Count), make([]*buffer.Buffer, 0, chunkRange.Count)
 	// A chunk is hashed while it is still in the processor's cache, which a whole range exceeds.
 	for index := chunkRange.First; index < chunkRange.GetEnd() && err == nil; index++ {
@@ -94,7 +105,9 @@ func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, er
 			return Span{}, translateError(readErr)
 		}
 		span.Chunks, span.Owners = append(span.Chunks, chunk), append(span.Owners, owner)
-		err = id.VerifyChunk(span.Manifest, index, chunk)
+		if !skipsDigests {
+			err = id.VerifyChunk(span.Manifest, index, chunk)
+		}
 	}
 	if err != nil {
 		span.Release()
@@ -107,7 +120,7 @@ func (local *Store) readReplicaRecord(chunkRange wire.ChunkRange) (span Span, er
 // VerifyReplica checks this node's whole replica against the ID.
 func (local *Store) VerifyReplica(id videoid.ID) error {
 	for chunkRange := range wire.SplitVideo(id) {
-		span, err := local.readReplicaRecord(chunkRange)
+		span, err := local.readReplicaRecord(chunkRange, false)
 		if err != nil {
 			return err
 		}

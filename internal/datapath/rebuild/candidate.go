@@ -19,8 +19,11 @@ type assignment struct {
 // answerAsCandidate serves a range from this node's replica. For a cold video it names the node that
 // rebuilds it for this region. Concurrent readers get the same node, so a viral video is rebuilt once.
 func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.ReadChunksRequest) *wire.ReadChunksResponse {
-	response := buildResponse(resolver.Local.ReadReplica(request.Range))
-	if response.Status != wire.StatusCommitted || !request.NeedsResolver {
+	if !request.NeedsResolver {
+		return buildResponse(resolver.Local.ReadReplica(request.Range))
+	}
+	response := buildResponse(resolver.Local.ReadReplicaForGateway(request.Range))
+	if response.Status != wire.StatusCommitted {
 		return response
 	}
 	view, id := resolver.Network.GetView(), request.Range.ID

@@ -82,8 +82,8 @@ type ReadChunksRequest struct {
 	CanJoinTree     bool // The sender caches the chunks for others, and follows a redirect.
 	Priority        Priority
 	IsCommitted     bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
-	NeedsResolver   bool // The sender is a gateway, and asks a candidate to name the resolver of a cold video.
-	FollowingChunks int  // The chunks that the sender's client wants after Range.
+	NeedsResolver   bool // The sender is a gateway: it verifies the chunks, and needs the resolver of a cold video.
+	FollowingChunks int  // The chunks that the sender's client has requested after Range.
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.
@@ -94,8 +94,8 @@ type ReadChunksResponse struct {
 	// Target is the node to ask next: the parent with StatusRedirect, and the resolver with HasResolver.
 	Target              clustermap.NodeIndex
 	HasResolver         bool
-	RepeatedEnd         int
-	IsStripeUnreachable bool
+	RepeatedEnd         int  // With HasResolver: the chunks before this index were requested recently.
+	IsStripeUnreachable bool // With HasResolver: fewer holders respond than a rebuild needs.
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }
