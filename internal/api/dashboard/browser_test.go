@@ -6,6 +6,7 @@ package dashboard_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -135,8 +136,12 @@ func TestUploadPlayAndSeekColdVideo(t *testing.T) {
 			player.currentTime = %[2]d;
 		})`, player, seconds))
 	}
-	b.waitForValue(`[...document.querySelectorAll("#video-regions section")].every((region) => !region.innerText.includes("needs at least") ||
-		region.querySelector(".meter div").offsetWidth < region.querySelector(".meter").offsetWidth)`, "true")
+	if _, err := cluster.Client.Download(t.Context(), id, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	// One or two views exceed the promotion's rate, but not its count.
+	b.waitForValue(`[...document.querySelectorAll("#video-regions .meter div")].some((fill) =>
+		fill.offsetWidth > 10 && fill.offsetWidth < fill.parentElement.offsetWidth / 2)`, "true")
 	b.saveScreenshot("video")
 	if _, body := cluster.CallAdmin(t, http.MethodGet, "/v1/status", cluster.Token, nil); !regexp.MustCompile(`"rebuilds":[1-9]`).MatchString(body) {
 		t.Error("playback rebuilt nothing from fragments")

@@ -33,7 +33,7 @@ func buildLargeStatus(seconds int64) (current admin.Status) {
 		reads := nodeCount * load * seconds
 		return status.Report{
 			FastBytes: nodeCount * 6e11, FastLimitBytes: nodeCount * 2e12, CapacityBytes: nodeCount * 187e11, CapacityLimitBytes: nodeCount * 3e13,
-			FastAvailableBytes: nodeCount * 14e11, CapacityAvailableBytes: nodeCount * 113e11,
+			FastAvailableBytes: nodeCount * 14e11, CapacityAvailableBytes: nodeCount * 113e11, MaxReplicaBytes: 14e11,
 			Reads: reads, ServedBytes: reads * 83e5, CrossRegionSentBytes: reads * 2e5,
 			ReadLatency: status.Histogram{BoundsSeconds: []float64{0.001, 0.1}, Counts: []uint64{uint64(reads * 9 / 10), uint64(reads), uint64(reads)}},
 		}

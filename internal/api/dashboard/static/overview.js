@@ -149,7 +149,7 @@ function renderProgress(status, getRate, isCurrent) {
       ["Promotion", formatRate("promotions", "videos")],
       ["Slots moving", formatNumber(status.moving_slots)],
       ["Controllers", isCurrent ? `${controlPlane.reachable_count} of ${controlPlane.controllers.length} answer` : "unknown"],
-      ["Version", formatVersions(status)],
+      ["Version", formatVersions(status) || "unknown"],
     ]),
   );
 }

@@ -163,14 +163,10 @@ function createHeat(policy, hasReplica) {
   const heat = `Heat: ${formatNumber(policy.views_per_half_life)} views per ${formatDuration(policy.half_life_seconds)}`;
   const goal = `${hasReplica ? "release below" : "promote at"} ${formatNumber(threshold)}`;
   const reason = createElement("p", "row muted", policy.reason);
-  // A promotion has two conditions, and the bar shows the one that is further from being met.
-  const viewCount = policy.decayed_views.at(-1) ?? 0;
-  const [rateFraction, countFraction] = [policy.views_per_half_life / threshold, viewCount / policy.min_promotion_views];
-  if (!hasReplica && countFraction < Math.min(rateFraction, 1)) {
-    return [
-      createMeter(`Heat: ${formatNumber(viewCount)} recent views`, `promote at ${policy.min_promotion_views}`, countFraction, "fast"),
-      reason,
-    ];
+  // A promotion needs a count of views before its rate matters.
+  const [viewCount, minCount] = [policy.decayed_views.at(-1) ?? 0, policy.min_promotion_views];
+  if (!hasReplica && viewCount < minCount) {
+    return [createMeter(`Heat: ${formatNumber(viewCount)} recent views`, `promote at ${minCount}`, viewCount / minCount, "fast"), reason];
   }
-  return [createMeter(heat, goal, rateFraction, "fast"), reason];
+  return [createMeter(heat, goal, policy.views_per_half_life / threshold, "fast"), reason];
 }
