@@ -117,6 +117,20 @@ func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 	})
 }
 
+// waitUntilReady returns once every node serves all its groups.
+func (cluster *cluster) waitUntilReady() {
+	const timeout = 10 * time.Second
+	for _, member := range cluster.listNodes() {
+		for _, group := range cluster.getMap().GetNodeGroups(member.index) {
+			for !cluster.getProcess(member).dataPath.Local.Groups.IsReady(group) {
+				if time.Sleep(10 * time.Millisecond); time.Since(cluster.startedAt) > timeout {
+					cluster.t.Fatalf("node=%s does not serve group=%d after timeout=%v", member.name, group, timeout)
+				}
+			}
+		}
+	}
+}
+
 func (cluster *cluster) shutDown(cancel context.CancelFunc) {
 	cluster.withLock(cluster.checkAllVideosLocked)
 	cluster.reportViolation()
