@@ -109,7 +109,7 @@ func (target *outbound) getPingDeadlineLocked(pending call) instant {
 func (target *outbound) handleMessage(incoming message) error {
 	switch incoming.frameType {
 	case frameResponse:
-		target.completeCall(incoming.callID, Response{Body: incoming.body, Epoch: incoming.epoch})
+		target.completeCall(incoming.callID, Response{Body: incoming.body, Owner: incoming.owner, Epoch: incoming.epoch})
 	case frameExpire:
 		target.completeCall(incoming.callID, Response{Err: target.newTimeoutError(incoming.method, time.Duration(incoming.epoch))})
 	case frameError:
