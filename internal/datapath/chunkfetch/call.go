@@ -49,6 +49,8 @@ type Call struct {
 	Options peer.Options
 	// StopsIfCommitted makes wire.ErrCommitted decisive, as are a redirect and every final answer.
 	StopsIfCommitted bool
+	// StopsIfSuspect gives up on a node as soon as it is suspect, and not only once it is unresponsive.
+	StopsIfSuspect bool
 }
 
 // callExchange is the state of a Call that its replies share, in one allocation.
@@ -93,6 +95,9 @@ func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
 	exchange.IsFromDisk = call.Request.Mode == wire.ReadModeReplica || call.Request.Mode == wire.ReadModeStatus
 	plan := &exchange.Plan
 	plan.Sources, plan.RequiredCount, plan.FailedHealth = exchange.sources[:0], 1, health.Unresponsive
+	if call.StopsIfSuspect {
+		plan.FailedHealth = health.Suspect
+	}
 	for _, node := range nodes {
 		region := call.View.Nodes[node].Region
 		plan.Sources = append(plan.Sources, Source{Node: node, Region: uint8(region), Parts: 1})

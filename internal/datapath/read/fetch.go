@@ -114,6 +114,8 @@ func (stream *stream) askResolvers(ctx context.Context, call chunkfetch.Call) (a
 	call.Request.CanJoinTree = stream.reader.CanJoinTree && (!route.IsCommitted || call.Request.Range.First < route.RepeatedEnd)
 	call.Options = peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * call.View.GetCrossRegionRoundTrip(group)}
 	for index, resolver := range listResolvers(call.View, group, route) {
+		// The candidate may have named a node that has just stopped. Only the first reader risks a second rebuild.
+		call.StopsIfSuspect = index == 0 && route.HasResolver && route.RepeatedEnd == 0 && stream.id.GetChunkCount() == 1
 		answer = stream.askResolver(ctx, call, resolver, index > 0 || stream.priority == wire.PriorityNew)
 		if chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
 			break

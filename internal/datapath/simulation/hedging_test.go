@@ -25,6 +25,20 @@ func TestColdReadDoesNotWaitForPausedHolder(t *testing.T) {
 	})
 }
 
+// Every node but the gateway is paused once, so one of them is the resolver whose turn it is.
+func TestColdReadDoesNotWaitForPausedResolver(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const cycle = 32 * time.Second // A multiple of the rotation's.
+		cold, gateway := cluster.createColdVideo(), cluster.getHolder(0)
+		for _, paused := range cluster.selectNodes(func(member *node) bool { return member.region == 0 && member != gateway }) {
+			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle)))
+			resume := cluster.pauseNode(paused)
+			requireReadWithin(cluster, gateway, cold, unresponsiveTimeout)
+			resume()
+		}
+	})
+}
+
 func TestColdReadFailsOverFromIsolatedRegion(t *testing.T) {
 	for _, region := range []int{1, 2} {
 		t.Run(fmt.Sprint(region), func(t *testing.T) {
