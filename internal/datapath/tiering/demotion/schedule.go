@@ -1,6 +1,7 @@
 package demotion
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -22,11 +23,11 @@ const (
 	dueGracePeriod = 200 * time.Millisecond
 	// retryDelay follows an attempt that left the replica in place.
 	retryDelay = 2 * time.Second
-	// A batch costs about 160 messages and 100 fsyncs, however few videos it has. So a node spaces
-	// batches of fewer than minImmediateBatchCount videos, by up to these limits.
+	// A batch costs about 160 messages and 100 fsyncs, however few videos it has. So a node starts one batch of fewer
+	// than minImmediateBatchCount videos per period.
 	minImmediateBatchCount = 256
-	spacingHalfLives       = 4
-	maxSpacing             = 30 * time.Second
+	periodHalfLives        = 3
+	maxPeriod              = 20 * time.Second
 	// A backlog of at least minImmediateBatchCount replicas advances if minProgressCount of them are released between
 	// two scans. Holders with a higher coordinator rank then wait, for at most maxDeferral. They would add no
 	// capacity, because the regions' owners encode for every coordinator.
@@ -43,7 +44,7 @@ type scheduler struct {
 	// startAt holds, for each due replica, the time from which this node coordinates its demotion. It is keyed by
 	// ID.GetHash: a collision only changes that time.
 	startAt     map[uint64]time.Time
-	spacing     time.Duration
+	period      time.Duration
 	nextBatchAt time.Time
 	advancedAt  time.Time // when a backlog last advanced
 }
@@ -52,12 +53,15 @@ type scheduler struct {
 func (demoter *Demoter) Run() {
 	interval := demoter.Heat.GetEvaluationInterval()
 	scheduler := &scheduler{
-		Demoter: demoter, evaluations: newEvaluationQueue(interval, time.Now()), spacing: min(spacingHalfLives*demoter.Heat.HalfLife, maxSpacing),
+		Demoter: demoter, evaluations: newEvaluationQueue(interval, time.Now()),
+		period: min(periodHalfLives*demoter.Heat.HalfLife, maxPeriod),
 	}
-	// Random intervals keep the nodes' batches from arriving together, which would delay reads.
-	for wait.Sleep(demoter.ctx, interval/2+rand.N(interval)) {
+	for delay := rand.N(interval); wait.Sleep(demoter.ctx, delay); {
 		if scheduler.scanReplicas(time.Now()); len(scheduler.polled) == 0 && scheduler.evaluations.isEmpty() {
 			demoter.Local.WaitForNewReplica(demoter.ctx)
+		}
+		if delay = time.Until(scheduler.nextBatchAt); delay <= 0 || delay > interval {
+			delay = interval
 		}
 	}
 	demoter.forced.closeAndWait()
@@ -70,11 +74,20 @@ func (scheduler *scheduler) scanReplicas(now time.Time) {
 	if len(ids) == 0 || len(rest) == 0 && len(batch) < minImmediateBatchCount && now.Before(scheduler.nextBatchAt) {
 		return
 	}
-	scheduler.nextBatchAt = now.Add(scheduler.spacing/2 + rand.N(scheduler.spacing/2+1))
+	scheduler.nextBatchAt = getNextBatchTime(now, scheduler.period, scheduler.Network.GetView().Self)
 	for _, id := range ids {
 		scheduler.startAt[id.GetHash()] = scheduler.nextBatchAt.Add(retryDelay)
 	}
 	scheduler.demoteAll(ids)
+}
+
+// getNextBatchTime returns the next start of node's own period, between a third and four thirds of a period after now.
+// Fibonacci hashing spreads the nodes' phases evenly, so a cell's batches arrive at a constant rate, and its queue is flat.
+func getNextBatchTime(now time.Time, period time.Duration, node clustermap.NodeIndex) time.Time {
+	_, fraction := math.Modf(float64(node) * math.Phi)
+	phase := time.Duration(fraction * float64(period))
+	wallTime := now.Add(period*4/3 - phase).Truncate(period).Add(phase)
+	return now.Add(wallTime.Sub(now)) // This keeps the monotonic clock reading.
 }
 
 // dueReplica is a replica that the policy no longer needs, and whose demotion can start.
@@ -85,7 +98,7 @@ type dueReplica struct {
 
 // selectStartable returns the videos whose startAt has passed, unless their rank defers them.
 func (scheduler *scheduler) selectStartable(due []dueReplica, now time.Time) (ids []videoid.ID) {
-	rankDelay := scheduler.spacing + retryDelay
+	rankDelay := scheduler.period*4/3 + retryDelay
 	startAt := make(map[uint64]time.Time, len(due))
 	goneCount := len(scheduler.startAt)
 	for _, replica := range due {

@@ -1,9 +1,11 @@
 package demotion
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 )
 
@@ -30,4 +32,25 @@ func TestHigherRankWaitsWhileBacklogAdvances(t *testing.T) {
 	expectSelectedCount(retryDelay/2, 0, len(due)) // The backlog has stalled for one rankDelay.
 	expectSelectedCount(retryDelay, minProgressCount, ownCount)
 	expectSelectedCount(maxDeferral, minProgressCount, len(due)-minProgressCount)
+}
+
+func TestBatchesOfOneCellAreEvenlySpread(t *testing.T) {
+	const nodeCount, period = 30, 6 * time.Second
+	var delays []time.Duration
+	now := time.Unix(1e9, 0)
+	for node := range clustermap.NodeIndex(nodeCount) {
+		batchAt := getNextBatchTime(now, period, node)
+		if next := getNextBatchTime(batchAt.Add(period/2), period, node); next.Sub(batchAt) != period {
+			t.Errorf("node=%d: a late batch has moved the phase: interval=%v", node, next.Sub(batchAt))
+		}
+		delays = append(delays, batchAt.Sub(now))
+	}
+	slices.Sort(delays)
+	previous := period / 3
+	for _, delay := range append(delays, period*4/3) {
+		if delay < previous || delay-previous > 2*period/nodeCount {
+			t.Fatalf("previous=%v delay=%v", previous, delay)
+		}
+		previous = delay
+	}
 }
