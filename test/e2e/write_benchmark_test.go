@@ -59,11 +59,14 @@ func BenchmarkUploadAndDemotion(b *testing.B) {
 				startUpload()
 			}
 			after := sumCounters(b, state)
+			costs := map[string]float64{}
 			for unit, name := range metricsByUnit {
-				value := (after[name] - before[name]) / float64(b.N)
-				b.ReportMetric(value, unit)
-				if maxValue, hasBudget := testCase.budget[unit]; hasBudget && value > maxValue {
-					b.Errorf("%s=%.0f exceeds maxValue=%.0f", unit, value, maxValue)
+				costs[unit] = (after[name] - before[name]) / float64(b.N)
+				b.ReportMetric(costs[unit], unit)
+			}
+			for unit, maxCost := range testCase.budget {
+				if costs[unit] > maxCost {
+					b.Fatalf("%s exceeds maxCost=%g: costs=%v", unit, maxCost, costs)
 				}
 			}
 		})
