@@ -75,7 +75,8 @@ func (a *attempt) restartStallTimer() { a.stallTimer.Reset(a.client.options.Stal
 func (a *attempt) sendRequest(r request) error {
 	ctx := a.ctx
 	if r.body != nil {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { a.uploadConnection.Store(&info.Conn) }})
+		storeConnection := func(info httptrace.GotConnInfo) { a.uploadConnection.Store(&info.Conn) }
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: storeConnection})
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, a.endpoint.baseURL+r.path, r.body)
 	if err != nil {

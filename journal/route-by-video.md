@@ -16,8 +16,11 @@ Neither nginx 1.22 nor HAProxy 2.6 has separate timeouts for a response's header
 | nginx: `error_page` or `auth_request` in the caching location | Access checks skip the slice module's subrequests, and an internal redirect loses its state |
 | **nginx: a second server, which checks `/healthz` before each slice** | One small request and one loopback copy per cache miss. It also notices draining |
 
-In nginx the check and the read choose their server separately. With routes, the upstream has one server. Without, the read can get
-the hung node if its `fail_timeout` ends between the two.
+In nginx the check and the read choose their server separately. So the read gets a hung node whose `fail_timeout` ends between the two.
+That was guessed to be too rare to matter, and then one of 700 reads took 90 s. nginx counts that timeout in whole seconds, so a read whose check began
+in another second now connects to the checked address. Doing that always would lose every idle connection.
+
+The first body timeout was 90 s. Twelve cold reads over one link of 2 Mbit/s exceeded it, while a direct client finished, so it is 10 minutes.
 
 HAProxy cannot send a retry to a backup server, so it learns of isolation from `/healthz/regions`. Failing `/healthz` instead would
 also stop the hot reads of a proxy that is isolated with its region.
@@ -37,3 +40,4 @@ also stop the hot reads of a proxy that is isolated with its region.
 A request counted for its share of the bytes, plus an eighth of the rest. Now the weight is the difference of a function of the offset, so slices add up to 1.
 The share of the bytes alone is additive too, but a prefetch of 1 MiB would be half a view of a 2 MB video. A weight of zero for prefetches
 would never promote a viral video of which only the start is read. So the first MiB counts as 1/32.
+On the synthetic trace (seed 1, simulated), whose partial reads now count less, the rebuild share rose from 9.84% to 9.92%.

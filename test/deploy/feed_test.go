@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/admin/admintest"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -52,9 +54,13 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 func (site proxySite) startPlainProxies(haproxyRoutesPath, nginxRoutesPath string) map[string]string {
 	return map[string]string{
 		"haproxy": "http://" + site.startHAProxy(os.DevNull, haproxyRoutesPath, " ssl crt", " #", "default-server ssl", "#"),
-		"nginx": "http://" + site.startNginx("/etc/nginx/coralreel-route[s].conf", nginxRoutesPath, "https://", "http://",
-			" ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#"),
+		"nginx":   site.startPlainNginx(nginxRoutesPath),
 	}
+}
+
+func (site proxySite) startPlainNginx(routesPath string) (url string) {
+	return "http://" + site.startNginx("/etc/nginx/coralreel-route[s].conf", routesPath, "https://", "http://",
+		" ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#")
 }
 
 func (cluster *routedCluster) runCommand(arguments ...string) []byte {
@@ -70,7 +76,7 @@ func (cluster *routedCluster) runCommand(arguments ...string) []byte {
 }
 
 func fetchBody(url string) ([]byte, error) {
-	// The timeout is far below the 90 s for which a proxy waits for a slow node.
+	// The timeout is far below the 10 minutes for which a proxy waits for a slow node.
 	response, err := (&http.Client{Timeout: 30 * time.Second}).Get(url)
 	if err != nil {
 		return nil, err
@@ -233,4 +239,30 @@ func TestProxiesWaitForASlowLink(t *testing.T) {
 			testcluster.Require(t, checkVideo(proxyURL, video))
 		})
 	}
+}
+
+// TestNginxReadsOnlyFromCheckedNodes has slow health checks, so that nginx readmits the hung node during some of them.
+func TestNginxReadsOnlyFromCheckedNodes(t *testing.T) {
+	t.Parallel()
+	site := newProxySite(t, testcluster.New(t, testcluster.Options{}))
+	for name := range site.nodeAddresses {
+		node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			if name == "east-1" {
+				<-request.Context().Done()
+			}
+			time.Sleep(100 * time.Millisecond)
+		}))
+		t.Cleanup(node.Close)
+		site.nodeAddresses[name] = node.Listener.Addr().String() + " fail_timeout=1s"
+	}
+	proxyURL := site.startPlainNginx(os.DevNull)
+	var reads errgroup.Group
+	const burstCount, readsPerBurst = 5, 30
+	for index := range burstCount * readsPerBurst {
+		if index%readsPerBurst == 0 { // The checks of a burst span the start of a second.
+			time.Sleep(time.Until(time.Now().Round(time.Second).Add(930 * time.Millisecond)))
+		}
+		reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%0104d", index)}) })
+	}
+	testcluster.Require(t, reads.Wait())
 }

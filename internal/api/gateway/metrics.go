@@ -59,8 +59,9 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_http_connections", Help: "Open client connections."},
 		func() float64 { return float64(connections.GetConnectionCount()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_http_stalled_connections", Help: "Open connections that a new one may evict, such as those of paused players."},
-		func() float64 { return float64(connections.GetStalledCount()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_http_stalled_connections", Help: "Open connections that a new one may evict, such as those of paused players.",
+	}, func() float64 { return float64(connections.GetStalledCount()) })
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "coralreel_http_requests_total",
 		Help: "Requests to the video API, by kind and status class.",

@@ -89,7 +89,8 @@ func (connection *connection) open() error {
 		}
 		connection.input.source, connection.writer.sender = &connection.socket, &connection.socket
 	} else {
-		connection.input.source, connection.writer.sender = connection.accepted, blockingSender{connection.accepted, options.Timeouts.Transfer}
+		connection.input.source = connection.accepted
+		connection.writer.sender = blockingSender{connection.accepted, options.Timeouts.Transfer}
 	}
 	if options.TLSConfig == nil {
 		return nil
@@ -99,7 +100,8 @@ func (connection *connection) open() error {
 
 func (connection *connection) performHandshake() error {
 	sender := newTLSSender(connection.server, recordConn{
-		Conn: connection.accepted, input: connection.input.source, output: connection.writer.sender, beforeRead: connection.extendBodyDeadline,
+		Conn: connection.accepted, input: connection.input.source, output: connection.writer.sender,
+		beforeRead: connection.extendBodyDeadline,
 	})
 	err := sender.stream.Handshake()
 	if recordError, ok := errors.AsType[tls.RecordHeaderError](err); ok && recordError.Conn != nil {

@@ -97,7 +97,8 @@ func (reporter *Reporter) flushReports() {
 	reporter.reportLengths = map[destination]int{}
 	for next, entries := range reports {
 		reporter.reportLengths[next] = len(entries)
-		peer.Notify(view, next.node, wire.ReportHeat, &wire.HeatReport{Entries: entries, IsFinal: next.isFinal}, peer.Options{Timeout: reportTimeout})
+		report := &wire.HeatReport{Entries: entries, IsFinal: next.isFinal}
+		peer.Notify(view, next.node, wire.ReportHeat, report, peer.Options{Timeout: reportTimeout})
 	}
 }
 
