@@ -9,8 +9,6 @@
 package localstore
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -66,9 +64,6 @@ func Open(options Options) (*Store, error) {
 	local.replicas = &replicaTable{store: options.Blobs, onAdd: wait.NewTrigger()}
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
-	}
-	if value, _ := options.Blobs.GetValue(blobstore.ReturnedValueName); value != nil { // Only a closed store fails.
-		local.HandleVolumeReturn()
 	}
 	peer.Handle(options.Network, wire.ReadShards, local.handleReadShards)
 	peer.Handle(options.Network, wire.ReportBadShard, local.handleBadShardReport)
@@ -128,51 +123,6 @@ func (local *Store) getReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	return translateEntry(local.Blobs.GetReplicaEntry(id))
 }
 
-func translateEntry(entry blobstore.Entry, err error) (blobstore.Entry, error) {
-	if err == nil && entry.IsDeleted {
-		return entry, videoid.ErrDeleted
-	}
-	return entry, translateError(err)
-}
-
-func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request *wire.InspectRequest) (*wire.InspectResponse, error) {
-	holdings := make([]wire.Holding, len(request.IDs))
-	for index, id := range request.IDs {
-		entry, err := local.GetEntry(id)
-		if err == nil {
-			entry, err = local.getResponsiveEntry(entry)
-		}
-		holdings[index] = wire.Holding{Status: wire.GetStatus(err), HasReplica: entry.HasReplica, IsCommitted: entry.IsCommitted, Fragments: clustermap.SlotSet(entry.Fragments)}
-	}
-	if request.VerifyFragments {
-		local.excludeUnverifiedFragments(request.IDs, holdings)
-	}
-	for index, id := range request.IDs {
-		if holdings[index].Status == wire.StatusOK {
-			holdings[index].Status = wire.GetStatus(local.CheckVersion(id, origin.Epoch))
-		}
-	}
-	return &wire.InspectResponse{Holdings: holdings}, nil
-}
-
-// excludeUnverifiedFragments reads each fragment of holdings back, and removes those that fail.
-func (local *Store) excludeUnverifiedFragments(ids []videoid.ID, holdings []wire.Holding) {
-	keys, indexes := make([]blobstore.Key, 0, len(ids)), make([]int, 0, len(ids))
-	for index, id := range ids {
-		for fragment := range holdings[index].Fragments.All() {
-			keys, indexes = append(keys, GetFragmentKey(id, fragment)), append(indexes, index)
-		}
-	}
-	for position, err := range local.Blobs.VerifyAll(keys) {
-		if holding := &holdings[indexes[position]]; err != nil {
-			holding.Fragments = holding.Fragments.Without(int(keys[position].Fragment))
-			if errors.Is(err, blobstore.ErrStalled) { // The fragment is unknown, not missing.
-				holding.Status = wire.StatusDiskStalled
-			}
-		}
-	}
-}
-
 // GetFragmentKey returns the store key of a fragment.
 func GetFragmentKey(id videoid.ID, fragment int) blobstore.Key {
 	return blobstore.Key{ID: id, Kind: blobstore.KindFragment, Fragment: uint8(fragment)}
@@ -181,23 +131,6 @@ func GetFragmentKey(id videoid.ID, fragment int) blobstore.Key {
 // GetReplicaKey returns the store key of a replica.
 func GetReplicaKey(id videoid.ID) blobstore.Key {
 	return blobstore.Key{ID: id, Kind: blobstore.KindReplica}
-}
-
-// translateError maps the store's errors to those that peers understand.
-func translateError(err error) error {
-	switch {
-	case errors.Is(err, blobstore.ErrDeleted):
-		return videoid.ErrDeleted
-	case errors.Is(err, blobstore.ErrNotFound), errors.Is(err, blobstore.ErrCorrupt):
-		return wire.ErrMissing
-	case errors.Is(err, blobstore.ErrFull):
-		return fmt.Errorf("%w: %w", wire.ErrDiskFull, err)
-	case errors.Is(err, blobstore.ErrStalled):
-		return fmt.Errorf("%w: %w", wire.ErrDiskStalled, err)
-	case errors.Is(err, blobstore.ErrUnavailable):
-		return fmt.Errorf("%w: %w", wire.ErrDiskFailed, err)
-	}
-	return err
 }
 
 func (local *Store) logDeletion(reason string, ids []videoid.ID) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 var errClosed = fmt.Errorf("store is closed: %w", ErrUnavailable)
@@ -25,13 +26,15 @@ type DiskStore struct {
 	metrics    *metrics
 	blockCache *pebble.Cache
 	buffers    buffer.Pool
+	workers    workers.Pool
 
-	volumes   atomic.Pointer[volumeSet]
-	joining   atomic.Pointer[attachment] // nil unless a volume is being reconciled with volumes
-	joinMutex sync.Mutex                 // held while joining is set
-	locks     *videoLocks
-	state     nodeState
-	reserve   reserveArbiter
+	volumes     atomic.Pointer[volumeSet]
+	joining     atomic.Pointer[attachment] // nil unless a volume is being reconciled with volumes
+	joinMutex   sync.Mutex                 // held while joining is set
+	overfullSet atomic.Pointer[volumeSet]  // see CanStoreFragments
+	locks       *videoLocks
+	state       nodeState
+	reserve     reserveArbiter
 
 	// mutationGate is shared by mutations, and exclusive in Close.
 	mutationGate sync.RWMutex
@@ -88,7 +91,7 @@ func Open(options Options) (*DiskStore, error) {
 func (store *DiskStore) newVolume(volumeIndex int) *volume {
 	return &volume{
 		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, buffers: &store.buffers, metrics: store.metrics,
-		onFailure: store.startFailureHandler, failed: make(chan struct{}), isStoreClosed: &store.isClosed,
+		onFailure: store.startFailureHandler, failed: make(chan struct{}), workers: &store.workers, isStoreClosed: &store.isClosed,
 	}
 }
 
@@ -156,5 +159,6 @@ func (store *DiskStore) closeVolumes() (err error) {
 		}
 	}
 	store.blockCache.Unref()
+	store.workers.Close()
 	return err
 }

@@ -76,3 +76,10 @@ func (store *DiskStore) AreReadsStalled() bool {
 
 // CountOverdueVolumes returns the value of coralreel_storage_erasure_overdue_volumes.
 func (store *DiskStore) CountOverdueVolumes() int64 { return store.countOverdueVolumes() }
+
+// StopMaintenance ends the background work of every volume.
+func (store *DiskStore) StopMaintenance() {
+	for _, volume := range store.volumes.Load().volumes {
+		volume.maintenance.stop()
+	}
+}

@@ -53,3 +53,24 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 		store.joinVolume(store.startOpening(volumeIndex, cause))
 	}
 }
+
+// CanStoreFragments reports whether the node can hold its slots: a capacity volume is neither failed nor stalled, and
+// the records of a failed one have not filled the others. The latter stays so until a volume joins, because the slots
+// that leave would otherwise free the space for their own return.
+func (store *DiskStore) CanStoreFragments() bool {
+	set := store.volumes.Load()
+	hasFailure, isResponsive, isFull := false, false, true
+	for _, volume := range set.volumes[set.fastCount:] {
+		if !volume.isHealthy() {
+			hasFailure = true
+			continue
+		}
+		isResponsive = isResponsive || volume.checkWritable() == nil
+		isFull = isFull && volume.index.getUsage().liveBytes > volume.space.limitBytes*3/4 &&
+			set.measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes)
+	}
+	if hasFailure && isFull {
+		store.overfullSet.Store(set)
+	}
+	return isResponsive && store.overfullSet.Load() != set
+}

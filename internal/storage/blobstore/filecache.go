@@ -73,8 +73,8 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 
 // openFile bypasses the cache, and so notices a file that was deleted or replaced.
 func (cache *fileCache) openFile(name fileName) (*sharedFile, error) {
-	path := cache.volume.directory.getPath(name.String())
-	opened, err := cache.volume.directory.fileSystem.Open(path)
+	path := cache.volume.getPath(name.String())
+	opened, err := cache.volume.fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (cache *fileCache) makeRoom() {
 
 // removeFile unlinks a file. Its space returns when the last reader releases it.
 func (cache *fileCache) removeFile(name fileName) error {
-	err := cache.volume.directory.removeFile(name.String())
+	err := cache.volume.removeFile(name.String())
 	cache.mutex.Lock()
 	file := cache.files[name]
 	delete(cache.files, name)

@@ -16,7 +16,7 @@ import (
 const tagKindMask = 7
 
 // The sizes of the elements of a locatorBucket.
-const markerBytes, locatorBytes = 8, 16
+const tagBytes, locatorBytes = 8, 16
 
 // kindSet has one bit per Kind.
 type kindSet uint8
@@ -31,9 +31,9 @@ type locator struct {
 	payloadBytes uint32
 }
 
-// locatorBucket has two sorted sets. A match among the 61 hash bits of markers counts as exact.
+// locatorBucket has two sorted sets. A match among the 61 hash bits of tags counts as exact.
 type locatorBucket struct {
-	markers  []uint64 // the tags of commit markers, tombstones and replicas
+	tags     []uint64 // the tags of commit markers, tombstones and replicas
 	locators []locator
 }
 
@@ -42,8 +42,8 @@ type locatorTable struct {
 	buckets [BucketCount]locatorBucket
 }
 
-// isMarkerKind reports whether the table knows exactly that a record of the kind exists, but not where.
-func isMarkerKind(kind Kind) bool {
+// isUnlocatedKind reports whether the table knows exactly that a record of the kind exists, but not where.
+func isUnlocatedKind(kind Kind) bool {
 	return kind == KindReplica || kind == KindCommitMarker || kind == KindTombstone
 }
 
@@ -74,20 +74,20 @@ func setMembership[Element any](set []Element, element Element, isMember bool, c
 func (table *locatorTable) replaceEntry(id *videoid.ID, old, updated locations) {
 	bucket, videoTag := table.findBucket(id)
 	for index, record := range slices.Concat(old, updated) {
-		if tag, isMember := videoTag|uint64(record.kind), index >= len(old); isMarkerKind(record.kind) {
-			bucket.markers = setMembership(bucket.markers, tag, isMember, cmp.Compare)
+		if tag, isMember := videoTag|uint64(record.kind), index >= len(old); isUnlocatedKind(record.kind) {
+			bucket.tags = setMembership(bucket.tags, tag, isMember, cmp.Compare)
 		} else {
 			bucket.locators = setMembership(bucket.locators, locator{uint32(tag), record.position, record.payloadBytes}, isMember, compareLocators)
 		}
 	}
 }
 
-// findKinds returns every kind of record that the video has, and rarely one more that is not a marker kind.
+// findKinds returns every kind of record that the video has, and rarely one more that has a locator.
 func (table *locatorTable) findKinds(id *videoid.ID) (kinds kindSet) {
 	bucket, videoTag := table.findBucket(id)
-	index, _ := slices.BinarySearch(bucket.markers, videoTag)
-	for ; index < len(bucket.markers) && bucket.markers[index]&^tagKindMask == videoTag; index++ {
-		kinds |= 1 << (bucket.markers[index] & tagKindMask)
+	index, _ := slices.BinarySearch(bucket.tags, videoTag)
+	for ; index < len(bucket.tags) && bucket.tags[index]&^tagKindMask == videoTag; index++ {
+		kinds |= 1 << (bucket.tags[index] & tagKindMask)
 	}
 	index, _ = slices.BinarySearchFunc(bucket.locators, locator{tag: uint32(videoTag)}, compareLocators)
 	for ; index < len(bucket.locators) && bucket.locators[index].tag&^tagKindMask == uint32(videoTag); index++ {
@@ -176,8 +176,8 @@ func (store *DiskStore) computeGCPercent() int {
 	for _, volume := range store.volumes.Load().listHealthy() {
 		if usage := volume.index.getUsage(); !usage.isResident {
 			for kind, recordCount := range usage.RecordCounts {
-				if tableBytes += recordCount * markerBytes; !isMarkerKind(Kind(kind)) {
-					tableBytes += recordCount * (locatorBytes - markerBytes)
+				if tableBytes += recordCount * tagBytes; !isUnlocatedKind(Kind(kind)) {
+					tableBytes += recordCount * (locatorBytes - tagBytes)
 				}
 			}
 		}

@@ -40,7 +40,7 @@ func (volume *volume) appendEntry(destination locations, id *videoid.ID) (locati
 }
 
 // appendPartialEntry reads the database only for a video with a record of one of locatedKinds.
-// Otherwise it may append only the records of marker kinds, and those without their locations.
+// Otherwise it may append only the records of unlocated kinds, and those without their locations.
 func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, error) {
 	if !volume.isHealthy() {
 		return destination, nil
@@ -51,7 +51,7 @@ func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, 
 	}
 	if kinds != 0 && kinds&locatedKinds == 0 {
 		for kind := range Kind(KindCount) {
-			if kinds.has(kind) && isMarkerKind(kind) {
+			if kinds.has(kind) && isUnlocatedKind(kind) {
 				destination = append(destination, location{kind: kind})
 			}
 		}
@@ -94,7 +94,7 @@ func (store *DiskStore) findRecord(key *Key) (*volume, location, error) {
 // verify a checksum. If isDone is false, the result says nothing about the record.
 func (store *DiskStore) withLocator(key *Key, profile uint32, read func(*volume, location) error) (isDone bool, err error) {
 	set, err := store.getVolumes()
-	if err != nil || isMarkerKind(key.Kind) {
+	if err != nil || isUnlocatedKind(key.Kind) {
 		return false, err
 	}
 	for rank := range set.volumes {

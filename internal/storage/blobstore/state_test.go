@@ -1,6 +1,7 @@
 package blobstore_test
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -103,4 +104,25 @@ func TestFailedVolumeWithOnlyReplicasKeepsValues(t *testing.T) {
 	harness.restartWith(func() {})
 	harness.expectFailedVolumeCount(1)
 	harness.expectValue("value")
+}
+
+func TestNodeGivesUpSlotsThatNoLongerFit(t *testing.T) {
+	harness := newMemoryHarness(t, withSecondCapacityVolume, func(options *blobstore.Options) { options.CapacityLimitBytes = 2 << 20 })
+	expectCanStore := func(expected bool) {
+		t.Helper()
+		if harness.CanStoreFragments() != expected {
+			t.Fatalf("usage=%+v, expected canStore=%t", harness.GetUsage().Capacity, expected)
+		}
+	}
+	fragments := storetest.NewRecords(0, 300, blobstore.KindFragment, 10_000)
+	harness.Put(fragments)
+	expectCanStore(true)
+	harness.expectSuccess(harness.Drop(storetest.ListKeys(fragments[100:])))
+	harness.restartWithRename(secondDirectory, "/unmounted")
+	harness.expectSuccess(harness.ReclaimSpace())
+	expectCanStore(true)
+	storetest.ExpectError(t, errors.Join(harness.Put(fragments)...), blobstore.ErrFull)
+	expectCanStore(false)
+	harness.expectSuccess(errors.Join(harness.Drop(storetest.ListKeys(fragments)), harness.ReclaimSpace()))
+	expectCanStore(false)
 }

@@ -22,6 +22,7 @@ type volume struct {
 	volumeSpec
 	blockCache    *pebble.Cache
 	buffers       *buffer.Pool
+	workers       *workers.Pool
 	metrics       *metrics
 	isStoreClosed *atomic.Bool
 	onFailure     func(*volume, error) // called once, possibly under locks

@@ -46,7 +46,7 @@ func listGuards() []guard {
 			"TestReplicasStayWhileStripeIsCorrupt",
 		},
 		{
-			"a release counts verified fragments only", "internal/datapath/localstore/store.go",
+			"a release counts verified fragments only", "internal/datapath/localstore/inspect.go",
 			"if request.VerifyFragments {", "if false {",
 			"TestReplicasStayWhileStripeIsCorrupt",
 		},
