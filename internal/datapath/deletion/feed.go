@@ -36,6 +36,8 @@ type Options struct {
 	// Store persists the tombstones of those videos that this node is a holder of.
 	Store func(ids []videoid.ID)
 	Clock clock.Clock
+	// IsMapConfirmed reports whether the controllers have just confirmed this node's map. It may be nil.
+	IsMapConfirmed func() bool
 }
 
 // Feed floods deletions over an overlay of bounded degree. Each neighbor has a cursor into this

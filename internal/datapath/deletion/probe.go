@@ -19,17 +19,19 @@ const probeInterval = time.Second
 // runProbes detects the two ways of missing deletions that no sender reports, until ctx ends.
 //
 //   - Nobody calls a removed node. The response to a ping carries the neighbor's map epoch, so the
-//     node learns of its removal without a controller.
+//     node learns of its removal while no controller answers its heartbeats.
 //   - A machine that resumes may be a snapshot, whose senders' cursors are ahead of its memory.
 func (feed *Feed) runProbes(ctx context.Context) {
 	previous := feed.Clock.GetInstant()
-	wait.RunPeriodically(ctx, probeInterval, func() {
+	wait.RunOnTicks(ctx, probeInterval, func() {
 		now := feed.Clock.GetInstant()
 		if clock.GetSuspendedTime(previous, now) > probeInterval {
 			feed.PurgeAll()
 		}
 		previous = now
-		feed.pingNeighbor(feed.Network.GetView())
+		if feed.IsMapConfirmed == nil || !feed.IsMapConfirmed() {
+			feed.pingNeighbor(feed.Network.GetView())
+		}
 	})
 }
 

@@ -18,10 +18,7 @@ import (
 // drop is itself dropped by this rule. Demotion releases the replicas of committed videos instead.
 func (handoff *handoff) moveReplicas(ctx context.Context) {
 	view, group := handoff.view, handoff.group
-	localPrimaries := view.GetResponsiveSlots(group, view.GetPrimarySlots()&view.GetRegionSlots(view.Region))
-	primaries := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots()),
-		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, localPrimaries) })
-	if view.IsActingPrimary(group) || !canDropReplica(view.Map, group, primaries, localPrimaries) {
+	if view.IsActingPrimary(group) {
 		return
 	}
 	var ids []videoid.ID
@@ -30,6 +27,12 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 			ids = append(ids, replica.ID)
 		}
 	})
+	localPrimaries := view.GetResponsiveSlots(group, view.GetPrimarySlots()&view.GetRegionSlots(view.Region))
+	primaries := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots()),
+		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, localPrimaries) })
+	if len(ids) == 0 || !canDropReplica(view.Map, group, primaries, localPrimaries) {
+		return
+	}
 	for len(ids) > 0 && ctx.Err() == nil {
 		var batch []videoid.ID
 		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
@@ -54,7 +57,8 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 func (handoff *handoff) restoreOnPrimaries(ctx context.Context, primaries clustermap.SlotSet, ids []videoid.ID) []clustermap.SlotSet {
 	stored, failed := make([]clustermap.SlotSet, len(ids)), primaries&^handoff.failedSlots
 	var committedIDs, deletedIDs []videoid.ID
-	for target, status := range peer.RestoreReplicas(ctx, handoff.view, failed, wire.RestoreRequest{IDs: ids, Source: handoff.view.Self}, replicate.GetBulkOptions()) {
+	request := wire.RestoreRequest{IDs: ids, Source: handoff.view.Self}
+	for target, status := range peer.RestoreReplicas(ctx, handoff.view, failed, request, replicate.GetBulkOptions()) {
 		switch status {
 		case wire.StatusOK:
 			stored[target.Index] = stored[target.Index].With(target.Slot)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -20,15 +22,19 @@ import (
 // runScan replaces the backlog after each summary round. It runs beside the backfill, so that a new
 // loss is ranked and counted while an earlier one is being repaired.
 func (repairer *Repairer) runScan(ctx context.Context) {
+	var moveStarts map[placement.MoveEnd]time.Time
 	for repairer.scanTrigger.Wait(ctx, time.Hour) {
 		if round := repairer.latestRound.Load(); round != nil {
-			repairer.scanGroups(ctx, round)
+			moveStarts = repairer.scanGroups(ctx, round, moveStarts)
 			repairer.backfillTrigger.Fire()
 		}
 	}
 }
 
-func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound) {
+// scanGroups takes and returns the time at which this node first saw each move to it.
+func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound, previousStarts map[placement.MoveEnd]time.Time,
+) (moveStarts map[placement.MoveEnd]time.Time) {
+	moveStarts = map[placement.MoveEnd]time.Time{}
 	view := round.view
 	var scans []*groupScan
 	var workers errgroup.Group
@@ -45,12 +51,16 @@ func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound) {
 	var moveEnds []placement.MoveEnd
 	for _, scan := range scans {
 		buckets = append(buckets, scan.buckets...)
-		if group := view.Groups[scan.group]; scan.err == nil && group.Slots[scan.slot].Previous != clustermap.NoNode {
-			moveEnds = append(moveEnds, placement.MoveEnd{Group: scan.group, Slot: scan.slot, Version: group.Version})
+		if group := view.Groups[scan.group]; group.Slots[scan.slot].Previous != clustermap.NoNode {
+			end := placement.MoveEnd{Group: scan.group, Slot: scan.slot, Version: group.Version}
+			if moveStarts[end] = cmp.Or(previousStarts[end], round.takenAt); scan.err == nil && !scan.mayLackRecentUpload(moveStarts[end]) {
+				moveEnds = append(moveEnds, end)
+			}
 		}
 	}
 	assessBuckets(ctx, view, buckets)
 	repairer.backlog.replace(buckets, moveEnds, time.Now())
+	return moveStarts
 }
 
 // assessBuckets sets each bucket's redundancy. A round asks few of a group's holders, so the groups
@@ -110,6 +120,17 @@ func (scan *groupScan) run(ctx context.Context) (err error) {
 		return wire.ErrNotReady
 	}
 	return errors.Join(err, scan.findBuckets(ctx, blobstore.KindFragment, local.GetDigest(scan.group, blobstore.KindFragment)))
+}
+
+// mayLackRecentUpload reports whether an upload that was acknowledged before the move may be missing here. The
+// comparison leaves out the uploads of the last localstore.InFlightWindow, so it does not end such a move.
+func (scan *groupScan) mayLackRecentUpload(moveStartedAt time.Time) bool {
+	round := scan.round
+	isNewMove := round.takenAt.Sub(moveStartedAt) < localstore.InFlightWindow
+	ownCount := scan.repairer.Local.SummarizeGroup(scan.group, round.takenAt).HotCount
+	return round.view.GetPrimarySlots().Has(scan.slot) && slices.ContainsFunc(round.answers[scan.group], func(answer answer) bool {
+		return answer.summary.HotCount > answer.summary.Hot.Count && (isNewMove || ownCount < answer.summary.HotCount)
+	})
 }
 
 func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {

@@ -33,10 +33,12 @@ const (
 func (repairer *Repairer) runSync(ctx context.Context) {
 	backoff, isRequested := minRoundGap, true
 	var previousLatency time.Duration
+	var idle idleState
 	for ctx.Err() == nil {
 		unreadyCount := repairer.syncTombstones(ctx)
 		repairer.scanTrigger.Fire()
 		repairer.handoffTrigger.Fire()
+		repairer.recordRound(&idle, repairer.latestRound.Load())
 		// One slow round is no evidence of congestion: this process may have been paused during it.
 		latency := repairer.latestRound.Load().medianLatency
 		congestionEnd := time.Now().Add(computeCongestionDelay(min(latency, previousLatency)))
@@ -47,6 +49,9 @@ func (repairer *Repairer) runSync(ctx context.Context) {
 			backoff, isRequested = min(2*backoff, minReadyRoundGap), true
 		} else {
 			backoff, isRequested = minRoundGap, repairer.waitForNextRound(ctx, isRequested)
+			for !isRequested && repairer.skipRound(&idle) {
+				isRequested = repairer.waitForNextRound(ctx, false)
+			}
 		}
 		repairer.delayRound(ctx, congestionEnd)
 		if isRequested {

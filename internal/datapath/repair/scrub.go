@@ -31,7 +31,7 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 		cursor = videoid.ID(value)
 	}
 	credit, tickedAt, savedAt := 0.0, time.Now(), time.Now()
-	wait.RunPeriodically(ctx, min(max(repairer.ScrubInterval/32, 10*time.Millisecond), 10*time.Second), func() {
+	wait.RunOnTicks(ctx, min(max(repairer.ScrubInterval/32, 10*time.Millisecond), 10*time.Second), func() {
 		usage := store.GetUsage()
 		// At least the number of videos here. A commit marker without a fragment awaits repair, and is rare.
 		recordCount := float64(usage.ReplicaCount + usage.FragmentCount + usage.TombstoneCount)

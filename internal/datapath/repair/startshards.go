@@ -35,7 +35,7 @@ func (repairer *Repairer) runStartShardCopying(ctx context.Context) {
 			backlog.AddGroup(group)
 		}
 	}
-	for delay := retryDelay; wait.Sleep(ctx, delay); {
+	for wait.SleepUntilTick(ctx, retryDelay) {
 		groups := backlog.TakeGroups()
 		// After a failed write, or a crash before this one, the value is wrong until the scrubber meets such a fragment.
 		if isComplete := len(groups) == 0; isComplete != isRecordedComplete {
@@ -45,12 +45,15 @@ func (repairer *Repairer) runStartShardCopying(ctx context.Context) {
 			_ = store.SetValue(startShardsCompleteName, value)
 		}
 		startedAt := time.Now()
-		delay = retryDelay
+		var delay time.Duration
 		for _, group := range groups {
 			if !repairer.copyGroupStartShards(ctx, group) {
 				backlog.AddGroup(group)
 				delay = max(roundInterval, time.Since(startedAt)) // A retry lists the group again.
 			}
+		}
+		if delay > 0 {
+			wait.Sleep(ctx, delay)
 		}
 	}
 }

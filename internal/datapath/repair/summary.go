@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ type summaryRound struct {
 	answers map[uint32][]answer // By group, local nodes first.
 	// isStale holds the groups whose slot list a peer knows to have changed since view.
 	isStale       map[uint32]bool
+	isComplete    bool          // Every responsive peer answered.
 	medianLatency time.Duration // Of the peers that answered.
 }
 
@@ -58,7 +60,9 @@ func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View) 
 			}
 			result.answers[group] = slices.Insert(result.answers[group], position, answer{node: node, summary: summaries[index]})
 		}
+		delete(groupsByNode, node)
 	}
+	result.isComplete = !slices.ContainsFunc(slices.Collect(maps.Keys(groupsByNode)), view.IsResponsive)
 	return result
 }
 

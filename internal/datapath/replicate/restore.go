@@ -3,16 +3,22 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const maxConcurrentRestores = 32
+const (
+	maxConcurrentRestores = 32
+	// firstPrimaryTimeout outlasts the transfer of a batch over a full link.
+	firstPrimaryTimeout = 20 * time.Second
+)
 
 func (replicator *Replicator) handleRestore(ctx context.Context, origin peer.Origin, request *wire.RestoreRequest) (*wire.StatusList, error) {
 	if err := replicator.Local.WaitUntilServing(ctx, request.IDs...); err != nil {
@@ -49,6 +55,9 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 		return wire.ErrCommitted
 	case entry.HasReplica && (request.IsPromotion || replicator.Local.VerifyReplica(id) == nil):
 		return nil
+	}
+	if !request.IsPromotion {
+		restoreOnFirstPrimary(ctx, replicator.Network.GetView(), id, request.Source)
 	}
 	fetch := func(chunkRange wire.ChunkRange) (localstore.Span, error) {
 		if request.IsPromotion {
@@ -90,4 +99,19 @@ func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRang
 		}
 	}
 	return replica.Seal(id)
+}
+
+// restoreOnFirstPrimary makes a region's second primary wait until the first has the video, so that it crosses
+// between regions once.
+func restoreOnFirstPrimary(ctx context.Context, view peer.View, id videoid.ID, source clustermap.NodeIndex) {
+	firstSlot := view.Region * view.Width
+	if !view.HoldsSlotIn(id.GetGroup(), clustermap.SlotSet(0).With(firstSlot+1)) {
+		return
+	}
+	if node := view.GetNode(id.GetGroup(), firstSlot); node != source && view.IsResponsive(node) && !view.IsStalled(node) {
+		ctx, cancel := context.WithTimeout(ctx, firstPrimaryTimeout)
+		defer cancel()
+		// After a failure, this node fetches from another region.
+		_, _ = peer.Call(ctx, view, node, wire.Restore, &wire.RestoreRequest{IDs: []videoid.ID{id}, Source: source}, GetBulkOptions())
+	}
 }

@@ -64,3 +64,24 @@ func TestRepairDoesNotSpreadWrongFragment(t *testing.T) {
 		})
 	})
 }
+
+// Its two primaries lack the video, and the third candidates of both other regions hand it off to them.
+func TestReturningRegionFetchesEachVideoOnce(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const sizeBytes = 8 * videoid.ChunkBytes
+		heal := cluster.isolateRegion(0)
+		time.Sleep(5 * time.Second)
+		subject, err := cluster.uploadVideo(cluster.getSpareNode(1), 1, sizeBytes)
+		cluster.requireSuccess(err)
+		time.Sleep(5 * time.Second)
+		cluster.limitLinks(1 << 30)
+		heal()
+		time.Sleep(15 * time.Second)
+		for _, primary := range cluster.getHolders(0, 1) {
+			cluster.requireRecords(primary, subject, replicaRecord)
+		}
+		if crossRegionBytes := cluster.getCrossRegionBytes(); crossRegionBytes > sizeBytes*11/10 {
+			t.Errorf("crossRegionBytes=%d for sizeBytes=%d", crossRegionBytes, sizeBytes)
+		}
+	})
+}

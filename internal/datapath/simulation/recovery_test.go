@@ -326,6 +326,7 @@ func TestHandoffWaitsUntilNewHolderServes(t *testing.T) {
 // New candidates have the tombstones long before they have the videos.
 func TestListFailsWhilePreviousHoldersAreOutOfReach(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
+		time.Sleep(5 * time.Second) // Idle new holders compare at once, while the upload still counts as in flight.
 		cluster.createHotVideo()
 		primaries := cluster.getHolders(0, 1, 3, 4)
 		cluster.failSteps(func(current step) bool { return current.write != nil })

@@ -108,7 +108,7 @@ func Default() Config {
 		HTTP:   HTTP{CacheMaxAge: time.Hour, MaxConnections: 10_000, DrainPeriod: 3 * time.Second},
 		Heat:   Heat{HalfLife: 2 * time.Hour},
 		Cache:  Cache{MemoryBytes: 256 << 20},
-		Repair: Repair{Delay: 15 * time.Minute, BytesPerSecond: 64 << 20},
+		Repair: Repair{Delay: 15 * time.Minute, BytesPerSecond: 160 << 20},
 		Scrub:  Scrub{Interval: 14 * 24 * time.Hour},
 		Delete: Delete{EraseWithin: 24 * time.Hour},
 		Upload: Upload{MaxBytes: 256 << 20},
