@@ -111,7 +111,8 @@ func (coalescer *coalescer) pollUntil(interval time.Duration, deadline time.Time
 			return true
 		}
 		// The poller is edge-triggered and the counter has 64 bits, so it is never read.
-		if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment[0])), uintptr(len(increment))); errno != 0 {
+		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment[0])), uintptr(len(increment)))
+		if errno != 0 {
 			writeErr = fmt.Errorf("signal eventfd: %w", errno)
 		}
 		return writeErr != nil

@@ -35,14 +35,16 @@ type usage struct {
 func (current usage) subtract(previous usage) usage {
 	return usage{
 		running: max(current.running-previous.running, 0), waiting: max(current.waiting-previous.waiting, 0),
-		threadRunCount:   current.threadRunCount - min(previous.threadRunCount, current.threadRunCount),
-		goroutineWaiting: current.goroutineWaiting - previous.goroutineWaiting, goroutineRunCount: current.goroutineRunCount - previous.goroutineRunCount,
+		threadRunCount:    current.threadRunCount - min(previous.threadRunCount, current.threadRunCount),
+		goroutineWaiting:  current.goroutineWaiting - previous.goroutineWaiting,
+		goroutineRunCount: current.goroutineRunCount - previous.goroutineRunCount,
 	}
 }
 
 // getDelay returns the mean time from becoming runnable to running.
 func (current usage) getDelay() time.Duration {
-	return current.waiting/time.Duration(max(current.threadRunCount, 1)) + current.goroutineWaiting/time.Duration(max(current.goroutineRunCount, 1))
+	return current.waiting/time.Duration(max(current.threadRunCount, 1)) +
+		current.goroutineWaiting/time.Duration(max(current.goroutineRunCount, 1))
 }
 
 // Monitor holds the scheduling delay of the process. The zero value is ready, and is safe for concurrent use.

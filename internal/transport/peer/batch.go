@@ -29,8 +29,6 @@ type Batch[Request, Response any, Result wire.Result[Result]] struct {
 	// IsSufficient, if set, reports whether IDs[index] can proceed with the slots that have answered
 	// StatusOK, and without the pending ones.
 	IsSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool
-	// AsksStalled sends to the stalled holders too, although the others suffice. They get no grace period.
-	AsksStalled bool
 	// ExtraGracePeriod lengthens the wait for the pending nodes after IsSufficient.
 	ExtraGracePeriod time.Duration
 }
@@ -62,14 +60,18 @@ func CollectAcknowledgements(statuses iter.Seq2[Target, wire.Status], videoCount
 }
 
 // WriteFlags writes commit markers or tombstones, as method selects, to the videos' replica candidates.
-func WriteFlags(ctx context.Context, view View, method wire.Method[wire.IDList, wire.StatusList], ids []videoid.ID, options Options) iter.Seq2[Target, wire.Status] {
+func WriteFlags(ctx context.Context, view View, method wire.Method[wire.IDList, wire.StatusList],
+	ids []videoid.ID, options Options,
+) iter.Seq2[Target, wire.Status] {
 	return Batch[wire.IDList, wire.StatusList, wire.Status]{
 		Method: method, IDs: ids, GetSlots: SelectEach(view.GetCandidateSlots()), BuildRequest: BuildIDList, GetResults: GetStatuses,
 	}.Scatter(ctx, view, options)
 }
 
 // RestoreReplicas asks the holders of slots to hold the videos of request.
-func RestoreReplicas(ctx context.Context, view View, slots clustermap.SlotSet, request wire.RestoreRequest, options Options) iter.Seq2[Target, wire.Status] {
+func RestoreReplicas(ctx context.Context, view View, slots clustermap.SlotSet, request wire.RestoreRequest,
+	options Options,
+) iter.Seq2[Target, wire.Status] {
 	return Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
 		Method: wire.Restore, IDs: request.IDs, GetSlots: SelectEach(slots), GetResults: GetStatuses,
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.RestoreRequest {

@@ -24,63 +24,6 @@ type Options struct {
 	WaitsUntilDown bool
 }
 
-// Origin describes the caller to a handler.
-type Origin struct {
-	Name  string
-	Epoch clustermap.Epoch
-	Class rpc.Class
-	*rpc.Cancellation
-}
-
-// handler serves one method: from another node through serve, and from this node through function.
-type handler struct {
-	serve            func(ctx context.Context, origin Origin, incoming rpc.Incoming) (response any, err error)
-	function         any
-	isMapIndependent bool
-}
-
-// Handle registers the function that serves a method.
-func Handle[Request, Response any](network *Network, method wire.Method[Request, Response],
-	function func(ctx context.Context, origin Origin, request *Request) (*Response, error),
-) {
-	network.handlers[method] = handler{function: function, serve: func(ctx context.Context, origin Origin, incoming rpc.Incoming) (any, error) {
-		request, err := decodeMessage[Request](incoming.Body, incoming.Owner)
-		if err != nil {
-			return nil, err
-		}
-		return function(ctx, origin, request)
-	}}
-}
-
-// HandleWithAnyMap is Handle for a method that must be served even if this node cannot install the caller's map.
-func HandleWithAnyMap[Request, Response any](network *Network, method wire.Method[Request, Response],
-	function func(ctx context.Context, origin Origin, request *Request) (*Response, error),
-) {
-	Handle(network, method, function)
-	network.handlers[method].isMapIndependent = true
-}
-
-// HandleRPC serves a request from another node.
-func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]byte, error) {
-	serve := network.handlers[request.Method].serve
-	if serve == nil {
-		return nil, fmt.Errorf("unknown method=%d", request.Method)
-	}
-	epoch := clustermap.Epoch(request.Epoch)
-	if !network.handlers[request.Method].isMapIndependent {
-		if err := network.maps.CatchUp(ctx, request.Peer, epoch); err != nil {
-			return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
-		}
-	}
-	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class, Cancellation: request.Cancellation}, request)
-	if err != nil {
-		return nil, err
-	}
-	rpc.EncodeMessage(request.Response, response)
-	releasePayloads(response)
-	return nil, nil
-}
-
 // Start calls a method on node, which may be this node, and passes the outcome to done exactly
 // once. Neither Start nor done may block. The request must not change afterwards. cancel ends the
 // call with context.Canceled, unless it has ended.
@@ -147,8 +90,10 @@ func startLocally[Request, Response any](view View, method wire.Method[Request, 
 	}
 }
 
-// Notify calls a method whose outcome does not matter.
-func Notify[Request, Response any](view View, node clustermap.NodeIndex, method wire.Method[Request, Response], request *Request, options Options) {
+// Notify calls a method whose outcome does not matter, and which so need not reveal a silent peer quickly.
+func Notify[Request, Response any](view View, node clustermap.NodeIndex, method wire.Method[Request, Response],
+	request *Request, options Options,
+) {
 	options.HandlerTime = rpc.BackgroundHandlerTime
 	Start(view, node, method, request, options, func(*Response, error) {})
 }

@@ -65,7 +65,9 @@ func InspectRecordsUntilSufficient(ctx context.Context, view View, ids []videoid
 }
 
 // FetchSummaries asks each node for the summaries of its groups as of now, and yields the complete answers.
-func FetchSummaries(ctx context.Context, view View, groupsByNode map[clustermap.NodeIndex][]uint32, now time.Time, options Options) iter.Seq2[clustermap.NodeIndex, []wire.Summary] {
+func FetchSummaries(ctx context.Context, view View, groupsByNode map[clustermap.NodeIndex][]uint32, now time.Time,
+	options Options,
+) iter.Seq2[clustermap.NodeIndex, []wire.Summary] {
 	requests := make(map[clustermap.NodeIndex]*wire.SummarizeRequest, len(groupsByNode))
 	for node, groups := range groupsByNode {
 		requests[node] = &wire.SummarizeRequest{Groups: groups, UnixMillis: now.UnixMilli()}

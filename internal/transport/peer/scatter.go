@@ -54,7 +54,7 @@ func (batch Batch[Request, Response, Result]) Scatter(ctx context.Context, view 
 
 func (run *scatter[Request, Response, Result]) addVideo(index int, group uint32) {
 	slots := run.GetSlots(index)
-	if run.IsSufficient != nil && !run.AsksStalled {
+	if run.IsSufficient != nil {
 		selected := slots
 		slots = run.view.SkipStalled(group, selected, func(rest clustermap.SlotSet) bool { return run.IsSufficient(index, rest, selected&^rest) })
 		for slot := range (selected &^ slots).All() {
@@ -165,7 +165,9 @@ func (run *scatter[Request, Response, Result]) recordResults(node clustermap.Nod
 }
 
 // yieldResults yields absentStatus for the targets beyond the end of results.
-func (run *scatter[Request, Response, Result]) yieldResults(targets []Target, results []Result, absentStatus wire.Status, yield func(Target, Result) bool) bool {
+func (run *scatter[Request, Response, Result]) yieldResults(targets []Target, results []Result, absentStatus wire.Status,
+	yield func(Target, Result) bool,
+) bool {
 	for position, target := range targets {
 		var result Result
 		if result = result.WithStatus(absentStatus); position < len(results) {

@@ -188,6 +188,7 @@ func (decoder *decoder) resumeMessage(parsed header) error {
 	delete(decoder.partials, parsed.callID)
 	decoder.partialBytes -= len(partial.body)
 	if parsed.frameType == frameAbort {
+		partial.owner.Release()
 		partial = partialMessage{message: message{header: parsed}}
 	}
 	decoder.current = partial

@@ -75,7 +75,9 @@ func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, don
 		return false, fmt.Errorf("%w: callCount=%d", ErrQueueFull, len(target.calls))
 	}
 	target.lastCallID++
-	requestHeader := header{frameType: frameRequest, method: request.Method, class: request.Class, callID: target.lastCallID, epoch: request.Epoch}
+	requestHeader := header{
+		frameType: frameRequest, method: request.Method, class: request.Class, callID: target.lastCallID, epoch: request.Epoch,
+	}
 	if err := target.enqueueMessage(requestHeader, body); err != nil {
 		return false, err
 	}
@@ -129,7 +131,7 @@ func (target *outbound) newTimeoutError(method uint8, timeout time.Duration) err
 	return fmt.Errorf("%w: peer=%q method=%d timeout=%v", ErrTimeout, target.peer.name, method, timeout)
 }
 
-// completeCall ignores the response to a call that has timed out.
+// completeCall ignores the response to a call that has ended.
 func (target *outbound) completeCall(callID uint64, response Response) {
 	now, peer := target.transport.readClock(), target.peer
 	peer.mutex.Lock()
@@ -142,6 +144,8 @@ func (target *outbound) completeCall(callID uint64, response Response) {
 	peer.mutex.Unlock()
 	if ok {
 		completed.done(response)
+	} else {
+		response.Owner.Release()
 	}
 }
 

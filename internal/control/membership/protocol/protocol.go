@@ -102,7 +102,9 @@ func Call[Reply any](ctx context.Context, caller rpc.Caller, peer string, method
 	if err != nil {
 		return reply, fmt.Errorf("encode request: method=%d: %w", method, err)
 	}
-	response := rpc.Call(ctx, caller, rpc.Request{Peer: peer, Method: method, Class: rpc.ClassInteractive, Timeout: timeout, Body: body})
+	response := rpc.Call(ctx, caller, rpc.Request{
+		Peer: peer, Method: method, Timeout: timeout, HandlerTime: rpc.BackgroundHandlerTime, Body: body,
+	})
 	if response.Err != nil {
 		return reply, response.Err
 	}
