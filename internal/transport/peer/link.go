@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
@@ -18,6 +19,8 @@ type linkState struct {
 	latency health.Latency
 	// lastReadAt is the time of the latest response to a read, in Unix nanoseconds.
 	lastReadAt atomic.Int64
+	// watchTrigger ends the idle sleep of the link's watcher.
+	watchTrigger wait.Trigger
 }
 
 func (state *linkState) getLastReadTime() time.Time { return time.Unix(0, state.lastReadAt.Load()) }
@@ -44,7 +47,11 @@ func (link Link) GetLastReadTime() time.Time { return link.state.getLastReadTime
 func (view View) RecordLatency(node clustermap.NodeIndex, sizeBytes int64, latency time.Duration) {
 	link := view.GetLink(node)
 	link.state.latency.AddSample(sizeBytes, latency-link.RoundTrip)
-	link.state.lastReadAt.Store(time.Now().UnixNano())
+	if now := time.Now().UnixNano(); time.Duration(now-link.state.lastReadAt.Swap(now)) >= watchDuration {
+		for region := range view.network.links {
+			view.network.links[region].watchTrigger.Fire()
+		}
+	}
 }
 
 // RecordFailedRead counts as two late responses, which make node slow at once.

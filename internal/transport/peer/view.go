@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -53,6 +54,9 @@ type peerState struct {
 func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, directory rpc.Directory) *Network {
 	network := &Network{ctx: ctx, self: self, maps: maps, directory: directory}
 	network.peers.Store(new([]atomic.Pointer[peerState]))
+	for region := range network.links {
+		network.links[region].watchTrigger = wait.NewTrigger()
+	}
 	context.AfterFunc(ctx, network.Workers.Close)
 	return network
 }

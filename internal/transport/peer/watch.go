@@ -44,7 +44,7 @@ func (network *Network) watchRegion(ctx context.Context, region int) {
 	var previousUnresponsiveCount int
 	var probeGap time.Duration
 	var gapEndedAt time.Time
-	for network.sleepUntilWatch(ctx) {
+	for network.sleepUntilWatch(ctx, region) {
 		view := network.GetView()
 		peers := view.GetCellPeers(region)
 		peerCount := len(peers)
@@ -65,11 +65,11 @@ func (network *Network) watchRegion(ctx context.Context, region int) {
 	}
 }
 
-func (network *Network) sleepUntilWatch(ctx context.Context) bool {
+func (network *Network) sleepUntilWatch(ctx context.Context, region int) bool {
 	if network.GetView().isReadingAcrossRegions() {
 		return wait.Sleep(ctx, watchInterval)
 	}
-	return wait.SleepUntilTick(ctx, idleWatchInterval)
+	return network.links[region].watchTrigger.Wait(ctx, time.Until(time.Now().Truncate(idleWatchInterval).Add(idleWatchInterval)))
 }
 
 func (view View) isReadingAcrossRegions() bool {
