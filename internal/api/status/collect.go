@@ -4,15 +4,21 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxRoundCount bounds the repeated summaries of a group that appears degraded. See summaryRounds.
-const maxRoundCount = 3
+const (
+	// maxRoundCount bounds the repeated summaries of a group that appears degraded. See summaryRounds.
+	maxRoundCount      = 3
+	maxAssessmentCount = 3
+	reassessmentDelay  = 750 * time.Millisecond
+)
 
 // getCollectOptions waits for an overloaded node, whose records are not lost.
 func getCollectOptions() peer.Options {
@@ -47,24 +53,43 @@ func collectReports(ctx context.Context, view peer.View, members []clustermap.No
 	return reports
 }
 
-// assessGroups returns the health of each group, by the reachable nodes' summaries. Each round after
-// the first repeats only the groups that appear degraded.
+// assessGroups returns the health of each group, by the reachable nodes' summaries. A group that appears degraded for
+// no visible cause is assessed anew after a delay, because an upload or a demotion may be waiting for its last holder.
 func assessGroups(ctx context.Context, view peer.View, reachable nodeReports) []groupHealth {
-	healths, summaries := make([]groupHealth, len(view.Groups)), make([]groupSummaries, len(view.Groups))
-	for round := range maxRoundCount {
-		var groups []uint32
-		for group, health := range healths {
-			if round == 0 || health.degradedCount != 0 {
-				groups = append(groups, uint32(group))
-			}
+	healths, groups := make([]groupHealth, len(view.Groups)), make([]uint32, len(view.Groups))
+	for group := range groups {
+		groups[group] = uint32(group)
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		groups = slices.DeleteFunc(runRounds(ctx, view, groups, reachable, healths), func(group uint32) bool {
+			return reachable.hasVisibleFault(view.Groups[group].Slots)
+		})
+		if len(groups) == 0 || attemptCount == maxAssessmentCount || !wait.Sleep(ctx, reassessmentDelay) {
+			return healths
 		}
+	}
+}
+
+// hasVisibleFault reports whether one of slots is moving, or has a holder that is known to lack records.
+func (reports nodeReports) hasVisibleFault(slots []clustermap.Slot) bool {
+	return slices.ContainsFunc(slots, func(slot clustermap.Slot) bool {
+		report, isReachable := reports[slot.Node]
+		return slot.Previous != clustermap.NoNode || !isReachable || report.RepairQueue+report.UnreadyGroups > 0 || report.hasStalledDisk()
+	})
+}
+
+// runRounds sets the healths of groups, and returns those that appear degraded. Each round repeats only those.
+func runRounds(ctx context.Context, view peer.View, groups []uint32, reachable nodeReports, healths []groupHealth) []uint32 {
+	summaries := make([]groupSummaries, len(view.Groups))
+	for range maxRoundCount {
 		collectRound(ctx, view, groups, reachable, summaries)
 		for _, group := range groups {
 			summaries[group].blocked = findBlockedSlots(view.Map, group, summaries[group], reachable)
 			healths[group] = assessGroup(view.Map, group, summaries[group])
 		}
+		groups = slices.DeleteFunc(groups, func(group uint32) bool { return healths[group].degradedCount == 0 })
 	}
-	return healths
+	return groups
 }
 
 // collectRound appends one round to the summaries of each of groups.

@@ -46,6 +46,10 @@ type Disk struct {
 
 func (disk Disk) isWorking() bool { return disk.Failure == "" && !disk.IsStalled }
 
+func (report *Report) hasStalledDisk() bool {
+	return slices.ContainsFunc(report.Disks, func(disk Disk) bool { return disk.IsStalled })
+}
+
 func convertDisks(disks []blobstore.Disk) (converted []Disk) {
 	for _, disk := range disks {
 		described := Disk{

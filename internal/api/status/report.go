@@ -142,9 +142,11 @@ func selectHottest(viewRates map[string]float64) (hottest []heattracker.HotVideo
 }
 
 // RegisterHandler makes node answer other nodes' requests for its Report, and for probes of links.
+// The caller runs the returned sampler.
 func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests *RequestWindow,
 	inspectCertificates func() []secrets.CertificateStatus,
-) {
+) *NeighborSampler {
+	neighbors := &NeighborSampler{listSlow: func() []clustermap.NodeIndex { return listSlowNeighbors(node.Network.GetView()) }}
 	peer.Handle(node.Network, wire.ProbeNodes, func(ctx context.Context, _ peer.Origin, request *wire.NodeList) (*wire.NodeList, error) {
 		return pingNodes(ctx, node.Network.GetView(), request)
 	})
@@ -156,15 +158,16 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 		if report.RecentRequests, err = requests.getRecent(); err != nil {
 			return nil, err
 		}
-		report.Certificates = inspectCertificates()
+		report.Certificates, report.SlowNeighbors = inspectCertificates(), neighbors.listPersistentlySlow()
 		document, err := json.Marshal(report)
 		return &wire.Document{JSON: document}, err
 	})
+	return neighbors
 }
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := nodeReport{PromotedCounts: map[uint32]int{}, SlowNeighbors: listSlowNeighbors(node.Network.GetView())}
+	report := nodeReport{PromotedCounts: map[uint32]int{}}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
 	report.Report = Report{
 		FastAvailableBytes: usage.Fast.AvailableBytes, CapacityAvailableBytes: usage.Capacity.AvailableBytes,

@@ -1,15 +1,53 @@
 package status
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
-// maxObservationAge is the time after its last read for which a node's view of slow peers counts.
-const maxObservationAge = 10 * time.Second
+const (
+	// maxObservationAge is the time after its last read for which a node's view of slow peers counts.
+	maxObservationAge = 10 * time.Second
+	// A neighbor is reported once it has been slow in slowSampleCount consecutive samples, which outlast one burst of late answers.
+	slowSampleCount    = 3
+	slowSampleInterval = 5 * time.Second
+)
+
+// NeighborSampler tells a node's persistently slow neighbors from those that were late just now.
+type NeighborSampler struct {
+	listSlow   func() []clustermap.NodeIndex
+	mutex      sync.Mutex
+	slowCounts map[clustermap.NodeIndex]int // Consecutive samples.
+}
+
+// Run samples until ctx ends.
+func (sampler *NeighborSampler) Run(ctx context.Context) {
+	for wait.Sleep(ctx, slowSampleInterval) {
+		sampler.addSample()
+	}
+}
+
+func (sampler *NeighborSampler) addSample() {
+	sampler.mutex.Lock()
+	defer sampler.mutex.Unlock()
+	slowCounts := map[clustermap.NodeIndex]int{}
+	for _, node := range sampler.listSlow() {
+		slowCounts[node] = sampler.slowCounts[node] + 1
+	}
+	sampler.slowCounts = slowCounts
+}
+
+func (sampler *NeighborSampler) listPersistentlySlow() []clustermap.NodeIndex {
+	sampler.mutex.Lock()
+	defer sampler.mutex.Unlock()
+	return slices.DeleteFunc(sampler.listSlow(), func(node clustermap.NodeIndex) bool { return sampler.slowCounts[node] < slowSampleCount })
+}
 
 // areNeighbors reports whether two nodes read fragments from each other without crossing regions.
 func areNeighbors(clusterMap *clustermap.Map, left, right clustermap.NodeIndex) bool {

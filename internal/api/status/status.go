@@ -4,7 +4,6 @@ package status
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -123,7 +122,7 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 // hasWholeFaultBudget counts a stalled disk even if no video needs it, because its node must catch up once it fails.
 func (cluster *Cluster) hasWholeFaultBudget() bool {
 	stalledNodes := cluster.selectNodeNames(func(node *Node) bool {
-		return node.State != clustermap.StateDown.String() && slices.ContainsFunc(node.Disks, func(disk Disk) bool { return disk.IsStalled })
+		return node.State != clustermap.StateDown.String() && node.hasStalledDisk()
 	})
 	return cluster.DegradedVideos == 0 && cluster.UnassessedGroups == 0 && cluster.Totals.UnreadyGroups == 0 && len(stalledNodes) == 0
 }
