@@ -7,7 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 )
 
 // planURLChange returns the map in which nodes have the requested URLs, and the nodes whose URLs
@@ -21,7 +21,7 @@ func planURLChange(current *clustermap.Map, requested []protocol.NodeURLs) (*clu
 		}
 		node := &next.Nodes[index]
 		node.URL, node.AdminURL = cmp.Or(trimURL(urls.URL), node.URL), cmp.Or(trimURL(urls.AdminURL), node.AdminURL)
-		if err := cmp.Or(httputil.ValidateEndpoint("url", node.URL), httputil.ValidateEndpoint("admin_url", node.AdminURL)); err != nil {
+		if err := cmp.Or(endpointurl.Validate("url", node.URL), endpointurl.Validate("admin_url", node.AdminURL)); err != nil {
 			return nil, protocol.ChangePlan{}, fmt.Errorf("node=%q: %w", node.Name, err)
 		}
 	}

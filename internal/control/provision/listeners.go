@@ -15,7 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
-	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -38,10 +38,10 @@ func (p *plan) planListener(process *processPlan, listener listenerSpec) (string
 	certificateKey, keyKey := listener.section+".tls_certificate_file", listener.section+".tls_key_file"
 	suppliedPath, _ := process.settings[certificateKey].(string)
 	listenerURL := chooseURL(listener.explicitURL, suppliedPath != "" || !p.isPlaintext, listener.host, listener.port)
-	if err := httputil.ValidateEndpoint(listener.urlField, listenerURL); err != nil || suppliedPath != "" || p.isPlaintext {
+	if err := endpointurl.Validate(listener.urlField, listenerURL); err != nil || suppliedPath != "" || p.isPlaintext {
 		return listenerURL, err
 	}
-	parsed, _ := url.Parse(listenerURL) // ValidateEndpoint has parsed it.
+	parsed, _ := url.Parse(listenerURL) // Validate has parsed it.
 	if parsed.Scheme == "http" {
 		return "", fmt.Errorf("%s %q: the listener serves TLS; use https, or set the top-level key plaintext = true", listener.urlField, listenerURL)
 	}

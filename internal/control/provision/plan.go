@@ -14,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/platform/config"
-	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 )
 
 const (
@@ -173,7 +173,7 @@ func (p *plan) addController(regionIndex int, controller Controller) error {
 		p.claimEndpoint(process, spec.Endpoint),
 		p.claimOnHost(process, effective.Network.ListenAddress, effective.Controller.PeerListenAddress, effective.Controller.MetricsListenAddress),
 		p.claimOnHost(process, effective.Controller.DataDirectory),
-		httputil.ValidateEndpoint("peer_url", spec.PeerURL))
+		endpointurl.Validate("peer_url", spec.PeerURL))
 }
 
 // addProcess layers the settings of a process and returns the configuration that it will load.

@@ -1,4 +1,4 @@
-// Package endpointurl parses the address of a node as a user gives it to the client or the CLI.
+// Package endpointurl parses the address of a node as a user gives it.
 package endpointurl
 
 import (
@@ -16,14 +16,32 @@ func Parse(address string, hasCA bool) (string, error) {
 	if !hasScheme {
 		text = "https://" + address
 	}
-	parsed, err := url.Parse(text)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.User != nil || strings.ContainsAny(text, "?#") {
-		return "", fmt.Errorf("invalid endpoint %q: expected http://HOST:PORT or https://HOST:PORT", address)
+	parsed, isValid := parseURL(text)
+	if !isValid {
+		return "", newInvalidError("invalid endpoint", address)
 	}
 	if !hasScheme && !hasCA && isLoopback(parsed.Hostname()) {
 		parsed.Scheme = "http"
 	}
 	return strings.TrimRight(parsed.String(), "/"), nil
+}
+
+// Validate checks that a request path can be appended to endpoint, the value of field.
+func Validate(field, endpoint string) error {
+	if _, isValid := parseURL(endpoint); !isValid {
+		return newInvalidError(field, endpoint)
+	}
+	return nil
+}
+
+func parseURL(text string) (parsed *url.URL, isValid bool) {
+	parsed, err := url.Parse(text)
+	return parsed, err == nil && parsed.Hostname() != "" && (parsed.Scheme == "http" || parsed.Scheme == "https") &&
+		parsed.User == nil && !strings.ContainsAny(text, "?#")
+}
+
+func newInvalidError(field, value string) error {
+	return fmt.Errorf("%s %q: expected http://HOST:PORT or https://HOST:PORT", field, value)
 }
 
 func isLoopback(host string) bool {
