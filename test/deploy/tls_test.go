@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"bytes"
+	"context"
 	"crypto/x509"
 	"fmt"
 	"io"
@@ -11,7 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -31,6 +34,7 @@ func TestEnableTLSRunbook(t *testing.T) {
 	operator.expectDiscovery()
 
 	operator.Run("secrets", "enable-tls", "topology.toml")
+	stopClient := startClientWithBothSchemes(t, operator.Cluster)
 	for _, node := range operator.Nodes {
 		testcluster.WaitUntil(t, node.Name+" is safe to stop", func() error {
 			_, err := operator.TryRun("status", "--node", node.Name)
@@ -42,6 +46,7 @@ func TestEnableTLSRunbook(t *testing.T) {
 		operator.Run("cluster", "set-urls", "topology.toml", node.Name, "--yes")
 		operator.expectDiscovery()
 	}
+	stopClient()
 	if output := operator.Run("cluster", "set-urls", "topology.toml"); !strings.Contains(output, "Nothing to change") {
 		t.Errorf("output=%q", output)
 	}
@@ -66,15 +71,45 @@ func (operator *operator) expectDiscovery() {
 	})
 }
 
-func checkGoClientOverTLS(t *testing.T, cluster *testcluster.Cluster, video testcluster.Video) {
+// startClientWithBothSchemes uploads and downloads until stop, and accepts no failure.
+func startClientWithBothSchemes(t *testing.T, cluster *testcluster.Cluster) (stop func()) {
+	var endpoints []string
+	for _, node := range cluster.Nodes {
+		endpoints = append(endpoints, "http://"+node.Address, "https://"+node.Address)
+	}
+	videos, content := newGoClient(t, cluster, endpoints...), testcluster.GenerateContent(20_000)
+	ctx, cancel := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			video, err := videos.Upload(ctx, bytes.NewReader(content), client.UploadOptions{})
+			if err == nil {
+				_, err = videos.Download(ctx, video.ID, io.Discard)
+			}
+			if err != nil && ctx.Err() == nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	stop = func() { cancel(); calls.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func newGoClient(t *testing.T, cluster *testcluster.Cluster, endpoints ...string) *client.Client {
 	certificatesPEM, err := os.ReadFile(cluster.GetCAPath())
 	testcluster.Require(t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificatesPEM)
-	videos, err := client.New(client.Options{Endpoints: []string{cluster.Nodes[1].URL}, RootCAs: roots})
+	videos, err := client.New(client.Options{Endpoints: endpoints, RootCAs: roots, Token: cluster.GetToken("upload")})
 	testcluster.Require(t, err)
-	defer videos.Close()
-	reader, err := videos.Open(t.Context(), video.ID)
+	t.Cleanup(videos.Close)
+	return videos
+}
+
+func checkGoClientOverTLS(t *testing.T, cluster *testcluster.Cluster, video testcluster.Video) {
+	reader, err := newGoClient(t, cluster, cluster.Nodes[1].URL).Open(t.Context(), video.ID)
 	testcluster.Require(t, err)
 	defer reader.Close()
 	if content, err := io.ReadAll(reader); err != nil || !bytes.Equal(content, video.Content) {
