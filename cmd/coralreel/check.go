@@ -63,7 +63,8 @@ Start the cluster with a heat.half_life of a few seconds, so that videos change 
 
 func (flags *checkFlags) run(command *cobra.Command) error {
 	if flags.options.Rate < 1 || flags.options.Rate > maxCheckRate || flags.options.Duration <= 0 {
-		return newUsageError("--rate=%d --duration=%v: expected 1 to %d, and a positive duration", flags.options.Rate, flags.options.Duration, maxCheckRate)
+		return newUsageError("--rate=%d --duration=%v: expected 1 to %d, and a positive duration", flags.options.Rate, flags.options.Duration,
+			maxCheckRate)
 	}
 	if flags.recordPath == "" {
 		if flags.options.Progress = command.ErrOrStderr(); flags.isJSON {
@@ -129,7 +130,8 @@ func printCheckReport(output io.Writer, report checker.Report) {
 	for _, name := range slices.Sorted(maps.Keys(report.Faults)) {
 		fmt.Fprintf(output, "fault    %8d  %s\n", report.Faults[name], name)
 	}
-	fmt.Fprintf(output, "Verified %.1f MB. The longest repair took %v.\n", float64(report.VerifiedBytes)/1e6, report.LongestRepair.Round(time.Millisecond))
+	fmt.Fprintf(output, "Verified %.1f MB. The longest repair took %v.\n", float64(report.VerifiedBytes)/1e6,
+		report.LongestRepair.Round(time.Millisecond))
 	for _, violation := range report.Violations[:min(len(report.Violations), maxPrintedViolations)] {
 		fmt.Fprintln(output, violation)
 	}

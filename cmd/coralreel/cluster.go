@@ -34,14 +34,17 @@ That command fails if the map has changed in between. --yes does both steps.`
 			Example: "  coralreel cluster drain east-3\n  coralreel cluster drain east-3 --apply --epoch 17",
 		}, func(names []string) (protocol.ChangeRequest, error) { return protocol.ChangeRequest{Drain: names}, nil }),
 		flags.newChangeCommand(&cobra.Command{
-			Use: "remove NODE...", Short: "Remove drained or dead nodes permanently; repair rebuilds what they still hold", Args: cobra.MinimumNArgs(1),
+			Use: "remove NODE...", Short: "Remove drained or dead nodes permanently; repair rebuilds what they still hold",
+			Args:    cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster remove east-3 --yes",
 		}, func(names []string) (protocol.ChangeRequest, error) {
 			return protocol.ChangeRequest{Remove: names}, nil
 		}),
 		flags.newFixedChangeCommand("grow", "Add the placement groups that the size of the cluster warrants", protocol.ChangeRequest{Grow: true}),
-		flags.newFixedChangeCommand("pause-demotion", "Keep the replicas of all videos until resume-demotion", protocol.ChangeRequest{IsDemotionPaused: new(true)}),
-		flags.newFixedChangeCommand("resume-demotion", "Let cooling videos be demoted again", protocol.ChangeRequest{IsDemotionPaused: new(false)}),
+		flags.newFixedChangeCommand("pause-demotion", "Keep the replicas of all videos until resume-demotion",
+			protocol.ChangeRequest{IsDemotionPaused: new(true)}),
+		flags.newFixedChangeCommand("resume-demotion", "Let cooling videos be demoted again",
+			protocol.ChangeRequest{IsDemotionPaused: new(false)}),
 	)
 	return command
 }

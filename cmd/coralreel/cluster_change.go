@@ -19,7 +19,8 @@ import (
 const maxListedNodeCount = 40
 
 // newChangeCommand completes command, whose arguments parseRequest turns into a change of the map.
-func (flags *clusterFlags) newChangeCommand(command *cobra.Command, parseRequest func(arguments []string) (protocol.ChangeRequest, error)) *cobra.Command {
+func (flags *clusterFlags) newChangeCommand(command *cobra.Command,
+	parseRequest func(arguments []string) (protocol.ChangeRequest, error)) *cobra.Command {
 	apply := flags.addApplyFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		request, err := parseRequest(arguments)
@@ -34,7 +35,8 @@ func (flags *clusterFlags) newChangeCommand(command *cobra.Command, parseRequest
 			}
 			plan, err := client.SubmitChange(ctx, request)
 			return stagedPlan{
-				value: plan, epoch: plan.Epoch, nextEpoch: plan.NextEpoch, isEmpty: plan.NextEpoch == plan.Epoch, description: describeChange(request, plan),
+				value: plan, epoch: plan.Epoch, nextEpoch: plan.NextEpoch, isEmpty: plan.NextEpoch == plan.Epoch,
+				description: describeChange(request, plan),
 			}, err
 		})
 	}
@@ -55,7 +57,8 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		fmt.Fprintf(&text, "  Demotion becomes %s. No data moves.\n", formatDemotion(*isPaused))
 		return text.String()
 	}
-	fmt.Fprintf(&text, "  %d slots move now and %d later: about %.1f%% of the stored data.\n", plan.MoveCount, plan.DeferredMoveCount, 100*plan.MovedShare)
+	fmt.Fprintf(&text, "  %d slots move now and %d later: about %.1f%% of the stored data.\n", plan.MoveCount, plan.DeferredMoveCount,
+		100*plan.MovedShare)
 	if plan.AddedGroupCount > 0 {
 		fmt.Fprintf(&text, "  %d placement groups are added.\n", plan.AddedGroupCount)
 	}

@@ -61,7 +61,8 @@ func printOverview(output io.Writer, overview membership.Overview, status member
 	isSilent := map[string]bool{}
 	var massFailureRegions []string
 	for _, report := range status.Controllers {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", report.Name, report.Region, cmp.Or(string(report.Role), "unreachable"), cmp.Or(report.Problem, "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", report.Name, report.Region, cmp.Or(string(report.Role), "unreachable"),
+			cmp.Or(report.Problem, "-"))
 		massFailureRegions = append(massFailureRegions, report.MassFailureRegions...)
 		for _, name := range report.SilentNodes {
 			isSilent[name] = true

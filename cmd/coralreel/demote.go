@@ -36,7 +36,8 @@ at present fails and keeps the replicas. It needs the admin token.`,
 }
 
 // runTierChanges applies change to the videos in parallel, and prints the results in argument order.
-func runTierChanges(command *cobra.Command, flags *clientFlags, arguments []string, noun string, change func(*admin.Client, context.Context, videoid.ID) error) error {
+func runTierChanges(command *cobra.Command, flags *clientFlags, arguments []string, noun string,
+	change func(*admin.Client, context.Context, videoid.ID) error) error {
 	ids, err := parseVideoIDs(arguments)
 	if err != nil {
 		return err

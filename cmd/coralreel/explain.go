@@ -84,7 +84,8 @@ func formatErasure(erasure status.Erasure) string {
 func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Video\t%s, %s, uploaded %s\n", formatSize(id.GetSizeBytes()), id.GetMediaType(), id.GetCreatedAt().UTC().Format(time.RFC3339))
+	fmt.Fprintf(table, "Video\t%s, %s, uploaded %s\n", formatSize(id.GetSizeBytes()), id.GetMediaType(),
+		id.GetCreatedAt().UTC().Format(time.RFC3339))
 	fmt.Fprintf(table, "Group\t%d\n", id.GetGroup())
 	if explanation.UnreadableReason != "" {
 		fmt.Fprintf(table, "UNREADABLE\t%s\n", explanation.UnreadableReason)

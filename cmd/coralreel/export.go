@@ -60,7 +60,8 @@ code is 0. It does not hold the cluster key: back up the authority directory too
 }
 
 // runTransfer shows the progress of transfer, and prints its summary even if it fails midway.
-func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string, totalBytes int64, transfer func(archive.Options) (archive.Summary, error)) error {
+func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string, totalBytes int64,
+	transfer func(archive.Options) (archive.Summary, error)) error {
 	progress := newTransferProgress(command.ErrOrStderr(), flags.isJSON, command.Name(), totalBytes)
 	summary, err := transfer(archive.Options{
 		Directory: directory, Concurrency: flags.concurrency, OnProgress: progress.addBytes,
@@ -70,6 +71,8 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 	if err != nil && summary == (archive.Summary{}) {
 		return err
 	}
-	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary, fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s tombstones, %s failed.",
-		formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted), formatInteger(summary.Tombstones), formatInteger(summary.Failed))))
+	return errors.Join(err, flags.printLine(command.OutOrStdout(), summary,
+		fmt.Sprintf("%s copied (%s), %s already present, %s deleted in the cluster, %s tombstones, %s failed.",
+			formatInteger(summary.Copied), formatSize(summary.CopiedBytes), formatInteger(summary.Present), formatInteger(summary.Deleted),
+			formatInteger(summary.Tombstones), formatInteger(summary.Failed))))
 }

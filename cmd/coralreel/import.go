@@ -41,9 +41,10 @@ command again resumes it.`,
 		if _, err := admin.Connect(command.Context(), resolved.AdminEndpoints, resolved.Token); err != nil {
 			return err
 		}
-		return flags.runTransfer(command, arguments[0], cmp.Or(manifest.SizeBytes, unknownTotalBytes), func(options archive.Options) (archive.Summary, error) {
-			return archive.Import(command.Context(), admin.NewImporter(resolved.AdminEndpoints, resolved.Token), options)
-		})
+		return flags.runTransfer(command, arguments[0], cmp.Or(manifest.SizeBytes, unknownTotalBytes),
+			func(options archive.Options) (archive.Summary, error) {
+				return archive.Import(command.Context(), admin.NewImporter(resolved.AdminEndpoints, resolved.Token), options)
+			})
 	}
 	return command
 }

@@ -31,7 +31,8 @@ func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage strin
 	command.Flags().BoolVar(&flags.format.Initialize, "initialize", false, initializeUsage)
 	command.Flags().BoolVar(&flags.format.Replace, "replace", false, replaceUsage)
 	command.Flags().BoolVar(&flags.format.FormatOnly, "format-only", false, "exit after --initialize or --replace has formatted")
-	command.Flags().BoolVar(&flags.isCheck, "check", false, "only check the configuration and the files that it names; the process may be running")
+	command.Flags().BoolVar(&flags.isCheck, "check", false,
+		"only check the configuration and the files that it names; the process may be running")
 	return flags
 }
 

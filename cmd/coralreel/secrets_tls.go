@@ -8,7 +8,8 @@ import (
 
 func newEnableTLSCommand(flags *secretsFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "enable-tls TOPOLOGY_FILE", Short: "Give the HTTP listeners of existing nodes certificates under the cluster's CA", Args: cobra.ExactArgs(1),
+		Use: "enable-tls TOPOLOGY_FILE", Short: "Give the HTTP listeners of existing nodes certificates under the cluster's CA",
+		Args: cobra.ExactArgs(1),
 		Long: `Give each node of TOPOLOGY_FILE a certificate for its host and the hosts of its URLs, and
 rewrite its coralreel.toml with the same settings plus the certificate's paths. A listener
 that has another certificate keeps it. Repeat the command after changing a URL's host.`,

@@ -62,13 +62,16 @@ func newSimulateCommand() *cobra.Command {
 	flagSet.Uint64Var(&flags.seed, "seed", 1, "seed of the synthetic trace")
 	flagSet.Int64Var(&flags.readCount, "reads", 100_000_000, "measured reads of the synthetic trace")
 	flagSet.Uint16Var(&flags.dayCount, "days", 0, "measured days of the synthetic trace (default 75, or fewer for few --reads)")
-	flagSet.StringVar(&flags.workloadName, "workload", policysim.DefaultWorkloadName, "`NAME` of the synthetic trace: "+strings.Join(policysim.ListWorkloadNames(), ", "))
+	flagSet.StringVar(&flags.workloadName, "workload", policysim.DefaultWorkloadName,
+		"`NAME` of the synthetic trace: "+strings.Join(policysim.ListWorkloadNames(), ", "))
 	flagSet.StringVar(&flags.logPath, "log", "", "access log `FILE` to use instead of a synthetic trace; - is standard input")
 	flagSet.Uint16Var(&flags.sliceKiB, "slice-kib", 0, "divide each read into range requests of this many KiB, as a CDN does")
 	flagSet.DurationVar(&flags.halfLife, "half-life", policy.DefaultHalfLife, "value of heat.half_life")
-	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare, "fast-tier budget, all copies counted, in percent of the library's bytes")
+	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare,
+		"fast-tier budget, all copies counted, in percent of the library's bytes")
 	flagSet.Float64Var(&flags.prices.FastPerGBMonth, "fast-price", defaults.FastPerGBMonth, "dollars per GB-month on the fast tier")
-	flagSet.Float64Var(&flags.prices.CapacityPerGBMonth, "capacity-price", defaults.CapacityPerGBMonth, "dollars per GB-month on the capacity tier")
+	flagSet.Float64Var(&flags.prices.CapacityPerGBMonth, "capacity-price", defaults.CapacityPerGBMonth,
+		"dollars per GB-month on the capacity tier")
 	flagSet.Float64Var(&flags.prices.CrossRegionPerGB, "cross-region-price", defaults.CrossRegionPerGB, "dollars per GB between regions")
 	flagSet.Float64Var(&flags.prices.PerDiskOperation, "disk-operation-price", defaults.PerDiskOperation, "dollars per disk operation")
 	flagSet.Float64Var(&flags.prices.PerSlowRead, "slow-read-price", defaults.PerSlowRead, "penalty in dollars per read that needs a rebuild")
@@ -199,7 +202,8 @@ func (flags *simulateFlags) runReplay() error {
 	err = flags.printOutput(map[string]any{"counters": comparisons}, replay.FormatComparisons(comparisons))
 	for _, comparison := range comparisons {
 		if !comparison.IsConfirmed() {
-			err = errors.Join(err, fmt.Errorf("the prediction of %s differs from the cluster's count by more than %g%%", comparison.Counter, 100*replay.Tolerance))
+			err = errors.Join(err, fmt.Errorf("the prediction of %s differs from the cluster's count by more than %g%%", comparison.Counter,
+				100*replay.Tolerance))
 		}
 	}
 	return err
@@ -221,7 +225,8 @@ func readReplayHalfLife(directory string) (time.Duration, error) {
 	halfLife := settings.Heat.HalfLife
 	if halfLife < minReplayHalfLife || halfLife > maxReplayHalfLife || settings.Cache.MemoryBytes != 0 {
 		return 0, fmt.Errorf("the cluster has heat.half_life=%s and cache.memory_bytes=%d, but a replay needs a half-life from %s to %s and no cache: "+
-			"start it with --set heat.half_life=2s --set cache.memory_bytes=0", halfLife, settings.Cache.MemoryBytes, minReplayHalfLife, maxReplayHalfLife)
+			"start it with --set heat.half_life=2s --set cache.memory_bytes=0", halfLife, settings.Cache.MemoryBytes, minReplayHalfLife,
+			maxReplayHalfLife)
 	}
 	return halfLife, nil
 }

@@ -22,7 +22,8 @@ func formatDisks(nodes []status.Node) string {
 			if disk.LimitBytes > 0 {
 				figures = fmt.Sprintf("%s\t%s\t%.1f ms", formatSize(disk.AllocatedBytes), formatSize(disk.AvailableBytes), 1000*disk.ReadLatencySeconds)
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, disk.Directory, disk.Class, strings.ReplaceAll(string(disk.State), "_", " "), figures)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, disk.Directory, disk.Class,
+				strings.ReplaceAll(string(disk.State), "_", " "), figures)
 			if disk.Failure != "" {
 				fmt.Fprintf(&failures, "\n%s: %s", node.Name, disk.Failure)
 			}

@@ -34,7 +34,8 @@ func formatStatus(current admin.Status) string {
 	fmt.Fprintf(table, "Storage\t%s without the index, %.2f bytes per byte of video\n",
 		formatSize(current.Totals.FastBytes+current.Totals.CapacityBytes), current.StorageRatio)
 	printProgress(table, current.Totals, current.IsDemotionPaused)
-	fmt.Fprintf(table, "Slot moves\t%s in progress; %s records handed off\n", formatInteger(current.MovingSlots), formatInteger(current.Totals.HandedOffRecords))
+	fmt.Fprintf(table, "Slot moves\t%s in progress; %s records handed off\n", formatInteger(current.MovingSlots),
+		formatInteger(current.Totals.HandedOffRecords))
 	fmt.Fprintf(table, "Versions\t%s\n", formatVersions(current.Nodes))
 	fmt.Fprintf(table, "Controllers\t%s\n", formatControlPlane(current))
 	table.Flush()
@@ -53,7 +54,8 @@ func formatStatus(current admin.Status) string {
 	table.Flush()
 	printCells(table, current.Cells)
 	table.Flush()
-	fmt.Fprintf(&text, "\nAs seen from %s at map epoch %d. Totals cover the nodes that answer, since each one's start.", current.ReportedBy, current.Epoch)
+	fmt.Fprintf(&text, "\nAs seen from %s at map epoch %d. Totals cover the nodes that answer, since each one's start.", current.ReportedBy,
+		current.Epoch)
 	return text.String()
 }
 
@@ -64,7 +66,8 @@ func formatNodeStatus(current admin.Status, node status.Node) string {
 	if node.IsReachable {
 		fmt.Fprintf(table, "State\t%s, reachable, %d failed volumes\n", node.State, node.FailedVolumes)
 		fmt.Fprintf(table, "Version\t%s\n", cmp.Or(node.Version, "unknown"))
-		fmt.Fprintf(table, "Fast tier\t%s\nCapacity tier\t%s\n", formatUsage(node.FastBytes, node.FastAvailableBytes), formatUsage(node.CapacityBytes, node.CapacityAvailableBytes))
+		fmt.Fprintf(table, "Fast tier\t%s\nCapacity tier\t%s\n", formatUsage(node.FastBytes, node.FastAvailableBytes),
+			formatUsage(node.CapacityBytes, node.CapacityAvailableBytes))
 		fmt.Fprintf(table, "Records\t%s replicas, %s fragments\n", formatInteger(node.Replicas), formatInteger(node.Fragments))
 		printProgress(table, node.Report, current.IsDemotionPaused)
 	} else {

@@ -52,10 +52,13 @@ func addTargetFlags(command *cobra.Command) *targetFlags {
 	flags := &targetFlags{command: command}
 	flagSet := command.PersistentFlags()
 	addDirectoryFlag(command, &flags.directory)
-	flagSet.StringSliceVar(&flags.endpoints, "endpoint", nil, "`URL` of a node (repeatable or comma-separated; default $"+config.EndpointVariable+")")
-	flagSet.StringSliceVar(&flags.adminEndpoints, "admin-endpoint", nil, "admin `URL` of a node (default $"+config.AdminEndpointVariable+", else discovered)")
+	flagSet.StringSliceVar(&flags.endpoints, "endpoint", nil,
+		"`URL` of a node (repeatable or comma-separated; default $"+config.EndpointVariable+")")
+	flagSet.StringSliceVar(&flags.adminEndpoints, "admin-endpoint", nil,
+		"admin `URL` of a node (default $"+config.AdminEndpointVariable+", else discovered)")
 	flagSet.StringVar(&flags.token, "token", "", "upload or admin `TOKEN` (default $"+config.TokenVariable+")")
-	flagSet.StringVar(&flags.caPath, "ca-file", "", "PEM `FILE` with the CA of the nodes' certificates, such as deployment/authority/ca.crt (default $"+config.CAFileVariable+")")
+	flagSet.StringVar(&flags.caPath, "ca-file", "",
+		"PEM `FILE` with the CA of the nodes' certificates, such as deployment/authority/ca.crt (default $"+config.CAFileVariable+")")
 	return flags
 }
 
@@ -186,6 +189,7 @@ func fetchNodes(ctx context.Context, endpoint, token string) ([]targetNode, erro
 	var discovery struct {
 		Nodes []targetNode `json:"nodes"`
 	}
-	err := httputil.SendJSON(ctx, httputil.Request{Endpoint: endpoint, Path: "/v1/discovery", Token: token, Timeout: discoveryTimeout}, nil, &discovery)
+	err := httputil.SendJSON(ctx, httputil.Request{Endpoint: endpoint, Path: "/v1/discovery", Token: token, Timeout: discoveryTimeout}, nil,
+		&discovery)
 	return discovery.Nodes, err
 }

@@ -44,7 +44,8 @@ empty, the cause is on stderr, and the others continue.`,
 		RunE: flags.runUpload,
 	}
 	flags.clientFlags = addClientFlags(command)
-	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", 0, "number of simultaneous uploads (default 16, or up to 128 for small files)")
+	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", 0,
+		"number of simultaneous uploads (default 16, or up to 128 for small files)")
 	command.Flags().StringVar(&flags.contentType, "content-type", "", "media `TYPE` (default: detected from the bytes)")
 	return command
 }

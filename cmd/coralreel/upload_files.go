@@ -30,7 +30,8 @@ type uploadFile struct {
 	spool *os.File
 }
 
-func (file uploadFile) upload(ctx context.Context, cluster *client.Client, progress *transferProgress, options client.UploadOptions) (client.Video, error) {
+func (file uploadFile) upload(ctx context.Context, cluster *client.Client, progress *transferProgress,
+	options client.UploadOptions) (client.Video, error) {
 	if file.spool != nil {
 		return cluster.Upload(ctx, &progressReader{file: io.NewSectionReader(file.spool, 0, file.sizeBytes), progress: progress}, options)
 	}

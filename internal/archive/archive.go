@@ -68,7 +68,8 @@ func ReadManifest(directory string) (manifest Manifest, err error) {
 		return Manifest{}, fmt.Errorf("directory %q is not an export: %w", directory, err)
 	}
 	if manifest.Version < 1 || manifest.Version > formatVersion {
-		return Manifest{}, fmt.Errorf("export %q has version=%d, and this release reads versions 1 to %d", directory, manifest.Version, formatVersion)
+		return Manifest{}, fmt.Errorf("export %q has version=%d, and this release reads versions 1 to %d", directory, manifest.Version,
+			formatVersion)
 	}
 	return manifest, nil
 }

@@ -58,7 +58,8 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 		return summary, err
 	}
 	return summary, writeManifest(options.Directory, Manifest{
-		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes, Tombstones: summary.Tombstones,
+		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
+		Tombstones: summary.Tombstones,
 	})
 }
 
@@ -119,7 +120,8 @@ func (exporter exporter) startCopies() error {
 	stored, storedErr, hasStored := nextStored()
 	// skipStored passes the files up to listed, or all of them if it is nil.
 	skipStored := func(listed *videoid.ID) error {
-		for ; hasStored && storedErr == nil && (listed == nil || videoid.Compare(stored, *listed) <= 0); stored, storedErr, hasStored = nextStored() {
+		for ; hasStored && storedErr == nil && (listed == nil || videoid.Compare(stored, *listed) <= 0); stored, storedErr,
+			hasStored = nextStored() {
 			if listed == nil || stored != *listed {
 				if err := exporter.startCopy(stored, exporter.checkUnlisted); err != nil {
 					return err

@@ -29,15 +29,17 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	if err != nil {
 		return Summary{}, err
 	}
-	deletions, err := copyTombstones(ctx, options, listTombstones(options.Directory, manifest.Version), func(ctx context.Context, id videoid.ID) error {
-		return markFatal(destination.ImportTombstone(ctx, id))
-	})
+	deletions, err := copyTombstones(ctx, options, listTombstones(options.Directory, manifest.Version),
+		func(ctx context.Context, id videoid.ID) error {
+			return markFatal(destination.ImportTombstone(ctx, id))
+		})
 	if err != nil {
 		return deletions, err
 	}
-	summary, err := copyAll(ctx, options, listVideos(options.Directory, orderDescending), func(ctx context.Context, id videoid.ID) (bool, error) {
-		return importFile(ctx, destination, id, getVideoPath(options.Directory, id))
-	})
+	summary, err := copyAll(ctx, options, listVideos(options.Directory, orderDescending),
+		func(ctx context.Context, id videoid.ID) (bool, error) {
+			return importFile(ctx, destination, id, getVideoPath(options.Directory, id))
+		})
 	summary.Tombstones = deletions.Tombstones
 	switch fileCount := summary.Copied + summary.Present + summary.Deleted; {
 	case err != nil:
@@ -45,9 +47,11 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	case !manifest.IsComplete:
 		return summary, fmt.Errorf("export %q did not finish, so it may lack videos; those that it has are imported", options.Directory)
 	case fileCount != manifest.Videos:
-		return summary, fmt.Errorf("export %q has %d videos, but its manifest says %d; those that it has are imported", options.Directory, fileCount, manifest.Videos)
+		return summary, fmt.Errorf("export %q has %d videos, but its manifest says %d; those that it has are imported", options.Directory,
+			fileCount, manifest.Videos)
 	case summary.Tombstones < manifest.Tombstones:
-		return summary, fmt.Errorf("export %q has %d tombstones, but its manifest says %d; those that it has are imported", options.Directory, summary.Tombstones, manifest.Tombstones)
+		return summary, fmt.Errorf("export %q has %d tombstones, but its manifest says %d; those that it has are imported", options.Directory,
+			summary.Tombstones, manifest.Tombstones)
 	default:
 		return summary, nil
 	}

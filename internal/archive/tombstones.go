@@ -67,7 +67,8 @@ func listTombstones(directory string, version int) iter.Seq2[videoid.ID, error] 
 }
 
 // copyTombstones applies copyTombstone to ids in parallel. Only Tombstones and Failed of its result are set.
-func copyTombstones(ctx context.Context, options Options, ids iter.Seq2[videoid.ID, error], copyTombstone func(context.Context, videoid.ID) error) (Summary, error) {
+func copyTombstones(ctx context.Context, options Options, ids iter.Seq2[videoid.ID, error],
+	copyTombstone func(context.Context, videoid.ID) error) (Summary, error) {
 	options.OnProgress = func(int64) {} // Progress counts the bytes of videos.
 	summary, err := copyAll(ctx, options, ids, func(ctx context.Context, id videoid.ID) (bool, error) { return true, copyTombstone(ctx, id) })
 	return Summary{Tombstones: summary.Copied, Failed: summary.Failed}, err

@@ -31,7 +31,8 @@ func getTreePath(root string, id videoid.ID) string {
 func syncTreePath(path string) error {
 	bucketDirectory := filepath.Dir(path)
 	groupDirectory := filepath.Dir(bucketDirectory)
-	return errors.Join(fsutil.SyncDirectory(bucketDirectory), fsutil.SyncDirectory(groupDirectory), fsutil.SyncDirectory(filepath.Dir(groupDirectory)))
+	return errors.Join(fsutil.SyncDirectory(bucketDirectory), fsutil.SyncDirectory(groupDirectory),
+		fsutil.SyncDirectory(filepath.Dir(groupDirectory)))
 }
 
 // listTree yields the IDs under root, reading one directory at a time. An error is the last element.
@@ -58,7 +59,8 @@ func visitDirectory(root, path string, order listOrder, yield func(videoid.ID, e
 				return false
 			}
 		case err != nil || entryPath != getTreePath(root, id):
-			yield(videoid.ID{}, fmt.Errorf("file %q in %q is not %s/GROUP/BUCKET/ID: move it away", abbreviateName(entry.Name()), path, filepath.Base(root)))
+			yield(videoid.ID{}, fmt.Errorf("file %q in %q is not %s/GROUP/BUCKET/ID: move it away", abbreviateName(entry.Name()), path,
+				filepath.Base(root)))
 			return false
 		default:
 			ids = append(ids, id)

@@ -98,7 +98,8 @@ func refuseUnmatched(writer http.ResponseWriter, request *http.Request, routes *
 	}
 	allowed := strings.Join(allowedMethods, ", ")
 	writer.Header().Set("Allow", allowed)
-	httputil.WriteProblem(writer, http.StatusMethodNotAllowed, fmt.Sprintf("method=%s allowedMethods=%q on this path of the admin API; %s", request.Method, allowed, hint))
+	httputil.WriteProblem(writer, http.StatusMethodNotAllowed,
+		fmt.Sprintf("method=%s allowedMethods=%q on this path of the admin API; %s", request.Method, allowed, hint))
 }
 
 func (server server) describeSelf() DiscoveredNode {
@@ -109,7 +110,8 @@ func (server server) describeSelf() DiscoveredNode {
 func (server server) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !server.IsAdminToken(httputil.GetBearerToken(request.Header.Get("Authorization"))) {
-			httputil.WriteProblem(writer, http.StatusUnauthorized, "missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
+			httputil.WriteProblem(writer, http.StatusUnauthorized,
+				"missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
 			return
 		}
 		// An import may take longer than the server's read timeout. Only a test recorder lacks deadlines.

@@ -29,7 +29,8 @@ type ImportResponse struct {
 func (server server) admitImportedID(writer http.ResponseWriter, request *http.Request) (videoid.ID, bool) {
 	id, err := server.Signer.Authenticate([]byte(request.PathValue("id")))
 	if err != nil {
-		httputil.WriteProblem(writer, http.StatusNotFound, err.Error()+"; an import needs a cluster with the same cluster key, which 'coralreel init --authority' creates")
+		httputil.WriteProblem(writer, http.StatusNotFound,
+			err.Error()+"; an import needs a cluster with the same cluster key, which 'coralreel init --authority' creates")
 	} else if err = server.Membership.EnsureGroup(request.Context(), id.GetGroup()); err != nil {
 		statusCode := http.StatusServiceUnavailable
 		if id.GetGroup() >= placement.MaxImportedGroupCount {
@@ -58,7 +59,8 @@ func (server server) serveImport(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	if request.ContentLength >= 0 && request.ContentLength != id.GetSizeBytes() {
-		httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("the body has %d bytes, but the ID names a video of %d bytes", request.ContentLength, id.GetSizeBytes()))
+		httputil.WriteProblem(writer, http.StatusBadRequest,
+			fmt.Sprintf("the body has %d bytes, but the ID names a video of %d bytes", request.ContentLength, id.GetSizeBytes()))
 		return
 	}
 	switch err := server.Node.Import(request.Context(), id, deadlineReader{request.Body, http.NewResponseController(writer)}); {

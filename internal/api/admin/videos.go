@@ -97,7 +97,8 @@ func (server server) serveTombstoneList(writer http.ResponseWriter, request *htt
 	server.servePage(writer, request, status.ListTombstones)
 }
 
-func (server server) servePage(writer http.ResponseWriter, request *http.Request, list func(context.Context, peer.View, videoid.ID, int) (status.Page, error)) {
+func (server server) servePage(writer http.ResponseWriter, request *http.Request,
+	list func(context.Context, peer.View, videoid.ID, int) (status.Page, error)) {
 	var after videoid.ID
 	if cursor := request.URL.Query().Get("cursor"); cursor != "" {
 		position, err := base64.RawURLEncoding.DecodeString(cursor)

@@ -65,7 +65,8 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 		stripeShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getFragments)}
 	}
 	health.addTier(stripeShortfalls, allSlots, func(slots clustermap.SlotSet) bool { return clusterMap.IsStripeDurable(group, slots) })
-	health.undecodableCount = countUndecodable(rounds, stripeShortfalls, health.committedCount, allSlots.Count()-clusterMap.GetDataFragmentCount())
+	health.undecodableCount = countUndecodable(rounds, stripeShortfalls, health.committedCount,
+		allSlots.Count()-clusterMap.GetDataFragmentCount())
 
 	replicas, replicaShortfalls := rounds.compare(candidates, getLive, getLive), map[int]shortfall{}
 	if summaries.blocked != 0 {
@@ -79,7 +80,8 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 		replicaShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getHot)}
 		health.unservedHotCount = min(health.unservedHotCount, missingCount)
 	}
-	health.addTier(replicaShortfalls, clusterMap.GetPrimarySlots(), func(slots clustermap.SlotSet) bool { return clusterMap.AreReplicasDurable(group, slots) })
+	health.addTier(replicaShortfalls, clusterMap.GetPrimarySlots(),
+		func(slots clustermap.SlotSet) bool { return clusterMap.AreReplicasDurable(group, slots) })
 	return health
 }
 

@@ -9,7 +9,8 @@ import (
 
 // findBlockedSlots returns the slots whose holders answer, but serve the group only after a tombstone quorum
 // that the reachable candidates cannot form.
-func findBlockedSlots(clusterMap *clustermap.Map, group uint32, summaries groupSummaries, reports nodeReports) (blocked clustermap.SlotSet) {
+func findBlockedSlots(clusterMap *clustermap.Map, group uint32, summaries groupSummaries,
+	reports nodeReports) (blocked clustermap.SlotSet) {
 	isSynced := map[clustermap.NodeIndex]bool{}
 	current, previous := summaries.current[len(summaries.current)-1], summaries.previous[len(summaries.previous)-1]
 	for slot, holders := range clusterMap.Groups[group].Slots {

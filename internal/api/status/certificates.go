@@ -45,7 +45,8 @@ func (certificate ownedCertificate) describeExpiry(now time.Time) string {
 	if certificate.ExpiresAt.Before(now) {
 		verb = "expired"
 	}
-	return fmt.Sprintf("the %s certificate of %s %s at %s", certificate.Use, certificate.owner, verb, certificate.ExpiresAt.Format(time.RFC3339))
+	return fmt.Sprintf("the %s certificate of %s %s at %s", certificate.Use, certificate.owner, verb,
+		certificate.ExpiresAt.Format(time.RFC3339))
 }
 
 // markUnrestartableNodes makes each node unsafe to stop that could not serve after a restart.

@@ -42,7 +42,8 @@ func detectUnreadableVideos(cluster *Cluster) Finding {
 	}
 	finding := Finding{
 		Verdict: VerdictUnavailable,
-		Summary: fmt.Sprintf("%s cannot be read: %s reaches too few of their records.", formatQuantity(cluster.UnreadableVideos, "video"), cluster.ReportedBy),
+		Summary: fmt.Sprintf("%s cannot be read: %s reaches too few of their records.", formatQuantity(cluster.UnreadableVideos, "video"),
+			cluster.ReportedBy),
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = "Stop no node and wipe no disk. Bring back the unreachable nodes and the failed volumes with their data."
@@ -83,7 +84,8 @@ func detectUnassessedGroups(cluster *Cluster) Finding {
 	}
 	finding := Finding{
 		Verdict: VerdictUnknown,
-		Summary: fmt.Sprintf("%s reaches too few holders of %s. The counts may omit their videos.", cluster.ReportedBy, formatQuantity(cluster.UnassessedGroups, "group")),
+		Summary: fmt.Sprintf("%s reaches too few holders of %s. The counts may omit their videos.", cluster.ReportedBy,
+			formatQuantity(cluster.UnassessedGroups, "group")),
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = "Stop no node. Ask a node of another region, in case this one is cut off."

@@ -74,7 +74,8 @@ func selectSample(clusterMap *clustermap.Map, members []clustermap.NodeIndex, re
 		return slices.Index([]bool{isReachable, clusterMap.Nodes[node].State.IsServing(), true}, true)
 	}
 	var machinesByRegion [clustermap.RegionCount][]int
-	for _, member := range slices.SortedStableFunc(slices.Values(members), func(left, right clustermap.NodeIndex) int { return getRank(left) - getRank(right) }) {
+	for _, member := range slices.SortedStableFunc(slices.Values(members),
+		func(left, right clustermap.NodeIndex) int { return getRank(left) - getRank(right) }) {
 		node := clusterMap.Nodes[member]
 		if machines := &machinesByRegion[node.Region]; len(*machines) < sampleMachineCount && !slices.Contains(*machines, node.Machine) {
 			*machines, sample = append(*machines, node.Machine), append(sample, member)
@@ -107,7 +108,8 @@ func pingNodes(ctx context.Context, view peer.View, request *wire.NodeList) (*wi
 		return nil, fmt.Errorf("probe nodes: nodes=%v nodeCount=%d", request.Nodes, len(view.Nodes))
 	}
 	response := &wire.NodeList{}
-	for reply := range peer.Broadcast(ctx, view, wire.Ping, peer.BuildRequests(request.Nodes, &wire.PingRequest{}), peer.Options{Timeout: pingTimeout, WaitsUntilDown: true}) {
+	for reply := range peer.Broadcast(ctx, view, wire.Ping, peer.BuildRequests(request.Nodes, &wire.PingRequest{}),
+		peer.Options{Timeout: pingTimeout, WaitsUntilDown: true}) {
 		if reply.Err == nil {
 			response.Nodes = append(response.Nodes, reply.Node)
 		}

@@ -108,7 +108,8 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 func queryCandidates(ctx context.Context, view peer.View, request *wire.ListVideosRequest) (replies []peer.Reply[wire.ListVideosResponse]) {
 	holders, currentCount := view.GetHolders(request.Group, view.GetCandidateSlots()), view.GetCandidateSlots().Count()
 	for _, nodes := range [][]clustermap.NodeIndex{holders[currentCount:], holders[:currentCount]} {
-		replies = slices.AppendSeq(replies, peer.Broadcast(ctx, view, wire.ListVideos, peer.BuildRequests(nodes, request), peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}))
+		replies = slices.AppendSeq(replies, peer.Broadcast(ctx, view, wire.ListVideos, peer.BuildRequests(nodes, request),
+			peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}))
 	}
 	return replies
 }

@@ -99,7 +99,8 @@ func locateNode(clusterMap *clustermap.Map, node clustermap.NodeIndex) Location 
 	return Location{Node: clusterMap.Nodes[node].Name, Region: clusterMap.Regions[clusterMap.Nodes[node].Region]}
 }
 
-func (placement *Placement) addAbsentFragments(clusterMap *clustermap.Map, slots []clustermap.Slot, absent clustermap.SlotSet, isSilent map[clustermap.NodeIndex]bool) {
+func (placement *Placement) addAbsentFragments(clusterMap *clustermap.Map, slots []clustermap.Slot, absent clustermap.SlotSet,
+	isSilent map[clustermap.NodeIndex]bool) {
 	for index := range absent.All() {
 		holder, fragments := slots[index].Node, &placement.MissingFragments
 		if isSilent[slots[index].Previous] {

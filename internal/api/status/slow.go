@@ -51,7 +51,8 @@ func (sampler *NeighborSampler) listPersistentlySlow() []clustermap.NodeIndex {
 
 // areNeighbors reports whether two nodes read fragments from each other without crossing regions.
 func areNeighbors(clusterMap *clustermap.Map, left, right clustermap.NodeIndex) bool {
-	return left != right && clusterMap.Nodes[left].Region == clusterMap.Nodes[right].Region && clusterMap.Nodes[left].Cell == clusterMap.Nodes[right].Cell
+	return left != right && clusterMap.Nodes[left].Region == clusterMap.Nodes[right].Region &&
+		clusterMap.Nodes[left].Cell == clusterMap.Nodes[right].Cell
 }
 
 // listSlowNeighbors returns nil if this node has not read from its region lately.

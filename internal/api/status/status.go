@@ -127,7 +127,8 @@ func (cluster *Cluster) hasWholeFaultBudget() bool {
 	return cluster.DegradedVideos == 0 && cluster.UnassessedGroups == 0 && cluster.Totals.UnreadyGroups == 0 && len(stalledNodes) == 0
 }
 
-func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports, isMachineCritical map[int]bool) {
+func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports,
+	isMachineCritical map[int]bool) {
 	for _, name := range clusterMap.Regions {
 		cluster.Regions = append(cluster.Regions, Region{Name: name})
 	}

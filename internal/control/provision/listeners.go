@@ -43,7 +43,8 @@ func (p *plan) planListener(process *processPlan, listener listenerSpec) (string
 	}
 	parsed, _ := url.Parse(listenerURL) // Validate has parsed it.
 	if parsed.Scheme == "http" {
-		return "", fmt.Errorf("%s %q: the listener serves TLS; use https, or set the top-level key plaintext = true", listener.urlField, listenerURL)
+		return "", fmt.Errorf("%s %q: the listener serves TLS; use https, or set the top-level key plaintext = true", listener.urlField,
+			listenerURL)
 	}
 	process.listener.hosts = append(process.listener.hosts, listener.host, parsed.Hostname())
 	process.listener.settings = config.Merge(process.listener.settings, config.Values{

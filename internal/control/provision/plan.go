@@ -171,7 +171,8 @@ func (p *plan) addController(regionIndex int, controller Controller) error {
 	p.cluster.Controllers = append(p.cluster.Controllers, spec)
 	return errors.Join(
 		p.claimEndpoint(process, spec.Endpoint),
-		p.claimOnHost(process, effective.Network.ListenAddress, effective.Controller.PeerListenAddress, effective.Controller.MetricsListenAddress),
+		p.claimOnHost(process, effective.Network.ListenAddress, effective.Controller.PeerListenAddress,
+			effective.Controller.MetricsListenAddress),
 		p.claimOnHost(process, effective.Controller.DataDirectory),
 		endpointurl.Validate("peer_url", spec.PeerURL))
 }

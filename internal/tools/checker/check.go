@@ -40,7 +40,8 @@ type Violation struct {
 func (violation Violation) String() string {
 	event := violation.Event
 	return fmt.Sprintf("%s: %s: operation=%s video=%d node=%s start=%v end=%v status=%d error=%q", violation.Rule, violation.Detail,
-		event.Operation, event.Video, event.Node, event.Start.Round(time.Millisecond), event.End.Round(time.Millisecond), event.Status, event.Error)
+		event.Operation, event.Video, event.Node, event.Start.Round(time.Millisecond), event.End.Round(time.Millisecond), event.Status,
+		event.Error)
 }
 
 // Report is the verdict on a record.

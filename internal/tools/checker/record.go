@@ -118,7 +118,8 @@ func ReadRecord(reader io.Reader) (Record, error) {
 			return Record{}, fmt.Errorf("decode the record: line=%d: %w", len(record.Events)+2, err)
 		}
 		if event.SizeBytes < 0 || event.SizeBytes > maxVideoBytes {
-			return Record{}, fmt.Errorf("decode the record: line=%d: size_bytes=%d, expected 0 to %d", len(record.Events)+2, event.SizeBytes, maxVideoBytes)
+			return Record{}, fmt.Errorf("decode the record: line=%d: size_bytes=%d, expected 0 to %d", len(record.Events)+2, event.SizeBytes,
+				maxVideoBytes)
 		}
 		record.Events = append(record.Events, event)
 	}

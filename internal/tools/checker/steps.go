@@ -32,7 +32,8 @@ func (r *runner) runSteps(ctx context.Context, steps []step) error {
 func (r *runner) runCommand(ctx context.Context, event *Event) (err error) {
 	switch event.Operation {
 	case OperationDisk:
-		return r.Cluster.SetDiskFault(ctx, devcluster.DiskFault{Name: event.DiskFault, Class: event.DiskClass, Delay: slowDiskDelay}, event.Targets...)
+		return r.Cluster.SetDiskFault(ctx, devcluster.DiskFault{Name: event.DiskFault, Class: event.DiskClass, Delay: slowDiskDelay},
+			event.Targets...)
 	case OperationLimit:
 		return r.Cluster.SetBandwidth(ctx, limitedBandwidth)
 	case OperationUnlimit:

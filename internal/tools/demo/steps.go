@@ -93,7 +93,8 @@ func (r *runner) runViralRamp(ctx context.Context) error {
 	}
 	r.printResult("%d reads of %s through all %d nodes, from 0 to %d a second in %s: %s",
 		len(latencies), formatBytes(viral.sizeBytes), len(r.clients), peakReadsPerSecond, viralDuration, formatLatencies(latencies))
-	r.printResult("%.0f rebuilds from fragments in %d regions; the video is now %s", rebuildsAfter-rebuildsBefore, len(r.state.Regions), viralPlacement)
+	r.printResult("%.0f rebuilds from fragments in %d regions; the video is now %s", rebuildsAfter-rebuildsBefore, len(r.state.Regions),
+		viralPlacement)
 	return nil
 }
 

@@ -94,7 +94,8 @@ func (r *runner) readVideos(ctx context.Context, clients []*client.Client, video
 	})
 }
 
-func measureTransfers(ctx context.Context, count int, transfer func(ctx context.Context, index int) (time.Duration, error)) ([]time.Duration, error) {
+func measureTransfers(ctx context.Context, count int,
+	transfer func(ctx context.Context, index int) (time.Duration, error)) ([]time.Duration, error) {
 	latencies := make([]time.Duration, count)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentTransfers)

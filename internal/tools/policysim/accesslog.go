@@ -133,7 +133,8 @@ func (l *accessLog) updateVideo(row logRow) (VideoIndex, error) {
 			return 0, err
 		}
 		if video.sizeBytes != 0 && sizeBytes != 0 && sizeBytes != video.sizeBytes {
-			return 0, fmt.Errorf("video %q has size_bytes=%d here and %d earlier: put the bytes of a response in served_bytes", video.id, sizeBytes, video.sizeBytes)
+			return 0, fmt.Errorf("video %q has size_bytes=%d here and %d earlier: put the bytes of a response in served_bytes", video.id,
+				sizeBytes, video.sizeBytes)
 		}
 		video.sizeBytes = max(video.sizeBytes, sizeBytes)
 	}

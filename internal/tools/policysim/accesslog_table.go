@@ -120,7 +120,8 @@ func openTable(input io.Reader) (*csv.Reader, *logHeader, error) {
 			}
 		}
 	}
-	return nil, nil, fmt.Errorf("no header row has the columns time, video_id, region and size_bytes: missing %s", strings.Join(fewestMissing, ", "))
+	return nil, nil, fmt.Errorf("no header row has the columns time, video_id, region and size_bytes: missing %s",
+		strings.Join(fewestMissing, ", "))
 }
 
 // isIgnorable reports whether record is empty, a comment, or the header of a concatenated file.
@@ -139,7 +140,8 @@ type logRow struct {
 func (r logRow) checkFieldCount() error {
 	for index := len(r.header.fields); index < len(r.record); index++ {
 		if strings.TrimSpace(r.record[index]) != "" {
-			return fmt.Errorf("the row has %d fields and the header %d: quote values that contain %q", len(r.record), len(r.header.fields), r.header.delimiter)
+			return fmt.Errorf("the row has %d fields and the header %d: quote values that contain %q", len(r.record), len(r.header.fields),
+				r.header.delimiter)
 		}
 	}
 	return nil

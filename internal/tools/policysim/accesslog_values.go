@@ -59,7 +59,8 @@ func parseTime(text string) (time.Time, error) {
 		parsed, ok = parseCalendarTime(strings.Trim(text, "[]"))
 	}
 	if !ok || parsed.Year() < minLogYear || parsed.Year() > maxLogYear {
-		return time.Time{}, fmt.Errorf("expected a time from %d to %d, as Unix time or with the year first, such as 2027-01-31T18:30:00Z", minLogYear, maxLogYear)
+		return time.Time{}, fmt.Errorf("expected a time from %d to %d, as Unix time or with the year first, such as 2027-01-31T18:30:00Z",
+			minLogYear, maxLogYear)
 	}
 	return parsed, nil
 }
@@ -107,7 +108,8 @@ func parseByteCount(text string) (int64, error) {
 	case byteUnitPattern.MatchString(text):
 		count, err = humanize.ParseBytes(text)
 	default:
-		if value, floatErr := strconv.ParseFloat(text, 64); floatErr == nil && value >= 0 && value <= maxLogByteCount && value == math.Trunc(value) {
+		if value, floatErr := strconv.ParseFloat(text, 64); floatErr == nil && value >= 0 && value <= maxLogByteCount &&
+			value == math.Trunc(value) {
 			count, err = uint64(value), nil
 		}
 	}

@@ -18,7 +18,8 @@ func FormatReport(report Report) string {
 		100*trace.TopPercentShare, 100*trace.UnreadShare, 100*report.BudgetShare)
 	rows := []string{"POLICY\tREBUILD SHARE\tCOST\tSTORAGE RATIO\tFAST MEAN\tFAST PEAK\tMOVES/DAY\tBEST PARAMETERS"}
 	for _, result := range report.listResults() {
-		rows = append(rows, fmt.Sprintf("%s\t%.2f%%\t$%s\t%.4f\t%.2f%%\t%.2f%%\t%.0f\t%s", result.Name, 100*result.RebuildShare, formatCost(result.Cost),
+		rows = append(rows, fmt.Sprintf("%s\t%.2f%%\t$%s\t%.4f\t%.2f%%\t%.2f%%\t%.0f\t%s", result.Name, 100*result.RebuildShare,
+			formatCost(result.Cost),
 			result.StorageRatio, 100*result.FastShare, 100*result.PeakFastShare, result.MovesPerDay, result.Parameters))
 	}
 	text.WriteString(alignColumns(rows))
@@ -38,7 +39,8 @@ func FormatPriceVariations(variations []PriceVariation) string {
 		if oracle, ok := variation.FindResult(PolicyOracle); ok {
 			oracleRatio = fmt.Sprintf("%.3f", result.Cost/oracle.Cost)
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%.2f\t%.2f%%\t%.2f%%\t%.4f\t$%s\t%.3f\t%s", variation.Price, variation.Factor, 100*result.RebuildShare,
+		rows = append(rows, fmt.Sprintf("%s\t%.2f\t%.2f%%\t%.2f%%\t%.4f\t$%s\t%.3f\t%s", variation.Price, variation.Factor,
+			100*result.RebuildShare,
 			100*tinyLFU.RebuildShare, result.StorageRatio, formatCost(result.Cost), divideOrZero(result.Cost, tinyLFU.Cost), oracleRatio))
 	}
 	return alignColumns(rows)

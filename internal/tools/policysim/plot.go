@@ -59,7 +59,8 @@ func RenderPlot(reports []Report) string {
 		}
 	}
 	var svg strings.Builder
-	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n", plotWidth, plotHeight)
+	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n",
+		plotWidth, plotHeight)
 	svg.WriteString(`<rect width="100%" height="100%" fill="white"/>` + "\n")
 	trace := reports[0].Trace
 	fmt.Fprintf(&svg, `<text x="%d" y="28" font-size="15">%s: %s reads in %.3g days (simulated)</text>`+"\n",
@@ -85,7 +86,8 @@ func writeAxes(svg *strings.Builder, xAxis, yAxis logAxis) {
 	fmt.Fprintf(svg, `<path d="M%d %dV%dH%d" fill="none" stroke="black"/>`+"\n", plotLeft, plotTop, plotBottom, plotRight)
 	fmt.Fprintf(svg, `<text x="%d" y="%d" text-anchor="middle">Mean fast-tier bytes, all copies, as a share of the library</text>`+"\n",
 		(plotLeft+plotRight)/2, plotBottom+44)
-	fmt.Fprintf(svg, `<text transform="translate(18 %d) rotate(-90)" text-anchor="middle">Reads that need a rebuild</text>`+"\n", (plotTop+plotBottom)/2)
+	fmt.Fprintf(svg, `<text transform="translate(18 %d) rotate(-90)" text-anchor="middle">Reads that need a rebuild</text>`+"\n",
+		(plotTop+plotBottom)/2)
 }
 
 func writeSeries(svg *strings.Builder, reports []Report, index int, xAxis, yAxis logAxis) {

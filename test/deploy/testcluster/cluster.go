@@ -78,7 +78,8 @@ func buildExecutable(t *testing.T) {
 	for _, directory := range []string{"client", "cmd", "internal"} {
 		Require(t, filepath.WalkDir(GetSourcePath(directory), func(_ string, _ fs.DirEntry, err error) error { return err }))
 	}
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", getExecutablePath(), GetSourcePath("cmd/coralreel")).CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", getExecutablePath(),
+		GetSourcePath("cmd/coralreel")).CombinedOutput(); err != nil {
 		t.Fatalf("build coralreel: %v\n%s", err, output)
 	}
 }

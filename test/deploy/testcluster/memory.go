@@ -25,7 +25,8 @@ func (process *Process) ReadPeakMemoryMiB() int {
 func (process *Process) MeasureLiveMemoryMiB() int {
 	cluster := process.cluster
 	for range 2 { // A sync.Pool keeps its items for one collection.
-		cluster.Send(Request{Method: http.MethodGet, URL: process.AdminURL + "/debug/pprof/heap?gc=1", Token: cluster.GetToken("admin")}, http.StatusOK)
+		cluster.Send(Request{Method: http.MethodGet, URL: process.AdminURL + "/debug/pprof/heap?gc=1", Token: cluster.GetToken("admin")},
+			http.StatusOK)
 	}
 	metrics := string(cluster.Send(Request{Method: http.MethodGet, URL: process.AdminURL + "/metrics"}, http.StatusOK).Content)
 	return (process.parseField(metrics, "go_memstats_heap_alloc_bytes ") + process.parseField(metrics, "go_memstats_stack_inuse_bytes ")) >> 20

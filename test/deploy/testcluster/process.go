@@ -67,12 +67,14 @@ func (process *Process) formatTopologyEntry() []string {
 		fmt.Sprintf("settings.network.listen_address = %q", process.RPCAddress),
 	}
 	if process.role == "controller" {
-		return append(lines, fmt.Sprintf("settings.controller.peer_listen_address = %q\ndata_directory = %q", process.AdminAddress, dataDirectory),
+		return append(lines, fmt.Sprintf("settings.controller.peer_listen_address = %q\ndata_directory = %q", process.AdminAddress,
+			dataDirectory),
 			fmt.Sprintf("settings.controller.metrics_listen_address = \"%s:%d\"", process.cluster.options.Host, process.port+2))
 	}
 	return append(lines,
 		fmt.Sprintf("settings.http.listen_address = %q\nsettings.admin.listen_address = %q", process.Address, process.AdminAddress),
-		fmt.Sprintf("machine = %q\nfast_directories = [%q]\ncapacity_directories = [%q]", process.Name, dataDirectory+"/fast", dataDirectory+"/capacity"))
+		fmt.Sprintf("machine = %q\nfast_directories = [%q]\ncapacity_directories = [%q]", process.Name, dataDirectory+"/fast",
+			dataDirectory+"/capacity"))
 }
 
 // GetArguments returns the command line of the process's systemd unit.

@@ -77,7 +77,8 @@ func (cluster *Cluster) TrySend(request Request, expectedStatuses ...int) (respo
 	if response.Content, err = io.ReadAll(response.Body); err != nil {
 		err = fmt.Errorf("%s %s: read the body: %w", request.Method, request.URL, err)
 	} else if !slices.Contains(expectedStatuses, response.StatusCode) {
-		err = fmt.Errorf("%s %s: status=%d expectedStatuses=%v body=%.300q", request.Method, request.URL, response.StatusCode, expectedStatuses, response.Content)
+		err = fmt.Errorf("%s %s: status=%d expectedStatuses=%v body=%.300q", request.Method, request.URL, response.StatusCode,
+			expectedStatuses, response.Content)
 	}
 	return response, err
 }
@@ -102,7 +103,8 @@ func GenerateContent(sizeBytes int) []byte {
 // TryUpload uploads content through baseURL, once.
 func (cluster *Cluster) TryUpload(baseURL, token string, content []byte) (Video, error) {
 	video := Video{Content: content}
-	response, err := cluster.TrySend(Request{Method: http.MethodPost, URL: baseURL + "/v1/videos", Token: token, Body: content}, http.StatusCreated)
+	response, err := cluster.TrySend(Request{Method: http.MethodPost, URL: baseURL + "/v1/videos", Token: token, Body: content},
+		http.StatusCreated)
 	if err == nil {
 		err = json.Unmarshal(response.Content, &video)
 	}
@@ -128,7 +130,8 @@ func (cluster *Cluster) CheckVideo(baseURL string, video Video) error {
 
 // CallAdmin sends a request without a body to the first node's admin listener, and decodes the response.
 func (cluster *Cluster) CallAdmin(method, path string, result any) error {
-	response, err := cluster.TrySend(Request{Method: method, URL: cluster.Nodes[0].AdminURL + path, Token: cluster.GetToken("admin")}, http.StatusOK)
+	response, err := cluster.TrySend(Request{Method: method, URL: cluster.Nodes[0].AdminURL + path, Token: cluster.GetToken("admin")},
+		http.StatusOK)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,8 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 	t.Helper()
 	if options.Executable == "" {
 		options.Executable = filepath.Join(t.TempDir(), "coralreel")
-		if output, err := exec.Command("go", "build", "-ldflags=-s -w", "-o", options.Executable, "github.com/coralreel/coralreel/cmd/coralreel").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-ldflags=-s -w", "-o", options.Executable,
+			"github.com/coralreel/coralreel/cmd/coralreel").CombinedOutput(); err != nil {
 			t.Fatalf("build the binary: %v\n%s", err, output)
 		}
 	}
