@@ -129,7 +129,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		return err
 	}
 	requests := status.NewRequestWindow(process.gatewayMetrics)
-	status.RegisterHandler(dataPath, process.metrics, requests, process.credentials.InspectCertificates)
+	neighbors := status.RegisterHandler(dataPath, process.metrics, requests, process.credentials.InspectCertificates)
 	process.dataPath.Store(dataPath)
 	listeners, err := process.bindListeners()
 	if err != nil {
@@ -138,6 +138,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	process.followMap(dataPath)
 	background.Go(dataPath.Run)
 	background.Go(func() { requests.Run(dataPathCtx) })
+	background.Go(func() { neighbors.Run(dataPathCtx) })
 	background.Go(func() {
 		if err := process.scheduling.Run(dataPathCtx, os.Getenv(scheduling.CoalesceVariable) != ""); err != nil {
 			process.logger.Warn("the scheduling delay is no longer measured", "error", err)
