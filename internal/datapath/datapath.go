@@ -17,6 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
@@ -157,7 +158,7 @@ func (node *Node) Run() {
 	loops.Go(func() { node.Heat.Run(node.ctx) })
 	loops.Go(func() { node.feed.Run(node.ctx) })
 	loops.Go(func() { node.repairer.Run(node.ctx) })
-	loops.Go(func() { node.reporter.Run(node.ctx, heatreport.GetReportInterval(node.Heat.HalfLife)) })
+	loops.Go(func() { node.reporter.Run(node.ctx, policy.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
 	loops.Go(func() { wait.RunOnTicks(node.ctx, time.Second, node.Local.ExpireUploads) })
 	loops.Go(func() { wait.RunOnTicks(node.ctx, cache.ExpiryInterval, node.Cache.ExpireNextPartition) })

@@ -1,5 +1,7 @@
 package policy
 
+import "time"
+
 const (
 	// maxPrefetchBytes is the longest prefix that feeds fetch of videos that may never be watched.
 	maxPrefetchBytes = 1 << 20
@@ -19,4 +21,10 @@ func ComputeViews(sizeBytes, start, end int64) float64 {
 		return prefetchViews*min(1, 4*offset/prefetchBytes) + (1-prefetchViews)*max(0, offset-prefetchBytes)/(size-prefetchBytes)
 	}
 	return sumUpTo(float64(end)) - sumUpTo(float64(start))
+}
+
+// GetReportInterval returns how often gateways report views. A report takes up to three intervals
+// to arrive, which must stay below maxResidenceTime.
+func GetReportInterval(halfLife time.Duration) time.Duration {
+	return min(max(halfLife/2, 10*time.Millisecond), time.Second)
 }

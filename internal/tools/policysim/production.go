@@ -26,7 +26,7 @@ func newProductionPolicy(ledger *ledger, region int, trace *Trace, options Optio
 		ledger:         ledger,
 		region:         region,
 		engine:         policy.NewEngine(config, convertOffset(0)),
-		reportInterval: min(trace.HalfLife/8, time.Second),
+		reportInterval: policy.GetReportInterval(trace.HalfLife),
 		replicas:       newRecencyLists(ledger, 1),
 		storedAt:       make([]time.Duration, len(trace.Videos)),
 		pendingViews:   make([]float64, len(trace.Videos)),

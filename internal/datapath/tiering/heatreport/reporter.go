@@ -22,11 +22,6 @@ import (
 
 const reportTimeout = 2 * time.Second
 
-// GetReportInterval returns how often gateways report.
-func GetReportInterval(halfLife time.Duration) time.Duration {
-	return min(max(halfLife/8, 10*time.Millisecond), time.Second)
-}
-
 // Reporter counts reads and routes reports. It is safe for concurrent use.
 type Reporter struct {
 	network   *peer.Network
