@@ -88,6 +88,7 @@ func TestUploadDoesNotWaitForStalledDisk(t *testing.T) {
 		for sizeBytes, networkTime := range map[int]time.Duration{smallVideoBytes: crossRegionRoundTrip, streamedVideoBytes: 2 * crossRegionRoundTrip} {
 			t.Run(fmt.Sprintf("slot=%d/sizeBytes=%d", slot, sizeBytes), func(t *testing.T) {
 				simulateScenario(t, func(cluster *cluster) {
+					cluster.waitUntilReady()
 					resume := cluster.stallDisks(cluster.getHolder(slot))
 					for range 3 {
 						cluster.requireUploadWithin(networkTime+crossRegionRoundTrip*3/4, sizeBytes)
@@ -121,7 +122,7 @@ func TestUploadBypassesForwarderThatRunsNoHandler(t *testing.T) {
 	for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
 		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {
 			simulateScenario(t, func(cluster *cluster) {
-				cluster.createHotVideo() // It returns once the holders have caught up, for which they wait for every candidate.
+				cluster.waitUntilReady()
 				forwarder := cluster.getHolder(3)
 				cluster.delaySteps(time.Minute, func(current step) bool { return current.process.node == forwarder })
 				cluster.requireUploadWithin(3*peer.LagTimeout, sizeBytes)

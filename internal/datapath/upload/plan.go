@@ -159,12 +159,13 @@ func (progress *replicaProgress) isBlocked(responsive clustermap.SlotSet) bool {
 
 // chooseReplacements returns the further slots to write, if the pending ones cannot make the video durable. It
 // does without these slots, as far as the others suffice: the slow ones, the late ones, and the other candidates of a
-// region that is late as a whole, because they share its link.
+// region whose targets are all slow or late, because they share its link.
 func (progress *replicaProgress) chooseReplacements(responsive, slow clustermap.SlotSet) clustermap.SlotSet {
 	late := progress.getLateSlots()
 	var lateRegions clustermap.SlotSet
 	for region := range clustermap.RegionCount {
-		if slots := progress.clusterMap.GetRegionSlots(region); slots&late != 0 && slots&progress.acknowledged == 0 {
+		slots := progress.clusterMap.GetRegionSlots(region)
+		if slots&progress.acknowledged == 0 && (slots&late != 0 || (slots&slow).Count() >= clustermap.PrimaryCount) {
 			lateRegions |= slots
 		}
 	}

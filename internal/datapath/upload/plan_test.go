@@ -76,6 +76,9 @@ func TestReplicaProgress(t *testing.T) {
 		"slow replacement needed": {
 			stored: 0b000_011_011, silent: 0b011_000_100, slow: 0b100_000_000, expected: 0b100_000_000,
 		},
+		"dropped region": {
+			stored: 0b000_011_011, unreachable: 0b011_000_000, slow: 0b011_000_000, expected: 0b000_100_100, isBlocked: true,
+		},
 		"second attempt": {
 			stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expected: 0b010_010_000, isBlocked: true,
 		},

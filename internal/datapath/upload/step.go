@@ -95,8 +95,8 @@ func (step *step) requestOutcome(forwarderSlot, slot int) {
 }
 
 func (step *step) reportOutcome(slot int, status wire.Status) {
-	// An append may reach only the page cache, so its success does not end a stall.
-	if status != wire.StatusOK || step.request.Step != wire.WriteStepAppend {
+	// A success does not end a stall: it may have taken seconds, or have reached only the page cache.
+	if status != wire.StatusOK {
 		step.view.RecordStatus(step.getNode(slot), status)
 	}
 	step.handleOutcome(outcome{slot, status})

@@ -235,21 +235,29 @@ func (transfer *transfer) watchTargets(renewedAt time.Time) {
 	}
 }
 
-// dropLateTargetsLocked drops the targets that are late for a chunk, if the other targets and the unused
-// candidates are durable without them.
+// dropLateTargetsLocked drops the targets that are late for a chunk, if the upload can succeed without them: with the
+// unused candidates if no other target is late, and otherwise only if the chunk has its quorum. So links that are all
+// full drop no target.
 func (transfer *transfer) dropLateTargetsLocked() {
-	view, group := transfer.view, transfer.group
+	var late, lateAfterQuorum clustermap.SlotSet
 	for _, progress := range transfer.appends {
-		late := progress.getLateSlots() & transfer.active
-		if late == 0 {
-			continue
+		if late |= progress.getLateSlots(); progress.hasQuorum {
+			lateAfterQuorum |= progress.getLateSlots()
 		}
-		unused := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^transfer.targets)
-		if transfer.isDurable(transfer.active&^late | unused&^view.GetStalledSlots(group, unused)) {
-			transfer.recordStalls(late)
-			for slot := range late.All() {
+	}
+	if late == 0 {
+		return
+	}
+	view, group := transfer.view, transfer.group
+	unused := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^transfer.targets)
+	usable := transfer.active | unused&^view.GetStalledSlots(group, unused)
+	for _, dropped := range []clustermap.SlotSet{late, lateAfterQuorum} {
+		if transfer.isDurable(usable &^ dropped) {
+			transfer.recordStalls(dropped)
+			for slot := range dropped.All() {
 				transfer.endTargetLocked(outcome{slot, wire.StatusStalled})
 			}
+			return
 		}
 	}
 }
