@@ -10,7 +10,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -62,22 +61,24 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 ) []wire.Encoding {
 	ids, encodings := make([]videoid.ID, len(tasks)), make([]wire.Encoding, len(tasks))
 	var sizeBytes int64
+	offsets := make([]int, len(tasks)+1) // Of the stripes in their buffer.
 	for index, task := range tasks {
 		ids[index], sizeBytes = task.ID, min(sizeBytes+task.ID.GetSizeBytes(), encodingBudgetBytes)
+		offsets[index+1] = offsets[index] + replicator.Codec.GetStripeBytes(task.ID, uint64(task.Slots))
 	}
 	if replicator.encoding.Acquire(ctx, sizeBytes) != nil {
 		return encodings
 	}
 	defer replicator.encoding.Release(sizeBytes)
 
-	stripes, owners := make([]*erasure.Stripe, len(tasks)), make([]*buffer.Buffer, len(tasks))
+	stripes, owner := make([]*erasure.Stripe, len(tasks)), replicator.buffers.Get(offsets[len(tasks)])
+	defer owner.Release()
 	var fetches errgroup.Group
 	fetches.SetLimit(maxConcurrentFetches)
 	for index, task := range tasks {
-		owners[index] = replicator.buffers.Get(replicator.Codec.GetStripeBytes(task.ID, uint64(task.Slots)))
 		encode := func() error {
 			var err error
-			stripes[index], err = replicator.encodeIntoMemory(ctx, task, owners[index].Bytes())
+			stripes[index], err = replicator.encodeIntoMemory(ctx, task, owner.Bytes()[offsets[index]:offsets[index+1]])
 			encodings[index].Status = wire.GetStatus(err)
 			return nil
 		}
@@ -99,7 +100,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	getFragment := SelectFragments(ids, stripes)
 	batch := replicator.newFragmentBatch(ids, getSlots, func(target peer.Target) wire.Fragment {
 		fragment := getFragment(target)
-		fragment.Owner, fragment.StartShardOwner = owners[target.Index], owners[target.Index]
+		fragment.Owner, fragment.StartShardOwner = owner, owner
 		return fragment
 	})
 	batch.IsSufficient = isSufficient
@@ -111,7 +112,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 		}
 	}
 	for index, stripe := range stripes {
-		if owners[index].Release(); stripe != nil {
+		if stripe != nil {
 			encodings[index].Fingerprint = stripe.GetFingerprint()
 		}
 	}

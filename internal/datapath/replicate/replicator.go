@@ -56,7 +56,7 @@ type Options struct {
 type Replicator struct {
 	Options
 	encoding       *semaphore.Weighted
-	buffers        buffer.Pool
+	buffers        buffer.Reserve
 	restores       singleflight.Group
 	promotionCount prometheus.Counter
 }
@@ -64,7 +64,7 @@ type Replicator struct {
 // NewReplicator returns a Replicator, and registers its handlers.
 func NewReplicator(options Options) *Replicator {
 	replicator := &Replicator{
-		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes),
+		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: MaxBatchBytes},
 		promotionCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "coralreel_promotions_total", Help: "Cold videos that this owner promoted in its region.",
 		}),
