@@ -26,7 +26,8 @@ type storageFixture struct {
 func newStorageFixture(t *testing.T) storageFixture {
 	directory := t.TempDir()
 	fixture := storageFixture{t, directory, blobstore.Options{
-		FastDirectories: []string{filepath.Join(directory, "data/fast")}, CapacityDirectories: []string{filepath.Join(directory, "data/capacity")},
+		FastDirectories:     []string{filepath.Join(directory, "data/fast")},
+		CapacityDirectories: []string{filepath.Join(directory, "data/capacity")},
 	}}
 	fixture.requireSuccess(formatStore(fixture.options, RunOptions{Initialize: true}))
 	if blobstore.GetBirthTime(fixture.options.FastDirectories[0]) == 0 {

@@ -24,7 +24,8 @@ func TestCopiedDirectories(t *testing.T) {
 	_, err := c.tryUpload(nodes[0], generateContent(300_000))
 	c.expect(err != nil, "holders that serve nothing acknowledged an upload")
 	health := c.getStatus().Health
-	c.expect(health.Verdict == status.VerdictUnavailable && strings.Contains(health.FirstStep, "'coralreel cluster confirm-copies'"), "health=%+v", health)
+	c.expect(health.Verdict == status.VerdictUnavailable && strings.Contains(health.FirstStep, "'coralreel cluster confirm-copies'"),
+		"health=%+v", health)
 
 	c.runCommand("cluster", "confirm-copies")
 	c.verifyAfterRestart(videos, names...)

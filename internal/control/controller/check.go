@@ -28,7 +28,8 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 		return nil, err
 	}
 	if credentials.GetName() != configuration.Name {
-		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q", configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
+		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q",
+			configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
 	}
 	store, err := mapstore.Open(mapstore.Options{
 		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
@@ -41,5 +42,7 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 	if !ok {
 		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)
 	}
-	return &controller{configuration: configuration, self: current.Controllers[index], credentials: credentials, store: store, logger: logger}, nil
+	return &controller{
+		configuration: configuration, self: current.Controllers[index], credentials: credentials, store: store, logger: logger,
+	}, nil
 }

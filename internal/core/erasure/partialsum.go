@@ -155,7 +155,8 @@ func (codec *Codec) NewSummedFragments(id videoid.ID, targets uint64) SummedFrag
 // CombineSums overwrites local. Calls for different ranges may run concurrently.
 func (codec *Codec) CombineSums(fragments SummedFragments, sumRange SumRange, local, remote PartialSum) error {
 	id := sumRange.ID
-	if sizeBytes := codec.getSumBytes(sumRange); len(local.Sum) != sizeBytes || len(local.Control) != sizeBytes || len(remote.Sum) != sizeBytes {
+	sizeBytes := codec.getSumBytes(sumRange)
+	if len(local.Sum) != sizeBytes || len(local.Control) != sizeBytes || len(remote.Sum) != sizeBytes {
 		return fmt.Errorf("localBytes=%d remoteBytes=%d expectedBytes=%d: %w", len(local.Sum), len(remote.Sum), sizeBytes, errInconsistentSums)
 	}
 	subtle.XORBytes(local.Sum, local.Sum, remote.Sum)

@@ -14,7 +14,8 @@ import (
 func TestPartialSumsRebuildFragmentsOrDetectAnyWrongByte(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		codec := NewCodec(rapid.SampledFrom([]int{3, 4, 9, 21}).Draw(t, "width"))
-		sizeBytes := rapid.SampledFrom([]int{0, videoid.ChunkBytes, minStartShardVideoBytes}).Draw(t, "baseBytes") + rapid.IntRange(1, 9999).Draw(t, "extraBytes")
+		sizeBytes := rapid.SampledFrom([]int{0, videoid.ChunkBytes, minStartShardVideoBytes}).Draw(t, "baseBytes") +
+			rapid.IntRange(1, 9999).Draw(t, "extraBytes")
 		id, video := videotest.GenerateVideo(1, 0, sizeBytes)
 		stripe, manifest := encodeVideo(t, codec, id, video)
 		order := rapid.Permutation(listIndexes(0, codec.fragmentCount)).Draw(t, "order")
@@ -49,7 +50,8 @@ func TestPartialSumsRebuildFragmentsOrDetectAnyWrongByte(t *testing.T) {
 		}
 		fragments, inputCount, err := rebuildFragments(-1)
 		for _, target := range targets {
-			if actual := fragments[target]; err != nil || !bytes.Equal(actual.Payload, stripe.Fragments[target]) || !bytes.Equal(actual.StartShard, stripe.StartShards[target]) {
+			if actual := fragments[target]; err != nil || !bytes.Equal(actual.Payload, stripe.Fragments[target]) ||
+				!bytes.Equal(actual.StartShard, stripe.StartShards[target]) {
 				t.Fatalf("target=%d differs from the encoder's fragment: err=%v", target, err)
 			}
 		}

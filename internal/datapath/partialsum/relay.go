@@ -52,7 +52,8 @@ func planReads(view peer.View, request *wire.SumShardsRequest) (sourceReads, err
 	return reads, nil
 }
 
-func (rebuilder *Rebuilder) handleSumShards(ctx context.Context, _ peer.Origin, request *wire.SumShardsRequest) (*wire.SumShardsResponse, error) {
+func (rebuilder *Rebuilder) handleSumShards(ctx context.Context, _ peer.Origin, request *wire.SumShardsRequest,
+) (*wire.SumShardsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	view := rebuilder.network.GetView()
@@ -84,13 +85,15 @@ func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, rang
 	summer := rebuilder.codec.NewSummer()
 	for reply := range peer.Broadcast(ctx, view, wire.ReadShards, reads.requests, peer.Options{Class: rpc.ClassBulk, Timeout: readTimeout}) {
 		parts := reads.requests[reply.Node].Ranges
+		isAnswered := reply.Err == nil && len(reply.Response.Results) == len(parts)
 		for position, index := range reads.rangeIndexes[reply.Node] {
-			switch {
-			case reply.Err != nil || len(reply.Response.Results) != len(parts) || reply.Response.Results[position].Status != wire.StatusOK:
+			if !isAnswered || reply.Response.Results[position].Status != wire.StatusOK {
 				hasFailed[index] = true
-			case parts[position].Range.Count == 0:
-				sums[index].Manifest = bytes.Clone(reply.Response.Results[position].Shards)
-			case summer.AddTerms(&sums[index], convertRange(ranges[index]), parts[position].Fragment, reply.Response.Results[position].Shards) != nil:
+				continue
+			}
+			if shards := reply.Response.Results[position].Shards; parts[position].Range.Count == 0 {
+				sums[index].Manifest = bytes.Clone(shards)
+			} else if summer.AddTerms(&sums[index], convertRange(ranges[index]), parts[position].Fragment, shards) != nil {
 				hasFailed[index] = true
 			}
 		}

@@ -74,7 +74,8 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 		}
 	}
 	putFragments := func(ctx context.Context, slots []clustermap.SlotSet) []clustermap.SlotSet {
-		return repairer.Replicator.PutFragments(ctx, view, rebuilt.ids, func(index int) clustermap.SlotSet { return slots[index] }, rebuilt.getFragment)
+		getSlots := func(index int) clustermap.SlotSet { return slots[index] }
+		return repairer.Replicator.PutFragments(ctx, view, rebuilt.ids, getSlots, rebuilt.getFragment)
 	}
 	neighborCtx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -38,7 +38,8 @@ func (repairer *Repairer) recordRound(state *idleState, round *summaryRound) {
 	for index, group := range round.groups {
 		for _, answer := range round.answers[group] {
 			next.isSettled = next.isSettled && !isBehind(view.Map, group, view.Self, own[index], answer.summary)
-			if next.isUnchanged && !state.isUnchanged && !isNotified[answer.node] && isBehind(view.Map, group, answer.node, answer.summary, own[index]) {
+			if next.isUnchanged && !state.isUnchanged && !isNotified[answer.node] &&
+				isBehind(view.Map, group, answer.node, answer.summary, own[index]) {
 				isNotified[answer.node] = true
 				repairer.Network.RequestSync(view.Nodes[answer.node].Name)
 			}

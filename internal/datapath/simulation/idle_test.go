@@ -15,7 +15,8 @@ func TestIdleNodeSkipsRounds(t *testing.T) {
 		cluster.createColdVideo()
 		time.Sleep(time.Minute)
 		owner := cluster.getHolder(0)
-		answers := cluster.recordSteps(func(current step) bool { return isResponse(current, wire.Summarize, owner) }, func() { time.Sleep(10 * time.Minute) })
+		answers := cluster.recordSteps(func(current step) bool { return isResponse(current, wire.Summarize, owner) },
+			func() { time.Sleep(10 * time.Minute) })
 		if roundCount := len(answers) / peerCount; roundCount < 3 || roundCount > 10 {
 			t.Errorf("roundCount=%d in 10 minutes, expected about 5 of the 30 periodic ones", roundCount)
 		}

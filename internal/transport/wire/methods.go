@@ -39,4 +39,5 @@ const (
 	RenewUpload      Method[RenewUploadRequest, Empty]             = 34
 	ProbeNodes       Method[NodeList, NodeList]                    = 43
 	ConfirmCopy      Method[Empty, Empty]                          = 44
+	SumShards        Method[SumShardsRequest, SumShardsResponse]   = 45 // Needs rpc.Version2.
 )

@@ -37,6 +37,3 @@ type PartialSum struct {
 
 // SumShardsResponse has one PartialSum per range.
 type SumShardsResponse struct{ Sums []PartialSum }
-
-// SumShards needs rpc.Version2.
-const SumShards Method[SumShardsRequest, SumShardsResponse] = 45

@@ -171,6 +171,11 @@ func listGuards() []guard {
 			"TestWrongStartShardIsReplacedAndCostsNoFragment",
 		},
 		{
+			"repair verifies partial sums with the control sum", "internal/core/erasure/partialsum.go",
+			"!bytes.Equal(local.DigestControl().Control, remote.Control)", "!bytes.Equal(nil, nil)",
+			"TestRepairDoesNotSpreadWrongFragment",
+		},
+		{
 			"repair refuses to restore a replica of a committed video", "internal/datapath/replicate/restore.go",
 			"case entry.IsCommitted && !request.IsPromotion:", "case false:",
 			"TestReleasedReplicaIsNotRestored",
