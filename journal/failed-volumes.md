@@ -34,3 +34,20 @@ never have pulled that tombstone again, so its group would have stayed unready.
 
 **A node without a working capacity disk gives up its slots.** Rebuilding its fragments on the fast disk was rejected: they are many times
 its size, and would stop uploads. Its heartbeat says that it cannot store, and the controllers treat it as silent, with their rules for mass failures.
+
+The same applies once the records of a failed disk have filled the others. That state is kept until a volume joins, because the departing slots would free the space for their own return.
+
+The first version left a node whose disks had all stalled refusing every upload as stale: it could not persist the map that marked it down. It now installs that map from memory, as a removed node does.
+
+## A stalled device froze its node
+
+Small reads were a raw `preadv2` with `RWF_NOWAIT`, on the assumption that it cannot block. A miss submits its request, and waits if the device's queue is full. Each such call kept a Go processor.
+As an ordinary call it keeps only a thread. With ext4 on a loop device that answered nothing for 15 s, under 100 cold reads a second, `/healthz` now took at most 0.03 s (one run).
+
+## Volumes that join late
+
+A start no longer waits for a volume that is stalled, rebuilds its index or returns. An ordinary replay is still waited for, because a late volume costs a scan of all indexes.
+
+- Rejected: counting a late member as lost. One slow fsync after a power loss would then spend a machine of the budget until the node had a quorum, which it may never get. The state
+  is instead marked incomplete. The node counts again when the volume has joined intact, or when it has pulled the tombstones onto its other disks, whichever is first.
+- Rejected: reconciling under the exclusive gate, as a rebuild under a running node did. That stops all writes for as long as it takes to read every duplicate. Each mutation now reconciles its own videos with the joining volume.

@@ -44,7 +44,8 @@ func (repairer *Repairer) storeTombstones(ids []videoid.ID) error {
 
 // pullTombstonesOfLiveRecords is pullAllTombstones for the videos of which this node has a live record. A video
 // whose commit marker the peer has cannot have a tombstone there, so usually no ID is listed.
-func (repairer *Repairer) pullTombstonesOfLiveRecords(ctx context.Context, view peer.View, group uint32, source answer) (wire.Digest, error) {
+func (repairer *Repairer) pullTombstonesOfLiveRecords(ctx context.Context, view peer.View, group uint32, source answer,
+) (wire.Digest, error) {
 	local := repairer.Local
 	hasOnlyFragments := local.GetDigest(group, blobstore.KindReplica).Count+local.GetDigest(group, blobstore.KindCommitMarker).Count == 0
 	isUndeleted := func(fragments, markers wire.Digest) bool {

@@ -66,7 +66,8 @@ type operation struct {
 }
 
 func (class *operationClass) updateStalled() {
-	if isStalled := class.overdueCount > 0 || len(class.startTimes)-len(class.freeSlots) >= MaxPendingCount; isStalled != class.isStalled.Load() {
+	isStalled := class.overdueCount > 0 || len(class.startTimes)-len(class.freeSlots) >= MaxPendingCount
+	if isStalled != class.isStalled.Load() {
 		class.isStalled.Store(isStalled)
 	}
 }

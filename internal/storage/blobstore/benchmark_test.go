@@ -114,7 +114,8 @@ func BenchmarkLargeRead(b *testing.B) {
 			b.ReportAllocs()
 			start := measureCPUTime(b)
 			for b.Loop() {
-				_, owner, err := harness.ReadRange(blobstore.Range{Key: newSyntheticKey(rand.IntN(recordCount), testCase.kind), Length: testCase.length})
+				key := newSyntheticKey(rand.IntN(recordCount), testCase.kind)
+				_, owner, err := harness.ReadRange(blobstore.Range{Key: key, Length: testCase.length})
 				if owner.Release(); err != nil {
 					b.Fatal(err)
 				}

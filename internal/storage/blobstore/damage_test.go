@@ -128,7 +128,8 @@ func TestFilesDamagedUnderRunningStore(t *testing.T) {
 			storetest.ExpectError(t, harness.Verify(large.Key), blobstore.ErrCorrupt)
 			failedCount := int64(0)
 			for _, record := range records {
-				if data, err := storetest.ReadRange(harness, record.Key, 0, 0, -1); errors.Is(err, blobstore.ErrCorrupt) || errors.Is(err, blobstore.ErrNotFound) {
+				data, err := storetest.ReadRange(harness, record.Key, 0, 0, -1)
+				if errors.Is(err, blobstore.ErrCorrupt) || errors.Is(err, blobstore.ErrNotFound) {
 					failedCount++
 				} else if !bytes.Equal(data, record.Payload) {
 					t.Fatalf("%s: wrong bytes: err=%v", record.GetLabel(), err)

@@ -46,7 +46,8 @@ func (store *DiskStore) startOpening(volumeIndex int, indexErr error) *opening {
 		defer close(started.done)
 		err := open()
 		// A second fsync leaves no dirty page, and the eviction that follows it drops those that the first one lost.
-		if full := started.volume; isOutOfSpace(err) && full.lock != nil && errors.Join(full.removeFile(ballastFileName), full.close()) == nil {
+		full := started.volume
+		if isOutOfSpace(err) && full.lock != nil && errors.Join(full.removeFile(ballastFileName), full.close()) == nil {
 			err = open()
 		}
 		logger := store.logger.With("directory", started.volume.path)
@@ -103,7 +104,8 @@ func (store *DiskStore) openVolumes(deadline time.Time) (late []*opening, err er
 		if current.isDone() {
 			set.volumes[current.volumeIndex], opened = current.volume, append(opened, current)
 		} else {
-			store.logger.Warn("the store starts without a volume that is stalled or rebuilds its index", "directory", store.specs[current.volumeIndex].path)
+			store.logger.Warn("the store starts without a volume that is stalled or rebuilds its index",
+				"directory", store.specs[current.volumeIndex].path)
 			postpone(current)
 		}
 	}

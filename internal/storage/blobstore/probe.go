@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,10 +13,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
-	probeInterval = 2 * time.Second
+	probeInterval = 4 * time.Second
+	// A probe that takes minRepeatLatency is repeated every repeatInterval, until probeCount have or one is quicker.
+	minRepeatLatency = 20 * time.Millisecond
+	repeatInterval   = 1500 * time.Millisecond
 	// A disk's read latency is the shortest of its last probeCount probes, so only a lasting delay raises it.
 	probeCount = 4
 )
@@ -31,7 +37,7 @@ type diskProbe struct {
 // RunProbes reads one page from each disk every probeInterval, until the store is closed. A dead, stalled or slow
 // disk is then found on an idle node too, and the latencies of two disks are comparable whatever is cached.
 func (store *DiskStore) RunProbes() {
-	for ; !store.isClosed.Load(); time.Sleep(probeInterval) {
+	for ; !store.isClosed.Load(); wait.SleepUntilTick(context.Background(), probeInterval) {
 		for _, volume := range store.volumes.Load().listHealthy() {
 			if volume.probe.isRunning.CompareAndSwap(false, true) {
 				go volume.runProbe() // It holds no lock and no shared file, so nothing waits for it on a stalled disk.
@@ -43,9 +49,14 @@ func (store *DiskStore) RunProbes() {
 func (volume *volume) runProbe() {
 	probe := volume.probe
 	defer probe.isRunning.Store(false)
-	copy(probe.latencies[1:], probe.latencies[:])
-	probe.latencies[0] = volume.probeLatency(probe.page)
-	probe.latency.Store(int64(slices.Min(probe.latencies[:])))
+	for ; !volume.isStoreClosed.Load(); time.Sleep(repeatInterval - probe.latencies[0]) {
+		copy(probe.latencies[1:], probe.latencies[:])
+		probe.latencies[0] = volume.probeLatency(probe.page)
+		shortest := slices.Min(probe.latencies[:])
+		if probe.latency.Store(int64(shortest)); probe.latencies[0] < minRepeatLatency || shortest >= minRepeatLatency {
+			return
+		}
+	}
 }
 
 func newAlignedPage() []byte {

@@ -87,7 +87,8 @@ func FuzzScanSegment(f *testing.F) {
 		copy(damaged[int(damageOffset)%len(damaged):], damage)
 		for _, offset := range offsets {
 			stored := extent{int64(offset) + headerBytes, int64(len(payload)), codec.computeInlineSeed(position{1, offset}, &Key{}, 0)}
-			if actual, _, err := stored.readRange(bytes.NewReader(damaged), &buffer.Pool{}, 0, stored.payloadBytes); err == nil && !bytes.Equal(actual, payload) {
+			actual, _, err := stored.readRange(bytes.NewReader(damaged), &buffer.Pool{}, 0, stored.payloadBytes)
+			if err == nil && !bytes.Equal(actual, payload) {
 				t.Errorf("offset=%d: wrong bytes passed verification", offset)
 			}
 		}

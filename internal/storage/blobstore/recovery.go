@@ -105,7 +105,8 @@ func (volume *volume) recoverIndex(isRebuilding *atomic.Bool) (result recovery, 
 		return result, err
 	}
 	checkpointedCount, _ := slices.BinarySearch(segments, volume.index.summary.LogEnd.Segment)
-	isRebuilding.Store(volume.index.summary.LogEnd == position{} && len(segments) > 0 || len(segments)-checkpointedCount > maxTailSegmentCount)
+	lacksCheckpoint := volume.index.summary.LogEnd == position{} && len(segments) > 0
+	isRebuilding.Store(lacksCheckpoint || len(segments)-checkpointedCount > maxTailSegmentCount)
 	replay := replayer{volume: volume, blobs: blobs}
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)

@@ -91,7 +91,8 @@ func TestLookupsReadNoIndexOnCapacityDisks(t *testing.T) {
 		if actual, err := harness.GetReplicaEntry(record.ID); err != nil || actual != expected {
 			t.Fatalf("actualEntry=%+v expectedEntry=%+v err=%v", actual, expected, err)
 		}
-		if _, err := storetest.ReadRange(harness, blobstore.Key{ID: record.ID}, 0, 0, -1); !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
+		_, err := storetest.ReadRange(harness, blobstore.Key{ID: record.ID}, 0, 0, -1)
+		if !errors.Is(err, blobstore.ErrNotFound) && !errors.Is(err, blobstore.ErrDeleted) {
 			t.Fatalf("read an absent replica: err=%v", err)
 		}
 	}
@@ -189,7 +190,8 @@ func TestLongStallFailsVolumeUntilDiskAnswers(t *testing.T) {
 		options.MaxStallDuration = 2 * time.Second
 		options.OnLoss, options.OnVolumeChange = func(keys []blobstore.Key) { losses <- keys }, func() { returns <- struct{}{} }
 	})
-	fragments, replicas := storetest.NewRecords(0, 40, blobstore.KindFragment, 100), storetest.NewRecords(100, 20, blobstore.KindReplica, 100)
+	fragments := storetest.NewRecords(0, 40, blobstore.KindFragment, 100)
+	replicas := storetest.NewRecords(100, 20, blobstore.KindReplica, 100)
 	tombstones, model := storetest.NewRecords(100, 20, blobstore.KindTombstone, 0), memorystore.New(memorystore.Options{})
 	storetest.PutRecords(t, harness, slices.Concat(fragments, replicas)...)
 	if harness.GetResponsiveInventory() != nil {

@@ -151,7 +151,8 @@ func (store *Store) putRecord(added *blobstore.Record) error {
 		kept = slices.Clip(store.getRecords(added.ID))
 	}
 	store.setRecords(added.ID, append(kept, record{
-		kind: added.Kind, fragment: added.Fragment, profile: added.Profile, payload: slices.Concat(added.Payload, bytes.Join(added.Trailer, nil)), volumeIndex: volumeIndex,
+		kind: added.Kind, fragment: added.Fragment, profile: added.Profile,
+		payload: slices.Concat(added.Payload, bytes.Join(added.Trailer, nil)), volumeIndex: volumeIndex,
 	}))
 	return nil
 }

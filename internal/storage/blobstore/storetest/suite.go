@@ -79,7 +79,8 @@ func checkRanges(suite *suiteCase) {
 	boundaries := []int64{0, 1, 4095, 4096, 4097, 8192, payloadBytes - 1, payloadBytes}
 	for index, start := range boundaries {
 		for _, end := range boundaries[index:] {
-			if actual, err := ReadRange(suite, record.Key, 7, start, end-start); err != nil || !bytes.Equal(actual, record.Payload[start:end]) {
+			actual, err := ReadRange(suite, record.Key, 7, start, end-start)
+			if err != nil || !bytes.Equal(actual, record.Payload[start:end]) {
 				suite.Fatalf("start=%d end=%d actualBytes=%d err=%v", start, end, len(actual), err)
 			}
 		}
