@@ -51,6 +51,8 @@ type Call struct {
 	StopsIfCommitted bool
 	// StopsIfSuspect gives up on a node as soon as it is suspect, and not only once it is unresponsive.
 	StopsIfSuspect bool
+	// HedgeDelay extends the latency limit.
+	HedgeDelay time.Duration
 }
 
 // callExchange is the state of a Call that its replies share, in one allocation.
@@ -103,6 +105,7 @@ func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
 		plan.Sources = append(plan.Sources, Source{Node: node, Region: uint8(region), Parts: 1})
 		if plan.Latencies[region].Limit == 0 {
 			plan.Latencies[region] = EstimateLatency(call.View.GetLink(node), call.Request.Range.GetSizeBytes(), call.Options.HandlerTime)
+			plan.Latencies[region].Limit += call.HedgeDelay
 		}
 	}
 	return exchange

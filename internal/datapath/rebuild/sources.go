@@ -82,6 +82,7 @@ func (search *search) askReplicas(ctx context.Context, stopsIfCommitted bool) ch
 		// A video with replicas is new or hot, and so goes ahead of every rebuild.
 		return call.Run(ctx, search.listRemoteSources(local)...)
 	}
+	call.HedgeDelay = backgroundTimeout / 3 // Background work fills links, and no client waits for it.
 	answer.Err = search.window.Run(ctx, search.describeOperation(), func() error {
 		answer = call.Run(ctx, search.listRemoteSources(local)...)
 		return answer.Err

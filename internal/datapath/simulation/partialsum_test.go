@@ -74,7 +74,7 @@ func TestReturningRegionFetchesEachVideoOnce(t *testing.T) {
 		subject, err := cluster.uploadVideo(cluster.getSpareNode(1), 1, sizeBytes)
 		cluster.requireSuccess(err)
 		time.Sleep(5 * time.Second)
-		cluster.limitLinks(1 << 30)
+		cluster.limitLinks(1 << 20)
 		heal()
 		time.Sleep(15 * time.Second)
 		for _, primary := range cluster.getHolders(0, 1) {
