@@ -98,7 +98,7 @@ func (source *mapSource) install(next *clustermap.Map) {
 // deferred ones, and distributes the map.
 func (cluster *cluster) runController() {
 	var idleEpoch clustermap.Epoch
-	wait.RunPeriodically(cluster.ctx, controllerInterval, func() {
+	wait.RunOnTicks(cluster.ctx, controllerInterval, func() {
 		cluster.mutex.Lock()
 		defer cluster.mutex.Unlock()
 		cluster.checkRestartedNodesLocked()

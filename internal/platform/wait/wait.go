@@ -6,20 +6,6 @@ import (
 	"time"
 )
 
-// RunPeriodically calls action once per interval until ctx ends.
-func RunPeriodically(ctx context.Context, interval time.Duration, action func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			action()
-		}
-	}
-}
-
 // Sleep waits for duration, and reports whether ctx is still active.
 func Sleep(ctx context.Context, duration time.Duration) bool {
 	timer := time.NewTimer(duration)
