@@ -200,8 +200,13 @@ func (connection *connection) receiveMessages(target receiver) error {
 
 func (connection *connection) decodeAvailable(input *decoder, target receiver) error {
 	for !connection.isClosed.Load() {
+		inputCount := connection.session.socket.inputCount
 		byteCount, readErr := connection.session.tls.Read(input.getBuffer())
 		if byteCount == 0 {
+			// On a very slow link, one TLS record takes longer than a call's timeout.
+			if connection.session.socket.inputCount != inputCount {
+				connection.reportProgress(true, target)
+			}
 			return readErr
 		}
 		incoming, isComplete, err := input.advance(byteCount)

@@ -40,6 +40,7 @@ type socket struct {
 	inputBuffer []byte
 	unreadInput []byte
 	isDrained   bool
+	inputCount  int  // The reads that have returned bytes.
 	isStreaming bool // the previous read was large
 
 	outputMutex sync.Mutex // TLS also writes alerts from the reading goroutine
@@ -154,6 +155,7 @@ func (socket *socket) fillInput() error {
 		return io.EOF
 	}
 	socket.unreadInput = buffer[:byteCount]
+	socket.inputCount++
 	socket.isDrained, socket.isStreaming = byteCount < len(buffer), byteCount >= smallBufferBytes
 	return nil
 }
