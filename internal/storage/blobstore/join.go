@@ -36,6 +36,9 @@ func (store *DiskStore) joinVolume(opened *opening) {
 			time.Sleep(reclaimDelay)
 		}
 	}
+	if !volume.isHealthy() { // Its placeholder reports the cause.
+		store.volumes.Load().volumes[opened.volumeIndex].failure.Store(volume.failure.Load())
+	}
 	store.recoverVolume(opened.volumeIndex, volume)
 }
 

@@ -30,6 +30,11 @@ func listStoreGuards() []guard {
 			"TestReconciliationKeepsCopiesOfDiskThatDies",
 		},
 		{
+			"a joining volume brings back no video that was deleted meanwhile", storeDirectory + "join.go",
+			"set != mutated &&", "false &&",
+			"TestMutationsDuringJoinAreReconciled",
+		},
+		{
 			"the store drops an unreadable record only on a working disk", storeDirectory + "badsector.go",
 			"_, err = file.ReadAt(make([]byte, 1), 0)", "",
 			"TestDiskThatDiesDuringReplayLosesNothing",
