@@ -90,7 +90,9 @@ func TestUploadPrintsIDsInArgumentOrder(t *testing.T) {
 	})
 	stdout, stderr := f.runCommand(exitSuccess, "upload", "first and slowest.mp4", "link", "-", "last")
 	expected := []string{"first and slowest.mp4", "clips/a", "clips/b/c", "clips/d", f.input, "last"}
-	if actual := f.listContents(stdout); !slices.Equal(actual, expected) || stderr != "" {
+	const expectedNotices = "coralreel: skipping 1 path such as \"link/empty\": empty or not a regular file\n" +
+		"coralreel: skipping 2 paths such as \"link/.git\": hidden\n"
+	if actual := f.listContents(stdout); !slices.Equal(actual, expected) || stderr != expectedNotices {
 		t.Errorf("contents=%q, expected %q; stderr=%q", actual, expected, stderr)
 	}
 }

@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"mime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,14 +17,15 @@ import (
 // A small upload is one round trip of waiting, so the default concurrency grows as the files shrink,
 // until they total about concurrentUploadBytes.
 const (
+	interruptGracePeriod        = 10 * time.Second
 	concurrentUploadBytes       = 16 << 20
 	maxDefaultUploadConcurrency = 128
 )
 
 type uploadFlags struct {
 	*clientFlags
-	concurrency int
-	contentType string
+	concurrency             int
+	contentType, resumePath string
 }
 
 func newUploadCommand() *cobra.Command {
@@ -35,9 +38,13 @@ printed once its video is durable and the ID is verified against the file.
 
 A directory stands for the files below it in lexical order, except hidden and
 empty ones. "-" is standard input. If one of several uploads fails, its line is
-empty, the cause is on stderr, and the others continue.`,
+empty, the cause is on stderr, and the others continue.
+
+An interrupt lets the uploads in progress finish, for up to 10 s. With --resume,
+the same command then uploads only the remaining and the modified files, and
+prints every ID.`,
 		Example: `  coralreel upload clip.mp4
-  coralreel upload --json clips/ > uploaded.jsonl
+  coralreel upload --resume clips.progress --json clips/ > uploaded.jsonl
   ffmpeg -i raw.mov -f webm - | coralreel upload -
   coralreel upload --endpoint https://videos.example.com --token "$TOKEN" *.mp4`,
 		Args: cobra.MinimumNArgs(1),
@@ -47,6 +54,7 @@ empty, the cause is on stderr, and the others continue.`,
 	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", 0,
 		"number of simultaneous uploads (default 16, or up to 128 for small files)")
 	command.Flags().StringVar(&flags.contentType, "content-type", "", "media `TYPE` (default: detected from the bytes)")
+	command.Flags().StringVar(&flags.resumePath, "resume", "", "record each upload in `FILE`, and skip those that it has")
 	return command
 }
 
@@ -65,7 +73,7 @@ func chooseUploadConcurrency(fileCount int, totalBytes int64) int {
 	return int(min(max(fittingCount, defaultBatchConcurrency), maxDefaultUploadConcurrency))
 }
 
-func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) error {
+func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) (err error) {
 	if command.Flags().Changed("concurrency") && flags.concurrency < 1 {
 		return newUsageError("--concurrency=%d must be at least 1", flags.concurrency)
 	}
@@ -82,14 +90,27 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 		return err
 	}
 	defer files.Close()
+	var log *resumeLog
+	if flags.resumePath != "" {
+		if log, err = openResumeLog(command.Context(), flags.resumePath, cluster); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, log.Close()) }()
+	}
+	// An aborted upload may be stored all the same, and its ID would never be printed.
+	uploadCtx, abort := context.WithCancel(context.WithoutCancel(command.Context()))
+	defer abort()
+	defer context.AfterFunc(command.Context(), func() { time.AfterFunc(interruptGracePeriod, abort) })()
 	progress := newTransferProgress(command.ErrOrStderr(), flags.isJSON, "upload", files.sumBytes())
 	defer progress.Close()
 
 	videos := make([]client.Video, len(files))
 	return videoBatch{
 		noun: "uploads", count: len(files), concurrency: cmp.Or(flags.concurrency, chooseUploadConcurrency(len(files), files.sumBytes())),
-		execute: func(ctx context.Context, index int) (err error) {
-			videos[index], err = files[index].upload(ctx, cluster, progress, client.UploadOptions{ContentType: flags.contentType})
+		execute: func(_ context.Context, index int) (err error) {
+			videos[index], err = log.uploadOnce(files[index], func() (client.Video, error) {
+				return files[index].upload(uploadCtx, cluster, progress, client.UploadOptions{ContentType: flags.contentType})
+			})
 			if err != nil {
 				return fmt.Errorf("%q: %w", files[index].name, err)
 			}

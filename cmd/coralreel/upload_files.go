@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,8 +25,9 @@ const (
 
 // uploadFile is one video to upload.
 type uploadFile struct {
-	name      string
-	sizeBytes int64
+	name       string
+	sizeBytes  int64
+	modifiedAt time.Time
 	// spool is an unlinked copy of a stream, which lets its upload fail over.
 	// It is nil for a regular file.
 	spool *os.File
@@ -97,9 +100,9 @@ func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles,
 	case err != nil:
 		return nil, err
 	case info.IsDir():
-		return listDirectoryFiles(argument)
+		return listDirectoryFiles(argument, command.ErrOrStderr())
 	case info.Mode().IsRegular():
-		return uploadFiles{{name: argument, sizeBytes: info.Size()}}, nil
+		return uploadFiles{{name: argument, sizeBytes: info.Size(), modifiedAt: info.ModTime()}}, nil
 	}
 	stream, err := os.Open(argument)
 	if err != nil {
@@ -109,27 +112,40 @@ func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles,
 	return spoolStream(command.Context(), argument, stream)
 }
 
-// listDirectoryFiles follows symbolic links to files, but not to subdirectories.
-func listDirectoryFiles(directory string) (uploadFiles, error) {
+// listDirectoryFiles follows symbolic links to files, but not to subdirectories. It reports what it skips to notices.
+func listDirectoryFiles(directory string, notices io.Writer) (uploadFiles, error) {
 	var files uploadFiles
+	skippedPaths := map[string][]string{} // By reason.
 	// The separator makes WalkDir enter a directory that is itself a symbolic link.
 	root := directory + string(filepath.Separator)
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || path == root {
 			return err
 		}
-		if strings.HasPrefix(entry.Name(), ".") {
-			if entry.IsDir() {
-				return fs.SkipDir
-			}
+		reason := "hidden"
+		switch info, err := os.Stat(path); {
+		case strings.HasPrefix(entry.Name(), "."):
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return nil
+		case info.IsDir():
+			reason = "a link to a directory"
+		case !info.Mode().IsRegular() || info.Size() == 0:
+			reason = "empty or not a regular file"
+		default:
+			files = append(files, uploadFile{name: path, sizeBytes: info.Size(), modifiedAt: info.ModTime()})
 			return nil
 		}
-		info, err := os.Stat(path)
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			files = append(files, uploadFile{name: path, sizeBytes: info.Size()})
+		if skippedPaths[reason] = append(skippedPaths[reason], path); entry.IsDir() {
+			return fs.SkipDir
 		}
-		return err
+		return nil
 	})
+	for _, reason := range slices.Sorted(maps.Keys(skippedPaths)) {
+		paths := skippedPaths[reason]
+		fmt.Fprintf(notices, "coralreel: skipping %s such as %q: %s\n", formatQuantity(len(paths), "path"), paths[0], reason)
+	}
 	return files, err
 }
 
