@@ -16,6 +16,7 @@ looked slow. An idle node read nothing, so it noticed no dead disk. A failed dis
 | **Probe a random page of a segment with `O_DIRECT`, every 2 s** | Chosen. Every disk gets the same request. `SEEK_DATA` skips holes, which need no device |
 
 A disk's latency is the fastest of its last four probes, so a fault must last 6 s, and is named within 8 s plus its own delay.
+The interval later became 4 s, with a slow probe repeated after 1.5 s, to save idle CPU.
 A median would have reacted to a pause of the process or to one burst of writes.
 
 ## On real file systems
