@@ -24,6 +24,10 @@ import (
 const (
 	requestsInFlight = 128
 	uploadsPerRead   = 4
+	// Each backlog also has realSizeCount videos of realSizeBytes, and one coordinator in realSizeInterval also demotes large videos.
+	realSizeCount    = 4
+	realSizeInterval = 8
+	realSizeBytes    = 8_300_000
 	// coordinatorOffset is below the round trip of 80 ms, which every step of a demotion waits for.
 	coordinatorOffset = 25 * time.Millisecond
 )
@@ -38,7 +42,9 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 	c := startExclusiveCluster(t, 10, 9, "heat.half_life=1s", "cache.memory_bytes=0", "repair.bytes_per_second=1GiB")
 	totals := map[string]int{}
 	var interrupted []video
-	for _, targets := range [][]string{{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}, {"west", "central-4", "central-5"}, {"central", "west-0", "west-1"}} {
+	for _, targets := range [][]string{
+		{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}, {"west", "central-4", "central-5"}, {"central", "west-0", "west-1"},
+	} {
 		load := killDuringBulkDemotion(c, targets)
 		c.runDev("wipe", targets...)
 		verifyAndFetchPlacements(c, interrupted) // The previous wipe interrupted these, so they now depend on repair.
@@ -56,9 +62,13 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 		}
 		t.Logf("wiped %v with videoCount=%d; those never read: %v", targets, len(load.videos), counts)
 		c.runDev("restart", targets...)
+		restartedAt := time.Now()
 		c.waitUntil(c.checkRepaired)
+		t.Logf("the repair took %v", time.Since(restartedAt).Round(time.Second))
 		c.waitUntil(func() error { return checkCondition(c.getStatus().HotVideos == 0, "the bulk demotion has not ended") })
 	}
+	c.expect(slices.ContainsFunc(interrupted, func(target video) bool { return len(target.content) > smallBytes }),
+		"no wipe interrupted the demotion of a real-size video")
 	c.expect(len(totals) == 4, "totals=%v, expected a wipe at each of the four steps", totals)
 }
 
@@ -70,6 +80,12 @@ func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
 	victims := c.getNodes(targets...)
 	load := startDemotionLoad(c, victims)
 	defer load.stop()
+	c.forEach(realSizeCount, func(int) error {
+		return retryUnavailable(func() error {
+			_, err := load.uploadVideo(realSizeBytes)
+			return err
+		})
+	})
 	c.waitUntil(func() error { return checkCondition(load.countVideos() > backlogCount, "the backlog is incomplete") })
 	firstCount := c.sumMetric(metric)
 	c.changeCluster(nil, "resume-demotion")
@@ -78,8 +94,11 @@ func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
 	})
 	startedAt := time.Now()
 	demotionCount := c.measureMetric(metric, func() {
-		for _, node := range c.getNodes() {
-			load.startWorker(func() error { return load.uploadAndDemote(node) })
+		for index, node := range c.getNodes() {
+			load.startWorker(func() error { return load.uploadAndDemote(node, smallBytes) })
+			if index%realSizeInterval == 0 {
+				load.startWorker(func() error { return load.uploadAndDemote(node, multiRangeBytes) })
+			}
 			time.Sleep(coordinatorOffset)
 		}
 		time.Sleep(measuredDuration - time.Since(startedAt))
@@ -154,8 +173,8 @@ func (load *demotionLoad) selectGateway() devcluster.NodeState {
 	return load.gateways[rand.IntN(len(load.gateways))]
 }
 
-func (load *demotionLoad) uploadVideo() (video, error) {
-	added, err := load.cluster.tryUpload(load.selectGateway(), generateContent(smallBytes))
+func (load *demotionLoad) uploadVideo(sizeBytes int) (video, error) {
+	added, err := load.cluster.tryUpload(load.selectGateway(), generateContent(sizeBytes))
 	if err == nil {
 		load.videosMutex.Lock()
 		defer load.videosMutex.Unlock()
@@ -166,7 +185,7 @@ func (load *demotionLoad) uploadVideo() (video, error) {
 
 // uploadAndRead accepts a read that overload sheds. Every video is read again after the wipe.
 func (load *demotionLoad) uploadAndRead() error {
-	if _, err := load.uploadVideo(); err != nil || rand.IntN(uploadsPerRead) > 0 {
+	if _, err := load.uploadVideo(smallBytes); err != nil || rand.IntN(uploadsPerRead) > 0 {
 		return err
 	}
 	err := readVideo(load.selectGateway(), load.selectVideoToRead())
@@ -176,8 +195,8 @@ func (load *demotionLoad) uploadAndRead() error {
 	return err
 }
 
-func (load *demotionLoad) uploadAndDemote(coordinator devcluster.NodeState) error {
-	added, err := load.uploadVideo()
+func (load *demotionLoad) uploadAndDemote(coordinator devcluster.NodeState, sizeBytes int) error {
+	added, err := load.uploadVideo(sizeBytes)
 	if err != nil {
 		return err
 	}
