@@ -66,6 +66,17 @@ func TestUploadWithSlowHolderAndSecondFault(t *testing.T) {
 	}
 }
 
+// A write that arrives during another's commit takes as long as both.
+func TestUploadOutlastsTimeoutOfNeededHolder(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.crashNodes(cluster.listRegionNodes(2)...)
+		time.Sleep(10 * time.Second)
+		cluster.delayWrites(5*time.Second, cluster.getHolder(4))
+		cluster.requireUploadWithin(10*time.Second, smallVideoBytes)
+		cluster.finishScenario()
+	})
+}
+
 func TestUploadsFinishOnFullLink(t *testing.T) {
 	for sizeBytes, uploadCount := range map[int]int{250_000: 48, streamedVideoBytes: 16} {
 		t.Run(fmt.Sprint(sizeBytes), func(t *testing.T) {

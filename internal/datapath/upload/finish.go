@@ -113,11 +113,17 @@ func (completion *completion) startReplacements(responsive clustermap.SlotSet) {
 	progress.recordAttempts(slots)
 	for slot := range slots.All() {
 		if isWhole {
-			step.sendToSlot(slot)
+			step.resendVideo(slot)
 		} else {
 			step.restoreReplica(slot, chooseSource(step.view.Map, completion.sources, step.getNode(slot)))
 		}
 	}
+}
+
+// resendVideo has the longest timeout, because the upload needs the holder of slot.
+func (step *step) resendVideo(slot int) {
+	report := func(status wire.Status) { step.reportOutcome(slot, status) }
+	startWrite(step.view, step.getNode(slot), &step.request, peer.Options{Timeout: maxWriteTimeout}, report)
 }
 
 // restoreReplica has the holder of slot fetch the video from source.

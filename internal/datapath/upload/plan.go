@@ -125,11 +125,21 @@ func (progress *replicaProgress) recordAttempts(slots clustermap.SlotSet) {
 func (progress *replicaProgress) recordOutcome(received outcome) {
 	progress.stepProgress.recordOutcome(received)
 	progress.original = progress.original.Without(received.slot)
-	// A second attempt after a timeout would double the time of a refusal.
+	// A holder that times out while two regions work may only have a queue, and gets another attempt. With fewer,
+	// durability is out of reach, and the refusal must come within 5 s.
 	hasTimedOut := received.status == wire.StatusStalled && time.Since(progress.startedAt) >= minWriteTimeout
-	if isPermanent(received.status) || hasTimedOut {
+	if isPermanent(received.status) || hasTimedOut && progress.countAcknowledgedRegions() < 2 {
 		progress.attemptCounts[received.slot] = maxAttemptCount
 	}
+}
+
+func (progress *replicaProgress) countAcknowledgedRegions() (regionCount int) {
+	for region := range clustermap.RegionCount {
+		if progress.acknowledged&progress.clusterMap.GetRegionSlots(region) != 0 {
+			regionCount++
+		}
+	}
+	return regionCount
 }
 
 func (progress *replicaProgress) isDurable(slots clustermap.SlotSet) bool {

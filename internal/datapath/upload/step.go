@@ -53,7 +53,8 @@ func (step *step) sendToRegions(slots clustermap.SlotSet) []route {
 }
 
 func (step *step) sendToSlot(slot int) {
-	startWrite(step.view, step.getNode(slot), &step.request, func(status wire.Status) { step.reportOutcome(slot, status) })
+	report := func(status wire.Status) { step.reportOutcome(slot, status) }
+	startWrite(step.view, step.getNode(slot), &step.request, getWriteOptions(&step.request), report)
 }
 
 func (step *step) sendThroughForwarder(planned route) {
@@ -104,8 +105,8 @@ func (step *step) reportOutcome(slot int, status wire.Status) {
 
 // startWrite performs a step on one node. It does not give up on a node that is only unresponsive,
 // which any node behind a busy link or processor is at times.
-func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, done func(wire.Status)) {
-	peer.Start(view, node, wire.WriteReplica, request, getWriteOptions(request), func(response *wire.WriteResponse, err error) {
+func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, options peer.Options, done func(wire.Status)) {
+	peer.Start(view, node, wire.WriteReplica, request, options, func(response *wire.WriteResponse, err error) {
 		done(getWriteStatus(node, response, err))
 	})
 }

@@ -108,7 +108,7 @@ func (target *target) forwardStep(view peer.View, origin peer.Origin, request *w
 		}
 		write := &pendingWrite{done: make(chan struct{})}
 		writes[node] = write
-		startWrite(view, node, &forwarded, func(status wire.Status) {
+		startWrite(view, node, &forwarded, getWriteOptions(request), func(status wire.Status) {
 			write.status = status
 			close(write.done)
 			answered <- node
