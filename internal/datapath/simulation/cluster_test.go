@@ -113,6 +113,7 @@ func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 		cluster.startNodes(cluster.listNodes()...)
 		go cluster.runController()
 		time.Sleep(time.Second)
+		cluster.waitUntilReady()
 		scenario(cluster)
 	})
 }
