@@ -91,3 +91,36 @@ What remains is the kernel's send buffer, up to 4 MiB per client. `TCP_NOTSENT_L
 It is written here rather than taken from a library because the bytes must lie outside the Go heap, in a file, and be pinned while they are sent. The policy is S3-FIFO, which admits every chunk at once; a frequency filter could refuse a video in the first seconds of going viral. Eviction is by segment: chunks that were read are copied forward, or keep their segment if they fill three quarters of it. No other policy was measured. `Get` with `Release` takes 75 ns, and `Add` of 8.3 KB to a full cache 1.2 µs.
 
 The first ghost table had one element per 8 KiB of capacity. Collisions made the cache slow to follow a new working set (277 of 350 hits in the sixth pass), so it has one per 2 KiB.
+
+## 5. Pacing, packets and TLS
+
+A hit cost 40 µs against a floor of 20, and gave 2.5 GB per CPU-second against 4.7. In a profile of the small mix, 60% of a
+connection's time was in the kernel. At the real size it was 92%.
+
+**Method.** Each variant ran on 5 of the 30 nodes of one local cluster, on 8 cores, under `bench --workload hot`, so all saw the
+same load and the same noise. The figures are each node's whole CPU time, in three runs on an idle guest. The first small run lost time to the host.
+
+| Variant | Small at 100,000 reads/s, µs per read | Real size at 1,000 reads/s, GB per CPU-second |
+| --- | --- | --- |
+| BBR, the kernel's default | 41.8, 32.0, 31.2 | 3.42, 3.80, 3.62 |
+| Reno | | 4.41, 5.05, 5.05 |
+| **Reno, and `TCP_CORK` from the second chunk** (10 nodes) | 41.9, 31.6, 31.8 | 5.38, 5.91, 5.60 |
+| The same without the `TCP_INQ` loop | 43.4, 33.1, 32.5 | 5.42, 5.98, 5.56 |
+| The same without the heat log | 42.8, 32.4, 32.2 | 5.35, 5.83, 5.64 |
+| The same without the MAC check | 40.2, 30.7, 30.8 | |
+
+- **Wrong guess:** that `TCP_CORK` is a loss (section 2). It was measured under BBR, which paces with a timer per packet. Without pacing it
+  gains 11 to 22%, probably because a chunk is four loopback packets and a short fifth. Expect less at a smaller MTU.
+- CUBIC equalled Reno on a busy machine, but needs a privilege. A client whose handshake takes over 3 ms keeps BBR, which suits a lossy path.
+  A system whose default is CUBIC gains only the cork.
+- The loop (3%) and the log (2%) stay. Both gain nothing at the real size.
+- An ID that is in the cache was authenticated before, so a hit skips the MAC. The variant above bounds that gain at 3%.
+- No `TCP_NOTSENT_LOWAT`: no gain. Copying instead of sendfile: a third fewer bytes per CPU-second. Both on a busy machine.
+
+**TLS** made an ordinary write per record, and set a timer per chunk. It now runs above the raw socket, and encrypts up to 256 KiB per
+write. The batch grows with what the client has accepted, so a client that never reads holds one record. Beside the old server on
+a busy machine, with wrk: 63, 51 and 63 µs per small hit became 41, 35 and 36; 0.45, 0.58 and 0.51 GB per CPU-second became 0.52, 0.68 and 0.72.
+
+**Heat** was about 4% of the small mix's profile, and its reports a fifth of the real-size mix's calls. A node without reads now has no report
+timer. The interval is half a half-life instead of an eighth, up to the same 1 s, so that gains only where time is compressed.
+Sampling the hottest videos was not built: by calculation most entries come from the Zipf tail, and it would remove a fifth to a third of them.
