@@ -9,7 +9,8 @@
 #   init NODES_PER_REGION       write the configuration of all processes to DIRECTORY
 #   start [FLAG_OF_NODE]...     servers: start the nodes, and a controller on the first server of each region
 #   stop                        servers: stop them
-#   prepare SIZE HOT RESERVE COLD   generators: upload a library with these counts of videos
+#   prepare SIZE HOT RESERVE COLD [FLAG]...
+#                               generators: upload a library with these counts of videos
 #   run NAME SIZE [FLAG]...     generators: run `coralreel bench`, with rates per region, and print the JSON for `bench merge`
 #
 #   HOST=NAME                   this machine in DIRECTORY/hosts (default: its host name)
@@ -94,10 +95,13 @@ share_file() {
 	"$2" "$path" "${@:3}"
 	python3 -m http.server --directory "$state/shared" "$share_port" &>/dev/null &
 	share_pid=$!
-	trap 'kill $share_pid' EXIT
+	trap 'sleep 3; kill $share_pid' EXIT # The others poll every second.
 }
 
-write_shared_library() { "$binary" bench prepare --json --library "$1" --size "$2" --hot-videos "$3" --reserve-videos "$4" --cold-videos 0; }
+write_shared_library() {
+	"$binary" bench prepare --json --library "$1" --size "$2" --hot-videos "$3" --reserve-videos "$4" --cold-videos 0 "${@:6}"
+}
+
 write_start_time() { echo $(($(date +%s) + start_delay_seconds)) >"$1"; }
 
 prepare_library() {
