@@ -140,7 +140,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() { neighbors.Run(dataPathCtx) })
 	background.Go(func() {
-		if err := process.scheduling.Run(dataPathCtx, os.Getenv(scheduling.CoalesceVariable) != ""); err != nil {
+		if err := process.scheduling.Run(dataPathCtx); err != nil {
 			process.logger.Warn("the scheduling delay is no longer measured", "error", err)
 		}
 	})

@@ -13,36 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Processes that compete for cores evict each other's cache lines, so the first request after a wake-up
-// costs several times as much as the next. Such a process therefore polls, as a network card coalesces
-// interrupts: one thread handles everything that is ready, and then sleeps while input accumulates in
-// the sockets. Messages to one peer then share a write too. journal/one-data-path.md has the measurements.
-//
-// It is off by default (CoalesceVariable): it adds up to maxPollInterval to each hop, it ends the runtime's tracking of a
-// container's CPU limit, and a node with its own machine has no competitor. Turn it on for many nodes per machine.
-//
-// Invariant: a process that has few requests, finds a free core, or needs more than half of one, is never delayed.
-const (
-	// maxPollInterval is the most that coalescing adds to one hop.
-	maxPollInterval = 5 * time.Millisecond
-	// The interval reaches its maximum after three samples with contention, and zero after five without.
-	intervalIncrease = 2 * intervalDecrease
-	intervalDecrease = maxPollInterval / 5
-	// maxCoreShare leaves one thread room for twice the load.
-	maxCoreShare = 0.5
-)
+// maxBusyTime is the time without a sleep after which one thread is too few: the load has risen, or a disk blocks it.
+const maxBusyTime = 20 * time.Millisecond
 
-// computePollInterval returns the next interval between polls, or 0, from the usage of the elapsed time.
-// It falls as soon as cores are free, so it does not throttle a closed loop.
-func computePollInterval(interval time.Duration, growth usage, requestCount int64, elapsed time.Duration) time.Duration {
-	hasRequestPerPoll := requestCount >= int64(elapsed/maxPollInterval)
-	if hasRequestPerPoll && growth.running.Seconds() <= maxCoreShare*elapsed.Seconds() && growth.waiting > growth.running/2 {
-		return min(interval+intervalIncrease, maxPollInterval)
-	}
-	return max(interval-intervalDecrease, 0)
-}
-
-// coalescer makes the runtime poll the network at an interval.
+// coalescer makes the runtime poll the network at an interval, as a network card coalesces interrupts: one thread handles
+// everything that is ready, and then sleeps while input accumulates in the sockets. Otherwise nearly every small request
+// wakes a thread, and runs on cold caches.
 type coalescer struct {
 	event    *os.File
 	rawEvent syscall.RawConn
@@ -83,12 +59,18 @@ func (coalescer *coalescer) run(interval time.Duration, deadline time.Time) (tim
 }
 
 func (coalescer *coalescer) restoreProcessors() {
-	runtime.GOMAXPROCS(coalescer.processorCount) // 0 changes nothing.
+	if coalescer.processorCount != 0 && !hasFixedProcessorCount() {
+		runtime.SetDefaultGOMAXPROCS() // The runtime follows a container's CPU limit again.
+	} else {
+		runtime.GOMAXPROCS(coalescer.processorCount) // 0 changes nothing.
+	}
 	coalescer.processorCount = 0
 }
 
+func hasFixedProcessorCount() bool { return os.Getenv("GOMAXPROCS") != "" }
+
 // pollUntil ends before deadline only if the process has other processors, and has had no time to sleep
-// for 4 maxPollIntervals.
+// for maxBusyTime.
 //
 // This goroutine signals the event and waits for it, so the scheduler's next poll makes it runnable
 // together with every goroutine whose socket is ready. It lets those run, and then sleeps in a raw
@@ -107,7 +89,7 @@ func (coalescer *coalescer) pollUntil(interval time.Duration, deadline time.Time
 				sleptAt = time.Now()
 			}
 		}
-		if polledAt = time.Now(); polledAt.After(deadline) || coalescer.processorCount > 1 && polledAt.Sub(sleptAt) > 4*maxPollInterval {
+		if polledAt = time.Now(); polledAt.After(deadline) || coalescer.processorCount > 1 && polledAt.Sub(sleptAt) > maxBusyTime {
 			return true
 		}
 		// The poller is edge-triggered and the counter has 64 bits, so it is never read.

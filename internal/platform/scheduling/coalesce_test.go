@@ -3,6 +3,7 @@ package scheduling
 import (
 	"context"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
-func TestComputePollInterval(t *testing.T) {
+func TestComputeSharedInterval(t *testing.T) {
 	const millisecond = time.Millisecond
 	for name, testCase := range map[string]struct {
 		requestCount                         int64
@@ -23,13 +24,14 @@ func TestComputePollInterval(t *testing.T) {
 		"large videos have none":       {20, 0, 200 * millisecond, time.Second, 0},
 		"a busy process needs threads": {1000, maxPollInterval, 700 * millisecond, time.Second, maxPollInterval - intervalDecrease},
 	} {
-		if actual := computePollInterval(testCase.interval, usage{running: testCase.running, waiting: testCase.waiting}, testCase.requestCount, time.Second); actual != testCase.expected {
+		if actual := computeSharedInterval(testCase.interval, usage{running: testCase.running, waiting: testCase.waiting}, testCase.requestCount, time.Second); actual != testCase.expected {
 			t.Errorf("%s: actual=%v expected=%v", name, actual, testCase.expected)
 		}
 	}
 }
 
 func startCoalescer(t *testing.T, processorCount int) *coalescer {
+	t.Setenv("GOMAXPROCS", strconv.Itoa(processorCount))
 	previousCount := runtime.GOMAXPROCS(processorCount)
 	started, err := newCoalescer()
 	testsupport.RequireSuccess(t, err)
@@ -87,7 +89,7 @@ func TestMonitorReportsGoroutinesThatWaitForAProcessor(t *testing.T) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	goroutines.Go(func() { testsupport.RequireSuccess(t, monitor.Run(ctx, false)) })
+	goroutines.Go(func() { testsupport.RequireSuccess(t, monitor.Run(ctx)) })
 	for range 3 {
 		goroutines.Go(func() {
 			for ctx.Err() == nil {

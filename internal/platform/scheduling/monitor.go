@@ -1,5 +1,5 @@
 // Package scheduling measures how long this process waits for a core. That delay is a node's only
-// estimate of its own overload: it paces background work, and in a local cluster it coalesces wake-ups (coalesce.go).
+// estimate of its own overload: it paces background work. The same samples decide when to coalesce wake-ups (policy.go).
 package scheduling
 
 import (
@@ -15,12 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
-const (
-	// CoalesceVariable, if set, lets a process coalesce its wake-ups. A local cluster sets it, because its processes share their cores.
-	CoalesceVariable = "DEVCLUSTER_COALESCE_WAKE_UPS"
-
-	sampleInterval = 500 * time.Millisecond
-)
+const sampleInterval = 500 * time.Millisecond
 
 // usage is what all threads and goroutines of the process have done in some period.
 type usage struct {
@@ -60,26 +55,27 @@ func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.
 // CountRequest counts one request of a client.
 func (monitor *Monitor) CountRequest() { monitor.requestCount.Add(1) }
 
-// Run measures until ctx ends. With mayCoalesce, it also coalesces wake-ups while that saves CPU time.
-func (monitor *Monitor) Run(ctx context.Context, mayCoalesce bool) error {
+// Run measures, and coalesces wake-ups while that saves CPU time, until ctx ends.
+func (monitor *Monitor) Run(ctx context.Context) error {
 	coalescer, err := newCoalescer()
 	if err != nil {
 		return err
 	}
 	defer coalescer.close()
-	for err == nil && wait.SleepUntilTick(ctx, time.Second) {
+	for computeInterval := selectPolicy(); err == nil && wait.SleepUntilTick(ctx, time.Second); {
 		if monitor.requestCount.Load() > 0 {
-			err = monitor.sampleUntilIdle(ctx, coalescer, mayCoalesce)
+			err = monitor.sampleUntilIdle(ctx, coalescer, computeInterval)
 		}
 	}
 	return err
 }
 
 // sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
-func (monitor *Monitor) sampleUntilIdle(ctx context.Context, coalescer *coalescer, mayCoalesce bool) error {
+func (monitor *Monitor) sampleUntilIdle(ctx context.Context, coalescer *coalescer, computeInterval policy) error {
 	defer coalescer.restoreProcessors()
 	defer monitor.delay.Store(0)
 	previous, err := readUsage()
+	monitor.requestCount.Store(0)
 	for interval := time.Duration(0); err == nil; {
 		startedAt := time.Now()
 		if interval, err = coalescer.run(interval, startedAt.Add(sampleInterval)); err != nil {
@@ -92,9 +88,7 @@ func (monitor *Monitor) sampleUntilIdle(ctx context.Context, coalescer *coalesce
 		current, err = readUsage()
 		growth, requestCount := current.subtract(previous), monitor.requestCount.Swap(0)
 		monitor.delay.Store(int64(monitor.GetDelay()+growth.getDelay()) / 2)
-		if previous = current; mayCoalesce {
-			interval = computePollInterval(interval, growth, requestCount, time.Since(startedAt))
-		}
+		previous, interval = current, computeInterval(interval, growth, requestCount, time.Since(startedAt))
 	}
 	return err
 }
