@@ -61,5 +61,11 @@ So sharing without waiting costs 1% to 4% of duplicate writes.
 ## Left as it is
 - The rate limit is charged where a record is produced, for all slots that it fills. Nodes that lack the same videos then each receive
   the limit, but a node that many peers hand off to can receive more. An exact limit needs a check on the receiver.
-- The pause after slow summary rounds is gone. It was a private overload estimator with no measured gain; jitter and coalescing remain. No large cell was run without it.
-- A rebuild still decodes the whole video. `rebuildFragments` is the one place that [partial sums](repair-traffic.md) would change.
+
+## Later changes
+- The circuit breakers gave way to the transport's record of each peer. A breaker skipped a peer for a minute even if it was the only source, or the target of a handoff. A stalled peer is now asked last, and skipped only where the rest suffice.
+- The pause after slow summary rounds had been removed without a run on a large cell. It is back, except while a group waits to be served: 5 to 8 rounds a minute under congestion in the simulation, instead of 25 to 30.
+- One function charges the rate limit and the pacer for repair, handoff and start shards. The duty cycle of the start shards is gone, and their index scan is charged 4 KiB per entry.
+  The pacer stays, because a byte rate never limits kilobyte videos.
+- The limit is charged before a batch. With 16 batches in flight instead of 3, charging afterwards would let 48 MiB pass at any rate.
+- A move ended although its new holder lacked an upload of the last second, which comparisons leave out as in flight. A listing could then omit that video. Such an upload now keeps the move open.

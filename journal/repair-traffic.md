@@ -38,14 +38,31 @@ On a local cluster of 39 nodes, refilling one wiped node (4,163 fragments, 27.1 
 regions per repaired byte, inventories and TLS included (one run).
 
 ## Choice
-**Sums with signatures are the better design for real-size videos:** a seventh of the cross-region bytes
-and a sixth of the coding CPU, for one more disk read and no change of the stored format. They are not in
-the product, which still repairs from whole fragments:
+Partial sums, with a simpler check than signatures. Sixteen sources give two combinations for the lost fragment: one without the highest source, and one without the lowest.
+The code is MDS, so their coefficients differ for every source, and one wrong source or sum makes the results differ. The remote relay sends its half of the first, and only the digest of its half of the second:
+the repairer can derive those bytes from its result and the local half. That costs 32 bytes, needs no random folding, and asks nothing new of the holders, so they may run release 0.2.0.
+A property test changes one byte of each kind of input, and expects a refusal.
 
-- Signatures prove that a fragment is consistent with its stripe, not with the ID. That is enough only
-  because the encoder proved the stripe. It ends the rule that every node verifies against the ID first.
-- A failed check does not name the wrong fragment, so today's path must remain as the fallback.
-- It must also remain for a lost region. One decode fills all 9 slots for 15/9 = 1.67 bytes per repaired
-  byte, and sums from two regions would take 2 (arithmetic).
+- The check proves that a fragment is consistent with its stripe, not with the ID. That is enough because the encoder proved the stripe. Two wrong sources pass only if their errors cancel at every byte.
+- A failed check does not name the wrong fragment, so decoding remains as the fallback.
+- Decoding also remains for a lost region, where it moves 15/9 = 1.67 bytes per repaired byte and sums 16/9. Videos of one chunk use sums even then, because a relay reads a whole batch with one call per holder.
+- The local half has a relay too. At 160 MiB/s the repairer would otherwise receive 11 Gbit/s from its neighbors; now it receives three bytes per repaired byte (arithmetic).
+- The start shard is one more output of the same sums, so it is verified too.
+- Inspecting 18 remote holders cost 1,440 bytes of IDs for a fragment of 554 (arithmetic). Holders whose summaries are complete are no longer asked.
 
-A second repair path, with a new relay request, would cut 131 TB per machine to 19 TB (extrapolation).
+## Measured
+Thirty local nodes on tmpfs, 80 ms between regions, with four capacity volumes each (0.2.0: one). Single runs. The bytes include everything that the cluster sent meanwhile.
+
+| Case | 0.2.0 | Partial sums |
+| --- | --- | --- |
+| One wiped node, 200 real-size videos | 7.08 | 1.04 |
+| The same with 40 videos, and 26 of the nodes on 0.2.0 | | 1.06 |
+| One wiped node, 6,000 and 24,000 small videos | | 1.73 and 1.37; 1.25 for each further byte |
+| A wiped region, 100 real-size videos, which are decoded | Not run | 2.22 |
+| A region returns and lacks 60 real-size hot videos: bytes per byte of video | 1.95 | 1.14 |
+
+The small case has a fixed 1.4 MB, probably the restart's handshakes and summaries. In the wiped region, ten nodes started together on a backlog of under a second's budget, and decoded 134 times for 100 videos.
+
+## A returning region
+Both primaries fetched each video from another region. The first attempt ordered the calls at their senders, in repair and in the handoff. It still fetched twice in 12 of 20 simulated runs,
+because a sender may see the second primary return before the first. The second primary now asks the first itself, whoever made the request.
