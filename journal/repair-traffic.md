@@ -57,7 +57,7 @@ Thirty local nodes on tmpfs, 80 ms between regions, with four capacity volumes e
 | --- | --- | --- |
 | One wiped node, 200 real-size videos | 7.08 | 1.04 |
 | The same with 40 videos, and 26 of the nodes on 0.2.0 | | 1.06 |
-| One wiped node, 6,000 and 24,000 small videos | | 1.73 and 1.37; 1.25 for each further byte |
+| One wiped node, 6,000 and 24,000 small videos | 13.2 for 6,000 | 1.73 and 1.37; 1.25 for each further byte |
 | A wiped region, 100 real-size videos, which are decoded | Not run | 2.22 |
 | A region returns and lacks 60 real-size hot videos: bytes per byte of video | 1.95 | 1.14 |
 

@@ -24,7 +24,7 @@ func (cluster *cluster) repairFirstFragment(prepare func(subject *video)) float6
 	cluster.waitForFragments(cluster.getHolder(0), []videoid.ID{subject.id}, 1, 5*time.Second)
 	crossRegionBytes := cluster.getCrossRegionBytes()
 	if actual, err := cluster.getLocalStore(0).ReadFragment(subject.id, 0); err != nil || !bytes.Equal(actual, expected) {
-		cluster.t.Errorf("the repaired fragment differs from the encoded one: err=%v", err)
+		cluster.fail(subject, "the repaired fragment differs from the encoded one: err=%v", err)
 	}
 	cluster.requireStartShards(subject)
 	return float64(crossRegionBytes) / float64(len(expected))
