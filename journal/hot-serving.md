@@ -114,7 +114,7 @@ same load and the same noise. The figures are each node's whole CPU time, in thr
 - CUBIC equalled Reno on a busy machine, but needs a privilege. A client whose handshake takes over 3 ms keeps BBR, which suits a lossy path.
   A system whose default is CUBIC gains only the cork.
 - The loop (3%) and the log (2%) stay. Both gain nothing at the real size.
-- An ID that is in the cache was authenticated before, so a hit skips the MAC. The variant above bounds that gain at 3%.
+- Rejected: skipping the MAC of a cached ID (commit `464f233`). It gains at most 3% of a hit, and the cache compares the credential in variable time.
 - No `TCP_NOTSENT_LOWAT`: no gain. Copying instead of sendfile: a third fewer bytes per CPU-second. Both on a busy machine.
 
 **TLS** made an ordinary write per record, and set a timer per chunk. It now runs above the raw socket, and encrypts up to 256 KiB per

@@ -36,6 +36,18 @@ also stop the hot reads of a proxy that is isolated with its region.
 - Seven characters of an ID hold the group and two bits of the key. One of those bits selects the primary.
 - nginx's `map` ignores letter case, and base64 does not. A regular expression per group is a linear search, so the key has a flag per capital letter.
 
+## Results
+30 local nodes, with 80 ms between regions.
+
+| | 0.2.0 | Now |
+| --- | --- | --- |
+| Real-size miss, MB per CPU-second (no cache, 100 reads/s, alternating runs) | 202, 206, 210 | Routed: 770, 780, 724. This includes the gains of the new fetch and of Reno |
+| Slowest read with a paused node, HAProxy; nginx | 6.1 s; 6.1 s | 0.53 s; 0.41 s, or 0.80 s if the route and the hash both lead to that node |
+| `bytes=0-1`, then `0-199999`, of a cold video through nginx | 511 to 558 ms | 13 to 42 ms |
+| A second viewer's first MiB through nginx | 503 to 532 ms | 87 to 123 ms |
+
+The cache lock stays on with a timeout of 0: one request fills the entry, and the nodes coalesce the others.
+
 ## Heat of a sliced view
 A request counted for its share of the bytes, plus an eighth of the rest. Now the weight is the difference of a function of the offset, so slices add up to 1.
 The share of the bytes alone is additive too, but a prefetch of 1 MiB would be half a view of a 2 MB video. A weight of zero for prefetches

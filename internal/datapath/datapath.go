@@ -226,9 +226,6 @@ func (node *Node) dropRebuilt(ids []videoid.ID) {
 	}
 }
 
-// IsStartCached reports whether the first chunk of exactly this ID is in memory.
-func (node *Node) IsStartCached(id videoid.ID) bool { return node.Cache.Contains(id, 0) }
-
 // GetCachedChunk returns a chunk from memory, and never blocks.
 func (node *Node) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
 	return node.Cache.Get(id, index)

@@ -11,11 +11,9 @@ import (
 // Stream reads the chunks of one range of one video.
 type Stream = cache.Stream
 
-// Backend stores and reads videos. It is safe for concurrent use, and only IsStartCached gets unauthenticated IDs.
+// Backend stores and reads videos. It is given only authenticated IDs and is safe for concurrent use.
 // An error that wraps videoid.ErrDeleted becomes 410; any other becomes 503, with its text as the detail.
 type Backend interface {
-	// IsStartCached reports whether the cache has the first chunk of an ID that equals id in every byte, MAC included.
-	IsStartCached(id videoid.ID) bool
 	// GetCachedChunk returns a chunk from memory and never blocks. It misses for a deleted video.
 	GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool)
 	// OpenStream is cheap, and is called at the first chunk that GetCachedChunk misses. Read-ahead ends at

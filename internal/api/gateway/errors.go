@@ -33,22 +33,10 @@ func getErrorStatus(err error) int {
 	return http.StatusServiceUnavailable
 }
 
-// trimExtension removes what players and CDNs use to recognize a video.
-func trimExtension(name []byte) []byte {
-	text, _, _ := bytes.Cut(name, []byte("."))
-	return text
-}
-
-// authenticateRead is authenticateID, except that it computes no MAC for an ID that is in the cache.
-func (server *Server) authenticateRead(name []byte) (videoid.ID, error) {
-	if id, err := videoid.ParseBytes(trimExtension(name)); err == nil && server.options.Backend.IsStartCached(id) {
-		return id, nil
-	}
-	return server.authenticateID(name)
-}
-
+// authenticateID ignores an extension of name, which players and CDNs use to recognize a video.
 func (server *Server) authenticateID(name []byte) (videoid.ID, error) {
-	id, err := server.options.Signer.Authenticate(trimExtension(name))
+	text, _, _ := bytes.Cut(name, []byte("."))
+	id, err := server.options.Signer.Authenticate(text)
 	if err != nil {
 		return id, newRequestError(http.StatusNotFound, "%v", err)
 	}

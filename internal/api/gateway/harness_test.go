@@ -72,10 +72,6 @@ func (backend *memoryBackend) getVideoCount() int {
 	return len(backend.videos)
 }
 
-func (backend *memoryBackend) IsStartCached(id videoid.ID) bool {
-	return backend.chunks.Contains(id, 0)
-}
-
 func (backend *memoryBackend) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
 	return backend.chunks.Get(id, index)
 }

@@ -33,7 +33,7 @@ func (server *Server) serveRead(ctx context.Context, request *httpserver.ReadReq
 	}
 	read := videoRead{server: server, request: request, writer: writer}
 	var err error
-	if read.id, err = server.authenticateRead(request.Name); err != nil {
+	if read.id, err = server.authenticateID(request.Name); err != nil {
 		read.writeProblem(err)
 		return nil
 	}

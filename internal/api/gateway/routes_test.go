@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
-
-	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 func TestDelete(t *testing.T) {
@@ -100,19 +98,5 @@ func TestCacheHitsAreCounted(t *testing.T) {
 	metrics := fixture.server.metrics
 	if hitCount, missCount := testutil.ToFloat64(metrics.cacheHits), testutil.ToFloat64(metrics.cacheMisses); hitCount != 3 || missCount != 2 {
 		t.Errorf("hitCount=%v missCount=%v", hitCount, missCount)
-	}
-}
-
-func TestChangedIDOfCachedVideoGets404(t *testing.T) {
-	fixture := startFixture(t, Options{})
-	path, _ := fixture.addVideo(10)
-	expectStatus(t, fixture.sendRequest("GET", path, nil), 200)
-	for index := range videoid.EncodedBytes {
-		id, err := videoid.Parse(strings.TrimPrefix(path, videoPathPrefix))
-		if err != nil || !fixture.backend.IsStartCached(id) {
-			t.Fatalf("the video is not cached: err=%v", err)
-		}
-		id[index] ^= 1
-		expectProblem(t, fixture.sendRequest("GET", videoPathPrefix+id.String(), nil), 404, "invalid video ID")
 	}
 }

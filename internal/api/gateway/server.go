@@ -1,7 +1,7 @@
 // Package gateway serves the public video API, which docs/api.md describes, over a Backend.
 //
 // Invariants:
-//   - An ID is served only if its MAC is valid, or if it equals a cached one. So 404 needs no I/O.
+//   - An ID reaches the Backend only after its MAC is verified, so 404 needs no I/O.
 //   - A read sends its header only once its first chunk is in memory. A later failure closes the
 //     connection short of Content-Length.
 //   - A stalled client pins no chunk and no read-ahead.
