@@ -123,3 +123,19 @@ func TestEarlierTimeoutsShedNoRead(t *testing.T) {
 		})
 	}
 }
+
+func TestFewStalledOperationsShedNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, finish := &Window{limit: byteLimit{bytes: 1}, usedAt: time.Now()}, make(chan struct{})
+		defer close(finish)
+		for range minOperationCount - 1 {
+			go func() {
+				_ = window.Run(t.Context(), Operation{Priority: wire.PriorityStarted}, func() error { <-finish; return nil })
+			}()
+		}
+		time.Sleep(2 * maxQueueDelay)
+		if err := window.Run(t.Context(), Operation{FollowingBytes: 1}, func() error { return nil }); err != nil {
+			t.Error(err)
+		}
+	})
+}

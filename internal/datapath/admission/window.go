@@ -25,6 +25,9 @@ const (
 	maxBurstDelay   = 500 * time.Millisecond
 	// maxQueueLength bounds the other queues, which the budgets of their callers normally keep far shorter.
 	maxQueueLength = 8192
+	// Fewer operations than minOperationCount are no overload. After a fault the limit can be below one of them, which
+	// would otherwise shed every new read while it waits for a lost holder.
+	minOperationCount = 6
 	// idleTimeout is the time without a client's operation after which a decreased limit is out of date.
 	idleTimeout = 5 * time.Second
 )
@@ -63,9 +66,15 @@ type Window struct {
 
 type priorityClass struct {
 	activeBytes, queuedBytes int64
+	activeCount              int
 	queue                    list.List
 	// virtualTime is the start time of the front of queue. An operation takes its bytes over the weight.
 	virtualTime int64
+}
+
+func (class *priorityClass) addActive(operation Operation, count int) {
+	class.activeCount += count
+	class.activeBytes += int64(count) * operation.getCost()
 }
 
 // getWaitTime returns for how long the front of the queue has waited.
@@ -104,7 +113,7 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 	if latency := now.Sub(startedAt); err == nil && !operation.IsLocal || latency > operation.TargetLatency {
 		limit.addSample(operation, latency, window.getClientBytesLocked()+window.classes[wire.PriorityBackground].activeBytes, now)
 	}
-	window.classes[operation.Priority].activeBytes -= operation.getCost()
+	window.classes[operation.Priority].addActive(operation, -1)
 	window.dispatchLocked()
 	return err
 }
@@ -123,16 +132,14 @@ func (window *Window) acquire(ctx context.Context, operation Operation) error {
 		window.limit = byteLimit{bytes: initialLimitBytes}
 	}
 	// A view in slices queues only one at a time, so the wait shows its backlog long before the bytes do.
-	if operation.FollowingBytes > 0 && window.classes[wire.PriorityStarted].getWaitTime() > maxQueueDelay {
-		window.mutex.Unlock()
-		return wire.ErrOverloaded
-	}
-	if window.hasRoomLocked(operation.Priority) || operation.IsLocal && window.isUncongestedLocked() {
-		class.activeBytes += operation.getCost()
+	isBacklogged := operation.FollowingBytes > 0 && window.classes[wire.PriorityStarted].getWaitTime() > maxQueueDelay
+	hasRoom := window.hasRoomLocked(operation.Priority) || operation.IsLocal && window.isUncongestedLocked()
+	if hasRoom && !isBacklogged || operation.Priority == wire.PriorityNew && window.countClientOperationsLocked() < minOperationCount {
+		class.addActive(operation, 1)
 		window.mutex.Unlock()
 		return nil
 	}
-	if class.queue.Len() >= maxQueueLength || operation.Priority == wire.PriorityNew && window.isNewQueueFullLocked() {
+	if isBacklogged || class.queue.Len() >= maxQueueLength || operation.Priority == wire.PriorityNew && window.isNewQueueFullLocked() {
 		window.mutex.Unlock()
 		return wire.ErrOverloaded
 	}
@@ -176,6 +183,11 @@ func (window *Window) getClientBytesLocked() int64 {
 	return window.classes[wire.PriorityStarted].activeBytes + window.classes[wire.PriorityNew].activeBytes
 }
 
+func (window *Window) countClientOperationsLocked() int {
+	started, fresh := &window.classes[wire.PriorityStarted], &window.classes[wire.PriorityNew]
+	return started.activeCount + started.queue.Len() + fresh.activeCount + fresh.queue.Len()
+}
+
 // hasRoomLocked admits one operation under any limit. Background work never holds up a client, because
 // it may wait far longer for a stalled peer.
 func (window *Window) hasRoomLocked(priority wire.Priority) bool {
@@ -209,7 +221,7 @@ func (window *Window) dispatchLocked() {
 		window.virtualTime = max(window.virtualTime, next.virtualTime)
 		next.virtualTime += (operation.getCost() + operation.FollowingBytes) / getWeight(operation.Priority)
 		next.queuedBytes -= operation.getCost()
-		next.activeBytes += operation.getCost()
+		next.addActive(operation, 1)
 		close(admitted.admitted)
 	}
 }

@@ -125,7 +125,7 @@ func TestLocalOperationQueuesOnlyUnderCongestion(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			window := &Window{limit: byteLimit{bytes: testCase.limitBytes}}
-			window.classes[wire.PriorityStarted].activeBytes = testCase.activeBytes
+			window.classes[wire.PriorityStarted] = priorityClass{activeBytes: testCase.activeBytes, activeCount: minOperationCount}
 			operation := Operation{Priority: wire.PriorityNew, SizeBytes: 1, IsLocal: true}
 			if err := window.Run(t.Context(), operation, func() error { return nil }); !errors.Is(err, testCase.expectedErr) {
 				t.Errorf("%s: err=%v", name, err)

@@ -24,6 +24,8 @@ const (
 	// intervalShare is the wait for a batch, as a share of the round trip that a rebuild takes anyway. At 80 ms
 	// two intervals cover a rotationPeriod.
 	intervalShare = 0.45
+	// maxInterval covers a round trip of seconds, which a handshake with a paused node has measured.
+	maxInterval = 50 * time.Millisecond
 	// minBusyReadCount is the reads of about three rebuilds.
 	minBusyReadCount = 40
 )
@@ -94,7 +96,7 @@ func (batcher *Batcher) AddRead(
 // startLocked ends an idle period. Unless the period before it was busy, the first batch waits only for
 // the other reads of its rebuild, so a quiet cluster adds little latency.
 func (batcher *Batcher) startLocked(roundTrip time.Duration) {
-	batcher.interval = time.Duration(intervalShare * float64(roundTrip))
+	batcher.interval = min(time.Duration(intervalShare*float64(roundTrip)), maxInterval)
 	delay := batcher.interval
 	if batcher.readCount < minBusyReadCount {
 		delay /= 32
