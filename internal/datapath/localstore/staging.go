@@ -21,8 +21,9 @@ type StagedReplica struct {
 }
 
 // StageReplica starts a replica. The caller ends it with Seal or Cancel.
-func (local *Store) StageReplica() (*StagedReplica, error) {
-	staged, err := local.Blobs.StageReplica()
+// isInterruptible is that of blobstore.Store.StageReplica.
+func (local *Store) StageReplica(isInterruptible bool) (*StagedReplica, error) {
+	staged, err := local.Blobs.StageReplica(isInterruptible)
 	if err != nil {
 		return nil, translateError(err)
 	}

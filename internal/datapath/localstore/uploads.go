@@ -103,7 +103,7 @@ func (upload *stagedUpload) discardChunks() {
 
 // AppendUpload stages one chunk of an upload.
 func (local *Store) AppendUpload(key UploadKey, chunkIndex int, chunk []byte) error {
-	upload, err := local.uploads.openUpload(key, time.Now().Add(UploadLeaseDuration), local.StageReplica)
+	upload, err := local.uploads.openUpload(key, time.Now().Add(UploadLeaseDuration), func() (*StagedReplica, error) { return local.StageReplica(false) })
 	if err != nil {
 		return err
 	}

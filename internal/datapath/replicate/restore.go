@@ -84,7 +84,7 @@ func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRang
 		defer span.Release()
 		return replicator.Local.PutReplica(id, span.Chunks[0])
 	}
-	replica, err := replicator.Local.StageReplica()
+	replica, err := replicator.Local.StageReplica(true)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,7 +18,8 @@ var errStagingEnded = fmt.Errorf("%w: the staged replica is already committed or
 
 // stagedReplica writes its blocks once, into a blob file that Commit publishes with a link record.
 type stagedReplica struct {
-	store *DiskStore
+	store     *DiskStore
+	isAborted atomic.Bool
 
 	mutex      sync.Mutex
 	blob       *blobWriter     // nil after Commit or Abort
@@ -35,14 +37,16 @@ type blobWriter struct {
 	file         vfs.File
 	seed         uint32
 	pendingBytes int64
+	writesInline bool // on the caller's goroutine
 }
 
 // StageReplica implements Store.
-func (store *DiskStore) StageReplica() (Staged, error) {
+func (store *DiskStore) StageReplica(isInterruptible bool) (Staged, error) {
 	blob, err := store.createBlob(nil, videoid.ChunkBytes)
 	if err != nil {
 		return nil, fmt.Errorf("stage replica: %w", err)
 	}
+	blob.writesInline = !isInterruptible
 	return &stagedReplica{store: store, blob: blob, pieceBytes: map[int64]int64{}}, nil
 }
 
@@ -96,12 +100,20 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 	owner := volume.buffers.Get(int(min(storedBytes, getStoredBytes(transferBytes))))
 	for start, payload := 0, (payloadParts{head: data}); start < len(data); start += transferBytes {
 		stored := payload.appendBlocks(owner.Bytes()[:0], writer.seed+uint32(offset/blockBytes), start, min(start+transferBytes, len(data)))
-		if err := volume.writeInterruptibly(writer.file, stored, getStoredBytes(offset+int64(start))); err != nil {
+		if err := writer.writeStored(stored, getStoredBytes(offset+int64(start))); err != nil {
 			return volume.handleError(err)
 		}
 	}
 	owner.Release()
 	return nil
+}
+
+func (writer *blobWriter) writeStored(stored []byte, fileOffset int64) error {
+	if !writer.writesInline {
+		return writer.volume.writeInterruptibly(writer.file, stored, fileOffset)
+	}
+	_, err := writer.file.WriteAt(stored, fileOffset)
+	return err
 }
 
 // publish fsyncs the blob, and makes it the replica of id unless checkEntry, which runs under the video's lock, fails.
@@ -150,7 +162,7 @@ func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
 	}
 	staged.mutex.Lock()
 	defer staged.mutex.Unlock()
-	if staged.blob == nil {
+	if staged.blob == nil || staged.isAborted.Load() {
 		return errStagingEnded
 	}
 	wholeBytes := len(data) / blockBytes * blockBytes
@@ -221,7 +233,7 @@ func CheckStagedPieces(pieceBytes map[int64]int64, id videoid.ID, trailerBytes i
 func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 	staged.mutex.Lock()
 	defer staged.mutex.Unlock()
-	if staged.blob == nil {
+	if staged.blob == nil || staged.isAborted.Load() {
 		return errStagingEnded
 	}
 	err := staged.finishBlob(id, trailer)
@@ -257,7 +269,17 @@ func (staged *stagedReplica) finishBlob(id videoid.ID, trailer []byte) error {
 
 // Abort implements Staged.
 func (staged *stagedReplica) Abort() {
-	staged.mutex.Lock()
+	if staged.isAborted.Store(true); staged.mutex.TryLock() {
+		staged.removeAndUnlock()
+		return
+	}
+	go func() { // A stalled disk may block the write that has the mutex.
+		staged.mutex.Lock()
+		staged.removeAndUnlock()
+	}()
+}
+
+func (staged *stagedReplica) removeAndUnlock() {
 	defer staged.mutex.Unlock()
 	if staged.blob != nil {
 		staged.blob.close(true)

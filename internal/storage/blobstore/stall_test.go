@@ -224,3 +224,16 @@ func TestLongStallFailsVolumeUntilDiskAnswers(t *testing.T) {
 		harness.crashAndRestart()
 	}
 }
+
+func TestBlockedStagingBlocksNeitherAbortNorRepair(t *testing.T) {
+	t.Parallel()
+	disk := &observedDisk{}
+	harness := newMemoryHarness(t, disk.wrapFileSystem, func(options *blobstore.Options) { options.MaxStallDuration = time.Second })
+	upload, uploadErr := harness.StageReplica(false)
+	repair, repairErr := harness.StageReplica(true)
+	harness.expectSuccess(errors.Join(uploadErr, repairErr))
+	disk.stallDirectory(t, "/data/fast", false)
+	go func() { _ = upload.WriteAt(make([]byte, 8192), 0) }()
+	storetest.ExpectError(t, repair.WriteAt(make([]byte, 8192), 0), blobstore.ErrUnavailable)
+	upload.Abort()
+}

@@ -189,7 +189,9 @@ type Store interface {
 	// later Puts of them return ErrDeleted. Put does not retain the payloads.
 	Put(records []Record) []error
 	// StageReplica starts a large replica that is streamed before its ID is known.
-	StageReplica() (Staged, error)
+	// Only if isInterruptible does a write that a stalled disk blocks return when the volume fails. That costs a
+	// goroutine switch per write, which only a caller that other work waits for needs.
+	StageReplica(isInterruptible bool) (Staged, error)
 	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
 	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
 	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
@@ -232,6 +234,6 @@ type Staged interface {
 	// Commit fsyncs and publishes the replica with profile 0. Its payload is the id.GetSizeBytes()
 	// written bytes, then trailer. The Staged is unusable afterwards, whatever the result.
 	Commit(id videoid.ID, trailer []byte) error
-	// Abort frees the space. It does nothing after Commit or Abort.
+	// Abort frees the space, and does not wait for a write in progress. It does nothing after Commit or Abort.
 	Abort()
 }

@@ -19,7 +19,7 @@ type stagedReplica struct {
 }
 
 // StageReplica implements blobstore.Store.
-func (store *Store) StageReplica() (blobstore.Staged, error) {
+func (store *Store) StageReplica(bool) (blobstore.Staged, error) {
 	if err := store.checkRunning(); err != nil {
 		return nil, err
 	}
