@@ -35,8 +35,8 @@ type Answer struct {
 // Route is what a candidate without a replica says of a video. Its fields are those of wire.ReadChunksResponse.
 type Route struct {
 	IsCommitted, HasResolver, IsStripeUnreachable bool
-	// IsUncertain says that another candidate, which may have a replica, has not answered.
-	IsUncertain bool
+	// MayBeHot says that the video is popular, or that a primary, which may have a replica, has yet to answer.
+	MayBeHot    bool
 	Resolver    clustermap.NodeIndex
 	RepeatedEnd int
 }
@@ -162,7 +162,7 @@ func (exchange *callExchange) parseResponse() Answer {
 		answer.Route = Route{
 			IsCommitted: true, HasResolver: response.HasResolver && isTargetKnown, Resolver: response.Target,
 			IsStripeUnreachable: response.IsStripeUnreachable, RepeatedEnd: response.RepeatedEnd,
-			IsUncertain: exchange.Plan.hasPendingRequest(),
+			MayBeHot: response.IsPopular || exchange.sentCount > clustermap.PrimaryCount && exchange.Plan.hasPendingRequest(),
 		}
 	case response.Status == wire.StatusRedirect && isTargetKnown:
 		answer.Parent = response.Target

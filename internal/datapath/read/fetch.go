@@ -93,8 +93,8 @@ func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) c
 		return answer
 	}
 	stream.routedAt = time.Now()
-	// A video that others are reading too is rebuilt already, or may be hot before its promotion.
-	isSheddable := stream.priority == wire.PriorityNew && !stream.route.IsUncertain && call.Request.Range.First >= stream.route.RepeatedEnd
+	// A range that was requested before may be rebuilt already.
+	isSheddable := stream.priority == wire.PriorityNew && !stream.route.MayBeHot && call.Request.Range.First >= stream.route.RepeatedEnd
 	if reader.Shedder.ShouldShed(stream.routedAt.Sub(askedAt), stream.routedAt) && isSheddable {
 		reader.ShedCount.Inc()
 		answer.Err = wire.ErrOverloaded
@@ -110,6 +110,9 @@ func (stream *stream) askResolvers(ctx context.Context, call chunkfetch.Call) (a
 	}
 	route, group := stream.route, stream.id.GetGroup()
 	call.Request.Mode, call.Request.IsCommitted = wire.ReadModeResolve, route.IsCommitted
+	if route.MayBeHot {
+		call.Request.Priority = wire.PriorityStarted
+	}
 	// A member of a tree must cache the range for its children.
 	call.Request.CanJoinTree = stream.reader.CanJoinTree && (!route.IsCommitted || call.Request.Range.First < route.RepeatedEnd)
 	call.Options = peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * call.View.GetCrossRegionRoundTrip(group)}

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"math"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -9,11 +10,22 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+// minPopularStartCount is what 1.25 views a second sustain: more than one client's retries, and fewer than make a video hot.
+const minPopularStartCount = 5.5
+
 // assignment is what a candidate remembers of a cold video that was read recently.
 type assignment struct {
 	hasResolver bool
 	resolver    clustermap.NodeIndex // Retains the video's bytes.
 	requestEnd  int                  // The end of the chunks that clients have asked for.
+	// startCount counts the views that began until startedAt, and decays with a time constant of RetentionPeriod.
+	startCount float64
+	startedAt  int64 // In Unix nanoseconds.
+}
+
+func (assigned *assignment) countStart(now time.Time) {
+	assigned.startCount = 1 + assigned.startCount*math.Exp(float64(min(assigned.startedAt-now.UnixNano(), 0))/float64(RetentionPeriod))
+	assigned.startedAt = now.UnixNano()
 }
 
 // answerAsCandidate serves a range from this node's replica. For a cold video it names the node that
@@ -26,13 +38,17 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 	if response.Status != wire.StatusCommitted {
 		return response
 	}
-	view, id := resolver.Network.GetView(), request.Range.ID
-	resolver.assignments.update(id, time.Now(), func(assigned assignment) assignment {
+	view, id, now := resolver.Network.GetView(), request.Range.ID, time.Now()
+	resolver.assignments.update(id, now, func(assigned assignment) assignment {
 		if !assigned.hasResolver || !view.IsResponsive(assigned.resolver) {
 			assigned.hasResolver, assigned.resolver = true, resolver.selectResolver(view, origin, id)
 		}
 		response.HasResolver, response.Target, response.RepeatedEnd = true, assigned.resolver, assigned.requestEnd
 		assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
+		if request.Priority == wire.PriorityNew {
+			assigned.countStart(now)
+		}
+		response.IsPopular = assigned.startCount >= minPopularStartCount
 		return assigned
 	})
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.

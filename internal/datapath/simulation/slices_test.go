@@ -152,6 +152,37 @@ func TestSlicedViewIsRefusedAtItsFirstSliceOrCompletes(t *testing.T) {
 	})
 }
 
+func TestVideoThatBecomesHotDuringAnOverloadIsAdmitted(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 48
+	simulateWideStripe(t, func(cluster *cluster) {
+		backlog, rising := cluster.createColdVideoOfSize(chunkCount*videoid.ChunkBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
+		gateway := cluster.getSpareNode(0)
+		cluster.delaySteps(1500*time.Millisecond, func(current step) bool { return isRequest(current, wire.ReadShards) })
+		for index := 1; index < 20; index += 2 { // The window shrinks to one operation.
+			_, err := cluster.readSlice(gateway, backlog, index, index+1)
+			cluster.requireSuccess(err)
+			time.Sleep(time.Millisecond)
+		}
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for index := 21; index < chunkCount; index += 2 {
+			clients.Go(func() { _, _ = cluster.readSlice(gateway, backlog, index, index+1) })
+		}
+		time.Sleep(3 * time.Second)
+		refusedCount := 0
+		for ; refusedCount < 20; refusedCount++ {
+			if _, err := cluster.readSlice(gateway, rising, 0, 1); err == nil {
+				break
+			}
+			time.Sleep(time.Second / 2)
+		}
+		if refusedCount == 0 || refusedCount > 10 {
+			t.Errorf("refusedCount=%d reads at 2 a second, expected those of the first 5 s at most", refusedCount)
+		}
+	})
+}
+
 func TestHotReadNeverWaitsForResumedColdReads(t *testing.T) {
 	t.Parallel()
 	const chunkCount = 300 // As many chunks exceed a gateway's memory for cold reads.

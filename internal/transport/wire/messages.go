@@ -96,6 +96,7 @@ type ReadChunksResponse struct {
 	HasResolver         bool
 	RepeatedEnd         int  // With HasResolver: the chunks before this index were requested recently.
 	IsStripeUnreachable bool // With HasResolver: fewer holders respond than a rebuild needs.
+	IsPopular           bool // With HasResolver: the region reads the video so often that no read of it may be shed.
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }

@@ -41,7 +41,7 @@ func appendArrayHeader(vector *buffer.Vector, elementCount int) {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 7)
+	appendArrayHeader(vector, 8)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Status))
 	vector.Fields = msgp.AppendBytes(vector.Fields, response.Manifest)
 	appendArrayHeader(vector, len(response.Chunks))
@@ -56,6 +56,7 @@ func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
 	vector.Fields = msgp.AppendBool(vector.Fields, response.HasResolver)
 	vector.Fields = msgp.AppendInt(vector.Fields, response.RepeatedEnd)
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsStripeUnreachable)
+	vector.Fields = msgp.AppendBool(vector.Fields, response.IsPopular)
 }
 
 // SetOwner implements PayloadMessage.
