@@ -63,6 +63,16 @@ Thirty local nodes on tmpfs, 80 ms between regions, with four capacity volumes e
 
 The small case has a fixed 1.4 MB, probably the restart's handshakes and summaries. In the wiped region, ten nodes started together on a backlog of under a second's budget, and decoded 134 times for 100 videos.
 
+## The rate
+`bench/refill.sh BINARY real 1000` wipes one of 30 local nodes under 200 hot reads a second. All nodes shared 16 cores of a host that other work loaded, and the time includes the first comparison.
+
+| Run | Rate | Hot p99 in the worst window | 2.9 TB and 23 TB (extrapolation) |
+| --- | --- | --- | --- |
+| 1, with a generator lag of 39 ms at p99 | 50 MB/s | 96 ms | 16 and 129 hours |
+| 2, with a lag of 8 ms | 85 MB/s | 17 ms | 9.5 and 75 hours |
+
+A machine in 48 hours needs 133 MB/s, which the default limit of 168 MB/s allows and these runs do not show. The cluster used 63 CPU-seconds in the second run, so the shared cores are the likely bound. Separate machines were not tried.
+
 ## A returning region
 Both primaries fetched each video from another region. The first attempt ordered the calls at their senders, in repair and in the handoff. It still fetched twice in 12 of 20 simulated runs,
 because a sender may see the second primary return before the first. The second primary now asks the first itself, whoever made the request.

@@ -3,6 +3,7 @@ package replicate
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ const (
 
 func (replicator *Replicator) handleRestore(ctx context.Context, origin peer.Origin, request *wire.RestoreRequest) (*wire.StatusList, error) {
 	if err := replicator.Local.WaitUntilServing(ctx, request.IDs...); err != nil {
-		return nil, err
+		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
 	return replicator.Local.AcknowledgeWrites(request.IDs, replicator.RestoreReplicas(ctx, request), origin.Epoch), nil
 }
