@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// ErrAbandoned is the outcome of a flight whose leader was canceled. Its other requests must start another.
+// ErrAbandoned is the outcome of a flight whose leader was canceled or timed out. Its other requests must start another.
 var ErrAbandoned = errors.New("the fetch was abandoned")
 
 // Flight is one fetch of a chunk range, shared by every request for a chunk in it. The first of them, its
@@ -105,11 +104,12 @@ func (flight *Flight) HasChunk(index int) bool {
 	return flight.Range.First <= index && index < flight.Range.GetEnd()
 }
 
-// Finish publishes the outcome of the leader's fetch, which ran under ctx. It takes over the span's references.
-func (flight *Flight) Finish(ctx context.Context, answer Answer) {
+// Finish publishes the outcome of the leader's fetch, and takes over the span's references. hasLeaderExpired
+// turns a failure into ErrAbandoned.
+func (flight *Flight) Finish(answer Answer, hasLeaderExpired bool) {
 	table := flight.table
-	if flight.Answer = answer; answer.Err != nil && ctx.Err() != nil {
-		flight.Err = fmt.Errorf("%w: %w", ErrAbandoned, context.Cause(ctx))
+	if flight.Answer = answer; answer.Err != nil && hasLeaderExpired {
+		flight.Err = ErrAbandoned
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

@@ -59,7 +59,7 @@ func TestRetentionIsBoundedAndKeepsUnreadChunks(t *testing.T) {
 	}}
 	for key := range byte(flightCount) {
 		flight, _ := table.Join(wire.ChunkRange{ID: issueID(key, 4), Count: 4})
-		flight.Finish(t.Context(), buildAnswer(flight.Range))
+		flight.Finish(buildAnswer(flight.Range), false)
 		flight.AppendChunks(&localstore.Span{}, 0, 3+int(key%2))
 		flight.Leave()
 	}
@@ -75,7 +75,7 @@ func TestRetentionIsBoundedAndKeepsUnreadChunks(t *testing.T) {
 func TestChunkIsFreedWithItsLastReference(t *testing.T) {
 	table, chunkRange := Table{RetentionBudgetBytes: 1 << 30}, wire.ChunkRange{ID: issueID(1, 1), Count: 1}
 	flight, _ := table.Join(chunkRange)
-	flight.Finish(t.Context(), buildAnswer(chunkRange))
+	flight.Finish(buildAnswer(chunkRange), false)
 	chunk, owner := flight.GetChunk(0)
 	for index, release := range []func(){table.Clear, flight.Leave, owner.Release} {
 		if release(); (chunk[0] != 0) != (index == 2) {
@@ -88,9 +88,7 @@ func TestCanceledLeaderAbandonsItsFlight(t *testing.T) {
 	table, chunkRange := Table{RetentionBudgetBytes: 1 << 30}, wire.ChunkRange{ID: issueID(1, 1), Count: 1}
 	led, _ := table.Join(chunkRange)
 	joined, _ := table.Join(chunkRange)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	led.Finish(ctx, Answer{Err: wire.ErrFailed})
+	led.Finish(Answer{Err: context.Canceled}, true)
 	if _, isLeader := table.Join(chunkRange); !isLeader || !errors.Is(joined.Wait(t.Context()), ErrAbandoned) {
 		t.Errorf("isLeader=%t err=%v", isLeader, joined.Err)
 	}
@@ -102,7 +100,7 @@ func TestFlightThatSpansAPurgeIsNeitherJoinedNorRetained(t *testing.T) {
 		running, _ := table.Join(chunkRange)
 		purge()
 		isJoinable := table.Contains(chunkRange.ID, 0)
-		running.Finish(t.Context(), buildAnswer(chunkRange))
+		running.Finish(buildAnswer(chunkRange), false)
 		if err := running.Wait(t.Context()); err != nil || len(running.Span.Chunks) != 1 || isJoinable || table.retainedBytes != 0 {
 			t.Errorf("%s: err=%v isJoinable=%t retainedBytes=%d", name, err, isJoinable, table.retainedBytes)
 		}

@@ -135,7 +135,7 @@ func (stream *stream) joinFlight(ctx context.Context, index int) error {
 		reader.addToCache(flight.Range, answer.Span, stream.purgeCount)
 	}
 	answer.Route = stream.route
-	flight.Finish(ctx, answer)
+	flight.Finish(answer, ctx.Err() != nil || stream.isPastDeadline())
 	return answer.Err
 }
 

@@ -177,13 +177,14 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 		next := wire.ChunkRange{ID: requested.ID, First: first, Count: min(getRangeEnd(first), demandEnd) - first}
 		flight, isLeader := resolver.flights.Join(next)
 		if isLeader {
-			flight.Finish(ctx, base.findRange(ctx, flight.Range))
+			answer := base.findRange(ctx, flight.Range)
+			flight.Finish(answer, ctx.Err() != nil)
 		}
 		if err = flight.Wait(ctx); err == nil {
 			flight.AppendChunks(&span, first, requested.GetEnd())
 		}
 		flight.Leave()
-		if err != nil && (!errors.Is(err, chunkfetch.ErrAbandoned) || ctx.Err() != nil || resolver.ctx.Err() != nil) {
+		if err != nil && (!errors.Is(err, chunkfetch.ErrAbandoned) || ctx.Err() != nil) {
 			span.Release()
 			return localstore.Span{}, err
 		}

@@ -224,6 +224,20 @@ func TestIsolatedRegionRefusesEveryColdReadInTime(t *testing.T) {
 	}
 }
 
+func TestReadOutlastsTheDeadlineOfAnEarlierOne(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cold, gateway := cluster.createColdVideo(), cluster.getSpareNode(0)
+		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards) })
+		earlier := make(chan error)
+		go func() { earlier <- cluster.readVideo(gateway, cold) }()
+		time.Sleep(3990 * time.Millisecond)
+		cluster.setInterceptor(nil)
+		if laterErr, earlierErr := cluster.readVideo(gateway, cold), <-earlier; laterErr != nil || earlierErr == nil {
+			t.Errorf("earlierErr=%v laterErr=%v", earlierErr, laterErr)
+		}
+	})
+}
+
 func TestSlowDiskDelaysNoHotRead(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		hot, slow := cluster.createHotVideo(), cluster.getHolder(0)
