@@ -115,6 +115,9 @@ same load and the same noise. The figures are each node's whole CPU time, in thr
   A system whose default is CUBIC gains only the cork.
 - The loop (3%) and the log (2%) stay. Both gain nothing at the real size.
 - Rejected: skipping the MAC of a cached ID (commit `464f233`). It gains at most 3% of a hit, and the cache compares the credential in variable time.
+- Rejected, on a busy machine with the variants rotated over the nodes: pooled input and header buffers, which stay in the processor's cache (0.9%),
+  and with them `sendto` and `recvfrom` instead of their vectored forms (1.5% together). Single samples ranged from a gain of 5% to a loss of 2%.
+  A small hit is one receive and one send, and sets no timer; the send's loopback delivery and wake-up of the client are a fifth of the node's time.
 - No `TCP_NOTSENT_LOWAT`: no gain. Copying instead of sendfile: a third fewer bytes per CPU-second. Both on a busy machine.
 
 **TLS** made an ordinary write per record, and set a timer per chunk. It now runs above the raw socket, and encrypts up to 256 KiB per
