@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -41,6 +42,10 @@ func (resolver *Resolver) newSearch(request *wire.ReadChunksRequest) search {
 // committed, or else after the last replica source. Replicas are released only after the stripe is
 // committed, so a move between tiers cannot hide both.
 func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) (answer chunkfetch.Answer) {
+	// A later deletion removes the caller's flight. After an earlier one, that flight would move its chunks to the cache.
+	if search.IsDeleted(chunkRange.ID) {
+		return chunkfetch.Answer{Err: videoid.ErrDeleted}
+	}
 	search.view, search.chunkRange = search.Network.GetView(), chunkRange
 	if !search.view.HasGroup(chunkRange.ID.GetGroup()) {
 		return chunkfetch.Answer{Err: wire.ErrStale}

@@ -151,6 +151,11 @@ func listGuards() []guard {
 			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
 		},
 		{
+			"a rebuild that starts after a purge is not cached", "internal/datapath/rebuild/sources.go",
+			"search.IsDeleted(chunkRange.ID)", "false",
+			"TestReadAheadThatStartsAfterThePurgeIsNotCached",
+		},
+		{
 			"a fetch that started before a purge is not cached", "internal/datapath/read/reader.go",
 			"reader.purgeCount.Load() != purgeCount", "reader.purgeCount.Load() < purgeCount",
 			"TestFetchThatSpansPurgeIsNotCached",
