@@ -106,7 +106,7 @@ func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(
 	}
 	now := peer.transport.readClock()
 	peer.mutex.Lock()
-	target, err := peer.getConnectionLocked(request.Class, now)
+	target, err := peer.getConnectionLocked(peer.selectClassLocked(request.Class), now)
 	if err != nil {
 		peer.mutex.Unlock()
 		peer.transport.buffers.putVector(body)

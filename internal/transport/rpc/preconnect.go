@@ -3,9 +3,11 @@ package rpc
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 // preconnectInterval paces the dials that no call waits for. Each peer dials back, so a region of 800 is connected after 80 s.
@@ -24,33 +26,44 @@ func (transport *Transport) Preconnect(peerNames []string) {
 }
 
 func (transport *Transport) runPreconnect() {
-	for transport.preconnectTrigger.WaitForRequest(transport.networkContext) {
-		peers := transport.listPeers()
-		// In the same order, all processes would dial one peer at once.
-		for _, index := range rand.Perm(len(peers)) {
-			if peers[index].preconnect(false) && !wait.Sleep(transport.networkContext, preconnectInterval) {
-				return
-			}
+	ctx := transport.networkContext
+	for transport.preconnectTrigger.WaitForRequest(ctx) {
+		if transport.preconnectAny(ClassBulk) || transport.preconnectAny(ClassInteractive) {
+			transport.preconnectTrigger.Fire()
+			wait.Sleep(ctx, preconnectInterval)
 		}
 	}
 }
 
-// preconnect dials one connection that is kept but not open, and reports whether there was one. A peer that has been
-// down is not dialed again unless hasCalled.
-func (peer *peer) preconnect(hasCalled bool) bool {
+// preconnectAny dials a random peer, because in a fixed order all processes would dial the same one at once.
+func (transport *Transport) preconnectAny(class Class) bool {
+	peers := transport.listPeers()
+	return slices.ContainsFunc(rand.Perm(len(peers)), func(index int) bool { return peers[index].preconnect(class, false) })
+}
+
+// preconnect dials a connection that is kept but not open, and reports whether it did. After the peer has been down, that
+// needs a sign of life: its interactive connection, or hasCalled.
+func (peer *peer) preconnect(class Class, hasCalled bool) bool {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	class := ClassInteractive
-	if peer.GetVersion() != 0 && peer.connections[class] != nil {
-		class = ClassBulk
-	} else if peer.downErr != nil && !hasCalled {
-		return false
-	}
-	if !peer.isKeptLocked(class) || peer.connections[class] != nil {
+	mayBeUp := peer.GetVersion() != 0 || class == ClassInteractive && (peer.downErr == nil || hasCalled)
+	if !mayBeUp || !peer.isKeptLocked(class) || peer.connections[class] != nil {
 		return false
 	}
 	_, err := peer.getConnectionLocked(class, peer.transport.readClock())
 	return err == nil
+}
+
+// selectClassLocked lets a bulk call use the interactive connection while the kept bulk one waits for its turn to open.
+// Otherwise the repairs after a region's return would open all of them at once.
+func (peer *peer) selectClassLocked(requested Class) Class {
+	if bulk := peer.connections[ClassBulk]; requested == ClassBulk && peer.isKeptLocked(ClassBulk) && (bulk == nil || bulk.session == nil) {
+		if bulk == nil && peer.getHealth() != health.Down {
+			peer.transport.preconnectTrigger.Fire()
+		}
+		return ClassInteractive
+	}
+	return requested
 }
 
 // isKeptLocked reports whether a connection stays open without calls. A bulk one does only where its handshake would

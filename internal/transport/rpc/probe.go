@@ -23,6 +23,11 @@ const (
 	probeBackoffDivisor       = 4
 	maxProbeBackoff           = 5 * time.Second
 	maxPersistentProbeBackoff = 30 * time.Second
+	// After longOutage, a process probes only maxOutageProbeCount of its cell's peers in other regions at a time. Once one
+	// answers, the others follow at recoveryProbeInterval, because all their handshakes at once would delay requests.
+	longOutage            = 2 * time.Second
+	maxOutageProbeCount   = 3
+	recoveryProbeInterval = 100 * time.Millisecond
 	// probeSpreadPerPeer, times the number of known peers, is the most by which the next probe of a
 	// local peer that is not persistent is put off. Every gateway of a region probes a restarted node, and
 	// hundreds of handshakes at once time each other out indefinitely (journal/scale.md).
@@ -79,7 +84,8 @@ func (peer *peer) probeIfDown() {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if peer.getHealth() == health.Down {
-		peer.startProbeLocked(peer.transport.readClock())
+		peer.downAt = peer.transport.readClock()
+		peer.startProbeLocked(peer.downAt)
 	}
 }
 
@@ -92,9 +98,17 @@ func (peer *peer) startProbeLocked(now instant) {
 	if !ok || !peer.needsConnectionLocked() || now < instant(peer.answerDueAt.Load()) || peer.exceedsProbeLimitLocked(route) {
 		return
 	}
+	isLongOutage := peer.isPersistent && route.IsCrossRegion && now-peer.downAt >= longOutage
+	if isLongOutage && !transport.outageProbes.TryAcquire(1) {
+		return
+	}
 	peer.probeCount++
 	transport.probeCount.Add(1)
-	transport.startGoroutine(func() { peer.runProbe(route) })
+	transport.startGoroutine(func() {
+		if peer.runProbe(route); isLongOutage {
+			transport.outageProbes.Release(1)
+		}
+	})
 }
 
 func (peer *peer) getMaxProbeDelayLocked(route Route, now instant) time.Duration {
@@ -109,15 +123,15 @@ func (peer *peer) getMaxProbeDelayLocked(route Route, now instant) time.Duration
 }
 
 // endProbeBackoff probes the persistent peers soon, because one has returned and their outages may have had one cause.
-// The probes are spread, so that their handshakes do not delay requests.
 func (transport *Transport) endProbeBackoff() {
-	probeAt := transport.readClock()
-	for _, known := range transport.listPeers() {
+	now, peers := transport.readClock(), transport.listPeers()
+	probeAt := now
+	for _, index := range rand.Perm(len(peers)) {
+		known := peers[index]
 		known.mutex.Lock()
-		if known.isPersistent && known.getHealth() == health.Down {
-			probeAt += probeSpreadPerPeer
-			known.nextProbeAt = min(known.nextProbeAt, probeAt)
-			known.downAt = probeAt
+		if known.isPersistent && known.getHealth() == health.Down && now-known.downAt >= longOutage {
+			probeAt += recoveryProbeInterval
+			known.nextProbeAt, known.downAt = probeAt, probeAt
 			known.scheduleCheckLocked(known.nextProbeAt)
 		}
 		known.mutex.Unlock()

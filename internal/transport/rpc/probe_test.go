@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -117,6 +118,7 @@ func TestProbesBackOffUntilAnotherPeerReturns(t *testing.T) {
 		known.mutex.Lock()
 		known.isPersistent, known.nextProbeAt = true, time.Hour
 		known.markDownLocked(errResponseTimeout, nil)
+		known.downAt -= longOutage
 		for outage, expected := range map[time.Duration]time.Duration{0: 0, 40 * time.Second: 10 * time.Second, time.Hour: 30 * time.Second} {
 			if actual := known.getMaxProbeDelayLocked(Route{}, known.downAt+outage); actual != expected {
 				t.Errorf("outage=%v actualDelay=%v expectedDelay=%v", outage, actual, expected)
@@ -140,7 +142,7 @@ func TestPreconnectedPeersConnectWithoutCallsAndStayConnected(t *testing.T) {
 	if makeIdle(client); getInteractiveConnection(client) == nil {
 		t.Error("the idle connection was closed")
 	}
-	if other := client.getPeer("same-machine"); other.preconnect(true) || other.GetVersion() != 0 {
+	if other := client.getPeer("same-machine"); other.preconnect(ClassInteractive, true) || other.GetVersion() != 0 {
 		t.Error("a loopback address was dialed")
 	}
 }
@@ -153,7 +155,26 @@ func TestPersistentPeerInAnotherRegionKeepsBothConnections(t *testing.T) {
 	client := cluster.startTransport("client", Options{})
 	client.KeepConnected([]string{"server"})
 	testsupport.WaitUntil(t, testTimeout, "both are open", func() bool { return readMetric(t, client.metrics.connections) == 2 })
-	if makeIdle(client); client.getPeer("server").preconnect(false) {
+	if makeIdle(client); client.getPeer("server").preconnect(ClassBulk, false) {
 		t.Error("an idle connection was closed")
+	}
+}
+
+func TestFewPeersOfALostRegionAreProbedAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startTransport("server", Options{})
+	cluster.insertLink("server", 0).setCut(true)
+	client := cluster.startTransport("client", Options{})
+	for index := range 2 * maxOutageProbeCount {
+		known := client.getPeer(strconv.Itoa(index))
+		cluster.routes.Store(known.name, Route{Address: cluster.getAddress("server"), IsCrossRegion: true})
+		known.mutex.Lock()
+		known.isPersistent = true
+		known.startProbeLocked(longOutage)
+		known.mutex.Unlock()
+	}
+	if probeCount := client.probeCount.Load(); probeCount != maxOutageProbeCount {
+		t.Errorf("probeCount=%d expectedCount=%d", probeCount, maxOutageProbeCount)
 	}
 }

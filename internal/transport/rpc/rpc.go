@@ -56,7 +56,7 @@ const (
 	// ClassInteractive is for reads, small writes and control messages.
 	ClassInteractive Class = iota
 	// ClassBulk is for large transfers and background work. It has its own TCP connection, so it
-	// never queues ahead of ClassInteractive.
+	// does not queue ahead of ClassInteractive once that is open.
 	ClassBulk
 
 	classCount = 2

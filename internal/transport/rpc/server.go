@@ -76,7 +76,7 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 		_ = accepted.Close()
 	}
 	source.peer.probeIfDown()
-	source.peer.preconnect(true)
+	source.peer.preconnect(ClassInteractive, true)
 	if established.version == Version1 {
 		source.peer.checkRelease()
 	}

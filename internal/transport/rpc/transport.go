@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -32,7 +34,8 @@ type Transport struct {
 	goroutines                     sync.WaitGroup
 
 	handlerCount atomic.Int32
-	probeCount   atomic.Int32 // dials to peers that are down
+	probeCount   atomic.Int32        // dials to peers that are down
+	outageProbes *semaphore.Weighted // those of them after a longOutage
 
 	selectionMutex    sync.Mutex // serializes selectPeers
 	preconnectTrigger wait.Trigger
@@ -54,6 +57,7 @@ func NewTransport(options Options) *Transport {
 		incarnation:       rand.Uint64() | 1,
 		metrics:           newMetrics(options.Registerer),
 		preconnectTrigger: wait.NewTrigger(),
+		outageProbes:      semaphore.NewWeighted(maxOutageProbeCount),
 		peersByName:       make(map[string]*peer),
 	}
 	transport.networkContext, transport.stopNetwork = context.WithCancel(context.Background())
