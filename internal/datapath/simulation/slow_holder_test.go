@@ -146,6 +146,21 @@ func TestDemotionWithSlowHolderAndSecondFault(t *testing.T) {
 	}
 }
 
+func TestSlowHolderReleasesItsOwnReplica(t *testing.T) {
+	for _, slot := range []int{0, 4} {
+		settings := getScenarioSettings()
+		settings.halfLife = 2 * time.Second
+		runSimulation(t, settings, func(cluster *cluster) {
+			subject, slow := cluster.createHotVideo(), cluster.getHolder(slot)
+			time.Sleep(time.Second)
+			cluster.delayWrites(2500*time.Millisecond, slow)
+			time.Sleep(time.Minute)
+			cluster.requireRecords(slow, subject, markerRecord|1<<slot)
+			cluster.finishScenario()
+		})
+	}
+}
+
 // A stripe needs all three regions, so the demotion starts when the region returns, although the holder is still slow.
 func TestDemotionWithSlowHolderResumesAfterDeadRegion(t *testing.T) {
 	settings := getScenarioSettings()

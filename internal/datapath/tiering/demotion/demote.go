@@ -65,9 +65,8 @@ func (demoter *Demoter) demoteBatch(ctx context.Context, videos []*demotion, isF
 		}
 	}
 	coordinator.encodeStripes(ctx, filterVideos(videos, func(video *demotion) bool { return !video.isCommitted }))
-	ownLease := demoter.Local.IssueLease()
 	coordinator.commitStripes(ctx, filterVideos(videos, func(*demotion) bool { return true }))
-	coordinator.releaseReplicas(ctx, ownLease, filterVideos(videos, func(video *demotion) bool {
+	coordinator.releaseReplicas(ctx, filterVideos(videos, func(video *demotion) bool {
 		return isForced || video.replicas&^video.neededSlots != 0 || !view.IsActingPrimary(video.id.GetGroup())
 	}))
 }
@@ -104,6 +103,12 @@ func (coordinator *coordinator) failVideo(video *demotion, slots clustermap.Slot
 // hasOnePendingAtMost is the peer.Batch.IsSufficient of a step that can be repeated for one node later.
 func hasOnePendingAtMost(_ int, _, pending clustermap.SlotSet) bool { return pending.Count() <= 1 }
 
+// needsOwnAnswer reports whether this node is among pending, and coordinates the video to release its own replica. The
+// other coordinators skip a slow holder, so no step may skip it here.
+func (coordinator *coordinator) needsOwnAnswer(video *demotion, pending clustermap.SlotSet) bool {
+	return video.isCommitted && !coordinator.isForced && coordinator.view.HoldsSlotIn(video.id.GetGroup(), pending)
+}
+
 // filterVideos returns the selected videos that have not failed.
 func filterVideos(videos []*demotion, isSelected func(*demotion) bool) []*demotion {
 	return slices.DeleteFunc(slices.Clone(videos), func(video *demotion) bool { return video.err != nil || !isSelected(video) })
@@ -125,8 +130,8 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		GetSlots: func(index int) clustermap.SlotSet {
 			return view.GetResponsiveSlots(videos[index].id.GetGroup(), view.GetCandidateSlots())
 		},
-		IsSufficient: func(index int, acknowledged, _ clustermap.SlotSet) bool {
-			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
+		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
+			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged) && !coordinator.needsOwnAnswer(videos[index], pending)
 		},
 		GetResults: func(node clustermap.NodeIndex, response *wire.CommitResponse) []wire.Vote {
 			coordinator.leases[node] = response.Lease

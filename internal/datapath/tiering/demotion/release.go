@@ -15,12 +15,14 @@ import (
 
 // releaseReplicas verifies the stripes, and sends each video's verified fragment set to its replicas' holders,
 // which check it themselves.
-func (coordinator *coordinator) releaseReplicas(ctx context.Context, ownLease uint64, videos []*demotion) {
-	view, ids := coordinator.view, listIDs(videos)
+func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*demotion) {
+	view, ids, ownLease := coordinator.view, listIDs(videos), coordinator.Local.IssueLease()
 	locationsByVideo := coordinator.verifyStripes(ctx, ids)
 	batch := peer.Batch[wire.ReleaseRequest, wire.StatusList, wire.Status]{
 		Method: wire.Release, IDs: ids, GetResults: peer.GetStatuses,
-		IsSufficient: hasOnePendingAtMost,
+		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
+			return hasOnePendingAtMost(index, acknowledged, pending) && !coordinator.needsOwnAnswer(videos[index], pending)
+		},
 		GetSlots: func(index int) clustermap.SlotSet {
 			if coordinator.isForced {
 				return videos[index].markers
