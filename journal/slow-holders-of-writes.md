@@ -19,7 +19,7 @@ A write skips a holder only if it can succeed without it. One grace period decid
 | Encoding | The coordinator sends the slots that an encoder may count on: first the other regions' responsive holders, and in a second pass those that are stored |
 | Verification | Counted answers, not fragments, and so could skip a needed holder for one that lacked its fragment. A second pass waits for it |
 | Pacer | Charges bytes, plus 512 KiB per video, at no less than 64 MiB a second. A batch delays the next one, not itself |
-| A full group | The upload starts again in another from chunks that the gateway kept, within 128 MiB |
+| A full group | The upload starts again in another from chunks that the gateway kept, within 32 MiB |
 
 Options that were not built:
 
@@ -39,6 +39,8 @@ Options that were not built:
 - A late success ended the holder's stall, so the next upload chose it again. Uploads now leave a stall to expire.
 - A timeout was final. The simulation passed, but a real store commits in groups: a write that arrives during a commit of 2.5 s takes up to 5 s,
   and 4 of 12 uploads were refused. While two regions acknowledge, the write is now repeated with the longest timeout.
+- The chunks for a redraw had 128 MiB, and a source released its previous chunk only after the next read. 200 stalled uploads held 137 MB, which broke the node's memory limit.
+- A slow holder skipped itself in its own commit, and so never released its replica. A coordinator now waits for itself if the video is already committed.
 
 ## Results
 

@@ -12,8 +12,8 @@ const (
 	maxInFlightChunks = 32 << 20 / videoid.ChunkBytes
 	// maxRetainedChunks leaves 64 MiB for the chunks that only a late target still lacks.
 	maxRetainedChunks = 3 * maxInFlightChunks
-	// maxReplayChunks holds 16 videos of the mean size. Most of these chunks count as retained too.
-	maxReplayChunks = 128 << 20 / videoid.ChunkBytes
+	// maxReplayChunks holds four videos of the mean size. Slow clients can occupy all of it.
+	maxReplayChunks = 32 << 20 / videoid.ChunkBytes
 )
 
 // chunkBudget bounds the chunks that a gateway's uploads hold together. A video of less than a chunk counts as

@@ -29,8 +29,9 @@ type chunkSource struct {
 	digests   []videoid.Digest
 	sizeBytes int64
 	hasEnded  bool
-	// chunks holds every chunk that was read, or only the latest. All but one have a unit of replayBudget.
-	chunks []chunk
+	// chunks holds every chunk that was read, or at most the latest.
+	chunks       []chunk
+	chargedCount int64 // The units of replayBudget that they hold.
 }
 
 // getChunk returns a chunk that is valid until the next call, or no data after the last chunk. index must
@@ -51,6 +52,12 @@ func (source *chunkSource) getChunk(index int) (chunk, error) {
 }
 
 func (source *chunkSource) readChunk() error {
+	// The read may block for minutes, so the previous chunk is first released or charged to the budget.
+	if len(source.chunks) > 0 && source.canReplay() && source.replayBudget.TryAcquire(1) {
+		source.chargedCount++
+	} else {
+		source.releaseChunks()
+	}
 	owner, length := source.buffers.Get(videoid.ChunkBytes), 0
 	// io.ReadFull would report a truncated body and a short last chunk with the same error.
 	for length < videoid.ChunkBytes && !source.hasEnded {
@@ -65,9 +72,6 @@ func (source *chunkSource) readChunk() error {
 	if length == 0 {
 		owner.Release()
 		return nil
-	}
-	if len(source.chunks) > 0 && (!source.canReplay() || !source.replayBudget.TryAcquire(1)) {
-		source.releaseChunks()
 	}
 	data := owner.Bytes()[:length]
 	source.chunks = append(source.chunks, chunk{data, owner})
@@ -87,6 +91,6 @@ func (source *chunkSource) releaseChunks() {
 	for _, kept := range source.chunks {
 		kept.owner.Release()
 	}
-	source.replayBudget.Release(int64(max(len(source.chunks)-1, 0)))
-	source.chunks = source.chunks[:0]
+	source.replayBudget.Release(source.chargedCount)
+	source.chunks, source.chargedCount = nil, 0
 }

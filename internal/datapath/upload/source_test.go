@@ -28,7 +28,7 @@ func readSource(t *testing.T, source *chunkSource) (content []byte) {
 func TestSourceReplaysWithinItsBudget(t *testing.T) {
 	const budgetChunks = 2
 	for sizeBytes, canReplay := range map[int]bool{
-		1: true, videoid.ChunkBytes: true, 3 * videoid.ChunkBytes: true, 3*videoid.ChunkBytes + 1: false, 6 * videoid.ChunkBytes: false,
+		1: true, videoid.ChunkBytes: true, 3*videoid.ChunkBytes - 1: true, 3 * videoid.ChunkBytes: false, 5*videoid.ChunkBytes + 1: false,
 	} {
 		id, content := videotest.GenerateVideo(1, 0, sizeBytes)
 		budget := semaphore.NewWeighted(budgetChunks)

@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// maxUploadCount bounds the uploads in progress, each of which buffers up to two chunks outside the chunkBudget.
+	// maxUploadCount bounds the uploads in progress, each of which buffers one chunk outside the chunkBudget.
 	maxUploadCount = 512
 	// maxDrawCount bounds the full groups that one upload tries. Each takes a round trip and a pollInterval.
 	maxDrawCount = 16
