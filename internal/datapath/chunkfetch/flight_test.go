@@ -1,9 +1,12 @@
 package chunkfetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,20 +33,44 @@ func buildAnswer(chunkRange wire.ChunkRange) (answer Answer) {
 	return answer
 }
 
+// collectRange joins or leads the flights of chunkRange, and counts the fetches of each chunk.
+func collectRange(table *Table, chunkRange wire.ChunkRange, fetchCounts []atomic.Int32) (span localstore.Span, err error) {
+	for first, end := chunkRange.First, chunkRange.GetEnd(); first < end && err == nil; first = chunkRange.First + len(span.Chunks) {
+		flight, isLeader := table.Join(wire.ChunkRange{ID: chunkRange.ID, First: first, Count: end - first})
+		if isLeader {
+			for index := flight.Range.First; index < flight.Range.GetEnd(); index++ {
+				fetchCounts[index].Add(1)
+			}
+			flight.Finish(buildAnswer(flight.Range), false)
+		}
+		if err = flight.Wait(context.Background()); err == nil {
+			flight.AppendChunks(&span, first, end)
+		}
+		flight.Leave()
+	}
+	return span, err
+}
+
 func TestOverlappingRangesFetchEachChunkOnce(t *testing.T) {
 	const chunkCount = 40
 	rapid.Check(t, func(t *rapid.T) {
-		var table Table
-		var fetchCounts [chunkCount]int
+		table, fetchCounts := &Table{RetentionBudgetBytes: chunkCount * videoid.ChunkBytes}, make([]atomic.Int32, chunkCount)
+		var readers sync.WaitGroup
 		for range rapid.IntRange(1, 20).Draw(t, "readerCount") {
 			first := rapid.IntRange(0, chunkCount-1).Draw(t, "first")
 			count := rapid.IntRange(1, min(wire.MaxRangeChunks, chunkCount-first)).Draw(t, "count")
-			flight, isLeader := table.Join(wire.ChunkRange{ID: issueID(1, chunkCount), First: first, Count: count})
-			for index := flight.Range.First; isLeader && index < flight.Range.GetEnd(); index++ {
-				fetchCounts[index]++
-			}
-			if !flight.HasChunk(first) || fetchCounts[first] != 1 || slices.Max(fetchCounts[:]) > 1 {
-				t.Fatalf("first=%d flightRange=%d+%d fetchCounts=%v", first, flight.Range.First, flight.Range.Count, fetchCounts)
+			readers.Go(func() {
+				chunkRange := wire.ChunkRange{ID: issueID(1, chunkCount), First: first, Count: count}
+				span, err := collectRange(table, chunkRange, fetchCounts)
+				if expected := buildAnswer(chunkRange).Span.Chunks; err != nil || !slices.EqualFunc(span.Chunks, expected, bytes.Equal) {
+					t.Errorf("actual=%v expected=%v err=%v", span.Chunks, expected, err)
+				}
+			})
+		}
+		readers.Wait()
+		for index := range fetchCounts {
+			if fetchCount := fetchCounts[index].Load(); fetchCount > 1 {
+				t.Fatalf("chunkIndex=%d fetchCount=%d", index, fetchCount)
 			}
 		}
 	})

@@ -46,6 +46,7 @@ type settings struct {
 	halfLife          time.Duration
 	cacheBytes        int64
 	schedulingDelay   time.Duration // How long each process seems to wait for a core.
+	skipsReadyWait    bool          // The scenario starts while some holders may still be catching up.
 }
 
 // cluster is the simulated nodes, network and history of one run.
@@ -113,7 +114,9 @@ func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 		cluster.startNodes(cluster.listNodes()...)
 		go cluster.runController()
 		time.Sleep(time.Second)
-		cluster.waitUntilReady()
+		if !settings.skipsReadyWait {
+			cluster.waitUntilReady()
+		}
 		scenario(cluster)
 	})
 }

@@ -325,17 +325,22 @@ func TestHandoffWaitsUntilNewHolderServes(t *testing.T) {
 
 // New candidates have the tombstones long before they have the videos.
 func TestListFailsWhilePreviousHoldersAreOutOfReach(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
-		time.Sleep(5 * time.Second) // Idle new holders compare at once, while the upload still counts as in flight.
-		cluster.createHotVideo()
-		primaries := cluster.getHolders(0, 1, 3, 4)
-		cluster.failSteps(func(current step) bool { return current.write != nil })
-		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(primaries...)}))
-		time.Sleep(5 * time.Second)
-		cluster.crashNodes(slices.Concat(primaries, cluster.listRegionNodes(2))...)
-		_, _ = cluster.listVideos(cluster.getHolder(2), 10)
-		cluster.finishScenario()
-	})
+	// Idle new holders compare at once, while the upload still counts as in flight.
+	for _, idleTime := range []time.Duration{0, 5 * time.Second} {
+		t.Run(idleTime.String(), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				time.Sleep(idleTime)
+				cluster.createHotVideo()
+				primaries := cluster.getHolders(0, 1, 3, 4)
+				cluster.failSteps(func(current step) bool { return current.write != nil })
+				cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(primaries...)}))
+				time.Sleep(5 * time.Second)
+				cluster.crashNodes(slices.Concat(primaries, cluster.listRegionNodes(2))...)
+				_, _ = cluster.listVideos(cluster.getHolder(2), 10)
+				cluster.finishScenario()
+			})
+		})
+	}
 }
 
 // Without the commit marker, the regions at the two ends of a cut link would release and restore in turn.

@@ -83,7 +83,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 	drawn := settings{
 		seed: seed, width: chooseElement(random, []int{3, 3, 3, 3, 4, 4, 5}), nodesPerMachine: 1, groupCount: 1 + random.IntN(5),
 		halfLife:   chooseElement(random, []time.Duration{2 * time.Second, 4 * time.Second, longHalfLife}),
-		cacheBytes: chooseElement(random, []int64{0, 2 << 20}),
+		cacheBytes: chooseElement(random, []int64{0, 2 << 20}), skipsReadyWait: true,
 	}
 	if seed%3 == 0 {
 		drawn.schedulingDelay = 10 * time.Millisecond // The pacer then delays demotion and repair.
