@@ -26,6 +26,14 @@ func TestErasure(t *testing.T) {
 	expectErasureByDeadline(c, deleted)
 
 	deleted = uploadVideosToErase(c)
+	c.deleteVideos(deleted, "east")
+	for _, target := range deleted {
+		waitUntilReportedErased(c, target)
+		paths := findFilesWithBytes(c, target)
+		c.expect(len(paths) == 0, "sizeBytes=%d: explain reports the erasure, but paths=%v have bytes", len(target.content), paths)
+	}
+
+	deleted = uploadVideosToErase(c)
 	c.runDev("kill", "west-0")
 	c.deleteVideos(deleted, "east")
 	erasure := explainErasure(c, deleted[0])
@@ -59,11 +67,15 @@ func expectErasureByDeadline(c cluster, deleted []video) {
 	}
 	c.signalNodes(c.getNodes(), syscall.SIGCONT)
 	for _, target := range deleted {
-		c.waitUntil(func() error {
-			erasure := explainErasure(c, target)
-			return checkCondition(erasure.IsErased, "erasure=%+v", erasure)
-		})
+		waitUntilReportedErased(c, target)
 	}
+}
+
+func waitUntilReportedErased(c cluster, deleted video) {
+	c.waitUntil(func() error {
+		erasure := explainErasure(c, deleted)
+		return checkCondition(erasure.IsErased, "erasure=%+v", erasure)
+	})
 }
 
 func explainErasure(c cluster, deleted video) (erasure status.Erasure) {
