@@ -172,4 +172,8 @@ func (peer *peer) runProbe(route Route) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	peer.downErr = newPeerDownError(peer.name, err)
+	if peer.isPersistent && route.IsCrossRegion {
+		// Its process is gone, and the next one will dial first. Each probe costs a ClientHello of 1.5 KB if a proxy accepts it.
+		peer.downAt -= maxPersistentProbeBackoff
+	}
 }
