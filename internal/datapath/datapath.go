@@ -124,7 +124,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
 		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
-		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, ShedCount: shedCount,
+		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Shedder: &node.Shedder, ShedCount: shedCount,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})

@@ -21,7 +21,7 @@ func TestShedder(t *testing.T) {
 		"few cold reads":  {time.Second, 20, []phase{{time.Minute, slow, 0, 0}}},
 		"only cold reads": {5 * time.Millisecond, 1, []phase{{time.Minute, slow, 0, 0}}},
 		"an overload and its end": {5 * time.Millisecond, 20, []phase{
-			{time.Second, slow, 0.2, 0.5}, {time.Minute, slow, 1, 1}, {time.Second, quick, 0.2, 0.5}, {time.Minute, quick, 0, 0},
+			{time.Second, slow, 0.4, 0.6}, {time.Minute, slow, 1, 1}, {time.Second, quick, 0.2, 0.5}, {time.Minute, quick, 0, 0},
 		}},
 	} {
 		var shedder Shedder

@@ -53,6 +53,11 @@ func (search *search) describeOperation() admission.Operation {
 	if search.priority == wire.PriorityNew && chunkRange.Count == 1 {
 		operation.FollowingBytes = max(chunkRange.ID.GetSizeBytes()-int64(chunkRange.GetEnd())*videoid.ChunkBytes, 0)
 	}
+	// Small rebuilds are slow for lack of cores, for which the gateways shed. A queue here would add to that load,
+	// because it splits their batches, and its readers would hold the connections that hot reads need.
+	if chunkRange.ID.GetSizeBytes() <= videoid.SmallBytes && search.Shedder.IsArmed(time.Now()) {
+		operation.TargetLatency += time.Second
+	}
 	return operation
 }
 

@@ -74,6 +74,7 @@ type Options struct {
 	ServeChild func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
 	// IsDeleted reports whether a deletion of the video has been announced recently.
 	IsDeleted  func(id videoid.ID) bool
+	Shedder    *admission.Shedder
 	ShedCount  prometheus.Counter
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
