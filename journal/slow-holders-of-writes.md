@@ -41,6 +41,7 @@ Options that were not built:
   and 4 of 12 uploads were refused. While two regions acknowledge, the write is now repeated with the longest timeout.
 - The chunks for a redraw had 128 MiB, and a source released its previous chunk only after the next read. 200 stalled uploads held 137 MB, which broke the node's memory limit.
 - A slow holder skipped itself in its own commit, and so never released its replica. A coordinator now waits for itself if the video is already committed.
+  On such a disk a large batch outlasts its call or its lease, so a batch that releases nothing in 10 s now makes the next ones smaller (tested in the simulation).
 
 ## Results
 

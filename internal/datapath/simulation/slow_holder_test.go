@@ -161,6 +161,28 @@ func TestSlowHolderReleasesItsOwnReplica(t *testing.T) {
 	}
 }
 
+// A disk that takes 1.5 s per record cannot finish one batch of all these videos before its call times out.
+func TestSlowHolderClearsBacklogInSmallerBatches(t *testing.T) {
+	settings := getScenarioSettings()
+	settings.halfLife = 2 * time.Second
+	runSimulation(t, settings, func(cluster *cluster) {
+		cluster.setDemotionPaused(true)
+		videos, slow := make([]*video, 48), cluster.getHolder(0)
+		for index := range videos {
+			videos[index] = cluster.createHotVideo()
+		}
+		cluster.setInterceptor(func(current step) error {
+			if isWrite(current, slow) && current.write.Keys[0].Kind == blobstore.KindCommitMarker {
+				time.Sleep(time.Duration(len(current.write.Keys)) * 1500 * time.Millisecond)
+			}
+			return nil
+		})
+		cluster.setDemotionPaused(false)
+		cluster.requireReleaseWithin(4*time.Minute, videos...)
+		cluster.setInterceptor(nil)
+	})
+}
+
 // A stripe needs all three regions, so the demotion starts when the region returns, although the holder is still slow.
 func TestDemotionWithSlowHolderResumesAfterDeadRegion(t *testing.T) {
 	settings := getScenarioSettings()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,10 @@ import (
 const (
 	maxConcurrentBatches = 3
 	maxPacedBatchCount   = 96
+	// A batch that releases nothing in slowBatchDuration may have outlasted a lease or a call on a slow disk. Later
+	// batches are then smaller by slowBatchDivisor, and double again with each one that is fast.
+	slowBatchDuration = 10 * time.Second
+	slowBatchDivisor  = 4
 	// dueGracePeriod lets a replica become due on its other holders too, which stored it slightly later.
 	dueGracePeriod = 200 * time.Millisecond
 	// retryDelay follows an attempt that left the replica in place.
@@ -43,10 +48,11 @@ type scheduler struct {
 	polled      []localstore.Replica
 	// startAt holds, for each due replica, the time from which this node coordinates its demotion. It is keyed by
 	// ID.GetHash: a collision only changes that time.
-	startAt     map[uint64]time.Time
-	period      time.Duration
-	nextBatchAt time.Time
-	advancedAt  time.Time // when a backlog last advanced
+	startAt       map[uint64]time.Time
+	period        time.Duration
+	nextBatchAt   time.Time
+	advancedAt    time.Time // when a backlog last advanced
+	maxBatchCount atomic.Int64
 }
 
 // Run demotes until the demoter's context ends.
@@ -56,6 +62,7 @@ func (demoter *Demoter) Run() {
 		Demoter: demoter, evaluations: newEvaluationQueue(interval, time.Now()),
 		period: min(periodHalfLives*demoter.Heat.HalfLife, maxPeriod),
 	}
+	scheduler.maxBatchCount.Store(replicate.MaxBatchCount)
 	for delay := rand.N(interval); wait.Sleep(demoter.ctx, delay); {
 		if scheduler.scanReplicas(time.Now()); len(scheduler.polled) == 0 && scheduler.evaluations.isEmpty() {
 			demoter.Local.WaitForNewReplica(demoter.ctx)
@@ -202,7 +209,7 @@ func (scheduler *scheduler) demoteAll(ids []videoid.ID) {
 	var batches errgroup.Group
 	batches.SetLimit(maxConcurrentBatches)
 	for len(ids) > 0 && scheduler.ctx.Err() == nil && !scheduler.Network.GetView().IsDemotionPaused {
-		limit := len(ids)
+		limit := min(len(ids), int(scheduler.maxBatchCount.Load()))
 		if scheduler.Pacer.IsActive() {
 			limit = min(limit, maxPacedBatchCount)
 		}
@@ -214,18 +221,29 @@ func (scheduler *scheduler) demoteAll(ids []videoid.ID) {
 		}
 		scheduler.Pacer.Wait(scheduler.ctx, len(batch), batchBytes)
 		batches.Go(func() error {
-			var videos []*demotion
-			for _, id := range batch {
-				if replica, hasReplica := scheduler.Local.FindReplica(id); hasReplica {
-					videos = append(videos, &demotion{id: id, isCommitted: replica.IsCommitted})
-				}
-			}
-			scheduler.demoteBatch(scheduler.ctx, videos, false)
-			for _, video := range videos {
-				scheduler.recordFailure(video)
-			}
+			scheduler.runBatch(batch)
 			return nil
 		})
 	}
 	_ = batches.Wait() // A video that remains is found again by the next scan.
+}
+
+func (scheduler *scheduler) runBatch(ids []videoid.ID) {
+	var videos []*demotion
+	for _, id := range ids {
+		if replica, hasReplica := scheduler.Local.FindReplica(id); hasReplica {
+			videos = append(videos, &demotion{id: id, isCommitted: replica.IsCommitted})
+		}
+	}
+	startedAt, hasReleased := time.Now(), false
+	scheduler.demoteBatch(scheduler.ctx, videos, false)
+	for _, video := range videos {
+		scheduler.recordFailure(video)
+		hasReleased = hasReleased || !scheduler.Local.HasReplica(video.id)
+	}
+	if time.Since(startedAt) < slowBatchDuration {
+		scheduler.maxBatchCount.Store(min(2*scheduler.maxBatchCount.Load(), replicate.MaxBatchCount))
+	} else if !hasReleased {
+		scheduler.maxBatchCount.Store(int64(max(len(videos)/slowBatchDivisor, 1)))
+	}
 }
