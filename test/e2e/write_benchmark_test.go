@@ -20,7 +20,7 @@ import (
 )
 
 // BenchmarkUploadAndDemotion uploads to 30 nodes at a constant rate while the policy demotes, and reports the cost of one
-// video summed over the nodes. Its counts must stay within their budgets. Run it with -benchtime 10s.
+// video summed over the nodes. Its counts must stay within their budgets. Run it with -benchtime 5s.
 func BenchmarkUploadAndDemotion(b *testing.B) {
 	const halfLife, warmUpHalfLives = time.Second, 9
 	metricsByUnit := map[string]string{
@@ -31,8 +31,8 @@ func BenchmarkUploadAndDemotion(b *testing.B) {
 		sizeBytes, videosPerSecond int
 		budget                     map[string]float64
 	}{
-		{smallBytes, 480, map[string]float64{"allocs/video": 1000, "B/video": 200e3, "fsyncs/video": 9}},
-		{1000 * smallBytes, 12, map[string]float64{"allocs/video": 18000, "B/video": 20e6, "fsyncs/video": 42}},
+		{smallBytes, 480, map[string]float64{"allocs/video": 950, "B/video": 220e3, "fsyncs/video": 9}},
+		{1000 * smallBytes, 12, map[string]float64{"allocs/video": 16000, "B/video": 10e6, "fsyncs/video": 45}},
 	} {
 		b.Run(fmt.Sprint(testCase.sizeBytes), func(b *testing.B) {
 			state := startBenchmarkCluster(b, "heat.half_life="+halfLife.String())

@@ -177,6 +177,7 @@ func TestSlowHolderClearsBacklogInSmallerBatches(t *testing.T) {
 			}
 			return nil
 		})
+		time.Sleep(5 * settings.halfLife) // All of them are then due.
 		cluster.setDemotionPaused(false)
 		cluster.requireReleaseWithin(4*time.Minute, videos...)
 		cluster.setInterceptor(nil)
