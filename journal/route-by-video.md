@@ -53,3 +53,14 @@ A request counted for its share of the bytes, plus an eighth of the rest. Now th
 The share of the bytes alone is additive too, but a prefetch of 1 MiB would be half a view of a 2 MB video. A weight of zero for prefetches
 would never promote a viral video of which only the start is read. So the first MiB counts as 1/32.
 On the synthetic trace (seed 1, simulated), whose partial reads now count less, the rebuild share rose from 9.84% to 9.92%.
+
+## Sliced views without routing
+One run each on 30 local nodes, with a temporary client whose requests entered at random. Latencies include that client.
+
+| Scenario | Result |
+| --- | --- |
+| 200 sliced cold views of 6 MB at 30 a second, links of 200 Mbit/s, one region down | 152 complete, 48 refused at the first slice, none truncated |
+| The same links, with 200 cold reads after prefetches; with 600 paused players that resume | Hot p99 of 25 ms; 26 ms. Without the overload 18 and 22 ms. On a busier machine the first had 65 ms, against 50 |
+| A cold 45 MB video in slices, three pairs | 1.2 to 1.7 times as long as one request, with the same bytes between regions and the same heat |
+| 100 cold prefetches of 200 KB from 4 MB videos, on a disk | No video bytes between regions, 8.8 disk reads and 2.3 MB each (0.2.0: 2.5 MB), no promotion |
+| An isolated region, 102 nodes in two cells | After 10 s cold reads get `503`, or `200` through either proxy. All that began 0.5 s after the cut were truncated |
