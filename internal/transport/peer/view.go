@@ -141,17 +141,6 @@ func (view View) GetCrossRegionRoundTrip(group uint32) time.Duration {
 	return roundTrip
 }
 
-// GetCellRoundTrip returns the longer of the round trips to the other regions' parts of this node's cell.
-func (view View) GetCellRoundTrip() time.Duration {
-	var roundTrip time.Duration
-	for region := range clustermap.RegionCount {
-		if nodes := view.GetCellNodes(view.Nodes[view.Self].Cell, region); region != view.Region && len(nodes) > 0 {
-			roundTrip = max(roundTrip, view.GetRoundTrip(nodes[0]))
-		}
-	}
-	return roundTrip
-}
-
 // SelectSlots returns the first limit of slots whose holders are no worse than health.
 func (view View) SelectSlots(group uint32, slots clustermap.SlotSet, peerHealth health.State, limit int) clustermap.SlotSet {
 	var selected clustermap.SlotSet
