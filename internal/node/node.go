@@ -91,12 +91,14 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 
 func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (err error) {
 	configuration := process.configuration
-	var mapDirectories []string
-	for _, directory := range store.ListHealthyDirectories() {
-		mapDirectories = append(mapDirectories, filepath.Join(directory, mapDirectoryName))
+	listMapDirectories := func() (mapDirectories []string) {
+		for _, directory := range store.ListHealthyDirectories() {
+			mapDirectories = append(mapDirectories, filepath.Join(directory, mapDirectoryName))
+		}
+		return mapDirectories
 	}
 	if process.agent, err = membership.Open(membership.Options{
-		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, StateDirectories: mapDirectories,
+		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, ListDirectories: listMapDirectories,
 		CanStore: store.CanStoreFragments, FileSystem: process.fileSystem, Logger: process.logger, Registerer: process.metrics,
 		MeasureFreeBytes: func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {

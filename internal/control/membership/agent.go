@@ -39,12 +39,12 @@ var errNotRunning = errors.New("the membership agent has not started")
 type Options struct {
 	NodeName         string
 	BootstrapMapPath string
-	// StateDirectories each receive a copy of the map; the newest valid copy is used at startup.
-	// A missing directory is created if its parent exists.
-	StateDirectories []string
+	// ListDirectories returns the directories that each receive a copy of the map, and may return more later. The newest
+	// valid copy is used at startup. A missing directory is created if its parent exists. It may be nil.
+	ListDirectories  func() []string
 	MeasureFreeBytes func() int64          // of the capacity tier; may be nil
 	CanStore         func() bool           // whether the node has a working capacity volume; nil: it has
-	FileSystem       vfs.FS                // holds StateDirectories; nil: the operating system's
+	FileSystem       vfs.FS                // holds the directories; nil: the operating system's
 	Logger           *slog.Logger          // nil discards
 	Registerer       prometheus.Registerer // may be nil
 }
@@ -73,9 +73,14 @@ func Open(options Options) (*Agent, error) {
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
 	}
+	var directories []string
+	if options.ListDirectories != nil {
+		directories = options.ListDirectories()
+	}
 	store, err := mapstore.Open(mapstore.Options{
 		BootstrapMapPath:      options.BootstrapMapPath,
-		Directories:           options.StateDirectories,
+		Directories:           directories,
+		ListDirectories:       options.ListDirectories,
 		FileSystem:            options.FileSystem,
 		IsPersistenceOptional: agent.isPersistenceOptional,
 		CheckMap:              agent.checkMap,

@@ -174,7 +174,8 @@ func (c *Cluster) StartNode(name string) *Node {
 	freeBytes.Store(1 << 40)
 	agent, err := membership.Open(membership.Options{
 		MeasureFreeBytes: freeBytes.Load,
-		NodeName:         name, BootstrapMapPath: c.getMapPath(), StateDirectories: []string{c.GetDataDirectory(name)}, Logger: logger,
+		NodeName:         name, BootstrapMapPath: c.getMapPath(), Logger: logger,
+		ListDirectories: func() []string { return []string{c.GetDataDirectory(name)} },
 	})
 	testsupport.RequireSuccess(c.t, err)
 	credentials, err := secrets.LoadCredentials(c.issueCredentials(name))

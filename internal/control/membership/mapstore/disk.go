@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // FileName is the name of the persisted map in each directory. Its content is clustermap.Map.Encode.
@@ -81,9 +82,10 @@ func readMapFile(fileSystem vfs.FS, path string) (*clustermap.Map, error) {
 // persistMap writes encodedMap to all directories at once, and fails only if no write succeeds. It waits
 // gracePeriod for the others after the first success, or from the start if the map isOptional. They go on afterwards.
 func (s *Store) persistMap(encodedMap []byte, isOptional bool) error {
+	s.addNewDirectories()
 	results := make(chan error, len(s.writers))
-	for index, directory := range s.options.Directories {
-		s.writers[index].Submit(func() {
+	for directory, writer := range s.writers {
+		writer.Submit(func() {
 			err := writeFile(s.options.FileSystem, directory, FileName, encodedMap)
 			if err != nil {
 				s.options.Logger.Warn("cannot persist the cluster map in one directory", "error", err)
@@ -108,6 +110,18 @@ func (s *Store) persistMap(encodedMap []byte, isOptional bool) error {
 		return nil
 	}
 	return errors.Join(failures...)
+}
+
+// addNewDirectories skips those of Options.Directories, some of which may belong to another cluster.
+func (s *Store) addNewDirectories() {
+	if s.options.ListDirectories == nil {
+		return
+	}
+	for _, directory := range s.options.ListDirectories() {
+		if s.writers[directory] == nil && !slices.Contains(s.options.Directories, directory) {
+			s.writers[directory] = &workers.Latest{}
+		}
+	}
 }
 
 // WriteFile atomically and durably replaces the file name in directory.

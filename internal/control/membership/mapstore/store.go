@@ -25,6 +25,8 @@ type Options struct {
 	BootstrapMapPath string
 	// Directories each receive a copy of the map. With none, the map is kept in memory only.
 	Directories []string
+	// ListDirectories, if set, returns those that are usable now. Any new one receives the later maps too.
+	ListDirectories func() []string
 	// CheckMap, if set, can reject the installation of a newer map.
 	CheckMap func(*clustermap.Map) error
 	// IsPersistenceOptional, if set, reports whether a map is installed even if no directory is writable.
@@ -38,7 +40,7 @@ type Options struct {
 type Store struct {
 	options Options
 	current atomic.Pointer[clustermap.Map]
-	writers []workers.Latest // per directory
+	writers map[string]*workers.Latest // by directory; guarded by installMutex
 	// lastPersist is the write of a map that is in progress or has failed. It is nil after a successful one.
 	lastPersist atomic.Pointer[persistAttempt]
 
@@ -60,8 +62,10 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Directories = directories
-	store := &Store{options: options, writers: make([]workers.Latest, len(directories)), fetches: map[string]*fetch{}}
+	store := &Store{options: options, writers: map[string]*workers.Latest{}, fetches: map[string]*fetch{}}
+	for _, directory := range directories {
+		store.writers[directory] = &workers.Latest{}
+	}
 	store.history = history{epoch: newest.Epoch, encodedMap: newest.Encode()}
 	store.current.Store(newest)
 	return store, nil
