@@ -17,7 +17,8 @@ func TestPredictedRetentionEqualsPolling(t *testing.T) {
 			h.advanceTime(rapid.Float64Range(0, 2).Draw(t, "gap"))
 		}
 		var expected time.Duration
-		for expected+resolution <= maxRetentionHalfLives*h.engine.config.HalfLife && !h.engine.ShouldRelease(h.video, replica, h.now.Add(expected)) {
+		for expected+resolution <= maxRetentionHalfLives*h.engine.config.HalfLife &&
+			!h.engine.ShouldRelease(h.video, replica, h.now.Add(expected)) {
 			expected += resolution
 		}
 		if actual := h.engine.PredictRetention(h.video, replica, h.now, resolution); actual != expected {

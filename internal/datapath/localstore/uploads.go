@@ -43,7 +43,9 @@ func newUploadTable() *uploadTable {
 }
 
 // openUpload returns the upload, starts it if it is new, and sets the end of its lease.
-func (table *uploadTable) openUpload(key UploadKey, expiresAt time.Time, stageReplica func() (*StagedReplica, error)) (*stagedUpload, error) {
+func (table *uploadTable) openUpload(
+	key UploadKey, expiresAt time.Time, stageReplica func() (*StagedReplica, error),
+) (*stagedUpload, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if _, hasEnded := table.endedAt[key]; hasEnded {
@@ -103,7 +105,8 @@ func (upload *stagedUpload) discardChunks() {
 
 // AppendUpload stages one chunk of an upload.
 func (local *Store) AppendUpload(key UploadKey, chunkIndex int, chunk []byte) error {
-	upload, err := local.uploads.openUpload(key, time.Now().Add(UploadLeaseDuration), func() (*StagedReplica, error) { return local.StageReplica(false) })
+	stageReplica := func() (*StagedReplica, error) { return local.StageReplica(false) }
+	upload, err := local.uploads.openUpload(key, time.Now().Add(UploadLeaseDuration), stageReplica)
 	if err != nil {
 		return err
 	}

@@ -86,10 +86,11 @@ func (local *Store) putFlags(ids []videoid.ID, kind blobstore.Kind) []error {
 	ownIDs, done, startedAt := slices.Clone(ids), make(chan struct{}), time.Now()
 	go func() {
 		defer close(done)
-		errs = local.writeMarkers(ownIDs, kind)
+		errs = local.writeFlags(ownIDs, kind)
 	}()
 	if err := diskmonitor.WaitUnlessStalled(done, func() error {
-		if time.Since(startedAt) >= diskmonitor.StallTimeout && slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.IsStalled }) {
+		if time.Since(startedAt) >= diskmonitor.StallTimeout &&
+			slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.IsStalled }) {
 			return wire.ErrDiskStalled
 		}
 		return nil
@@ -99,7 +100,7 @@ func (local *Store) putFlags(ids []videoid.ID, kind blobstore.Kind) []error {
 	return errs
 }
 
-func (local *Store) writeMarkers(ids []videoid.ID, kind blobstore.Kind) []error {
+func (local *Store) writeFlags(ids []videoid.ID, kind blobstore.Kind) []error {
 	records, fenceErrs := make([]blobstore.Record, len(ids)), make([]error, len(ids))
 	for index, id := range ids {
 		records[index].Key, fenceErrs[index] = blobstore.Key{ID: id, Kind: kind}, local.checkDropFence(id.GetGroup())
@@ -171,7 +172,8 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 }
 
 func (local *Store) checkFragment(fragment wire.Fragment, epoch clustermap.Epoch) error {
-	if int64(len(fragment.Payload)) != local.Codec.GetFragmentBytes(fragment.ID) || erasure.ComputeChecksum(fragment.Payload) != fragment.Checksum {
+	if int64(len(fragment.Payload)) != local.Codec.GetFragmentBytes(fragment.ID) ||
+		erasure.ComputeChecksum(fragment.Payload) != fragment.Checksum {
 		return videoid.ErrDigestMismatch
 	}
 	return cmp.Or(local.CheckVersion(fragment.ID, epoch), local.checkDropFence(fragment.ID.GetGroup()))

@@ -24,7 +24,9 @@ type EncodeTask struct {
 }
 
 // handleEncode writes this region's fragments, so that a demotion sends no video bytes across regions.
-func (replicator *Replicator) handleEncode(ctx context.Context, origin peer.Origin, request *wire.EncodeRequest) (*wire.EncodeResponse, error) {
+func (replicator *Replicator) handleEncode(
+	ctx context.Context, origin peer.Origin, request *wire.EncodeRequest,
+) (*wire.EncodeResponse, error) {
 	view := replicator.Network.GetView()
 	encodings := make([]wire.Encoding, len(request.IDs))
 	var tasks []EncodeTask
@@ -108,7 +110,8 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 		if encoding := &encodings[target.Index]; status == wire.StatusOK {
 			encoding.Stored = encoding.Stored.With(target.Slot)
 		} else {
-			encoding.Failures = append(encoding.Failures, wire.NodeStatus{Node: view.GetNode(ids[target.Index].GetGroup(), target.Slot), Status: status})
+			node := view.GetNode(ids[target.Index].GetGroup(), target.Slot)
+			encoding.Failures = append(encoding.Failures, wire.NodeStatus{Node: node, Status: status})
 		}
 	}
 	for index, stripe := range stripes {
@@ -155,7 +158,10 @@ func (replicator *Replicator) encodeIntoMemory(ctx context.Context, task EncodeT
 func SelectFragments(ids []videoid.ID, stripes []*erasure.Stripe) func(peer.Target) wire.Fragment {
 	return func(target peer.Target) wire.Fragment {
 		stripe, slot := stripes[target.Index], target.Slot
-		return wire.Fragment{ID: ids[target.Index], Index: slot, Checksum: stripe.Checksums[slot], Payload: stripe.Fragments[slot], StartShard: stripe.StartShards[slot]}
+		return wire.Fragment{
+			ID: ids[target.Index], Index: slot, Checksum: stripe.Checksums[slot],
+			Payload: stripe.Fragments[slot], StartShard: stripe.StartShards[slot],
+		}
 	}
 }
 

@@ -185,7 +185,8 @@ func TestRestoreReplicas(t *testing.T) {
 				replicator.Local.PutTombstones(request.IDs)
 			}
 			err := replicator.RestoreReplicas(t.Context(), request)[0]
-			if verifyErr := replicator.Local.VerifyReplica(environment.id); !errors.Is(err, testCase.expectedErr) || (verifyErr == nil) != (err == nil) {
+			verifyErr := replicator.Local.VerifyReplica(environment.id)
+			if !errors.Is(err, testCase.expectedErr) || (verifyErr == nil) != (err == nil) {
 				t.Errorf("%s: sizeBytes=%d err=%v verifyErr=%v expectedErr=%v", name, sizeBytes, err, verifyErr, testCase.expectedErr)
 			}
 			environment.fetchCount.Store(0)

@@ -21,7 +21,9 @@ const (
 	firstPrimaryTimeout = 20 * time.Second
 )
 
-func (replicator *Replicator) handleRestore(ctx context.Context, origin peer.Origin, request *wire.RestoreRequest) (*wire.StatusList, error) {
+func (replicator *Replicator) handleRestore(
+	ctx context.Context, origin peer.Origin, request *wire.RestoreRequest,
+) (*wire.StatusList, error) {
 	if err := replicator.Local.WaitUntilServing(ctx, request.IDs...); err != nil {
 		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
@@ -70,7 +72,8 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 	if err := replicator.copyVideo(id, fetch); err != nil {
 		return err
 	}
-	if view := replicator.Network.GetView(); entry.IsCommitted && view.HoldsSlotIn(id.GetGroup(), view.GetOwnerSlot(id.GetGroup(), view.Region)) {
+	view := replicator.Network.GetView()
+	if entry.IsCommitted && view.HoldsSlotIn(id.GetGroup(), view.GetOwnerSlot(id.GetGroup(), view.Region)) {
 		replicator.promotionCount.Inc()
 	}
 	return nil

@@ -58,8 +58,8 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 // checkAbsent fails for a video that is deleted or durable. If it misses a tombstone, the import
 // fails later: the candidates without one are too few to make replicas durable.
 func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) error {
-	group := id.GetGroup()
-	locations := peer.InspectRecords(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, peer.Options{Timeout: inspectionTimeout})[0]
+	group, options := id.GetGroup(), peer.Options{Timeout: inspectionTimeout}
+	locations := peer.InspectRecords(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, options)[0]
 	switch {
 	case locations.IsDeleted:
 		return videoid.ErrDeleted

@@ -105,7 +105,9 @@ func (step *step) reportOutcome(slot int, status wire.Status) {
 
 // startWrite performs a step on one node. It does not give up on a node that is only unresponsive,
 // which any node behind a busy link or processor is at times.
-func startWrite(view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, options peer.Options, done func(wire.Status)) {
+func startWrite(
+	view peer.View, node clustermap.NodeIndex, request *wire.WriteReplicaRequest, options peer.Options, done func(wire.Status),
+) {
 	peer.Start(view, node, wire.WriteReplica, request, options, func(response *wire.WriteResponse, err error) {
 		done(getWriteStatus(node, response, err))
 	})

@@ -38,7 +38,9 @@ func registerTarget(network *peer.Network, local *localstore.Store) {
 	peer.Handle(network, wire.RenewUpload, target.handleRenewUpload)
 }
 
-func (target *target) handleWriteReplica(ctx context.Context, origin peer.Origin, request *wire.WriteReplicaRequest) (*wire.WriteResponse, error) {
+func (target *target) handleWriteReplica(
+	ctx context.Context, origin peer.Origin, request *wire.WriteReplicaRequest,
+) (*wire.WriteResponse, error) {
 	defer request.Release()
 	view := target.network.GetView()
 	if request.Step > wire.WriteStepCancel {
@@ -132,7 +134,9 @@ func (target *target) forwardStep(view peer.View, origin peer.Origin, request *w
 }
 
 // deferWrites lists writes as pending in response, and keeps them for AwaitWrite.
-func (target *target) deferWrites(request *wire.WriteReplicaRequest, writes map[clustermap.NodeIndex]*pendingWrite, response *wire.WriteResponse) {
+func (target *target) deferWrites(
+	request *wire.WriteReplicaRequest, writes map[clustermap.NodeIndex]*pendingWrite, response *wire.WriteResponse,
+) {
 	for node, write := range writes {
 		key := wire.AwaitWriteRequest{UploadKey: request.UploadKey, ChunkIndex: request.ChunkIndex, Node: node}
 		target.pendingWrites.Store(key, write)

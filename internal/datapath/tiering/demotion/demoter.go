@@ -52,8 +52,12 @@ func NewDemoter(ctx context.Context, options Options) *Demoter {
 	factory := promauto.With(options.Registerer)
 	demoter := &Demoter{
 		Options: options, ctx: ctx,
-		demotionCount: factory.NewCounter(prometheus.CounterOpts{Name: "coralreel_demotions_total", Help: "Videos whose last replicas this node had released."}),
-		dueCount:      factory.NewGauge(prometheus.GaugeOpts{Name: "coralreel_demotion_queue_videos", Help: "Replicas on this node that the policy no longer needs."}),
+		demotionCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "coralreel_demotions_total", Help: "Videos whose last replicas this node had released.",
+		}),
+		dueCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "coralreel_demotion_queue_videos", Help: "Replicas on this node that the policy no longer needs.",
+		}),
 	}
 	demoter.forced = newForcedQueue(demoter.demoteForced)
 	peer.Handle(options.Network, wire.Commit, demoter.handleCommit)

@@ -87,7 +87,8 @@ func (coordinator *coordinator) mergeEncoding(video *demotion, slot int, encodin
 		coordinator.recordStatus(video, slot, encoding.Status)
 		video.excludedEncoders = video.excludedEncoders.With(slot)
 	case total.Status == wire.StatusOK && total.Fingerprint != encoding.Fingerprint:
-		video.err = fmt.Errorf("%w: slot=%d fingerprint=%016x otherFingerprint=%016x", ErrEncodingsDiffer, slot, encoding.Fingerprint, total.Fingerprint)
+		video.err = fmt.Errorf("%w: slot=%d fingerprint=%016x otherFingerprint=%016x",
+			ErrEncodingsDiffer, slot, encoding.Fingerprint, total.Fingerprint)
 		coordinator.Logger.Error("the regions' encodings differ", "video", video.id.GetLabel())
 	default:
 		*total = wire.Encoding{Status: wire.StatusOK, Fingerprint: encoding.Fingerprint, Stored: total.Stored | encoding.Stored}

@@ -156,7 +156,8 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
 	}
-	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, listIDs(videos), peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
+	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, listIDs(videos),
+		peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
 	for index, video := range videos {
 		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
 		// The inspection skips a stalled candidate, which may have a replica and is usually only busy.

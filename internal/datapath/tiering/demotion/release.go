@@ -30,7 +30,9 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			return videos[index].replicas &^ videos[index].neededSlots
 		},
 		BuildRequest: func(node clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.ReleaseRequest {
-			request := &wire.ReleaseRequest{Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets))}
+			request := &wire.ReleaseRequest{
+				Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets)),
+			}
 			for position, target := range targets {
 				request.Verified[position] = wire.VerifiedFragments{ID: ids[position], Slots: locationsByVideo[target.Index].Fragments}
 			}
