@@ -117,14 +117,15 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		prometheus.CounterOpts{Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused."})
 	node.Reader = read.NewReader(read.Options{
 		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
-		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable, ShedCount: shedCount,
+		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
+		Shedder: &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)
 		},
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
 		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
-		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Shedder: &node.Shedder, ShedCount: shedCount,
+		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Shedder: node.Shedder, ShedCount: shedCount,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})

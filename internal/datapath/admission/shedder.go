@@ -25,8 +25,11 @@ const (
 
 // Shedder refuses cold reads at their gateway while its region lacks the cores to serve hot reads in time.
 // Its signal is the latency of the lookups that found those videos cold, which read no video bytes. It sheds
-// the share that holds their mean at targetLookupLatency. The zero value is ready, and is safe for concurrent use.
+// the share that holds their mean at targetLookupLatency. It is safe for concurrent use.
 type Shedder struct {
+	// GetSchedulingDelay tells a lack of cores from a slow link, for which shedding would free nothing.
+	GetSchedulingDelay func() time.Duration
+
 	readCount atomic.Int64 // Since sampledAt.
 
 	mutex          sync.Mutex
@@ -48,7 +51,8 @@ func (shedder *Shedder) IsArmed(now time.Time) bool {
 }
 
 func (shedder *Shedder) isArmedLocked(now time.Time) bool {
-	return shedder.readsPerLookup >= minReadsPerLookup && shedder.lookupInterval <= maxLookupInterval && now.Sub(shedder.sampledAt) < maxExcess
+	return shedder.readsPerLookup >= minReadsPerLookup && shedder.lookupInterval <= maxLookupInterval &&
+		now.Sub(shedder.sampledAt) < maxExcess && shedder.GetSchedulingDelay() > minPacedDelay
 }
 
 // ShouldShed takes a lookup that ended at now, and reports whether to refuse its read.

@@ -12,19 +12,20 @@ func TestShedder(t *testing.T) {
 		minShare, maxShare float64
 	}
 	for name, testCase := range map[string]struct {
-		interval       time.Duration
-		readsPerLookup int
-		phases         []phase
+		schedulingDelay, interval time.Duration
+		readsPerLookup            int
+		phases                    []phase
 	}{
-		"the peak":        {5 * time.Millisecond, 20, []phase{{time.Minute, targetLookupLatency, 0, 0}}},
-		"a stall":         {5 * time.Millisecond, 20, []phase{{time.Second, quick, 0, 0}, {100 * time.Millisecond, time.Second, 0, 0}}},
-		"few cold reads":  {time.Second, 20, []phase{{time.Minute, slow, 0, 0}}},
-		"only cold reads": {5 * time.Millisecond, 1, []phase{{time.Minute, slow, 0, 0}}},
-		"an overload and its end": {5 * time.Millisecond, 20, []phase{
+		"the peak":        {quick, 5 * time.Millisecond, 20, []phase{{time.Minute, targetLookupLatency, 0, 0}}},
+		"a stall":         {quick, 5 * time.Millisecond, 20, []phase{{time.Second, quick, 0, 0}, {100 * time.Millisecond, time.Second, 0, 0}}},
+		"a slow link":     {0, 5 * time.Millisecond, 20, []phase{{time.Minute, slow, 0, 0}}},
+		"few cold reads":  {quick, time.Second, 20, []phase{{time.Minute, slow, 0, 0}}},
+		"only cold reads": {quick, 5 * time.Millisecond, 1, []phase{{time.Minute, slow, 0, 0}}},
+		"an overload and its end": {quick, 5 * time.Millisecond, 20, []phase{
 			{time.Second, slow, 0.4, 0.6}, {time.Minute, slow, 1, 1}, {time.Second, quick, 0.2, 0.5}, {time.Minute, quick, 0, 0},
 		}},
 	} {
-		var shedder Shedder
+		shedder := Shedder{GetSchedulingDelay: func() time.Duration { return testCase.schedulingDelay }}
 		now := time.Now()
 		for index, current := range testCase.phases {
 			lookupCount, shedCount := int(current.duration/testCase.interval), 0

@@ -43,14 +43,13 @@ type Options struct {
 	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
+	Shedder       *admission.Shedder
 	ShedCount     prometheus.Counter
 }
 
 // Reader serves reads as a gateway. It is safe for concurrent use.
 type Reader struct {
 	Options
-	Shedder admission.Shedder
-
 	flights chunkfetch.Table
 	buffers buffer.Pool
 	budget  memoryBudget

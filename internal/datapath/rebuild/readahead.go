@@ -91,5 +91,5 @@ func (resolver *Resolver) startReadAhead(request *wire.ReadChunksRequest) (deman
 			flight.Leave()
 		})
 	}
-	return fetchEnd
+	return demandEnd
 }
