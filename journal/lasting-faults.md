@@ -35,3 +35,9 @@ that it had caught up, and the records of a stalled disk counted as present. The
   `fault_budget_whole` is false while a disk is stalled. Seeds 1 to 440 then passed.
 - Scenarios began 1 s after the start, before every group was served. Waiting for that made two of them fail in about 26 of 30 runs:
   a slot's move could end without a video that had just been acknowledged, and a paused resolver cost a cold read 474 ms.
+
+## The bulk demotion on two cores
+
+`TestRegionWipedDuringBulkDemotion` missed its 90 s for the first repair: 2,262 of 6,748 small videos were still degraded, and 43% of the CPU was in system calls.
+Repair sent about 15 messages per video. With one message per holder and batch, its four repairs took 18, 45, 45 and 54 s on two cores that other work
+also used, and the whole test 9 minutes. That is one run. No limit changed, and the test gained real-size videos.
