@@ -44,3 +44,11 @@ two counted degraded videos, one of them with a video at risk, and two named slo
   So a group that is degraded without a visible cause gets a new assessment after 750 ms, at most twice. That is what an operator who asks again would see.
 - Two late answers made a peer slow for 10 s. The status now needs three consecutive samples, 5 s apart.
 - "No quorum (3 of 3 answer)" was the first election. It is no finding in a controller's first 8 s, if a majority answers.
+
+## Result
+
+Two clusters of 15 nodes at width 4 shared one virtual disk and overloaded cores. One ran the small mix at 1,000 reads/s, and the other the real-size mix at 8,
+for 30 minutes. None of about 735 statuses of each had a finding. Higher rates were not sampled.
+
+Four statuses during the two simultaneous bulk loads before that counted degraded videos, and three of them showed repair at work, so holders had probably been skipped.
+Two also counted videos at risk, which was probably the known overestimate: digests do not show that different holders lack different videos. That remains.
