@@ -36,8 +36,12 @@ func TestCopiedClusterIsUnavailableUntilConfirmed(t *testing.T) {
 		cluster.startCopies(cluster.selectNodes(func(member *node) bool { return member != dead }))
 		running := cluster.getProcess(gateway)
 		for _, sizeBytes := range []int{1000, 2 * videoid.ChunkBytes} {
+			startedAt := time.Now()
 			if _, err := running.dataPath.Upload(running.ctx, bytes.NewReader(make([]byte, sizeBytes)), subject.id.GetMediaType()); err == nil {
 				t.Errorf("holders that serve nothing acknowledged an upload of sizeBytes=%d", sizeBytes)
+			}
+			if duration := time.Since(startedAt); duration > 5*time.Second {
+				t.Errorf("sizeBytes=%d: the refusal took duration=%v", sizeBytes, duration)
 			}
 		}
 		current := cluster.collectStatus(gateway)

@@ -10,8 +10,12 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxAttemptCount bounds the attempts to store one video on one slot.
-const maxAttemptCount = 3
+const (
+	// maxAttemptCount bounds the attempts to store one video on one slot.
+	maxAttemptCount = 3
+	// lastNotReadyRetryTime lies between the ends of a first and a second wait of localstore.Store.WaitUntilServing.
+	lastNotReadyRetryTime = 2800 * time.Millisecond
+)
 
 // chooseTargets returns the slots to write among the usable candidates: two per region if that is
 // durable, else all of them, which is 3+3 with a region unreachable, else none.
@@ -125,6 +129,12 @@ func (progress *replicaProgress) recordAttempts(slots clustermap.SlotSet) {
 func (progress *replicaProgress) recordOutcome(received outcome) {
 	progress.stepProgress.recordOutcome(received)
 	progress.original = progress.original.Without(received.slot)
+	// A holder answers StatusNotReady only after it has waited for seconds, so another round would delay the refusal beyond 5 s.
+	if received.status == wire.StatusNotReady && time.Since(progress.startedAt) >= lastNotReadyRetryTime {
+		for slot := range progress.attemptCounts {
+			progress.attemptCounts[slot] = maxAttemptCount
+		}
+	}
 	// A holder that times out while two regions work may only have a queue, and gets another attempt. With fewer,
 	// durability is out of reach, and the refusal must come within 5 s.
 	hasTimedOut := received.status == wire.StatusStalled && time.Since(progress.startedAt) >= minWriteTimeout
