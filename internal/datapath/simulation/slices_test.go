@@ -43,7 +43,8 @@ func (cluster *cluster) readSliceUntil(ctx context.Context, gateway *node, subje
 // readInSlices sends each slice of a view to the next gateway of the first region, and returns how many chunks arrived.
 func (cluster *cluster) readInSlices(gatewayIndex int, subject *video) (readCount int, err error) {
 	gateways := cluster.listRegionNodes(0)
-	for sliceCount := 0; readCount < subject.id.GetChunkCount() && err == nil; gatewayIndex++ {
+	for ; readCount < subject.id.GetChunkCount() && err == nil; gatewayIndex++ {
+		var sliceCount int
 		sliceCount, err = cluster.readSlice(gateways[gatewayIndex%len(gateways)], subject, readCount, readCount+sliceChunks)
 		readCount += sliceCount
 	}
