@@ -34,7 +34,9 @@ func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 	var failures peer.Failures
 	for range maxAttemptCount {
 		if feed.storeTombstone(ctx, id, &failures) {
-			feed.Publish([]videoid.ID{id})
+			// The feed ignores later announcements of id, so this node deletes its own fragment here.
+			newIDs := feed.Publish([]videoid.ID{id})
+			go feed.Store(newIDs)
 			return nil
 		}
 		if !wait.Sleep(ctx, retryDelay) {

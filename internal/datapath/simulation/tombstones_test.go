@@ -66,3 +66,15 @@ func TestRestartedFragmentHolderListsNoTombstones(t *testing.T) {
 		cluster.setInterceptor(nil)
 	})
 }
+
+func TestGatewayDeletesItsOwnFragmentWithoutRepair(t *testing.T) {
+	simulateFragmentHolder(t, func(cluster *cluster, holder *node, subject *video) {
+		cluster.delaySteps(time.Minute, func(current step) bool {
+			return isRequest(current, wire.Announce, holder) || isRequest(current, wire.ListRecords)
+		})
+		cluster.requireSuccess(cluster.deleteVideo(holder, subject))
+		time.Sleep(time.Second)
+		cluster.requireRecords(holder, subject, tombstoneRecord)
+		cluster.finishScenario()
+	})
+}
