@@ -1,0 +1,44 @@
+# Whether the changed tests are as strict
+
+A model that wrote none of the changes since release 0.2.0 compared each changed or deleted test with its original, and read the source for defects.
+
+## Tests that had lost a case
+
+With the first two restored, the whole simulation passed, so neither change had hidden a failure.
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| The seeds, through the wait in `runSimulation` | Their first faults no longer met holders that were catching up | Seeds skip the wait. Scenarios keep it, because two of them had passed only thanks to unready holders |
+| `TestListFailsWhilePreviousHoldersAreOutOfReach` | A 5 s sleep exposed a defect, but replaced the original timing | Runs with both timings |
+| `TestErasure` | It gained the deadline, but asked `explain` only after it, so an early report of erasure would pass | Checks both |
+| `TestOverlappingRangesFetchEachChunkOnce` | Its readers were no longer concurrent, and no bytes were compared | Both restored |
+
+## Tests that stand
+
+| Test | Verdict |
+| --- | --- |
+| `TestReturningVolumeIsReconciled` | As strict. The values now survive a return, because no member lost a record. It also requires the record of that return, and compares the same content |
+| Convergence of the simulation | As strict. A holder that is no candidate must end without any record of a deleted video |
+| `TestRequestedRoundsAreCoalescedAndBackOff` | Stricter: 5 to 8 rounds a minute under congestion instead of 25 to 30, and a case without congestion |
+| The storage ratio of `TestThirtyNodes` | Stricter. Its two limits add up to 1.872, against 1.8805. The 1.86 leaves out the files of the empty nodes |
+| The steady state of `bench` | Looser for a small run: the queue may grow by at least 25 replicas, against 10 at 100 uploads. The old margin counted videos, and the queue counts replicas. It is equal for a large run of a minute, and stricter for a longer one. Demotions must still match uploads. It is no fault test |
+| `TestSeeds`, `TestHistoryUnderRandomFaults`, `TestRegionWipedDuringBulkDemotion`, the checker's schedule | Stricter: the same seeds, with required kinds of fault, a restart of the survivors, or real-size videos |
+| `TestMemoryStaysBounded`, `TestSlowClients` | Stricter: every client must be admitted, and the second is no longer skipped |
+| Two latency tests of uploads | The same limits. They start once the holders serve, because an upload now waits for that |
+| `TestReplicaProgress`, the pacer, `TestRestOfColdVideoIsKnownToBeOutOfReach`, read-ahead, `TestSourceReplaysWithinItsBudget` | They assert a changed rule, as exactly as before |
+| The window, connection limits, frames, probes | Only the setup changed, to reach the same state |
+| Hedging | The cases of the shard plan moved to `chunkfetch`, and name the expected sources. The hedge budget was removed with its test, so no test bounds the hedges of a node as a whole |
+| Relayed shards, and peers of release 0.1.0 | Deleted with their mechanisms. Release 0.2.0 never calls the relay |
+| Mutants | None was removed. Three follow their guards to new text |
+
+## Defects
+
+- **A deleted video could stay in a cache for an hour.** A rebuild that started just after the purge was retained, and its unread chunks
+  moved to the cache without a check. `TestReadAheadThatStartsAfterThePurgeIsNotCached` found 14 of 18 chunks there.
+- **A volume that joined late never received a map.** After the other volumes failed, the node stayed on its epoch, while its capacity disk kept it
+  from being marked down. `TestLateVolumeKeepsTheMapAfterTheOthersFail` reproduces it on real processes.
+- **A gateway kept its own fragment of a video that it had deleted,** unless an announcement overtook the acknowledgements. Repair removed it, but idle rounds
+  are now minutes apart, which exceeds a short `delete.erase_within`. `TestGatewayDeletesItsOwnFragmentWithoutRepair` covers it.
+
+All three are fixed. Reading found no defect in partial sums, the expiry of tombstones, confirmed copies, buffer ownership, the wire encoder, redrawn
+uploads or the stored formats. To expire one tombstone, a holder lists its whole bucket. That cost was not measured on a full node.
