@@ -59,8 +59,10 @@ After the library's upload, 216 videos at a time, the largest node had 1.2 GB re
 | --- | --- | --- | --- | --- | --- | --- |
 | 153b75c | 30 with 4 cores | 399 | 188 | 484 | 47 ms | 270 ms |
 | 5a20041 | 48 with 3 cores | 480 | 250 | 372 | 170 ms | 1.2% shed |
+| f18302e | 30 with 8 cores | 2,400 | 13 | 2,139 | 82 ms, with 55 ms of lag | 180 ms |
 
 The second cluster was saturated: the tunnels and the kernel cost as much as the nodes. So the run of 2,400 nodes got larger machines.
+In the third, each generator parsed the metrics of all nodes on all its cores, which probably caused the lag. It now parses on one.
 
 ## Two failed machines in one cell stop its demotion
 

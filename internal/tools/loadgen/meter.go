@@ -76,6 +76,9 @@ type meter struct {
 	nodes      []Node
 	processIDs map[string]int
 
+	// parseMutex limits parsing to one core, so that a sample of many nodes does not delay the requests.
+	parseMutex sync.Mutex
+
 	mutex       sync.Mutex
 	lastSamples map[string]Usage
 	usage       map[string]Usage
@@ -146,6 +149,8 @@ func (m *meter) scrapeNode(ctx context.Context, node Node) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
+	m.parseMutex.Lock()
+	defer m.parseMutex.Unlock()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
 	if err != nil {
