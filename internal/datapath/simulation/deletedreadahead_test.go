@@ -32,7 +32,7 @@ func TestReadAheadThatStartsAfterThePurgeIsNotCached(t *testing.T) {
 		cluster.requireRecords(cluster.getHolder(0), cold, tombstoneRecord)
 		for index := range chunkCount {
 			if cluster.getProcess(gateway).dataPath.Cache.Contains(cold.id, index) {
-				t.Errorf("chunkIndex=%d of the deleted video is cached", index)
+				cluster.fail(cold, "chunkIndex=%d of the deleted video is cached", index)
 			}
 		}
 	})
