@@ -41,3 +41,8 @@ A shortfall that changes between rounds can still be missed while the group is b
 Digests do not show whether two holders lack the same videos. Status assumes that they do, which overstates the risk after stripes were
 committed without different slow holders, until repair has filled them. Listing the IDs would be exact, but it costs 78 bytes per video and holder
 in each affected group, on a cluster that is overloaded at that moment.
+
+## A loss right after an upload
+
+`TestBudgetRounds` failed once at seed 20: two holders lost a volume 0.5 s after an upload, and `degraded_videos` was 0, because summaries leave out videos under a second old.
+Counting those always would report every upload in progress. A holder now says when it has lost records, or started, within that second, and only then do they count.

@@ -76,6 +76,10 @@ func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummar
 		missingCount := health.hotCount
 		if serving.Has(slot) {
 			missingCount = min(max(replicas.countMissing(slot), rounds.countHotShortfall(candidates, slot)), acknowledgedHotCount)
+			if rounds.hasRecentLoss(slot) {
+				_, held := rounds.findExtremes(slot, getLiveIncludingInFlight)
+				missingCount = max(missingCount, min(health.committedCount+health.hotCount-int(held.Count), health.hotCount))
+			}
 		}
 		replicaShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getHot)}
 		health.unservedHotCount = min(health.unservedHotCount, missingCount)

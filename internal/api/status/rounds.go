@@ -2,6 +2,7 @@ package status
 
 import (
 	"math"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -63,6 +64,10 @@ func (rounds summaryRounds) findSilentSlots(slots clustermap.SlotSet) clustermap
 		}
 	}
 	return slots
+}
+
+func (rounds summaryRounds) hasRecentLoss(slot int) bool {
+	return slices.ContainsFunc(rounds, func(summaries []*wire.Summary) bool { return summaries[slot] != nil && summaries[slot].HasRecentLoss })
 }
 
 // findExpected returns the largest digest that one of slots reached in all its answers.

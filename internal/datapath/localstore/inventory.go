@@ -28,6 +28,7 @@ func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 		Tombstones:    local.GetDigest(group, blobstore.KindTombstone),
 		CommitMarkers: local.GetDigest(group, blobstore.KindCommitMarker),
 		Fragments:     local.GetDigest(group, blobstore.KindFragment),
+		HasRecentLoss: now.Sub(*local.lostAt.Load()) < InFlightWindow,
 	}
 	local.VisitReplicas(group, func(replica Replica) { addReplica(&summary, replica, now) })
 	return summary

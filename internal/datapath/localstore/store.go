@@ -11,6 +11,8 @@ package localstore
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
@@ -48,12 +50,15 @@ type Store struct {
 	uploads  *uploadTable
 	leases   *leaseTable
 	drops    *dropFence
+	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
+	lostAt atomic.Pointer[time.Time]
 }
 
 // Open loads the holder's state from the store, and registers its handlers.
 func Open(options Options) (*Store, error) {
 	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable(options.Clock)}
 	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
+	local.lostAt.Store(new(time.Now()))
 	var err error
 	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network.GetView()); err != nil {
 		return nil, err
@@ -82,6 +87,7 @@ func Open(options Options) (*Store, error) {
 
 // HandleLoss takes note of records that the store has lost. Nil keys stand for a whole volume.
 func (local *Store) HandleLoss(keys []blobstore.Key) {
+	local.lostAt.Store(new(time.Now()))
 	requiresFullSync := keys == nil
 	for _, key := range keys {
 		local.Logger.Warn("record is corrupt and counts as missing", "video", key.ID.GetLabel(), "kind", key.Kind)

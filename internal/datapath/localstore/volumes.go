@@ -71,7 +71,7 @@ func (local *Store) excludeStalledRecords(summary *wire.Summary, group uint32, n
 	}
 	summary.CommitMarkers = sumDigests(responsive, group, blobstore.KindCommitMarker)
 	summary.Fragments = sumDigests(responsive, group, blobstore.KindFragment)
-	summary.Hot, summary.HotCount = wire.Digest{}, 0
+	summary.Hot, summary.HotCount, summary.HasRecentLoss = wire.Digest{}, 0, true
 	var replicas []Replica
 	local.VisitReplicas(group, func(replica Replica) { replicas = append(replicas, replica) })
 	for _, replica := range replicas {

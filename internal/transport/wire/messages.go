@@ -313,6 +313,7 @@ type Summary struct {
 	HotCount                             uint32
 	IsStale                              bool   // The group's slot list changed after the caller's map epoch.
 	DiskSequence                         uint64 // The node's own. IsSynced is void if any node has seen a higher one.
+	HasRecentLoss                        bool   // A replica of an upload that may be in flight can be lost, and not merely late.
 }
 
 // SummarizeRequest asks for summaries.
