@@ -25,6 +25,8 @@ const (
 	maxDedicatedCoreShare = 0.75
 	// Clients wait for each response if their rate falls below minRateShare of what it was before coalescing.
 	minRateShare = 0.8
+	// busySkipCount is short, because a stall of the host also makes one thread seem too few.
+	busySkipCount = 2
 	// maxBackoffCount is about a minute of samples.
 	maxBackoffCount = 128
 )
@@ -53,12 +55,12 @@ func computeSharedInterval(interval time.Duration, growth usage, requestCount in
 	return max(interval-intervalDecrease, 0)
 }
 
-// dedicatedPolicy coalesces while a node with its own machine has many cheap requests. If that slows its clients, or if one
-// thread is too few, it stops, and backs off exponentially. journal/wake-ups.md has the measurements.
+// dedicatedPolicy coalesces while a node with its own machine has many cheap requests. It pauses if one thread is too few, and
+// backs off exponentially if it slows its clients. journal/wake-ups.md has the measurements.
 type dedicatedPolicy struct {
 	// priorRate is the requests per second before coalescing began, or 0 while there is none.
 	priorRate float64
-	// The samples to skip after the next failure, and those that remain of the latest one.
+	// The samples to skip when it next slows its clients, and those that remain to be skipped.
 	backoffCount, skipCount int
 }
 
@@ -69,13 +71,15 @@ func (state *dedicatedPolicy) computeInterval(interval time.Duration, growth usa
 	switch {
 	case state.priorRate == 0:
 		state.skipCount = max(state.skipCount-1, 0)
-	case interval == 0 || rate < minRateShare*state.priorRate:
+	case interval == 0:
+		state.skipCount = busySkipCount
+	case rate < minRateShare*state.priorRate:
 		state.priorRate, state.skipCount = 0, max(state.backoffCount, 1)
 		state.backoffCount = min(4*state.skipCount, maxBackoffCount)
 	case minRateShare*rate > state.priorRate:
 		state.skipCount = 1 // The added clients have no prior rate yet.
 	default:
-		state.backoffCount /= 2
+		state.backoffCount = 0
 	}
 	if state.skipCount > 0 || rate < minDedicatedRequestRate || growth.running.Seconds() > maxDedicatedCoreShare*elapsed.Seconds() {
 		state.priorRate = 0
