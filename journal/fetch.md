@@ -55,10 +55,10 @@ System calls are about 40% of a small miss or cold read, and the rest is flat. A
 | 80,000/s on 8 slow cores: without; with the shedder | 26; 4 | 91; 46 ms |
 | 100,000/s: without; with | 28,314; 469 | over 1% failed; 172 ms |
 | `--workload overload` on 4 cores, 35,000 to 42,000/s. Popular videos are exempt, and windows no longer queue small rebuilds | 0 of 2,955,060 | 40 to 221 ms per window; 13 to 786 ms at the base rate |
-| The same at 36,700 to 44,000/s, with videos a third larger. The shedder also needs a scheduling delay | 78,104, as the generator reached its limit of requests in flight | Over 1% failed; up to 1.1 s at the base rate |
+| The same at 36,700 to 44,000/s, with a mean read a third larger. The shedder also needs a scheduling delay | 78,104, as the generator reached its limit of requests in flight | Over 1% failed; up to 1.1 s at the base rate |
 
 Both base rates were above that guest's peak, so **the target for 120% of the peak is not shown**. Shedding frees only the cold reads' share of the CPU.
-A target of 16 ms for lookups shed up to twice as many reads as 22 ms, for a similar hot p99; 20 ms is kept.
+In one pair of runs, a target of 16 ms with a proportional term shed up to twice as many reads as 22 ms without it, for a similar hot p99. It is now 20 ms.
 
 ## Considered and not built
 
