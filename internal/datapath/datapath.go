@@ -196,9 +196,9 @@ func (node *Node) HandleLoss(keys []blobstore.Key) {
 	node.repairer.RequestSync()
 }
 
-// HandleVolumeReturn must be called when the store reports that a volume has returned to service.
-func (node *Node) HandleVolumeReturn() {
-	node.Local.HandleVolumeReturn()
+// HandleVolumeChange must be called when the store reports that a volume has returned to service.
+func (node *Node) HandleVolumeChange() {
+	node.Local.HandleVolumeChange()
 	node.repairer.RequestSync()
 }
 

@@ -36,7 +36,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		AllowsAnyFileSystem: os.Getenv(diskfault.ControlFileVariable) != "", // Only a local cluster sets it.
 		OnVolumeChange: func() {
 			if dataPath := process.dataPath.Load(); dataPath != nil {
-				dataPath.HandleVolumeReturn()
+				dataPath.HandleVolumeChange()
 			}
 		},
 		OnLoss: func(keys []blobstore.Key) {

@@ -8,14 +8,15 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// HasReturnedVolume reports whether HandleVolumeReturn is due.
+// HasReturnedVolume reports whether HandleVolumeChange is due.
 func (local *Store) HasReturnedVolume() bool {
 	value, _ := local.Blobs.GetValue(blobstore.ReturnedValueName) // Only a closed store fails.
 	return value != nil
 }
 
-// HandleVolumeReturn takes note of a change of the volumes that has cost no tombstone, so the node stays synced.
-func (local *Store) HandleVolumeReturn() {
+// HandleVolumeChange takes note of a change of the volumes that has cost no tombstone, so the node stays synced.
+func (local *Store) HandleVolumeChange() {
+	local.lostAt.Store(new(time.Now()))
 	// The value is removed first, because another volume may set it again. If a write fails, only this process knows.
 	if local.HasReturnedVolume() {
 		_ = errors.Join(local.Blobs.SetValue(blobstore.ReturnedValueName, nil), local.Groups.recheckAll())

@@ -27,7 +27,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	var checked crossCheck
 	if !repairer.hasCaughtUp {
 		if repairer.Local.HasReturnedVolume() { // It may have returned before the store had anyone to report to.
-			repairer.Local.HandleVolumeReturn()
+			repairer.Local.HandleVolumeChange()
 		}
 		checked = repairer.crossCheckCell(ctx, view)
 	}

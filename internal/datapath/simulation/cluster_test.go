@@ -254,7 +254,7 @@ func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Stor
 	created.maps = newMapSource(created, target.storedMap)
 	target.disk = target.disk.Clone(memorystore.Options{
 		OnWrite:        created.handleWrite,
-		OnVolumeChange: func() { created.dataPath.HandleVolumeReturn() },
+		OnVolumeChange: func() { created.dataPath.HandleVolumeChange() },
 		OnLoss:         func(keys []blobstore.Key) { created.dataPath.HandleLoss(keys) },
 	})
 	target.process = created

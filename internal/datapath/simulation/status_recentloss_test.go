@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 func TestStatusCountsReplicasLostRightAfterTheirUpload(t *testing.T) {
@@ -16,6 +17,8 @@ func TestStatusCountsReplicasLostRightAfterTheirUpload(t *testing.T) {
 			simulateScenario(t, func(cluster *cluster) {
 				time.Sleep(2 * localstore.InFlightWindow)
 				subject := cluster.createHotVideo()
+				// Status waits to confirm a degraded group, and repair would finish meanwhile.
+				cluster.failSteps(func(current step) bool { return current.method == uint8(wire.ReadChunks) })
 				for _, holder := range cluster.getHolders(0, 1) {
 					cluster.withLock(func() { cluster.recordLossLocked(holder, name+" volume") })
 					damageVolume(cluster.getDisk(holder), 0)
