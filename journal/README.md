@@ -20,6 +20,10 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Nodes that may be missing deletions](missed-deletions.md)
 - [Old and re-initialized disks, and suspended machines](old-disks.md)
 - [Erasing deleted bytes](erasure.md)
+- [Current copies, and restores over existing files](copied-directories.md)
+- [Failed and stalled volumes within the fault budget](failed-volumes.md)
+- [Writes that need a slow holder](slow-holders-of-writes.md)
+- [What a tombstone costs](tombstone-size.md)
 
 ## Reads and transport
 
@@ -33,6 +37,9 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Transport between processes](transport.md)
 - [Partial bodies and ambiguous framing](request-framing.md)
 - [Slow clients](slow-clients.md)
+- [One fetch, on the request's goroutine](fetch.md)
+- [Proxies, and routing by video](route-by-video.md)
+- [Slow peers, timeouts and versions](slow-peers.md)
 
 ## Coding, placement and tiering
 
@@ -44,6 +51,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The size of a cell](cell-size.md)
 - [Heat policy](heat-policy.md)
 - [The cost of a demotion](demotion-cost.md)
+- [Upload weights that follow free space](upload-weights.md)
+- [The cost of an upload and its demotion](write-cost.md)
 
 ## Storage and repair
 
@@ -55,6 +64,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Stalled and slow disks](stalled-disks.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
+- [Repair rounds and deletion probes that cost by what changed](idle-repair.md)
+- [What the store's reads and writes cost](store-costs.md)
 
 ## Operations
 
@@ -65,6 +76,9 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One diagnosis, from current evidence](diagnosis.md)
 - [Export and import that keep the IDs](export-and-import.md)
 - [Restoring an export into any cluster](restore-anywhere.md)
+- [Certificate expiry](certificate-expiry.md)
+- [Finding faulty disks without false alarms](disk-probes.md)
+- [Failing requests in the status](failing-requests.md)
 
 ## Testing and benchmarking
 
@@ -76,6 +90,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Simulating regions on one machine](network-simulator.md)
 - [The load generator](load-generator.md)
 - [Benchmarks of load that changes](transient-workloads.md)
+- [Whether the changed tests are as strict](changed-tests.md)
+- [Testing faults that stay](lasting-faults.md)
 
 ## Runs
 
@@ -86,3 +102,4 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [What failed at 600 and 2,400 nodes](scale.md)
 - [Runs behind the figures of release 0.1.0: the heat policy](runs-tiering.md)
 - [Runs behind the figures of release 0.1.0: components and operations](runs-operations.md)
+- [Runs on separate machines](runs-machines.md)

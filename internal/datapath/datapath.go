@@ -113,6 +113,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.Cache, err = cache.New(options.CacheBytes); err != nil {
 		return nil, err
 	}
+	promauto.With(options.Registerer).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "coralreel_cache_used_bytes", Help: "Memory of the cached chunks, with their overhead."},
+		func() float64 { return float64(node.Cache.GetUsedBytes()) })
 	timer, shedCount := &chunkfetch.Timer{}, promauto.With(options.Registerer).NewCounter(
 		prometheus.CounterOpts{Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused."})
 	node.Reader = read.NewReader(read.Options{

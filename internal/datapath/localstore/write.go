@@ -30,7 +30,7 @@ func (local *Store) PutReplica(id videoid.ID, video []byte) error {
 
 // PutCommitMarkers stores commit markers. Only a stripe that has satisfied the durability rule gets one.
 func (local *Store) PutCommitMarkers(ids []videoid.ID) []error {
-	errs := local.putFlags(ids, blobstore.KindCommitMarker)
+	errs := local.putMarkers(ids, blobstore.KindCommitMarker)
 	for _, id := range ids {
 		local.DetectMisplacedRecords(blobstore.Entry{ID: id, IsCommitted: true})
 	}
@@ -54,7 +54,7 @@ func (local *Store) PutTombstones(ids []videoid.ID) []error {
 		entry, err := local.Blobs.GetEntry(id)
 		wasLive[index] = err != nil || HasLiveRecord(entry)
 	}
-	errs := local.putFlags(ids, blobstore.KindTombstone)
+	errs := local.putMarkers(ids, blobstore.KindTombstone)
 	// affectedIDs omits the tombstones whose write failed. Announcing one would make other nodes answer 410 from
 	// memory, and serve the video again after they restart.
 	var affectedIDs []videoid.ID
@@ -76,9 +76,9 @@ func HasLiveRecord(entry blobstore.Entry) bool {
 	return entry.HasReplica || entry.IsCommitted || entry.Fragments != 0
 }
 
-// putFlags returns even if a stalled disk blocks its write, which then ends in the background. So a node's
+// putMarkers returns even if a stalled disk blocks its write, which then ends in the background. So a node's
 // single loop for tombstones goes on to store them on the other volumes.
-func (local *Store) putFlags(ids []videoid.ID, kind blobstore.Kind) []error {
+func (local *Store) putMarkers(ids []videoid.ID, kind blobstore.Kind) []error {
 	if len(ids) == 0 {
 		return nil
 	}

@@ -110,14 +110,14 @@ func (handoff *handoff) moveOtherRecords(ctx context.Context) (isEmptied bool) {
 func (handoff *handoff) moveEntries(ctx context.Context, entries []blobstore.Entry) (isEmptied bool) {
 	misplaced := findMisplacedRecords(handoff.view.Map, handoff.ownSlot, entries)
 	areFragmentsMoved := handoff.moveFragments(ctx, misplaced.fragments)
-	areMarkersMoved := handoff.moveFlags(ctx, wire.PutCommitMarkers, blobstore.KindCommitMarker, misplaced.markerIDs)
-	areTombstonesMoved := handoff.moveFlags(ctx, wire.PutTombstones, blobstore.KindTombstone, misplaced.tombstoneIDs)
+	areMarkersMoved := handoff.moveMarkers(ctx, wire.PutCommitMarkers, blobstore.KindCommitMarker, misplaced.markerIDs)
+	areTombstonesMoved := handoff.moveMarkers(ctx, wire.PutTombstones, blobstore.KindTombstone, misplaced.tombstoneIDs)
 	return areFragmentsMoved && areMarkersMoved && areTombstonesMoved && !misplaced.hasReplica
 }
 
-// moveFlags drops commit markers or tombstones once the candidates that have acknowledged them satisfy
+// moveMarkers drops commit markers or tombstones once the candidates that have acknowledged them satisfy
 // the durability rule, and reports whether all are gone.
-func (handoff *handoff) moveFlags(ctx context.Context, method wire.Method[wire.IDList, wire.StatusList], kind blobstore.Kind, ids []videoid.ID) (areMoved bool) {
+func (handoff *handoff) moveMarkers(ctx context.Context, method wire.Method[wire.IDList, wire.StatusList], kind blobstore.Kind, ids []videoid.ID) (areMoved bool) {
 	view := handoff.view
 	isDurable := func(slots clustermap.SlotSet) bool { return view.AreReplicasDurable(handoff.group, slots) }
 	candidates := view.SkipStalled(handoff.group, view.GetResponsiveSlots(handoff.group, view.GetCandidateSlots()), isDurable)
