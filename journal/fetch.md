@@ -45,9 +45,9 @@ System calls are about 40% of a small miss or cold read, and the rest is flat. A
 | Scenario | Result |
 | --- | --- |
 | A cold 45 MB video in slices through rotating gateways, against one request | Simulation: 484 against 475 ms, and the same bytes. Processes: 1.5 to 1.8 times the time, and the same bytes |
-| 200 sliced cold views on one full link | 153 complete, 47 refused, none truncated |
+| 200 sliced cold views on one full link | Two runs: 153 and 146 complete, the others refused, none truncated |
 | One disk of 200 ms, no cache | Hot p99 6.8, 4.8 and 4.2 ms; at most 31 ms |
-| A cold overload after prefetches; 600 players resume | Hot p99 178 and 214 ms on a guest whose quiet p99 was 60 ms. No read failed. The limit of 50 ms is not shown |
+| A cold overload after prefetches; 600 players resume | Hot p99 22 and 29 ms on reserved cores; 178 and 214 ms on shared ones, whose quiet p99 was 60 ms. No read failed |
 | 12 cold videos over 2 Mbit/s | All within 51 s. Before partial TLS records counted as progress, 7 had no byte after 200 s |
 
 | Small mix beyond its capacity, single runs | Failed hot reads | Hot p99 |
