@@ -29,6 +29,7 @@ With the first two restored, the whole simulation passed, so neither change had 
 | The window, connection limits, frames, probes | Only the setup changed, to reach the same state |
 | Hedging | The cases of the shard plan moved to `chunkfetch`, and name the expected sources. The hedge budget was removed with its test, so no test bounds the hedges of a node as a whole |
 | Relayed shards, and peers of release 0.1.0 | Deleted with their mechanisms. Release 0.2.0 never calls the relay |
+| `TestDedicatedPolicyCoalescesOnlyWhereThatIsHarmless` | New in this release, and since loosened with its policy: beside a blocking disk, a node tries to coalesce in a third of its samples, against 1.5%. Each try ends after 20 ms without a sleep. It is no fault test |
 | Mutants | None was removed. Three follow their guards to new text |
 
 ## Defects
@@ -39,6 +40,8 @@ With the first two restored, the whole simulation passed, so neither change had 
   from being marked down. `TestLateVolumeKeepsTheMapAfterTheOthersFail` reproduces it on real processes.
 - **A gateway kept its own fragment of a video that it had deleted,** unless an announcement overtook the acknowledgements. Repair removed it, but idle rounds
   are now minutes apart, which exceeds a short `delete.erase_within`. `TestGatewayDeletesItsOwnFragmentWithoutRepair` covers it.
+- **Two unready targets made a slow upload fail,** because an answer of "not ready" after 2.8 s ended the attempts of every candidate.
+  `TestUnreadyTargetsOfSlowUploadAreReplaced` covers it.
 
-All three are fixed. Reading found no defect in partial sums, the expiry of tombstones, confirmed copies, buffer ownership, the wire encoder, redrawn
+All four are fixed. Reading found no defect in partial sums, the expiry of tombstones, confirmed copies, buffer ownership, the wire encoder, redrawn
 uploads or the stored formats. To expire one tombstone, a holder lists its whole bucket. That cost was not measured on a full node.

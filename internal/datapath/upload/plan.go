@@ -130,9 +130,12 @@ func (progress *replicaProgress) recordOutcome(received outcome) {
 	progress.stepProgress.recordOutcome(received)
 	progress.original = progress.original.Without(received.slot)
 	// A holder answers StatusNotReady only after it has waited for seconds, so another round would delay the refusal beyond 5 s.
+	// While two regions work, the other candidates may still replace it.
 	if received.status == wire.StatusNotReady && time.Since(progress.startedAt) >= lastNotReadyRetryTime {
 		for slot := range progress.attemptCounts {
-			progress.attemptCounts[slot] = maxAttemptCount
+			if slot == received.slot || progress.countAcknowledgedRegions() < 2 {
+				progress.attemptCounts[slot] = maxAttemptCount
+			}
 		}
 	}
 	// A holder that times out while two regions work may only have a queue, and gets another attempt. With fewer,

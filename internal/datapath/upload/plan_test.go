@@ -121,3 +121,19 @@ func TestChooseSource(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadyTargetsOfSlowUploadAreReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		progress := newReplicaProgress(placementtest.CreateMap(t, 3, 3), 0, primaries)
+		time.Sleep(lastNotReadyRetryTime)
+		for _, slot := range []int{0, 1, 3, 6} {
+			progress.recordOutcome(outcome{slot, wire.StatusOK})
+		}
+		for _, slot := range []int{4, 7} {
+			progress.recordOutcome(outcome{slot, wire.StatusNotReady})
+		}
+		if replacements := progress.chooseReplacements(allCandidates, 0); replacements != 0b100_100_000 || progress.isExhausted() {
+			t.Errorf("replacements=%09b isExhausted=%t, expected two third candidates", replacements, progress.isExhausted())
+		}
+	})
+}
