@@ -92,6 +92,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Benchmarks of load that changes](transient-workloads.md)
 - [Whether the changed tests are as strict](changed-tests.md)
 - [Testing faults that stay](lasting-faults.md)
+- [An independent check of the rewritten data path](independent-check-of-rewrite.md)
 
 ## Runs
 
