@@ -40,6 +40,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One fetch, on the request's goroutine](fetch.md)
 - [Proxies, and routing by video](route-by-video.md)
 - [Slow peers, timeouts and versions](slow-peers.md)
+- [Wake-ups, connections and the cost of a call](wake-ups.md)
 
 ## Coding, placement and tiering
 
@@ -103,4 +104,5 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [What failed at 600 and 2,400 nodes](scale.md)
 - [Runs behind the figures of release 0.1.0: the heat policy](runs-tiering.md)
 - [Runs behind the figures of release 0.1.0: components and operations](runs-operations.md)
+- [Runs behind the figures: one machine](runs-speed.md)
 - [Runs on separate machines](runs-machines.md)

@@ -17,7 +17,7 @@ const (
 
 // prepareHeap must run before the heap grows. The caller defers its result, which keeps the padding until then.
 //
-// Huge pages save 5% of the CPU time of small reads (journal/transport.md). The kernel supplies each at its first use, and
+// Huge pages save 5% of the CPU time of small reads (journal/wake-ups.md). The kernel supplies each at its first use, and
 // none is collapsed, which would stop the process.
 func prepareHeap() (release func()) {
 	padding := make([]byte, paddingBytes)

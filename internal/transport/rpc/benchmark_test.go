@@ -47,7 +47,7 @@ func startCallLoop(t testing.TB, responseBytes int) (runCalls func(callCount, in
 }
 
 // BenchmarkCall reports the CPU time of client and server, which share one process and so have warm
-// caches. journal/transport.md has the budget of a call, and the figures for separate processes.
+// caches. journal/wake-ups.md has the budget of a call, and journal/transport.md the figures for separate processes.
 func BenchmarkCall(b *testing.B) {
 	for _, load := range []struct{ responseBytes, inFlightCount int }{{600, 1}, {600, 64}, {8300, 1}, {256 << 10, 4}, {1 << 20, 4}} {
 		b.Run(fmt.Sprintf("bytes=%d/calls=%d", load.responseBytes, load.inFlightCount), func(b *testing.B) {
