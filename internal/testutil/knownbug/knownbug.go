@@ -1,0 +1,32 @@
+// Package knownbug marks the tests of open bugs as expected failures.
+//
+// Such a test fails as usual if its setup breaks. It passes the result of its one check of the
+// promise to this package, and the README's known issues name it.
+package knownbug
+
+// T is the part of testing.TB that this package uses.
+type T interface {
+	Helper()
+	Errorf(format string, arguments ...any)
+	Logf(format string, arguments ...any)
+}
+
+// ExpectFailure fails the test if violation is nil, because the bug is then fixed or no longer triggered.
+func ExpectFailure(t T, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Errorf("the expected failure did not occur: make this a regression test, and remove its known issue from README.md")
+		return
+	}
+	t.Logf("expected failure: %v", violation)
+}
+
+// ExpectRace is ExpectFailure for a bug that only some runs trigger, so a nil violation passes too.
+func ExpectRace(t T, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Logf("the race did not occur in this run")
+		return
+	}
+	ExpectFailure(t, violation)
+}
