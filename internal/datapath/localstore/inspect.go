@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -15,8 +16,10 @@ func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request
 	holdings := make([]wire.Holding, len(request.IDs))
 	for index, id := range request.IDs {
 		entry, err := local.GetEntry(id)
-		if err == nil {
-			entry, err = local.getResponsiveEntry(entry)
+		if err == nil || wire.GetStatus(err) == wire.StatusDiskStalled {
+			var stallErr error
+			entry, stallErr = local.getResponsiveEntry(entry)
+			err = cmp.Or(err, stallErr)
 		}
 		holdings[index] = wire.Holding{Status: wire.GetStatus(err), HasReplica: entry.HasReplica, IsCommitted: entry.IsCommitted, Fragments: clustermap.SlotSet(entry.Fragments)}
 	}

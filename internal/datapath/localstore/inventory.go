@@ -30,6 +30,7 @@ func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 		Fragments:     local.GetDigest(group, blobstore.KindFragment),
 		HasRecentLoss: now.Sub(*local.lostAt.Load()) < InFlightWindow,
 	}
+	summary.FragmentIndexes, _ = local.getFragmentIndexes(group)
 	local.VisitReplicas(group, func(replica Replica) { addReplica(&summary, replica, now) })
 	return summary
 }
@@ -134,9 +135,10 @@ func (local *Store) handleListRecords(_ context.Context, origin peer.Origin, req
 	}
 	response := &wire.RecordList{}
 	if request.Inventory == wire.InventoryHot {
-		local.visitHotVideos(request.Group, func(id videoid.ID) {
-			if request.Buckets&(1<<id.GetBucket()) != 0 && len(response.IDs) < maxListedRecords {
-				response.IDs = append(response.IDs, id)
+		local.VisitReplicas(request.Group, func(replica Replica) {
+			isRequested := request.Buckets&(1<<replica.ID.GetBucket()) != 0 && (!replica.IsCommitted || request.IncludesPromoted)
+			if isRequested && len(response.IDs) < maxListedRecords {
+				response.IDs = append(response.IDs, replica.ID)
 			}
 		})
 		return response, nil

@@ -50,6 +50,8 @@ type Store struct {
 	uploads  *uploadTable
 	leases   *leaseTable
 	drops    *dropFence
+
+	fragmentIndexes fragmentIndexTable
 	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
 	lostAt atomic.Pointer[time.Time]
 }

@@ -154,6 +154,7 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 	records, recordIndexes := make([]blobstore.Record, 0, len(fragments)), make([]int, 0, len(fragments))
 	for index, fragment := range fragments {
 		if errs[index] == nil {
+			local.fragmentIndexes.addIndexes(fragment.ID.GetGroup(), 1<<uint8(fragment.Index), nil)
 			records = append(records, blobstore.Record{
 				Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(local.Codec.GetProfile()),
 				Payload: fragment.Payload, Trailer: local.Codec.GetTrailerParts(fragment.ID, fragment.Index, fragment.StartShard),

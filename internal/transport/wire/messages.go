@@ -314,6 +314,8 @@ type Summary struct {
 	IsStale                              bool   // The group's slot list changed after the caller's map epoch.
 	DiskSequence                         uint64 // The node's own. IsSynced is void if any node has seen a higher one.
 	HasRecentLoss                        bool   // A replica of an upload that may be in flight can be lost, and not merely late.
+	// FragmentIndexes is a superset of the indexes of the node's fragments, or empty if they are unknown, as up to release 0.3.0.
+	FragmentIndexes clustermap.SlotSet
 }
 
 // SummarizeRequest asks for summaries.
@@ -336,6 +338,8 @@ type ListRecordsRequest struct {
 	Group     uint32
 	Inventory Inventory
 	Buckets   uint64
+	// IncludesPromoted adds the replicas of committed videos to InventoryHot. Releases up to 0.3.0 ignore it.
+	IncludesPromoted bool
 }
 
 // RecordList answers a ListRecordsRequest.
