@@ -21,6 +21,7 @@ type Backend interface {
 	OpenStream(id videoid.ID, lastChunk int, isStarted bool) Stream
 	// AdmitRange fails if the chunks from firstChunk to lastChunk are refused, or are known to be out of reach. It is
 	// called before the header, for each range of several chunks that no stream has admitted, and is cheap if they are cached.
+	// Its caller has no open Stream, because it can wait for the memory that streams hold.
 	AdmitRange(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error
 	// GetManifest returns the verified manifest, which is empty for a one-chunk video.
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)

@@ -42,6 +42,8 @@ type memoryBackend struct {
 
 	isUnavailable, isRestUnreachable, isDraining                        atomic.Bool
 	openStreamCount, suspendCount, fetchCount, recordCount, servedBytes atomic.Int64
+	// heldStreamCount sums the streams that were open at each call of AdmitRange.
+	heldStreamCount atomic.Int64
 
 	mutex  sync.Mutex
 	videos map[videoid.ID][]byte // nil if deleted
@@ -82,6 +84,7 @@ func (backend *memoryBackend) OpenStream(id videoid.ID, lastChunk int, _ bool) S
 }
 
 func (backend *memoryBackend) AdmitRange(context.Context, videoid.ID, int, int) error {
+	backend.heldStreamCount.Add(backend.openStreamCount.Load())
 	if backend.isRestUnreachable.Load() {
 		return errUnavailable
 	}
