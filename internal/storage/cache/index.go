@@ -21,6 +21,8 @@ type entry struct {
 	hitCount atomic.Int32
 	index    int32
 	id       videoid.ID
+	// isExpiring says that ExpireNextPartition has visited the entry. Cache.mutex guards it.
+	isExpiring bool
 }
 
 func (entry *entry) getKey() uint64 { return computeKey(&entry.id, int(entry.index)) }
