@@ -97,12 +97,16 @@ func NewWindow() *Window {
 }
 
 // Run calls fetch once operation is admitted, or returns wire.ErrOverloaded or the error of ctx.
-func (window *Window) Run(ctx context.Context, operation Operation, fetch func() error) error {
+func (window *Window) Run(ctx context.Context, operation Operation, fetch func() error) (err error) {
 	if err := window.acquire(ctx, operation); err != nil {
 		return err
 	}
 	startedAt := time.Now()
-	err := fetch()
+	defer func() { window.releaseOperation(operation, startedAt, err) }()
+	return fetch()
+}
+
+func (window *Window) releaseOperation(operation Operation, startedAt time.Time, err error) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	now, limit := time.Now(), &window.backgroundLimit
@@ -115,7 +119,6 @@ func (window *Window) Run(ctx context.Context, operation Operation, fetch func()
 	}
 	window.classes[operation.Priority].addActive(operation, -1)
 	window.dispatchLocked()
-	return err
 }
 
 // HasRoom reports whether a client's operation would be admitted at once, after others of precedingBytes.

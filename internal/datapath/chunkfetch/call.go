@@ -78,7 +78,7 @@ func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer
 		return Answer{Err: err}
 	}
 	answer := exchange.parseResponse()
-	if answer.Err != nil || call.Request.Mode == wire.ReadModeStatus {
+	if answer.Err != nil {
 		return answer
 	}
 	if answer.Span.Verify(call.Request.Range) != nil {
@@ -94,7 +94,7 @@ func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer
 func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
 	exchange := &callExchange{request: call.Request, err: wire.ErrFailed}
 	exchange.View, exchange.Timer = call.View, call.Timer
-	exchange.IsFromDisk = call.Request.Mode == wire.ReadModeReplica || call.Request.Mode == wire.ReadModeStatus
+	exchange.IsFromDisk = call.Request.Mode == wire.ReadModeReplica
 	plan := &exchange.Plan
 	plan.Sources, plan.RequiredCount, plan.FailedHealth = exchange.sources[:0], 1, health.Unresponsive
 	if call.StopsIfSuspect {

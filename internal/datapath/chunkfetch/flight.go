@@ -18,7 +18,7 @@ import (
 var ErrAbandoned = errors.New("the fetch was abandoned")
 
 // Flight is one fetch of a chunk range, shared by every request for a chunk in it. The first of them, its
-// leader, runs the fetch and calls Finish. Each holds a reference, which keeps the chunks valid until Leave.
+// leader, calls RunFetch. Each holds a reference, which keeps the chunks valid until Leave.
 type Flight struct {
 	Range  wire.ChunkRange
 	Answer // Valid after Finish or Wait.
@@ -102,6 +102,14 @@ func (table *Table) joinLocked(flights []*Flight, index int) *Flight {
 // HasChunk reports whether index is in the flight's range.
 func (flight *Flight) HasChunk(index int) bool {
 	return flight.Range.First <= index && index < flight.Range.GetEnd()
+}
+
+// RunFetch calls Finish with the results of fetch, and returns its error. If fetch panics, the flight is abandoned.
+func (flight *Flight) RunFetch(fetch func() (answer Answer, hasLeaderExpired bool)) error {
+	answer, hasLeaderExpired := Answer{Err: ErrAbandoned}, true
+	defer func() { flight.Finish(answer, hasLeaderExpired) }()
+	answer, hasLeaderExpired = fetch()
+	return answer.Err
 }
 
 // Finish publishes the outcome of the leader's fetch, and takes over the span's references. hasLeaderExpired

@@ -70,6 +70,16 @@ func (stream *stream) retryFetch(ctx context.Context, fetch func(context.Context
 	}
 }
 
+// locateChunk is askCandidates without the transfer of a chunk. It returns nil if one of them serves a replica.
+func (stream *stream) locateChunk(ctx context.Context, index int) error {
+	view := stream.reader.Network.GetView()
+	if !view.HasGroup(stream.id.GetGroup()) {
+		return wire.ErrStale
+	}
+	request := wire.ReadChunksRequest{Range: wire.ChunkRange{ID: stream.id, First: index}, Priority: stream.priority}
+	return stream.askCandidates(ctx, chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: request}).Err
+}
+
 // askCandidates asks this region's replica candidates, which answer from their own disks only. So a hedge
 // never starts a rebuild. If none has a replica, their answer is the stream's route, unless the read is shed.
 func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) chunkfetch.Answer {

@@ -11,6 +11,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -60,40 +61,43 @@ type Reader struct {
 // NewReader returns a Reader.
 func NewReader(options Options) *Reader { return &Reader{Options: options, budget: newMemoryBudget()} }
 
-// CheckVideo returns nil if a holder confirms that the video is not deleted.
+// CheckVideo returns nil if the video is readable: it is cached whole, a candidate of this region serves a replica,
+// or a chunk that is not cached arrives. Neither a commit marker nor the lack of a tombstone shows that.
 func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
-	if reader.Cache.Contains(id, 0) {
-		return nil
-	}
-	if err := reader.CheckServable(id); err != nil {
+	// Chunk 0 comes last, because start shards supply it even if the others are out of reach.
+	index := reader.skipCachedChunks(id, 1, id.GetChunkCount()-1) % id.GetChunkCount()
+	if err := reader.CheckServable(id); err != nil || reader.Cache.Contains(id, index) {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	probe := reader.newStream(id, index, false)
+	defer probe.Close()
+	ctx, cancel := probe.applyDeadline(ctx, true)
 	defer cancel()
-	return reader.newStream(id, 0, false).retryFetch(ctx, func(ctx context.Context, view peer.View) chunkfetch.Answer {
-		group, localSlots := id.GetGroup(), view.GetRegionCandidates(view.Region)
-		call := chunkfetch.Call{
-			View: view, Timer: reader.Timer, Options: peer.Options{Timeout: chunkfetch.DiskTimeout},
-			Request: wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id}, Mode: wire.ReadModeStatus},
-		}
-		return call.Run(ctx, append(view.GetHolders(group, localSlots), view.GetHolders(group, view.GetCandidateSlots()&^localSlots)...)...)
-	}).Err
+	err := probe.locateChunk(ctx, index)
+	if !chunkfetch.IsFinal(err) {
+		err = probe.probeChunks(ctx, index)
+	}
+	return reader.checkAfterWait(id, err)
+}
+
+// checkAfterWait returns waitErr, unless the video was deleted during the wait.
+func (reader *Reader) checkAfterWait(id videoid.ID, waitErr error) error {
+	return cmp.Or(reader.CheckServable(id), waitErr)
 }
 
 // AdmitRange is the admission of a request whose first chunk needed no fetch. It fails if the chunks from
 // firstChunk to lastChunk are refused, or are known to be out of reach. It waits for no other region while
 // a candidate knows the video's stripe to be reachable.
 func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error {
-	index, view := reader.skipCachedChunks(id, firstChunk, lastChunk), reader.Network.GetView()
-	if index > lastChunk || !view.HasGroup(id.GetGroup()) || reader.HasReplica(id) {
+	index := reader.skipCachedChunks(id, firstChunk, lastChunk)
+	if index > lastChunk || reader.HasReplica(id) {
 		return nil
 	}
 	probe := reader.newStream(id, lastChunk, false)
 	defer probe.Close()
 	probe.priority = classifyRequest(firstChunk, lastChunk, id.GetChunkCount())
-	call := chunkfetch.Call{View: view, Timer: reader.Timer, Request: wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id, First: index}}}
-	if answer := probe.askCandidates(ctx, call); chunkfetch.IsFinal(answer.Err) {
-		return answer.Err
+	if err := reader.checkAfterWait(id, probe.locateChunk(ctx, index)); chunkfetch.IsFinal(err) {
+		return err
 	}
 	if probe.route.IsCommitted && !probe.route.IsStripeUnreachable {
 		return nil
@@ -137,7 +141,11 @@ func (reader *Reader) fetchUncached(ctx context.Context, chunkRange wire.ChunkRa
 	defer stream.Close()
 	stream.priority = priority
 	answer := stream.fetchRange(ctx, chunkRange)
-	return answer.Span, answer.Err
+	if err := reader.checkAfterWait(chunkRange.ID, answer.Err); err != nil {
+		answer.Span.Release()
+		return localstore.Span{}, err
+	}
+	return answer.Span, nil
 }
 
 // ServeChild returns a range that this gateway has cached or is fetching to another gateway, which was

@@ -101,7 +101,7 @@ func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, err
 		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
 			return chunk, nil
 		}
-		if err := stream.joinFlight(ctx, index); err != nil {
+		if err := stream.reader.checkAfterWait(stream.id, stream.joinFlight(ctx, index)); err != nil {
 			stream.Close()
 			// The flight may have been led by a read that could still be refused.
 			mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) ||
@@ -130,13 +130,14 @@ func (stream *stream) joinFlight(ctx context.Context, index int) error {
 		stream.reservation.release(&reader.budget)
 		return stream.waitForLeader(ctx)
 	}
-	answer := stream.fetchRange(ctx, flight.Range)
-	if answer.Err == nil && stream.isWorthCaching(flight.Range) {
-		reader.addToCache(flight.Range, answer.Span, stream.purgeCount)
-	}
-	answer.Route = stream.route
-	flight.Finish(answer, ctx.Err() != nil || stream.isPastDeadline())
-	return answer.Err
+	return flight.RunFetch(func() (chunkfetch.Answer, bool) {
+		answer := stream.fetchRange(ctx, flight.Range)
+		if answer.Err == nil && stream.isWorthCaching(flight.Range) {
+			reader.addToCache(flight.Range, answer.Span, stream.purgeCount)
+		}
+		answer.Route = stream.route
+		return answer, ctx.Err() != nil || stream.isPastDeadline()
+	})
 }
 
 func (stream *stream) waitForLeader(ctx context.Context) error {

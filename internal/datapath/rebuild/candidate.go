@@ -52,9 +52,21 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 		return assigned
 	})
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.
-	response.IsStripeUnreachable = id.GetChunkCount() > 1 && view.HasGroup(id.GetGroup()) &&
-		view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots()).Count() < view.GetDataFragmentCount()
+	response.IsStripeUnreachable = id.GetChunkCount() > 1 && isStripeUnreachable(view, id.GetGroup())
 	return response
+}
+
+func isStripeUnreachable(view peer.View, group uint32) bool {
+	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots()).Count() < view.GetDataFragmentCount()
+}
+
+// checkRecords answers wire.ReadModeStatus. Only gateways up to release 0.3.0 send it, and take nil for a readable video.
+func (resolver *Resolver) checkRecords(id videoid.ID) error {
+	entry, err := resolver.Local.GetServingEntry(id)
+	if err == nil && !entry.HasReplica && (!entry.IsCommitted || isStripeUnreachable(resolver.Network.GetView(), id.GetGroup())) {
+		return wire.ErrMissing
+	}
+	return err
 }
 
 // selectResolver prefers the first gateway that asks, which saves a transfer and a digest of every byte.

@@ -86,7 +86,7 @@ func (resolver *Resolver) startReadAhead(request *wire.ReadChunksRequest) (deman
 		ahead := resolver.newSearch(request)
 		resolver.Network.Workers.Go(func() {
 			if isLeader {
-				flight.Finish(ahead.findRange(resolver.ctx, flight.Range), false)
+				ahead.leadFlight(resolver.ctx, flight)
 			}
 			flight.Leave()
 		})

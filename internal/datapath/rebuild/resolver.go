@@ -143,8 +143,7 @@ func (resolver *Resolver) handleReadChunks(
 	case wire.ReadModeReplica:
 		return resolver.answerAsCandidate(origin, request), nil
 	case wire.ReadModeStatus:
-		_, err := resolver.Local.GetServingEntry(chunkRange.ID)
-		return buildResponse(localstore.Span{}, err), nil
+		return buildResponse(localstore.Span{}, resolver.checkRecords(chunkRange.ID)), nil
 	}
 	ctx, stop := origin.WatchCancel(ctx)
 	defer stop()
@@ -178,8 +177,7 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 		next := wire.ChunkRange{ID: requested.ID, First: first, Count: min(getRangeEnd(first), demandEnd) - first}
 		flight, isLeader := resolver.flights.Join(next)
 		if isLeader {
-			answer := base.findRange(ctx, flight.Range)
-			flight.Finish(answer, ctx.Err() != nil)
+			base.leadFlight(ctx, flight)
 		}
 		if err = flight.Wait(ctx); err == nil {
 			flight.AppendChunks(&span, first, requested.GetEnd())

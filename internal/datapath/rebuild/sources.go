@@ -38,6 +38,12 @@ func (resolver *Resolver) newSearch(request *wire.ReadChunksRequest) search {
 	}
 }
 
+func (search search) leadFlight(ctx context.Context, flight *chunkfetch.Flight) {
+	_ = flight.RunFetch(func() (chunkfetch.Answer, bool) { // The flight keeps the error.
+		return search.findRange(ctx, flight.Range), ctx.Err() != nil
+	})
+}
+
 // findRange tries the most likely source first. It rebuilds once: as soon as the stripe is known to be
 // committed, or else after the last replica source. Replicas are released only after the stripe is
 // committed, so a move between tiers cannot hide both.

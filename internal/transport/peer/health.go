@@ -19,12 +19,12 @@ const LagTimeout = time.Second
 // general overload makes no node count as stalled.
 func GetGracePeriod(startedAt time.Time) time.Duration { return max(LagTimeout, time.Since(startedAt)) }
 
-// GetHealth returns how a node has been answering.
+// GetHealth returns how a node has been answering. A node that only a newer map has is down.
 func (view View) GetHealth(node clustermap.NodeIndex) health.State {
 	if node == view.Self {
 		return health.Responsive
 	}
-	if view.Nodes[node].State == clustermap.StateRemoved {
+	if int(node) >= len(view.Nodes) || view.Nodes[node].State == clustermap.StateRemoved {
 		return health.Down
 	}
 	return view.getPeer(node).GetHealth()
