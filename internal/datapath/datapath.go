@@ -120,7 +120,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		prometheus.CounterOpts{Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused."})
 	node.Reader = read.NewReader(read.Options{
 		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
-		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
+		HasReplica: node.Local.HasReplica, HasStartShards: codec.HasStartShards, CheckServable: node.checkServable,
 		Shedder: &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)

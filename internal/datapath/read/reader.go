@@ -38,6 +38,8 @@ type Options struct {
 	Timer   *chunkfetch.Timer
 	// HasReplica reports, without I/O, whether this node has a replica of the video.
 	HasReplica func(id videoid.ID) bool
+	// HasStartShards reports whether a region can rebuild the first chunk of the video by itself.
+	HasStartShards func(id videoid.ID) bool
 	// Resolve answers a request of wire.ReadModeResolve on the caller's goroutine.
 	Resolve func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error)
 	// CanJoinTree lets other nodes send gateways to this one. It needs a cache.

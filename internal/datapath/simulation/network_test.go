@@ -75,6 +75,7 @@ type connection struct {
 	transferCount int
 	transferTime  time.Duration
 	measuredAt    time.Time
+	progressAt    time.Time // The latest response, or end of a transfer.
 }
 
 func (connection *connection) getTransferTimeLocked() time.Duration {
@@ -87,7 +88,9 @@ func (connection *connection) getTransferTimeLocked() time.Duration {
 
 func (connection *connection) addTransfersLocked(count int) {
 	connection.getTransferTimeLocked()
-	connection.transferCount += count
+	if connection.transferCount += count; count < 0 {
+		connection.progressAt = time.Now()
+	}
 }
 
 type call struct {
@@ -203,6 +206,16 @@ func (state *peerState) GetRoundTrip() time.Duration {
 	return getRoundTrip(state.process.node, state.target)
 }
 
+func (state *peerState) GetSilenceDuration() time.Duration {
+	state.process.cluster.mutex.Lock()
+	defer state.process.cluster.mutex.Unlock()
+	interactive, bulk := &state.connections[rpc.ClassInteractive], &state.connections[rpc.ClassBulk]
+	if interactive.transferCount+bulk.transferCount > 0 {
+		return 0
+	}
+	return min(time.Since(interactive.progressAt), time.Since(bulk.progressAt))
+}
+
 func (state *peerState) GetVersion() rpc.Version { return rpc.CurrentVersion }
 
 func (state *peerState) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
@@ -249,7 +262,9 @@ func (state *peerState) checkTimeout(pending *call) {
 func (process *process) endCall(state *peerState, ended *call, response rpc.Response) {
 	process.cluster.mutex.Lock()
 	done := ended.done
-	ended.done = nil
+	if ended.done = nil; response.Err == nil {
+		ended.connection.progressAt = time.Now()
+	}
 	state.calls = slices.DeleteFunc(state.calls, func(other *call) bool { return other == ended })
 	process.cluster.mutex.Unlock()
 	if done != nil {

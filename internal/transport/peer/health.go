@@ -40,6 +40,11 @@ func (view View) GetRoundTrip(node clustermap.NodeIndex) time.Duration {
 	return view.getPeer(node).GetRoundTrip()
 }
 
+// GetSilenceDuration returns the time since any bytes of an answer last arrived from another node.
+func (view View) GetSilenceDuration(node clustermap.NodeIndex) time.Duration {
+	return view.getPeer(node).GetSilenceDuration()
+}
+
 // GetVersion returns the protocol version that a node understands, or 0 while it is not connected.
 func (view View) GetVersion(node clustermap.NodeIndex) rpc.Version {
 	if node == view.Self {

@@ -89,8 +89,8 @@ func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, don
 		done: done, method: request.Method, sentAt: now, dueAt: now + request.HandlerTime,
 		timer: health.StartCallTimer(min(request.Timeout, never/2), now, target.transferTime),
 	}
-	if request.Class == ClassBulk {
-		added.dueAt = max(added.dueAt, now+BackgroundHandlerTime)
+	if request.Class == ClassBulk && request.HandlerTime == 0 {
+		added.dueAt = now + BackgroundHandlerTime
 	}
 	target.calls[target.lastCallID], target.usedAt = added, now
 	pingAt := target.getPingDeadlineLocked(added)

@@ -76,6 +76,12 @@ func (peer *peer) GetHealth() health.State {
 // GetVersion implements Peer.
 func (peer *peer) GetVersion() Version { return Version(peer.version.Load()) }
 
+func (peer *peer) GetSilenceDuration() time.Duration {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.transport.readClock() - peer.lastReceivedAt
+}
+
 // GetRoundTrip implements Peer.
 func (peer *peer) GetRoundTrip() time.Duration { return time.Duration(peer.roundTrip.Load()) }
 

@@ -30,7 +30,7 @@ import (
 // MaxMessageBytes is the largest body of a request or a response.
 const MaxMessageBytes = 512 << 20
 
-// BackgroundHandlerTime is the Request.HandlerTime of a call whose failover can wait. Calls of ClassBulk have at least this.
+// BackgroundHandlerTime is the Request.HandlerTime of a call whose failover can wait. It is the default of ClassBulk.
 const BackgroundHandlerTime = 200 * time.Millisecond
 
 // Errors of calls, for errors.Is.
@@ -151,6 +151,8 @@ type Peer interface {
 	Send(request Request, done func(Response)) (cancel func())
 	GetHealth() health.State
 	GetRoundTrip() time.Duration
+	// GetSilenceDuration returns the time since any bytes of an answer last arrived from the peer.
+	GetSilenceDuration() time.Duration
 	// GetVersion returns 0 unless the peer has answered on a connection that is still open.
 	GetVersion() Version
 }

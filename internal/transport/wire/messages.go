@@ -84,6 +84,8 @@ type ReadChunksRequest struct {
 	IsCommitted     bool // A candidate has answered StatusCommitted, so the resolver rebuilds at once.
 	NeedsResolver   bool // The sender is a gateway: it verifies the chunks, and needs the resolver of a cold video.
 	FollowingChunks int  // The chunks that the sender's client has requested after Range.
+	IsHot           bool // The video is popular, so its rebuild must not queue behind those of cold videos.
+	IsHedge         bool // Another resolver is late with Range. This one reads nothing ahead, and refuses if it is congested too.
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.

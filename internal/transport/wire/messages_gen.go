@@ -2428,8 +2428,8 @@ func (z *PutFragmentsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -2441,6 +2441,8 @@ func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsCommitted)
 	o = msgp.AppendBool(o, z.NeedsResolver)
 	o = msgp.AppendInt(o, z.FollowingChunks)
+	o = msgp.AppendBool(o, z.IsHot)
+	o = msgp.AppendBool(o, z.IsHedge)
 	return
 }
 
@@ -2517,6 +2519,22 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsHot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHedge, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHedge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2531,7 +2549,7 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize
+	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
