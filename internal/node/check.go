@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
 // CheckConfiguration returns the error that the settings, the credentials, the certificates or the map file would
@@ -20,7 +21,10 @@ func CheckConfiguration(configuration config.Config, logger *slog.Logger) error 
 	_, publicErr := loadTLSConfig(secrets.UseHTTP, configuration.HTTP.TLSCertificateFile, configuration.HTTP.TLSKeyFile)
 	_, adminErr := loadTLSConfig(secrets.UseAdmin, configuration.Admin.TLSCertificateFile, configuration.Admin.TLSKeyFile)
 	_, mapErr := readMap(configuration.MapFile)
-	return errors.Join(publicErr, adminErr, mapErr)
+	storageErr := blobstore.CheckDirectories(blobstore.Options{
+		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
+	})
+	return errors.Join(publicErr, adminErr, mapErr, storageErr)
 }
 
 // loadCredentials first checks that the required settings are present.

@@ -7,15 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/platform/diskfault"
-	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-// openFileSystem returns the operating system's file system. For a node of a local cluster, it adds
+// openDiskFaults returns nil, except for a node of a local cluster. There it returns the function that adds
 // the faults of `coralreel dev disk`. Their control file stays mapped until the process ends.
-func (process *process) openFileSystem() (vfs.FS, error) {
-	fileSystem, controlPath := blobstore.NewHostFileSystem(), os.Getenv(diskfault.ControlFileVariable)
+func (process *process) openDiskFaults() (wrapFileSystem func(vfs.FS) vfs.FS, err error) {
+	controlPath := os.Getenv(diskfault.ControlFileVariable)
 	if controlPath == "" {
-		return fileSystem, nil
+		return nil, nil
 	}
 	control, err := diskfault.OpenControl(controlPath)
 	if err != nil {
@@ -23,5 +22,6 @@ func (process *process) openFileSystem() (vfs.FS, error) {
 	}
 	process.logger.Info("disk faults can be injected", "control_file", controlPath)
 	storage := process.configuration.Storage
-	return control.WrapFileSystem(fileSystem, slices.Concat(storage.FastDirectories, storage.CapacityDirectories)), nil
+	directories := slices.Concat(storage.FastDirectories, storage.CapacityDirectories)
+	return func(fileSystem vfs.FS) vfs.FS { return control.WrapFileSystem(fileSystem, directories) }, nil
 }

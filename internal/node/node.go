@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -45,7 +44,6 @@ type RunOptions struct {
 type process struct {
 	configuration config.Config
 	logger        *slog.Logger
-	fileSystem    vfs.FS
 	scheduling    scheduling.Monitor
 	metrics       *prometheus.Registry
 	credentials   *secrets.Credentials
@@ -75,9 +73,6 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	}
 	process.metrics.MustRegister(process.credentials.NewExpiryCollector())
 	process.signer = videoid.NewSigner(process.credentials.GetClusterKey())
-	if process.fileSystem, err = process.openFileSystem(); err != nil {
-		return err
-	}
 	store, err := process.openStore(options)
 	if err != nil {
 		return err
@@ -99,7 +94,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}
 	if process.agent, err = membership.Open(membership.Options{
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, ListDirectories: listMapDirectories,
-		CanStore: store.CanStoreFragments, FileSystem: process.fileSystem, Logger: process.logger, Registerer: process.metrics,
+		CanStore: store.CanStoreFragments, FileSystem: store.GetFileSystem(), Logger: process.logger, Registerer: process.metrics,
 		MeasureFreeBytes: func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {
 		return err

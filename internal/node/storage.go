@@ -27,11 +27,15 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if err != nil {
 		return nil, err
 	}
+	wrapFileSystem, err := process.openDiskFaults()
+	if err != nil {
+		return nil, err
+	}
 	storeOptions := blobstore.Options{
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
-		EraseWithin: configuration.Delete.EraseWithin, MaxStallDuration: configuration.Repair.Delay, FileSystem: process.fileSystem,
+		EraseWithin: configuration.Delete.EraseWithin, MaxStallDuration: configuration.Repair.Delay, WrapFileSystem: wrapFileSystem,
 		MaxStartDelay:       diskmonitor.StallTimeout,
 		AllowsAnyFileSystem: os.Getenv(diskfault.ControlFileVariable) != "", // Only a local cluster sets it.
 		OnVolumeChange: func() {
@@ -112,6 +116,9 @@ func formatStore(storeOptions blobstore.Options, options RunOptions) error {
 		}
 	}
 	if options.Initialize || options.Replace {
+		if err := blobstore.CheckDirectories(storeOptions); err != nil {
+			return err
+		}
 		_, err := blobstore.Format(storeOptions)
 		return err
 	}

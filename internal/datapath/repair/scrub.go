@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -38,9 +39,11 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 		credit = min(credit+recordCount*float64(time.Since(tickedAt))/(scrubCycleShare*float64(repairer.ScrubInterval)), recordCount)
 		tickedAt = time.Now()
 		for credit >= 1 && ctx.Err() == nil {
-			var verifiedCount int
-			cursor, verifiedCount = repairer.scrubPage(cursor, min(int(credit), maxScrubPage))
-			if credit -= float64(verifiedCount); verifiedCount == 0 {
+			next, verifiedCount, err := repairer.scrubPage(cursor, min(int(credit), maxScrubPage))
+			if cursor, credit = next, credit-float64(verifiedCount); err != nil {
+				repairer.Logger.Warn("the scrubber will retry", "error", err)
+			}
+			if err != nil || verifiedCount == 0 {
 				break
 			}
 		}
@@ -52,30 +55,36 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 }
 
 // scrubPage verifies up to limit videos after cursor. At the end it returns the zero ID and no count.
-func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.ID, verifiedCount int) {
+// After an error, next precedes the first video that was not verified.
+func (repairer *Repairer) scrubPage(cursor videoid.ID, limit int) (next videoid.ID, verifiedCount int, err error) {
 	groups := repairer.Local.Blobs.ListGroups()
 	slices.Sort(groups)
 	firstIndex, _ := slices.BinarySearch(groups, cursor.GetGroup())
 	for _, group := range groups[firstIndex:] {
+		after := cursor
 		if group != cursor.GetGroup() {
-			cursor = videoid.ID{}
+			after = videoid.ID{}
 		}
-		entries, err := repairer.Local.Blobs.ListEntries(group, cursor, limit)
+		entries, err := repairer.Local.Blobs.ListEntries(group, after, limit)
 		if err != nil {
-			repairer.Logger.Error("scrub", "group", group, "error", err)
+			return cursor, 0, err
 		}
-		for _, entry := range entries {
-			repairer.verifyEntry(entry)
+		for index, entry := range entries {
+			// Any other error is a result: the record is corrupt or gone.
+			if err := repairer.verifyEntry(entry); errors.Is(err, blobstore.ErrUnavailable) {
+				return cursor, index, err
+			}
 			repairer.Local.DetectMisplacedRecords(entry) // A crash may have followed their write.
+			cursor = entry.ID
 		}
 		if len(entries) > 0 {
-			return entries[len(entries)-1].ID, len(entries)
+			return cursor, len(entries), nil
 		}
 	}
-	return videoid.ID{}, 0
+	return videoid.ID{}, 0, nil
 }
 
-func (repairer *Repairer) verifyEntry(entry blobstore.Entry) {
+func (repairer *Repairer) verifyEntry(entry blobstore.Entry) (err error) {
 	var keys []blobstore.Key
 	for fragment := range clustermap.SlotSet(entry.Fragments).All() {
 		keys = append(keys, localstore.GetFragmentKey(entry.ID, fragment))
@@ -88,11 +97,12 @@ func (repairer *Repairer) verifyEntry(entry blobstore.Entry) {
 		keys = append(keys, blobstore.Key{ID: entry.ID, Kind: blobstore.KindTombstone})
 	}
 	for _, key := range keys {
-		_ = repairer.Local.Blobs.Verify(key)
+		err = errors.Join(err, repairer.Local.Blobs.Verify(key))
 	}
 	repairer.scrubbedCount.Add(float64(len(keys)))
 	if entry.HasReplica {
-		_ = repairer.Local.VerifyReplica(entry.ID)
+		err = errors.Join(err, repairer.Local.VerifyReplica(entry.ID))
 		repairer.scrubbedCount.Inc()
 	}
+	return err
 }

@@ -1,6 +1,9 @@
 package diskmonitor
 
 import (
+	"io"
+	"io/fs"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -55,6 +58,19 @@ func (f monitoredFileSystem) Rename(oldPath, newPath string) error {
 
 func (f monitoredFileSystem) Remove(path string) error {
 	return f.monitor.RunWrite(func() error { return f.FS.Remove(path) })
+}
+
+func (f monitoredFileSystem) RemoveAll(path string) error {
+	return f.monitor.RunWrite(func() error { return f.FS.RemoveAll(path) })
+}
+
+func (f monitoredFileSystem) MkdirAll(path string, mode fs.FileMode) error {
+	return f.monitor.RunWrite(func() error { return f.FS.MkdirAll(path, mode) })
+}
+
+func (f monitoredFileSystem) Lock(path string) (io.Closer, error) {
+	defer f.monitor.beginOperation(&f.monitor.writes).end(false)
+	return f.FS.Lock(path)
 }
 
 func (f monitoredFileSystem) Stat(path string) (vfs.FileInfo, error) {

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,29 +22,39 @@ func (store *DiskStore) HasCopiedVolume() bool {
 }
 
 // isDocumentCopied reports whether the named document has left the file in which it was written.
-func (directory directory) isDocumentCopied(name string) bool {
+func (directory directory) isDocumentCopied(name string) (bool, error) {
 	var stamp documentStamp
-	if directory.readDocument(name, &stamp) != nil {
-		return false // An unreadable document makes no claim that a copy could falsify.
+	if isFound, err := directory.readOptionalDocument(name, &stamp); !isFound {
+		return false, err // An unreadable document makes no claim that a copy could falsify.
 	}
-	birthTime, modificationTime := getFileTimes(directory.getPath(name))
+	birthTime, modificationTime, err := directory.getFileTimes(name)
 	if stamp.BirthTime == 0 {
-		return modificationTime < birthTime // Only a tool that preserves modificationTime causes this.
+		return modificationTime < birthTime, err // Only a tool that preserves modificationTime causes this.
 	}
-	return stamp.BirthTime != birthTime
+	return stamp.BirthTime != birthTime, err
 }
 
-// GetBirthTime returns the birth time of the identity file of the volume in directory.
+// GetBirthTime returns the birth time of the identity file of the volume in directory, or 0 if it is unknown.
 func GetBirthTime(directory string) int64 {
-	birthTime, _ := getFileTimes(filepath.Join(directory, identityFileName))
+	birthTime, _, _ := getFileTimes(filepath.Join(directory, identityFileName))
 	return birthTime
 }
 
+func (directory directory) getFileTimes(name string) (birthTime, modificationTime int64, err error) {
+	err = directory.route(directory.getPath(name), func(_ vfs.FS, path string) (err error) {
+		birthTime, modificationTime, err = getFileTimes(path)
+		return err
+	})
+	return birthTime, modificationTime, err
+}
+
 // getFileTimes returns nanoseconds since 1970, or zeros if the kernel cannot tell the birth time.
-func getFileTimes(path string) (birthTime, modificationTime int64) {
+func getFileTimes(path string) (birthTime, modificationTime int64, err error) {
 	var status unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return 0, 0
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status); isOutOfResources(err) {
+		return 0, 0, err
+	} else if err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0, 0, nil
 	}
-	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec), status.Mtime.Sec*1e9 + int64(status.Mtime.Nsec)
+	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec), status.Mtime.Sec*1e9 + int64(status.Mtime.Nsec), nil
 }

@@ -53,6 +53,7 @@ func TestVideoLifecycleStaysWithinBudget(t *testing.T) {
 	const commitCount = 9
 	expected := map[errorfs.OpKind]int{
 		errorfs.OpFileWriteAt: commitCount, errorfs.OpFileSyncData: commitCount, errorfs.OpOpen: 1,
+		errorfs.OpFileReadAt: 1, // The verification reads the device.
 	}
 	if !maps.Equal(counts, expected) {
 		t.Errorf("operationCounts=%v expectedCounts=%v", counts, expected)

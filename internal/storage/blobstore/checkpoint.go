@@ -59,6 +59,7 @@ func encodeDigests(digests *[BucketCount]Digest) (encoded []byte) {
 // checkpoint is a consistent copy of everything that changed since the previous one.
 type checkpoint struct {
 	version                    uint64
+	logEnd                     position
 	tailRecordCount, tailBytes int64
 	metadata                   map[string][]byte   // 'c', 'd' and 's' keys
 	changes                    map[uint32][]change // per group
@@ -72,7 +73,7 @@ func (index *index) captureCheckpoint() *checkpoint {
 		encodedSummary = append(encodedSummary, id[:]...)
 	}
 	captured := &checkpoint{
-		version: index.version, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
+		version: index.version, logEnd: index.summary.LogEnd, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		metadata: map[string][]byte{string(rune(prefixSummary)): encodedSummary}, changes: map[uint32][]change{},
 	}
 	index.version++
@@ -155,6 +156,9 @@ func (checkpoint *checkpoint) writeChanges(set setFunction) {
 func (index *index) persistCheckpoint(captured *checkpoint) error {
 	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
+	}
+	if err := index.database.directory.writeDocument(checkpointFileName, checkpointDocument{formatVersion, captured.logEnd}); err != nil {
+		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
 	index.mutex.Lock()
 	defer index.mutex.Unlock()

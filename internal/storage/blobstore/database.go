@@ -65,7 +65,7 @@ func newDatabase(directory directory, badSectors *badSectorTracker, cache *pebbl
 
 func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:                  indexFileSystem{database.directory.fileSystem, pebbleLogger{database}, database.badSectors},
+		FS:                  &indexFileSystem{database.directory.fileSystem, pebbleLogger{database}, database.badSectors}, // Pebble compares it.
 		Cache:               database.cache,
 		Logger:              pebbleLogger{database},
 		FormatMajorVersion:  pebble.FormatTableFormatV6, // the first with a checksummed table footer
@@ -109,7 +109,8 @@ func (database *database) openReadOnly() error {
 // syncManifests makes the checkpoint that Pebble will load a durable one, because compaction unlinks the
 // segments that this checkpoint does not refer to. A table is fsynced before a MANIFEST refers to it.
 func (database *database) syncManifests() error {
-	indexDirectory := directory{database.directory.fileSystem, database.directory.getPath(indexDirectoryName)}
+	indexDirectory := database.directory
+	indexDirectory.path = database.directory.getPath(indexDirectoryName)
 	names, err := indexDirectory.fileSystem.List(indexDirectory.path)
 	for _, name := range names {
 		if strings.HasPrefix(name, manifestPrefix) {

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/platform/diskhandle"
 )
 
 const (
@@ -46,6 +48,7 @@ func parseFileName(text string) (fileName, bool) {
 type directory struct {
 	fileSystem vfs.FS
 	path       string
+	route      diskhandle.Router // beneath fileSystem, for the system calls that vfs.FS lacks
 }
 
 func (directory directory) getPath(name string) string {
@@ -120,10 +123,10 @@ func (directory directory) writeDocument(name string, document any) error {
 	if err != nil {
 		return err
 	}
-	birthTime, _ := getFileTimes(directory.getPath(name + temporarySuffix))
+	birthTime, _, timesErr := directory.getFileTimes(name + temporarySuffix)
 	line = fmt.Appendf(line[:len(line)-1], `,"birth_time":%d}`, birthTime)
 	_, err = fmt.Fprintf(file, "%s\n%s", line, formatChecksumLine(line))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(timesErr, err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := directory.fileSystem.Rename(directory.getPath(name+temporarySuffix), directory.getPath(name)); err != nil {
@@ -146,6 +149,14 @@ func (directory directory) readDocument(name string, document any) error {
 		return fmt.Errorf("checksum mismatch: path=%q: %w", directory.getPath(name), ErrCorrupt)
 	}
 	return json.Unmarshal(line, document)
+}
+
+// readOptionalDocument reports false for a missing or damaged document. A shortage says nothing about it, and is an error.
+func (directory directory) readOptionalDocument(name string, document any) (isFound bool, err error) {
+	if err = directory.readDocument(name, document); isOutOfResources(err) {
+		return false, err
+	}
+	return err == nil, nil
 }
 
 func formatChecksumLine(line []byte) string {

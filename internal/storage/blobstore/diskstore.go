@@ -75,7 +75,7 @@ func Open(options Options) (*DiskStore, error) {
 	store.metrics.addGauge("erasure_overdue_volumes", "Volumes that may keep deleted bytes beyond delete.erase_within.", nil, store.countOverdueVolumes)
 	store.metrics.addReadCounters(specs)
 	deadline := time.Now().Add(options.MaxStartDelay)
-	late, err := store.openVolumes(deadline)
+	late, err := store.openVolumes()
 	if err == nil && options.Registerer != nil {
 		err = options.Registerer.Register(store.metrics)
 	}

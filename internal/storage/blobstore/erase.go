@@ -78,7 +78,7 @@ func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error 
 	var ranges []byteRange
 	isComplete := true
 	if snapshot.needsScan() {
-		err := volume.withReopenedFile(nil, fileName{number: number}, func(file *sharedFile) (err error) {
+		err := volume.withReopenedFile(fileName{number: number}, func(file *sharedFile) (err error) {
 			ranges, isComplete, err = volume.findDeadRanges(file, number, snapshot.segmentUsage)
 			return err
 		})

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
@@ -38,26 +41,36 @@ type owner struct {
 type volumeSpec struct {
 	directory
 	owner
-	monitor       *diskmonitor.Monitor // of directory.fileSystem
-	limitBytes    int64                // 0: the size of the file system
-	probe         *diskProbe
-	residentLimit int
-	isCopy        bool // Set by loadCodec, before the store rewrites the state file.
+	baseFileSystem vfs.FS
+	wrapFileSystem func(vfs.FS) vfs.FS  // makes directory.fileSystem from directory.route
+	monitor        *diskmonitor.Monitor // of directory.fileSystem
+	limitBytes     int64                // 0: the size of the file system
+	probe          *diskProbe
+	residentLimit  int
+	isCopy         bool // Set by open, before the store rewrites the state file.
 }
 
 // listVolumeSpecs returns the fast volumes, then the capacity volumes.
 func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 	fileSystem := options.FileSystem
-	if fileSystem == nil {
-		fileSystem = NewHostFileSystem()
+	if fileSystem == nil || fileSystem == vfs.Default {
+		fileSystem = hostFileSystem{vfs.Default}
 	}
+	routeByPath := func(path string, use func(vfs.FS, string) error) error { return use(fileSystem, path) }
 	var specs []volumeSpec
 	for index, path := range slices.Concat(options.FastDirectories, options.CapacityDirectories) {
 		monitor := &diskmonitor.Monitor{}
+		wrapFileSystem := func(wrapped vfs.FS) vfs.FS {
+			if options.WrapFileSystem != nil {
+				wrapped = options.WrapFileSystem(wrapped)
+			}
+			return monitor.WrapFileSystem(wrapped)
+		}
 		spec := volumeSpec{
+			baseFileSystem: fileSystem, wrapFileSystem: wrapFileSystem,
 			monitor:   monitor,
 			probe:     &diskProbe{page: newAlignedPage()},
-			directory: directory{monitor.WrapFileSystem(fileSystem), filepath.Clean(path)},
+			directory: directory{wrapFileSystem(fileSystem), filepath.Clean(path), routeByPath},
 			owner:     owner{formatVersion, options.ClusterID, options.NodeName, classCapacity},
 		}
 		if path == "" || slices.ContainsFunc(specs, func(other volumeSpec) bool { return other.path == spec.path }) {
@@ -81,6 +94,24 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 // divideLimit rounds up, so that only zero becomes zero.
 func divideLimit(limitBytes int64, directoryCount int) int64 {
 	return limitBytes/int64(directoryCount) + min(1, limitBytes%int64(directoryCount))
+}
+
+// CheckDirectories returns ErrInvalid if two configured paths lead to one directory of the operating system, or Open
+// would reject the directories or limits. It skips missing directories, and writes and locks nothing.
+func CheckDirectories(options Options) error {
+	specs, err := options.listVolumeSpecs()
+	infos := make([]fs.FileInfo, len(specs))
+	for index, spec := range specs {
+		info, statErr := os.Stat(spec.path)
+		if statErr != nil {
+			continue
+		}
+		if first := slices.IndexFunc(infos, func(other fs.FileInfo) bool { return os.SameFile(info, other) }); first >= 0 {
+			return fmt.Errorf("%w: directory=%q and directory=%q are the same directory", ErrInvalid, specs[first].path, spec.path)
+		}
+		infos[index] = info
+	}
+	return err
 }
 
 // Format creates and formats the empty directories. It leaves formatted ones alone, and returns an
@@ -133,8 +164,8 @@ func CountFormatted(options Options) (int, error) {
 	return formattedCount, err
 }
 
-// loadCodec verifies the volume's identity, and finds out whether its files are copies.
-func (spec *volumeSpec) loadCodec() (*codec, error) {
+// readCodec verifies the volume's identity.
+func (spec *volumeSpec) readCodec() (*codec, error) {
 	var document identity
 	switch err := spec.readDocument(identityFileName, &document); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -144,6 +175,5 @@ func (spec *volumeSpec) loadCodec() (*codec, error) {
 	case document.owner != spec.owner || len(document.Secret) != secretBytes:
 		return nil, fmt.Errorf("%w: actual=%+v expected=%+v", ErrForeign, document.owner, spec.owner)
 	}
-	spec.isCopy = spec.isDocumentCopied(stateFileName)
 	return &codec{secret: [secretBytes]byte(document.Secret)}, nil
 }

@@ -187,10 +187,7 @@ func (log *segmentLog) prepareSegment() error {
 }
 
 func (volume *volume) createSegmentFile(name fileName) (vfs.File, error) {
-	if err := volume.checkExists(identityFileName); err != nil {
-		return nil, err
-	}
-	file, err := volume.createFile(name.String())
+	file, err := volume.createDataFile(name)
 	if err != nil {
 		return nil, err
 	}

@@ -22,13 +22,15 @@ type Options struct {
 	EraseWithin time.Duration
 	// MaxStallDuration is the time after which a stalled volume fails until its disk answers. Zero is no limit.
 	MaxStallDuration time.Duration
-	// MaxStartDelay is the time after which Open returns without the volumes that are stalled, rebuild their index or
+	// MaxStartDelay is the time after which Open returns without the volumes that are still opening, or
 	// return after an absence. They join later. Zero is no limit.
 	MaxStartDelay time.Duration
 	// SetGCPercent, if set, is called like debug.SetGCPercent as the locator tables grow.
 	SetGCPercent func(percent int) int
 	// FileSystem is the operating system's if nil.
 	FileSystem vfs.FS
+	// WrapFileSystem, if set, wraps FileSystem above the handle of a volume, and so sees the configured paths.
+	WrapFileSystem func(vfs.FS) vfs.FS
 	// AllowsAnyFileSystem lets Format accept a copy-on-write or network file system, which suffices for a local cluster.
 	AllowsAnyFileSystem bool
 	// OnLoss receives the keys of records found corrupt, or nil when a volume with more than replicas fails.

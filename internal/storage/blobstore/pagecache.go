@@ -3,12 +3,13 @@ package blobstore
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"io"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
@@ -41,15 +42,59 @@ func (directory directory) syncAndEvictFile(name string) error {
 	return nil
 }
 
-// verifyOnDisk is verifyRecord past the page cache, which may outlive the sectors that it was read from.
-func (volume *volume) verifyOnDisk(id *videoid.ID, record location) error {
-	files := reopenedFiles{}
-	defer files.releaseAll()
-	payloadName, _ := volume.locatePayload(id, record)
-	for _, name := range slices.Compact([]fileName{{number: record.Segment}, payloadName}) {
-		if err := volume.withReopenedFile(files, name, func(file *sharedFile) error { return evictPages(file.File) }); err != nil {
-			return err
-		}
+// bypassPageCache returns a view of file, which no one else may use, whose reads come from the device. The page cache
+// may outlive the sectors that it was read from. Direct I/O leaves the cached pages to other readers; a file system
+// without it has them evicted.
+func bypassPageCache(file vfs.File, buffers *buffer.Pool) (vfs.File, error) {
+	if enableDirectReads(file.Fd()) {
+		return &directFile{file, buffers}, nil
 	}
-	return volume.verifyRecord(files, id, record)
+	return file, evictPages(file)
+}
+
+// enableDirectReads reports whether page-aligned reads of descriptor now bypass the page cache.
+func enableDirectReads(descriptor uintptr) bool {
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	// With data=journal or encryption, ext4 may accept O_DIRECT and ignore it.
+	var status unix.Statx_t
+	if unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && status.Mask&unix.STATX_DIOALIGN != 0 &&
+		(status.Dio_offset_align == 0 || max(status.Dio_offset_align, status.Dio_mem_align) > pageBytes) {
+		return false
+	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}
+
+// directFile aligns the reads of a file with O_DIRECT.
+type directFile struct {
+	vfs.File
+	buffers *buffer.Pool
+}
+
+// Fd hides the descriptor, so that no read bypasses ReadAt.
+func (*directFile) Fd() uintptr { return vfs.InvalidFd }
+
+// ReadAt implements vfs.File.
+func (file *directFile) ReadAt(destination []byte, offset int64) (int, error) {
+	paddingBytes := int(offset % pageBytes)
+	alignedBytes := (paddingBytes + len(destination) + pageBytes - 1) / pageBytes * pageBytes
+	owner := file.buffers.Get(alignedBytes + pageBytes)
+	defer owner.Release()
+	pages := alignToPage(owner.Bytes())[:alignedBytes]
+	readBytes, err := file.File.ReadAt(pages, offset-int64(paddingBytes))
+	byteCount := copy(destination, pages[min(paddingBytes, readBytes):readBytes])
+	switch {
+	case byteCount == len(destination):
+		err = nil
+	case readBytes%pageBytes != 0 && errors.Is(err, unix.EINVAL): // os.File continues a short read at the unaligned end of the file.
+		err = io.EOF
+	}
+	return byteCount, err
+}
+
+// alignToPage returns memory from its first page boundary on.
+func alignToPage(memory []byte) []byte {
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%pageBytes:]
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -49,6 +48,7 @@ func (store *DiskStore) RunProbes() {
 func (volume *volume) runProbe() {
 	probe := volume.probe
 	defer probe.isRunning.Store(false)
+	volume.failIfReplaced()
 	for ; !volume.isStoreClosed.Load(); time.Sleep(repeatInterval - probe.latencies[0]) {
 		copy(probe.latencies[1:], probe.latencies[:])
 		probe.latencies[0] = volume.probeLatency(probe.page)
@@ -59,10 +59,7 @@ func (volume *volume) runProbe() {
 	}
 }
 
-func newAlignedPage() []byte {
-	memory := make([]byte, 2*pageBytes)
-	return memory[-uintptr(unsafe.Pointer(&memory[0]))%pageBytes:][:pageBytes]
-}
+func newAlignedPage() []byte { return alignToPage(make([]byte, 2*pageBytes))[:pageBytes] }
 
 // probeLatency fails the volume only if its identity file is unreadable too, twice. One segment may have a bad
 // sector, or may just have been compacted.

@@ -48,6 +48,9 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 	if err := volume.checkHealthy(); err != nil {
 		return err
 	}
+	if err := volume.auditSegmentSizes(); err != nil {
+		return err
+	}
 	now := time.Now()
 	err := store.eraseDeadRecords(volume, now.Add(-store.options.getErasureDelay()))
 	if err == nil {
@@ -98,7 +101,7 @@ func (volume *volume) updateSegmentFile(number uint32, update func(vfs.File) err
 // and only then unlinks the segment. Interrupted anywhere, it leaves at worst a second, dead copy.
 func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
 	compaction := segmentCompaction{store: store, volume: volume, number: number, dropTargets: map[uint32][]position{}}
-	if err := volume.withReopenedFile(nil, fileName{number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, errFileDamaged) {
+	if err := volume.withReopenedFile(fileName{number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, errFileDamaged) {
 		return err
 	}
 	if compaction.hasLiveRecords() {

@@ -145,7 +145,7 @@ func (mutation *mutation) listCopies(video *videoState, kind Kind) (copies []rec
 func (mutation *mutation) mergeCopies(video *videoState, copies []recordCopy) (err error) {
 	var intact []recordCopy
 	for _, stored := range copies {
-		if err := mutation.volumes[stored.volumeIndex].verifyOnDisk(&video.id, stored.location); err == nil {
+		if err := mutation.volumes[stored.volumeIndex].verifyRecord(nil, &video.id, stored.location); err == nil {
 			intact = append(intact, stored)
 		} else if !errors.Is(err, ErrCorrupt) {
 			return err

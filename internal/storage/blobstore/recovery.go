@@ -6,16 +6,13 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
-
-// maxTailSegmentCount is the number of full segments that a tail can touch before limitTail ends it.
-const maxTailSegmentCount = 2*maxTailBytes/maxSegmentBytes + 2
 
 // recovery reports what opening a volume found.
 type recovery struct {
@@ -29,14 +26,19 @@ type recovery struct {
 }
 
 // open touches the directory only if it has the expected identity. A non-nil indexErr forces a rebuild.
-// It sets isRebuilding before it replays more than a tail.
-func (volume *volume) open(indexErr error, isRebuilding *atomic.Bool) (result recovery, err error) {
-	if volume.codec, err = volume.loadCodec(); err != nil {
+func (volume *volume) open(indexErr error) (result recovery, err error) {
+	if err := volume.openHandle(); err != nil {
+		return result, err
+	}
+	if volume.codec, err = volume.readCodec(); err != nil {
+		return result, err
+	}
+	if volume.isCopy, err = volume.hasCopiedDocument(); err != nil {
 		return result, err
 	}
 	lock, err := volume.fileSystem.Lock(volume.getPath(lockFileName))
 	if err != nil {
-		return result, fmt.Errorf("lock the directory, which another process may be using: %w", err)
+		return result, fmt.Errorf("lock the directory: %w", err)
 	}
 	volume.lock = lock
 	volume.badSectors = &badSectorTracker{directory: volume.directory, monitor: volume.monitor, sectors: map[filePage]struct{}{}}
@@ -48,11 +50,17 @@ func (volume *volume) open(indexErr error, isRebuilding *atomic.Bool) (result re
 	if err := volume.syncEntries(); err != nil {
 		return result, fmt.Errorf("fsync the directory: %w", err)
 	}
-	if document := (&stateDocument{}); volume.readDocument(stateFileName, document) == nil {
+	document := &stateDocument{}
+	if isFound, err := volume.readOptionalDocument(stateFileName, document); err != nil {
+		return result, err
+	} else if isFound {
 		volume.storedState = document
 	}
+	if volume.isCopy {
+		indexErr = errVolumeCopied
+	}
 	if indexErr == nil {
-		if result, err = volume.recoverIndex(isRebuilding); !errors.Is(err, errIndexCorrupt) {
+		if result, err = volume.recoverIndex(false); !errors.Is(err, errIndexCorrupt) {
 			return result, err
 		}
 		indexErr = err
@@ -60,7 +68,10 @@ func (volume *volume) open(indexErr error, isRebuilding *atomic.Bool) (result re
 	if err := volume.discardIndex(); err != nil {
 		return result, errors.Join(indexErr, err)
 	}
-	result, err = volume.recoverIndex(isRebuilding)
+	// A rebuild may revive a record whose drop was compacted, although another volume has its tombstone.
+	volume.index.requestReconciliation()
+	volume.maintenance.tailStartedAt = time.Now().Add(-busyTailFactor * maxTailAge) // A checkpoint is due at once.
+	result, err = volume.recoverIndex(true)
 	result.indexErr = indexErr
 	return result, err
 }
@@ -90,7 +101,7 @@ func (volume *volume) discardIndex() error {
 	return errors.Join(volume.syncEntries(), volume.fileSystem.RemoveAll(discardedPath))
 }
 
-func (volume *volume) recoverIndex(isRebuilding *atomic.Bool) (result recovery, err error) {
+func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) {
 	if err := volume.index.database.openReadOnly(); err != nil {
 		if isOutOfResources(err) || isOutOfSpace(err) || errors.Is(err, errIndexFatal) {
 			return result, err
@@ -100,13 +111,15 @@ func (volume *volume) recoverIndex(isRebuilding *atomic.Bool) (result recovery, 
 	if err := volume.index.loadCheckpoint(); err != nil {
 		return result, err
 	}
+	if !isRebuild {
+		if err := volume.checkCheckpointIsLatest(); err != nil {
+			return result, err
+		}
+	}
 	segments, blobs, err := volume.listFiles()
 	if err != nil {
 		return result, err
 	}
-	checkpointedCount, _ := slices.BinarySearch(segments, volume.index.summary.LogEnd.Segment)
-	lacksCheckpoint := volume.index.summary.LogEnd == position{} && len(segments) > 0
-	isRebuilding.Store(lacksCheckpoint || len(segments)-checkpointedCount > maxTailSegmentCount)
 	replay := replayer{volume: volume, blobs: blobs}
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
@@ -114,6 +127,9 @@ func (volume *volume) recoverIndex(isRebuilding *atomic.Bool) (result recovery, 
 		return result, err
 	}
 	volume.auditSegments(segments)
+	if err := volume.dropReplicasWithoutBlob(blobs); err != nil {
+		return result, err
+	}
 	return replay.recovery, volume.removeOrphanBlobs(blobs)
 }
 
@@ -135,14 +151,6 @@ func (volume *volume) listFiles() (segments []uint32, blobs map[uint32]bool, err
 	}
 	slices.Sort(segments)
 	return segments, blobs, err
-}
-
-// auditSegments compares the segment files with the index, and submits all of them to reclamation.
-func (volume *volume) auditSegments(segments []uint32) {
-	for _, number := range slices.Concat(segments, slices.Collect(maps.Keys(volume.index.segments))) {
-		_, isPresent := slices.BinarySearch(segments, number)
-		volume.index.updateSegment(number, func(segment *segmentState) { segment.isDamaged = segment.isDamaged || !isPresent })
-	}
 }
 
 // removeOrphanBlobs unlinks uncommitted staged replicas and dropped ones.
@@ -253,11 +261,12 @@ func (replayer *replayer) isPayloadIntact(records *scanner, record *header, at p
 		// The number must not be used again while this record exists, even though its blob is gone.
 		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.number)
 		// A blob is fsynced before its link record is written, so its existence normally suffices. Its blocks are
-		// verified only if the link would replace older, a replica in another file.
-		if older, hasOlder := entry.findRecord(KindReplica, 0); !replayer.blobs[name.number] || !hasOlder || older.blob == name.number {
+		// verified only if it is a copy, or the link would replace older, a replica in another file.
+		older, hasOlder := entry.findRecord(KindReplica, 0)
+		if needsVerification := volume.isCopy || hasOlder && older.blob != name.number; !replayer.blobs[name.number] || !needsVerification {
 			return replayer.blobs[name.number], nil
 		}
-		err = volume.withReopenedFile(nil, name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
+		err = volume.withReopenedFile(name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
 	}
 	if errors.Is(err, ErrCorrupt) {
 		return false, nil

@@ -3,7 +3,6 @@ package blobstore
 import (
 	"math"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,23 +23,6 @@ const (
 	minCachedFreeBytes = 8 << 30
 	usageCacheDuration = time.Second
 )
-
-// hostFileSystem is the operating system's, except that it has no bytes available once it is short of inodes.
-type hostFileSystem struct{ vfs.FS }
-
-// NewHostFileSystem returns the default of Options.FileSystem.
-func NewHostFileSystem() vfs.FS { return hostFileSystem{vfs.Default} }
-
-// GetDiskUsage implements vfs.FS.
-func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	var status syscall.Statfs_t
-	err := syscall.Statfs(path, &status)
-	if status.Files > 0 && status.Ffree < reservedInodeCount { // Files is 0 if inodes are unlimited.
-		status.Bavail = 0
-	}
-	unitBytes := uint64(status.Frsize)
-	return vfs.DiskUsage{TotalBytes: status.Blocks * unitBytes, AvailBytes: status.Bavail * unitBytes, UsedBytes: (status.Blocks - status.Bfree) * unitBytes}, err
-}
 
 // spaceBudget is the space accounting of one volume.
 type spaceBudget struct {

@@ -81,7 +81,7 @@ func (store *DiskStore) createBlobOn(volume *volume) (*blobWriter, error) {
 		return nil, err
 	}
 	name := fileName{number: volume.index.allocateFile(), isBlob: true}
-	file, err := callInterruptibly(volume, func() (vfs.File, error) { return volume.createFile(name.String()) })
+	file, err := callInterruptibly(volume, func() (vfs.File, error) { return volume.createDataFile(name) })
 	if err != nil {
 		return nil, volume.handleError(err)
 	}

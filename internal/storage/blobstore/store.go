@@ -195,7 +195,7 @@ type Store interface {
 	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
 	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
 	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
-	// Verify checks a whole record, with the same errors and consequences as ReadRange.
+	// Verify checks the header and the payload on the device, past the page cache, with the same errors and consequences as ReadRange.
 	Verify(key Key) error
 	// VerifyAll is Verify for each key, at less cost for small records.
 	VerifyAll(keys []Key) []error

@@ -23,7 +23,7 @@ func (store *DiskStore) VerifyAll(keys []Key) []error {
 	for remaining := store.locateShortRecords(keys); len(remaining) > 0; {
 		run := cutRun(remaining)
 		remaining = remaining[len(run):]
-		if err := run[0].volume.withReopenedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
+		if err := run[0].volume.withUncachedFile(files, fileName{number: run[0].Segment}, func(file *sharedFile) error {
 			return verifyRun(file, run, keys, isIntact)
 		}); err != nil && !errors.Is(err, ErrCorrupt) {
 			for _, record := range run {
@@ -103,9 +103,9 @@ func (location location) matchesHeader(id *videoid.ID, actual *header) bool {
 	return *actual == expected
 }
 
-// verifyRecord checks the header and the payload as a restarted process would find them.
+// verifyRecord checks the header and the payload as the device has them.
 func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record location) error {
-	err := volume.withReopenedFile(files, fileName{number: record.Segment}, func(file *sharedFile) error {
+	err := volume.withUncachedFile(files, fileName{number: record.Segment}, func(file *sharedFile) error {
 		actual, err := volume.codec.readHeader(file, record.position)
 		if err == nil && !record.matchesHeader(id, &actual) {
 			return fmt.Errorf("header differs from the index: segment=%d offset=%d: %w", record.Segment, record.Offset, ErrCorrupt)
@@ -116,7 +116,7 @@ func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record l
 		return err
 	}
 	name, payload := volume.locatePayload(id, record)
-	return volume.withReopenedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
+	return volume.withUncachedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
 }
 
 // maxReopenedFileCount bounds the descriptors of one verification.
@@ -136,14 +136,37 @@ func (files reopenedFiles) releaseAll() {
 	}
 }
 
-func (volume *volume) withReopenedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
+// reopenFile notices a file that was deleted or replaced. The caller releases the result.
+func (volume *volume) reopenFile(name fileName) (*sharedFile, error) {
+	if err := volume.checkReadable(); err != nil {
+		return nil, err
+	}
+	file, err := volume.files.openFile(name)
+	return file, volume.handleOpenError(err)
+}
+
+func (volume *volume) withReopenedFile(name fileName, use func(*sharedFile) error) error {
+	file, err := volume.reopenFile(name)
+	if err != nil {
+		return err
+	}
+	defer file.release()
+	return volume.handleError(use(file))
+}
+
+// withUncachedFile is withReopenedFile past the page cache.
+func (volume *volume) withUncachedFile(files reopenedFiles, name fileName, use func(*sharedFile) error) (err error) {
 	if err := volume.checkReadable(); err != nil {
 		return err
 	}
 	file := files[volumeFile{volume, name}]
 	if file == nil {
-		if file, err = volume.files.openFile(name); err != nil {
-			return volume.handleOpenError(err)
+		if file, err = volume.reopenFile(name); err != nil {
+			return err
+		}
+		if file.File, err = bypassPageCache(file.File, volume.buffers); err != nil {
+			file.release()
+			return volume.handleError(err)
 		}
 		if files != nil && len(files) < maxReopenedFileCount {
 			files[volumeFile{volume, name}] = file

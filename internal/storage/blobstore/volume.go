@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/diskhandle"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
@@ -34,6 +36,7 @@ type volume struct {
 	callGate sync.RWMutex
 
 	storedState *stateDocument // as open found it; nil if it was missing or unreadable
+	handle      *diskhandle.Handle
 	lock        io.Closer
 	codec       *codec
 	index       *index
@@ -44,6 +47,8 @@ type volume struct {
 
 	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
 	erasureDueSince atomic.Pointer[time.Time]
+
+	unauditedSegments []uint32 // owned by reclaimSpace
 
 	stateWriter     workers.Latest
 	checkpointMutex sync.Mutex
@@ -158,7 +163,15 @@ func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, 
 	return data, owner, nil
 }
 
-// handleOpenError distinguishes one missing file, which is corruption, from an unmounted or wiped directory.
+// createDataFile creates nothing in a wiped directory.
+func (volume *volume) createDataFile(name fileName) (vfs.File, error) {
+	if err := volume.checkExists(identityFileName); err != nil {
+		return nil, err
+	}
+	return volume.createFile(name.String())
+}
+
+// handleOpenError distinguishes one missing file, which is corruption, from a wiped directory.
 func (volume *volume) handleOpenError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = volume.checkExists(identityFileName); err == nil {
@@ -189,12 +202,15 @@ func (volume *volume) close() error {
 	volume.maintenance.stop()
 	volume.checkpointMutex.Lock()
 	defer volume.checkpointMutex.Unlock()
-	if volume.lock == nil {
+	if volume.handle == nil {
 		return nil
+	}
+	if volume.lock == nil {
+		return volume.handle.Close()
 	}
 	volume.log.runExclusively(volume.log.closeSegment)
 	volume.files.close()
-	err := errors.Join(volume.index.database.close(), volume.lock.Close())
+	err := errors.Join(volume.index.database.close(), volume.handle.Close(), volume.lock.Close())
 	volume.lock = nil
 	return err
 }

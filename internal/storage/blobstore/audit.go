@@ -1,0 +1,82 @@
+package blobstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+)
+
+// The index is trusted only as far as the files agree with it. A backup reads the files of a volume at different times,
+// and a restore over existing files mixes two ages. So a copied volume gets a new index. In any other volume,
+// a missing or short file costs its records.
+
+const checkpointFileName = "CHECKPOINT"
+
+var errVolumeCopied = errors.New("the files of the volume were copied or restored")
+
+// checkpointDocument is rewritten after each checkpoint. Unlike the files of the index it has a fixed name, so a
+// restore replaces it, and its documentStamp then shows the copy.
+type checkpointDocument struct {
+	FormatVersion int      `json:"format_version"`
+	LogEnd        position `json:"log_end"`
+}
+
+func (directory directory) hasCopiedDocument() (bool, error) {
+	isStateCopied, stateErr := directory.isDocumentCopied(stateFileName)
+	isCheckpointCopied, checkpointErr := directory.isDocumentCopied(checkpointFileName)
+	return isStateCopied || isCheckpointCopied, errors.Join(stateErr, checkpointErr)
+}
+
+// checkCheckpointIsLatest fails if Pebble has loaded an older checkpoint, as it does if the end of its MANIFEST is
+// corrupt. Compaction may have removed the drops that followed that checkpoint.
+func (volume *volume) checkCheckpointIsLatest() error {
+	var latest checkpointDocument
+	isFound, err := volume.readOptionalDocument(checkpointFileName, &latest)
+	if logEnd := volume.index.summary.LogEnd; isFound && logEnd.isBefore(latest.LogEnd) {
+		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", errIndexCorrupt, logEnd, latest.LogEnd)
+	}
+	return err
+}
+
+// auditSegments compares the names of the segment files with the index, and submits all segments to reclamation.
+func (volume *volume) auditSegments(segments []uint32) {
+	for _, number := range slices.Concat(segments, slices.Collect(maps.Keys(volume.index.segments))) {
+		_, isPresent := slices.BinarySearch(segments, number)
+		volume.index.updateSegment(number, func(segment *segmentState) { segment.isDamaged = segment.isDamaged || !isPresent })
+	}
+	volume.unauditedSegments = segments
+}
+
+// auditSegmentSizes finds the segments that are shorter than the index says. It reads one inode per segment, so it
+// runs in the first round of reclamation and does not delay the start.
+func (volume *volume) auditSegmentSizes() error {
+	for ; len(volume.unauditedSegments) > 0 && !volume.isStoreClosed.Load(); volume.unauditedSegments = volume.unauditedSegments[1:] {
+		number := volume.unauditedSegments[0]
+		info, err := volume.fileSystem.Stat(volume.getPath(fileName{number: number}.String()))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return volume.handleError(err)
+		}
+		if segment, _ := volume.index.getSegment(number); err != nil || info.Size() < segment.SizeBytes {
+			volume.markSegmentDamaged(number)
+		}
+	}
+	return nil
+}
+
+// dropReplicasWithoutBlob needs no drop record, because a replay skips their link records too.
+func (volume *volume) dropReplicasWithoutBlob(blobs map[uint32]bool) error {
+	for id, blob := range volume.index.replicas {
+		if blob == 0 || blobs[blob] {
+			continue
+		}
+		entry, err := volume.index.appendEntry(nil, &id)
+		if err != nil {
+			return err
+		}
+		replica, _ := entry.findRecord(KindReplica, 0)
+		volume.index.applyOperations([]*operation{{header: newDropHeader(replica.getKey(id), replica.position), entry: &entry}})
+	}
+	return nil
+}

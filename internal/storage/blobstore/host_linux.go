@@ -1,0 +1,42 @@
+package blobstore
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+var errAlreadyOpen = errors.New("the disk is already open, under another configured path or in another process")
+
+// hostFileSystem is the default of Options.FileSystem.
+type hostFileSystem struct{ vfs.FS }
+
+// GetDiskUsage implements vfs.FS. No bytes are available on a file system that is short of inodes.
+func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	var status unix.Statfs_t
+	err := unix.Statfs(path, &status)
+	if status.Files > 0 && status.Ffree < reservedInodeCount { // Files is 0 if inodes are unlimited.
+		status.Bavail = 0
+	}
+	unitBytes := uint64(status.Frsize)
+	return vfs.DiskUsage{TotalBytes: status.Blocks * unitBytes, AvailBytes: status.Bavail * unitBytes, UsedBytes: (status.Blocks - status.Bfree) * unitBytes}, err
+}
+
+// Lock implements vfs.FS. The lock belongs to the open file, so it also excludes this process under any other path.
+// It conflicts with the process-wide lock that Pebble and earlier releases take.
+func (hostFileSystem) Lock(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		if errors.Is(err, unix.EAGAIN) {
+			err = errAlreadyOpen
+		}
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
