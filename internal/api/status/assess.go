@@ -1,164 +1,123 @@
 package status
 
 import (
+	"slices"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/transport/wire"
+	"github.com/coralreel/coralreel/internal/core/durability"
 )
 
-// groupHealth is the assessment of one group. The counts come from inventory digests, with no scan, and
-// assume that the holder which lacks the most videos also lacks those that the others lack. That is
-// exact after the loss of whole nodes. Otherwise degradedCount is too low, though not zero while
-// idle inventories differ, and atRiskCount is too high. The two holders of a moving slot are assumed
-// to have different videos.
+// groupHealth is the assessment of one group, or of some of its videos.
 type groupHealth struct {
-	hotCount, committedCount, deletedCount int
-	degradedCount, atRiskCount             int
-	// undecodableCount is a lower bound on the committed videos with fewer than the data fragments.
-	undecodableCount int
-	// critical holds the slots without which the group's videos would fail the durability rule.
-	critical clustermap.SlotSet
-	// silentCandidates gave no summary.
+	hotCount, committedCount, deletedCount      int
+	degradedCount, atRiskCount, unreadableCount int
+	// criticalMachines are those without which a video would fail the durability rule.
+	criticalMachines []int
+	// silentCandidates may have videos that the counts omit.
 	silentCandidates clustermap.SlotSet
-	blocked          clustermap.SlotSet // As in groupSummaries.
-	// unservedHotCount is a lower bound on the hot videos whose replicas are all on blocked or silent slots.
-	unservedHotCount int
+	blocked          clustermap.SlotSet // The result of findBlockedSlots.
+	// isUnproved means that the counts assume records which nothing has shown.
+	isUnproved bool
 }
 
-// groupSummaries are the answers of one group's holders.
-type groupSummaries struct {
-	current summaryRounds
-	// previous has the answers of the moving slots' previous holders, which keep each record until it is handed off.
-	previous summaryRounds
-	// blocked is the result of findBlockedSlots.
-	blocked clustermap.SlotSet
+// add includes count times the videos of other.
+func (health *groupHealth) add(other groupHealth, count int) {
+	if count <= 0 {
+		return
+	}
+	health.hotCount += count * other.hotCount
+	health.committedCount += count * other.committedCount
+	health.degradedCount += count * other.degradedCount
+	health.atRiskCount += count * other.atRiskCount
+	health.unreadableCount += count * other.unreadableCount
+	health.silentCandidates |= other.silentCandidates
+	health.isUnproved = health.isUnproved || other.isUnproved
+	for _, machine := range other.criticalMachines {
+		if !slices.Contains(health.criticalMachines, machine) {
+			health.criticalMachines = append(health.criticalMachines, machine)
+		}
+	}
 }
 
-// assessGroup evaluates a group by its holders' summaries.
-func assessGroup(clusterMap *clustermap.Map, group uint32, summaries groupSummaries) (health groupHealth) {
-	rounds, allSlots, candidates := summaries.current, clusterMap.GetAllSlots(), clusterMap.GetCandidateSlots()
-	silent := rounds.findSilentSlots(allSlots)
-	health.silentCandidates, health.blocked = silent&candidates, summaries.blocked
-	serving := allSlots &^ silent &^ summaries.blocked
-	countExpected := func(slots clustermap.SlotSet, getDigest digestSelector) int {
-		return int(rounds.findExpected(slots, getDigest).Count)
-	}
-	countOnPrevious := func(slot int, getDigest digestSelector) int {
-		_, largest := summaries.previous.findExtremes(slot, getDigest)
-		return int(largest.Count)
-	}
-	health.deletedCount = countExpected(candidates, getTombstones)
-	health.committedCount = countExpected(candidates, getCommitMarkers)
-	health.hotCount = countExpected(candidates, getLiveIncludingInFlight) - health.committedCount
-	acknowledgedHotCount := countExpected(candidates, getLive) - health.committedCount
+// videoLayout has the records of one video, by index into groupHolders.holders.
+type videoLayout []recordSet
 
-	markerSlots, getCommitted := candidates, getCommitMarkers
-	if health.silentCandidates == candidates {
-		markerSlots, getCommitted = allSlots, getFragments
-		health.committedCount = countExpected(markerSlots, getCommitted)
-	}
-	stripes, stripeShortfalls := rounds.compare(markerSlots, getCommitted, getFragments), map[int]shortfall{}
-	for slot := range allSlots.All() {
-		missingCount := health.committedCount
-		if serving.Has(slot) {
-			missingCount = stripes.countMissing(slot)
-		}
-		stripeShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getFragments)}
-	}
-	health.addTier(stripeShortfalls, allSlots, func(slots clustermap.SlotSet) bool { return clusterMap.IsStripeDurable(group, slots) })
-	health.undecodableCount = countUndecodable(rounds, stripeShortfalls, health.committedCount,
-		allSlots.Count()-clusterMap.GetDataFragmentCount())
+func (layout videoLayout) hasRecord(record recordSet) bool {
+	return slices.ContainsFunc(layout, func(records recordSet) bool { return records&record != 0 })
+}
 
-	replicas, replicaShortfalls := rounds.compare(candidates, getLive, getLive), map[int]shortfall{}
-	if summaries.blocked != 0 {
-		health.unservedHotCount = acknowledgedHotCount
-	}
-	for slot := range candidates.All() {
-		missingCount := health.hotCount
-		if serving.Has(slot) {
-			missingCount = min(max(replicas.countMissing(slot), rounds.countHotShortfall(candidates, slot)), acknowledgedHotCount)
-			if rounds.hasRecentLoss(slot) {
-				_, held := rounds.findExtremes(slot, getLiveIncludingInFlight)
-				missingCount = max(missingCount, min(health.committedCount+health.hotCount-int(held.Count), health.hotCount))
-			}
+// findIncompleteHolders returns the holders that do not serve their part of the video's target layout.
+func (group *groupHolders) findIncompleteHolders(layout videoLayout) (incomplete []holder) {
+	// Fragments without any replica belong to a committed stripe, even if no holder of its marker answers.
+	isCommitted := layout.hasRecord(markerRecord) || !layout.hasRecord(replicaRecord)
+	for index, member := range group.holders {
+		target := member.hotTarget
+		if isCommitted {
+			target = member.committedTarget
 		}
-		replicaShortfalls[slot] = shortfall{missingCount, missingCount - countOnPrevious(slot, getHot)}
-		health.unservedHotCount = min(health.unservedHotCount, missingCount)
+		if target&^(layout[index]&member.served) != 0 {
+			incomplete = append(incomplete, member)
+		}
 	}
-	health.addTier(replicaShortfalls, clusterMap.GetPrimarySlots(),
-		func(slots clustermap.SlotSet) bool { return clusterMap.AreReplicasDurable(group, slots) })
+	return incomplete
+}
+
+// assessVideo returns the health of one video. Every count of a group is a sum of its results.
+func (group *groupHolders) assessVideo(layout videoLayout) groupHealth {
+	health, isKnown := group.healths[string(layout)]
+	if isKnown {
+		return health
+	}
+	if layout.hasRecord(replicaRecord) && !layout.hasRecord(markerRecord) {
+		health.hotCount = 1
+	} else {
+		health.committedCount = 1
+	}
+	// The target layouts have one machine of slack.
+	if len(group.findIncompleteHolders(layout)) > 0 {
+		health.degradedCount = 1
+		health.add(group.assessRisk(layout), 1)
+	}
+	group.healths[string(layout)] = health
 	return health
 }
 
-// countUndecodable returns how many videos are certain to be absent from more than parityCount slots.
-// Two slots are known to lack the same videos only if their digests are equal, or if one lacks all.
-func countUndecodable(rounds summaryRounds, shortfalls map[int]shortfall, committedCount, parityCount int) (undecodableCount int) {
-	type gap struct {
-		digest      wire.Digest
-		absentCount int
-	}
-	emptySlotCount, slotCounts := 0, map[gap]int{}
-	for slot, shortfall := range shortfalls {
-		if shortfall.absentCount >= committedCount {
-			emptySlotCount++
-		} else if shortfall.absentCount > 0 {
-			_, digest := rounds.findExtremes(slot, getFragments)
-			slotCounts[gap{digest, shortfall.absentCount}]++
+// assessRisk applies the durability rule to a video's bytes, of which a replica is as good as every fragment, and to
+// its replicas and commit markers, without which nothing lists or repairs it.
+func (group *groupHolders) assessRisk(layout videoLayout) (health groupHealth) {
+	var byteHolders, listingHolders []durability.Holder
+	var machines []int
+	var available clustermap.SlotSet
+	for index, member := range group.holders {
+		node, records := group.clusterMap.Nodes[member.node], layout[index]&member.served
+		var fragments clustermap.SlotSet
+		if records&replicaRecord != 0 {
+			fragments = group.clusterMap.GetAllSlots()
+		} else if records&fragmentRecord != 0 {
+			fragments = fragments.With(member.slot)
 		}
-	}
-	if emptySlotCount > parityCount {
-		return committedCount
-	}
-	for shared, slotCount := range slotCounts {
-		if emptySlotCount+slotCount > parityCount {
-			undecodableCount = max(undecodableCount, shared.absentCount)
+		for fragment := range fragments.All() {
+			byteHolders = append(byteHolders, durability.Holder{Region: node.Region, Machine: node.Machine, Fragment: fragment})
 		}
-	}
-	return undecodableCount
-}
-
-// countUnreadable leaves out the promotedCount videos that have a replica, if they are known to be among the undecodable ones.
-func (health *groupHealth) countUnreadable(promotedCount int) int {
-	if health.undecodableCount == health.committedCount {
-		return health.unservedHotCount + max(0, health.undecodableCount-promotedCount)
-	}
-	return health.unservedHotCount + health.undecodableCount
-}
-
-// shortfall counts the videos of one tier that a slot lacks.
-type shortfall struct {
-	missingCount int // On its current holder.
-	absentCount  int // On its previous holder too. It may be negative.
-}
-
-// addTier counts the videos that the target slots lack, and those of them that are at risk.
-func (health *groupHealth) addTier(shortfalls map[int]shortfall, targets clustermap.SlotSet, isDurable func(clustermap.SlotSet) bool) {
-	degradedCount := 0
-	for slot := range targets.All() {
-		degradedCount = max(degradedCount, shortfalls[slot].missingCount)
-	}
-	health.degradedCount += degradedCount
-	// The rank-th worst video is on the slots that lack fewer than rank videos.
-	getHolders := func(rank int) (holders clustermap.SlotSet) {
-		for slot, shortfall := range shortfalls {
-			if shortfall.absentCount < rank {
-				holders = holders.With(slot)
-			}
+		if records&(replicaRecord|markerRecord) != 0 {
+			listingHolders = append(listingHolders, durability.Holder{Region: node.Region, Machine: node.Machine})
 		}
-		return holders
+		available, machines = available|fragments, append(machines, node.Machine)
 	}
-	atRiskCount := 0
-	for _, shortfall := range shortfalls {
-		if rank := shortfall.absentCount; rank > atRiskCount && !isDurable(getHolders(rank)) {
-			atRiskCount = rank
-		}
+	dataFragmentCount := group.clusterMap.GetDataFragmentCount()
+	isDurableWithout := func(machine int) bool {
+		isOnMachine := func(record durability.Holder) bool { return record.Machine == machine }
+		return durability.IsDurable(slices.DeleteFunc(slices.Clone(byteHolders), isOnMachine), dataFragmentCount) &&
+			durability.IsDurable(slices.DeleteFunc(slices.Clone(listingHolders), isOnMachine), 1)
 	}
-	health.atRiskCount += atRiskCount
-	if degradedCount > 0 {
-		complete := getHolders(1)
-		for slot := range complete.All() {
-			if !isDurable(complete.Without(slot)) {
-				health.critical = health.critical.With(slot)
-			}
-		}
+	if available.Count() < dataFragmentCount {
+		health.unreadableCount = 1
 	}
+	const noMachine = -1
+	if isDurableWithout(noMachine) {
+		health.criticalMachines = slices.DeleteFunc(machines, isDurableWithout)
+	} else {
+		health.atRiskCount = 1
+	}
+	return health
 }

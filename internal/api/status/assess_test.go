@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -10,11 +11,14 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+// These tests cover what digests alone prove, which is the result once a status may compare no more records.
+// The simulation covers the comparison of records.
+
 // buildSummaries returns the summaries of a group that has its target layout.
 func buildSummaries(clusterMap *clustermap.Map, committed, hot wire.Digest) []*wire.Summary {
 	summaries := make([]*wire.Summary, clusterMap.GetAllSlots().Count())
 	for slot := range summaries {
-		summaries[slot] = &wire.Summary{Fragments: committed}
+		summaries[slot] = &wire.Summary{IsSynced: true, Fragments: committed, FragmentIndexes: 1 << slot}
 		if clusterMap.GetCandidateSlots().Has(slot) {
 			summaries[slot].CommitMarkers = committed
 		}
@@ -25,6 +29,18 @@ func buildSummaries(clusterMap *clustermap.Map, committed, hot wire.Digest) []*w
 	return summaries
 }
 
+// assessSummaries estimates group 0, each of whose nodes has report.
+func assessSummaries(clusterMap *clustermap.Map, summaries []*wire.Summary, report Report) estimate {
+	group, reports := listHolders(clusterMap, 0), nodeReports{}
+	for slot, summary := range summaries {
+		group.holders[slot].summary, reports[group.holders[slot].node] = summary, nodeReport{Report: report}
+	}
+	health := group.markFaults(reports)
+	result := group.assessDigests(group.getSummaryDigests())
+	result.add(health, 1)
+	return result
+}
+
 func TestAssessGroup(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 9, 10)
 	committed, hot := wire.Digest{Count: 100, Sum: 1}, wire.Digest{Count: 7, Sum: 2}
@@ -32,42 +48,45 @@ func TestAssessGroup(t *testing.T) {
 		name                                                    string
 		damage                                                  func(summaries []*wire.Summary)
 		expectedDegraded, expectedAtRisk, expectedCriticalCount int
+		expectedPrecision                                       precision
 	}{
-		{"healthy", func([]*wire.Summary) {}, 0, 0, 0},
-		{"fragment holder down", func(summaries []*wire.Summary) { summaries[5] = nil }, 100, 0, 26},
-		{"primary down", func(summaries []*wire.Summary) { summaries[0] = nil }, 107, 0, 26},
-		{"backfill in progress", func(summaries []*wire.Summary) { summaries[5].Fragments.Count = 60 }, 40, 0, 26},
-		{"equal count of other videos", func(summaries []*wire.Summary) { summaries[5].Fragments.Sum++ }, 1, 0, 26},
-		{"two holders short", func(summaries []*wire.Summary) { summaries[5], summaries[6].Fragments.Count = nil, 90 }, 100, 10, 25},
-		{"region down", func(summaries []*wire.Summary) { clear(summaries[9:18]) }, 107, 107, 18},
+		{"healthy", func([]*wire.Summary) {}, 0, 0, 0, precisionExact},
+		{"fragment holder down", func(summaries []*wire.Summary) { summaries[5] = nil }, 100, 0, 26, precisionExact},
+		{"primary down", func(summaries []*wire.Summary) { summaries[0] = nil }, 107, 0, 26, precisionExact},
+		{"backfill in progress", func(summaries []*wire.Summary) { summaries[5].Fragments.Count = 60 }, 40, 0, 26, precisionVerdict},
+		{"equal count of other videos", func(summaries []*wire.Summary) { summaries[5].Fragments.Sum++ }, 1, 0, 26, precisionNone},
+		{"surplus", func(summaries []*wire.Summary) { summaries[5].Fragments.Count = 120 }, 1, 0, 26, precisionNone},
+		{"fragments of another slot", func(summaries []*wire.Summary) { summaries[5].FragmentIndexes |= 1 }, 1, 0, 26, precisionNone},
+		{"release 0.3.0", func(summaries []*wire.Summary) { summaries[5].FragmentIndexes = 0 }, 1, 0, 26, precisionNone},
+		{"two holders short", func(summaries []*wire.Summary) { summaries[5], summaries[6].Fragments.Count = nil, 90 }, 100, 100, 0, precisionNone},
+		{"region down", func(summaries []*wire.Summary) { clear(summaries[9:18]) }, 107, 107, 0, precisionExact},
 		{"upload written as 3+3", func(summaries []*wire.Summary) {
 			for _, slot := range []int{0, 1, 2, 9, 10, 11} {
 				summaries[slot].Hot, summaries[slot].HotCount = hot, hot.Count
 			}
 			summaries[18].Hot, summaries[19].Hot = wire.Digest{}, wire.Digest{}
-		}, 7, 0, 6},
+		}, 7, 0, 6, precisionVerdict},
 	}
+	clusterMap.Groups[0].Version++
 	for _, testCase := range testCases {
 		summaries := buildSummaries(clusterMap, committed, hot)
 		testCase.damage(summaries)
-		health := assessGroup(clusterMap, 0, groupSummaries{current: summaryRounds{summaries}})
-		if health.degradedCount != testCase.expectedDegraded || health.atRiskCount != testCase.expectedAtRisk ||
-			health.critical.Count() != testCase.expectedCriticalCount || health.committedCount != 100 || health.hotCount != 7 {
-			t.Errorf("%s: health=%+v criticalCount=%d", testCase.name, health, health.critical.Count())
+		health := assessSummaries(clusterMap, summaries, Report{RepairQueue: 1})
+		if health.degradedCount != testCase.expectedDegraded || health.atRiskCount != testCase.expectedAtRisk || health.precision != testCase.expectedPrecision ||
+			len(health.criticalMachines) != testCase.expectedCriticalCount || health.committedCount != 100 || health.hotCount != 7 {
+			t.Errorf("%s: health=%+v", testCase.name, health)
 		}
 	}
 }
 
 func TestUnreachableNodesAreNotHealthy(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 9, 10)
-	silent := make([]*wire.Summary, 27)
-	if health := assessGroup(clusterMap, 0, groupSummaries{current: summaryRounds{silent}}); clusterMap.IsWithinFaultBudget(0, health.silentCandidates) {
+	if health := assessSummaries(clusterMap, make([]*wire.Summary, 27), Report{}); clusterMap.IsWithinFaultBudget(0, health.silentCandidates) {
 		t.Errorf("a group with no answer counts as assessed: health=%+v", health)
 	}
-	degraded := buildSummaries(clusterMap, digestRange(0, 100), wire.Digest{})
-	degraded[5].Fragments = digestRange(0, 95)
-	if health := assessGroup(clusterMap, 0, groupSummaries{current: summaryRounds{degraded, silent}}); health.degradedCount != 5 || health.atRiskCount != 0 {
-		t.Errorf("a round with no answer changed the assessment: health=%+v", health)
+	empty := slices.Repeat([]*wire.Summary{{}}, 27)
+	if health := assessSummaries(clusterMap, empty, Report{FailedVolumes: 1}); clusterMap.IsWithinFaultBudget(0, health.silentCandidates) {
+		t.Errorf("a group whose volumes are all absent counts as assessed: health=%+v", health)
 	}
 }
 
@@ -85,68 +104,67 @@ func TestBulkDemotionIsNotDamage(t *testing.T) {
 	const videoCount = 1000
 	clusterMap := placementtest.CreateMap(t, 9, 10)
 	rapid.Check(t, func(t *rapid.T) {
-		var rounds summaryRounds
-		for _, firstEncodedCount := range []int{100, 500} {
-			summaries := buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
-			for slot, summary := range summaries {
-				encodedCount := rapid.IntRange(firstEncodedCount, firstEncodedCount+400).Draw(t, "encodedCount")
-				markerCount := rapid.IntRange(0, encodedCount-1).Draw(t, "markerCount")
-				summary.Fragments = digestRange(0, encodedCount)
-				if clusterMap.GetCandidateSlots().Has(slot) {
-					summary.CommitMarkers = digestRange(0, markerCount)
-				}
-				if clusterMap.GetPrimarySlots().Has(slot) {
-					summary.Hot = digestRange(markerCount, videoCount)
-					summary.HotCount = summary.Hot.Count
-				}
+		summaries := buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
+		for slot, summary := range summaries {
+			encodedCount := rapid.IntRange(100, 900).Draw(t, "encodedCount")
+			markerCount := rapid.IntRange(0, encodedCount-1).Draw(t, "markerCount")
+			summary.Fragments = digestRange(0, encodedCount)
+			if clusterMap.GetCandidateSlots().Has(slot) {
+				summary.CommitMarkers = digestRange(0, markerCount)
 			}
-			rounds = append(rounds, summaries)
+			if clusterMap.GetPrimarySlots().Has(slot) {
+				summary.Hot = digestRange(markerCount, videoCount)
+				summary.HotCount = summary.Hot.Count
+			}
 		}
-		health := assessGroup(clusterMap, 0, groupSummaries{current: rounds})
+		health := assessSummaries(clusterMap, summaries, Report{})
 		if health.degradedCount != 0 || health.atRiskCount != 0 || health.hotCount+health.committedCount != videoCount {
 			t.Fatalf("health=%+v", health)
 		}
 	})
 }
 
-func TestNewVideosDoNotHideMissingOnes(t *testing.T) {
-	clusterMap := placementtest.CreateMap(t, 9, 10)
-	var rounds summaryRounds
-	for _, addedCount := range []int{0, 50} {
-		summaries := buildSummaries(clusterMap, digestRange(0, 100+addedCount), digestRange(500, 510+addedCount))
-		for _, slot := range []int{0, 1} {
-			summaries[slot].Fragments, summaries[slot].Hot = digestRange(3, 100+addedCount), digestRange(502, 510+addedCount)
+// Random records are added to and removed from the target layouts of a few videos. The hash of video i is bit i.
+func TestDigestsAreNeverSaferThanRecords(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 4)
+	rapid.Check(t, func(t *rapid.T) {
+		group, summaries := listHolders(clusterMap, 0), buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
+		var expected groupHealth
+		for video := range 4 {
+			layout, isHot := make(videoLayout, len(summaries)), rapid.Bool().Draw(t, "isHot")
+			for slot, member := range group.holders {
+				if layout[slot] = member.committedTarget; isHot {
+					layout[slot] = member.hotTarget
+				}
+			}
+			for _, slot := range rapid.SliceOfN(rapid.IntRange(0, len(layout)-1), 0, 3).Draw(t, "changedSlots") {
+				layout[slot] ^= rapid.SampledFrom([]recordSet{fragmentRecord, layout[slot]}).Draw(t, "changedRecords")
+			}
+			expected.add(group.assessVideo(layout), 1)
+			for slot, summary := range summaries {
+				for record, digest := range map[recordSet]*wire.Digest{replicaRecord: &summary.Hot, markerRecord: &summary.CommitMarkers, fragmentRecord: &summary.Fragments} {
+					if layout[slot]&record != 0 {
+						digest.Count, digest.Sum = digest.Count+1, digest.Sum+1<<video
+					}
+				}
+			}
 		}
-		rounds = append(rounds, summaries)
-	}
-	if health := assessGroup(clusterMap, 0, groupSummaries{current: rounds}); health.degradedCount != 5 || health.atRiskCount != 5 {
-		t.Errorf("health=%+v, expected 3 committed and 2 hot videos at risk", health)
-	}
+		actual := assessSummaries(clusterMap, summaries, Report{RepairQueue: rapid.Int64Range(0, 1).Draw(t, "repairQueue")})
+		omitsCritical := slices.ContainsFunc(expected.criticalMachines, func(machine int) bool { return !slices.Contains(actual.criticalMachines, machine) })
+		isSafer := actual.atRiskCount < expected.atRiskCount || actual.degradedCount == 0 && expected.degradedCount > 0 || actual.atRiskCount == 0 && omitsCritical
+		if isSafer && !actual.isUnproved {
+			t.Fatalf("actual=%+v expected=%+v", actual, expected)
+		}
+	})
 }
 
 func TestCountUnreadable(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 9, 10)
-	testCases := []struct {
-		name                                      string
-		silentCount, promotedCount, expectedCount int
-		getFragments                              func(slot int) wire.Digest // Of slots 0 to 12, if set.
-	}{
-		{"15 of 15 fragments", 12, 0, 0, nil},
-		{"14 of 15 fragments", 13, 0, 100, nil},
-		{"promoted videos have a replica", 13, 30, 70, nil},
-		{"silent holders and others that lack two videos", 2, 30, 2, func(int) wire.Digest { return digestRange(2, 100) }},
-		{"13 holders lack one video", 0, 30, 1, func(int) wire.Digest { return digestRange(1, 100) }},
-		{"13 holders lack different videos", 0, 0, 0, func(slot int) wire.Digest { return digestRange(slot+1, slot+100) }},
-	}
-	for _, testCase := range testCases {
+	for silentCount, expectedCount := range map[int]int{12: 0, 13: 100} {
 		summaries := buildSummaries(clusterMap, digestRange(0, 100), wire.Digest{})
-		for slot := 0; slot <= 12 && testCase.getFragments != nil; slot++ {
-			summaries[slot].Fragments = testCase.getFragments(slot)
-		}
-		clear(summaries[len(summaries)-testCase.silentCount:])
-		health := assessGroup(clusterMap, 0, groupSummaries{current: summaryRounds{summaries}})
-		if actualCount := health.countUnreadable(testCase.promotedCount); actualCount != testCase.expectedCount {
-			t.Errorf("%s: actualCount=%d expectedCount=%d", testCase.name, actualCount, testCase.expectedCount)
+		clear(summaries[len(summaries)-silentCount:])
+		if actualCount := assessSummaries(clusterMap, summaries, Report{}).unreadableCount; actualCount != expectedCount {
+			t.Errorf("silentCount=%d: actualCount=%d expectedCount=%d", silentCount, actualCount, expectedCount)
 		}
 	}
 }

@@ -9,22 +9,17 @@ import (
 
 // findBlockedSlots returns the slots whose holders answer, but serve the group only after a tombstone quorum
 // that the reachable candidates cannot form.
-func findBlockedSlots(clusterMap *clustermap.Map, group uint32, summaries groupSummaries,
-	reports nodeReports) (blocked clustermap.SlotSet) {
+func (group *groupHolders) findBlockedSlots(reports nodeReports) (blocked clustermap.SlotSet) {
 	isSynced := map[clustermap.NodeIndex]bool{}
-	current, previous := summaries.current[len(summaries.current)-1], summaries.previous[len(summaries.previous)-1]
-	for slot, holders := range clusterMap.Groups[group].Slots {
-		if current[slot] != nil {
-			isSynced[holders.Node] = current[slot].IsSynced
+	for _, member := range group.holders {
+		if member.summary != nil {
+			isSynced[member.node] = member.summary.IsSynced
 		}
-		if previous[slot] != nil {
-			isSynced[holders.Previous] = previous[slot].IsSynced
-		}
-		if reports[holders.Node].UnreadyGroups > 0 {
-			blocked = blocked.With(slot)
+		if !member.isPrevious && reports[member.node].UnreadyGroups > 0 {
+			blocked = blocked.With(member.slot)
 		}
 	}
-	if repair.HasTombstoneQuorum(clusterMap, group, isSynced) {
+	if repair.HasTombstoneQuorum(group.clusterMap, group.number, isSynced) {
 		return 0
 	}
 	return blocked

@@ -84,8 +84,8 @@ func detectUnassessedGroups(cluster *Cluster) Finding {
 	}
 	finding := Finding{
 		Verdict: VerdictUnknown,
-		Summary: fmt.Sprintf("%s reaches too few holders of %s. The counts may omit their videos.", cluster.ReportedBy,
-			formatQuantity(cluster.UnassessedGroups, "group")),
+		Summary: fmt.Sprintf("%s reaches too few holders of %s, or could not compare their records. The counts may omit their videos.",
+			cluster.ReportedBy, formatQuantity(cluster.UnassessedGroups, "group")),
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = "Stop no node. Ask a node of another region, in case this one is cut off."

@@ -4,20 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
-)
-
-const (
-	// maxRoundCount bounds the repeated summaries of a group that appears degraded. See summaryRounds.
-	maxRoundCount      = 3
-	maxAssessmentCount = 3
-	reassessmentDelay  = 750 * time.Millisecond
 )
 
 // getCollectOptions waits for an overloaded node, whose records are not lost.
@@ -53,85 +44,24 @@ func collectReports(ctx context.Context, view peer.View, members []clustermap.No
 	return reports
 }
 
-// assessGroups returns the health of each group, by the reachable nodes' summaries. A group that appears degraded for
-// no visible cause is assessed anew after a delay, because an upload or a demotion may be waiting for its last holder.
-func assessGroups(ctx context.Context, view peer.View, reachable nodeReports) []groupHealth {
-	healths, groups := make([]groupHealth, len(view.Groups)), make([]uint32, len(view.Groups))
-	for group := range groups {
-		groups[group] = uint32(group)
-	}
-	for attemptCount := 1; ; attemptCount++ {
-		groups = slices.DeleteFunc(runRounds(ctx, view, groups, reachable, healths), func(group uint32) bool {
-			return reachable.hasVisibleFault(view.Groups[group].Slots)
-		})
-		if len(groups) == 0 || attemptCount == maxAssessmentCount || !wait.Sleep(ctx, reassessmentDelay) {
-			return healths
-		}
-	}
-}
-
-// hasVisibleFault reports whether one of slots is moving, or has a holder that is known to lack records.
-func (reports nodeReports) hasVisibleFault(slots []clustermap.Slot) bool {
-	return slices.ContainsFunc(slots, func(slot clustermap.Slot) bool {
-		report, isReachable := reports[slot.Node]
-		return slot.Previous != clustermap.NoNode || !isReachable || report.RepairQueue+report.UnreadyGroups > 0 || report.hasStalledDisk()
-	})
-}
-
-// runRounds sets the healths of groups, and returns those that appear degraded. Each round repeats only those.
-func runRounds(ctx context.Context, view peer.View, groups []uint32, reachable nodeReports, healths []groupHealth) []uint32 {
-	summaries := make([]groupSummaries, len(view.Groups))
-	for range maxRoundCount {
-		collectRound(ctx, view, groups, reachable, summaries)
-		for _, group := range groups {
-			summaries[group].blocked = findBlockedSlots(view.Map, group, summaries[group], reachable)
-			healths[group] = assessGroup(view.Map, group, summaries[group])
-		}
-		groups = slices.DeleteFunc(groups, func(group uint32) bool { return healths[group].degradedCount == 0 })
-	}
-	return groups
-}
-
-// collectRound appends one round to the summaries of each of groups.
-func collectRound(ctx context.Context, view peer.View, groups []uint32, reachable nodeReports, summaries []groupSummaries) {
-	groupsByNode, destinations := map[clustermap.NodeIndex][]uint32{}, map[clustermap.NodeIndex][]**wire.Summary{}
+// collectHolders returns the holders of each of groups, with the summaries of the reachable ones.
+func collectHolders(ctx context.Context, view peer.View, groups []uint32, reports nodeReports) map[uint32]*groupHolders {
+	holdersByGroup := map[uint32]*groupHolders{}
+	groupsByNode, destinations := map[clustermap.NodeIndex][]uint32{}, map[clustermap.NodeIndex][]*holder{}
 	for _, group := range groups {
-		addRequest := func(node clustermap.NodeIndex, destination **wire.Summary) {
-			if _, isReachable := reachable[node]; isReachable {
-				groupsByNode[node], destinations[node] = append(groupsByNode[node], group), append(destinations[node], destination)
+		holdersByGroup[group] = listHolders(view.Map, group)
+		for index, member := range holdersByGroup[group].holders {
+			if _, isReachable := reports[member.node]; isReachable {
+				groupsByNode[member.node] = append(groupsByNode[member.node], group)
+				destinations[member.node] = append(destinations[member.node], &holdersByGroup[group].holders[index])
 			}
 		}
-		slots := view.Groups[group].Slots
-		current, previous := make([]*wire.Summary, len(slots)), make([]*wire.Summary, len(slots))
-		for slot, holders := range slots {
-			addRequest(holders.Node, &current[slot])
-			if hasIndependentPreviousHolder(view.Map, slots, slot) {
-				addRequest(holders.Previous, &previous[slot])
-			}
-		}
-		summaries[group] = groupSummaries{current: append(summaries[group].current, current), previous: append(summaries[group].previous, previous)}
 	}
-	for node, answers := range peer.FetchSummaries(ctx, view, groupsByNode, time.Now(), getCollectOptions()) {
+	// No upload is in flight at the zero time, so the summaries leave none out.
+	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, time.Time{}, getCollectOptions()) {
 		for index, destination := range destinations[node] {
-			*destination = &answers[index]
+			destination.summary = &summaries[index]
 		}
 	}
-}
-
-// hasIndependentPreviousHolder reports whether a slot is moving from a machine that has no part in
-// the group's other slots. Only then does the loss of that machine cost no more than the slot.
-func hasIndependentPreviousHolder(clusterMap *clustermap.Map, slots []clustermap.Slot, slot int) bool {
-	previous := slots[slot].Previous
-	if previous == clustermap.NoNode {
-		return false
-	}
-	isOnSameMachine := func(node clustermap.NodeIndex) bool {
-		return node != clustermap.NoNode && clusterMap.Nodes[node].Machine == clusterMap.Nodes[previous].Machine
-	}
-	for otherSlot, holders := range slots {
-		if otherSlot != slot && (isOnSameMachine(holders.Node) || isOnSameMachine(holders.Previous)) {
-			return false
-		}
-	}
-	return true
+	return holdersByGroup
 }

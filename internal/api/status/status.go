@@ -38,8 +38,8 @@ type Cluster struct {
 	UnreadableVideos int `json:"unreadable_videos"`
 	// BlockedGroups have running holders that cannot catch up, and so do not serve them. Their records count as missing.
 	BlockedGroups int `json:"blocked_groups"`
-	// UnassessedGroups have more than a region plus two machines of their candidates unreachable.
-	// They may hold videos that no count includes.
+	// UnassessedGroups have more than a region plus two machines of their candidates unreachable, or records that
+	// could not be compared. They may hold videos that no count includes.
 	UnassessedGroups int `json:"unassessed_groups"`
 	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have a working disk with free space.
 	UploadGroups     int `json:"upload_groups,omitempty"`
@@ -104,7 +104,7 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	var probes sync.WaitGroup
 	probes.Go(func() { cluster.Links = probeLinks(ctx, view, members, reports) })
 	healths := assessGroups(ctx, view, reports)
-	isMachineCritical := cluster.addGroups(view, healths, reports)
+	isMachineCritical := cluster.addGroups(view, healths)
 	probes.Wait()
 	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
@@ -159,7 +159,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 	cluster.classifyDisks()
 }
 
-func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth, reports nodeReports) (isMachineCritical map[int]bool) {
+func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMachineCritical map[int]bool) {
 	isMachineCritical = map[int]bool{}
 	for group, health := range healths {
 		cluster.HotVideos += health.hotCount
@@ -167,19 +167,17 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth, reports
 		cluster.DeletedVideos += health.deletedCount
 		cluster.DegradedVideos += health.degradedCount
 		cluster.AtRiskVideos += health.atRiskCount
-		cluster.UnreadableVideos += health.countUnreadable(reports.countPromoted(view.Map, uint32(group)))
+		cluster.UnreadableVideos += health.unreadableCount
 		if health.blocked != 0 {
 			cluster.BlockedGroups++
 		}
-		if !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
+		if health.isUnproved || !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
 		}
-		for slot, holders := range view.Groups[group].Slots {
-			for _, node := range [...]clustermap.NodeIndex{holders.Node, holders.Previous} {
-				if node != clustermap.NoNode && health.critical.Has(slot) {
-					isMachineCritical[view.Nodes[node].Machine] = true
-				}
-			}
+		for _, machine := range health.criticalMachines {
+			isMachineCritical[machine] = true
+		}
+		for _, holders := range view.Groups[group].Slots {
 			if holders.Previous != clustermap.NoNode {
 				cluster.MovingSlots++
 			}

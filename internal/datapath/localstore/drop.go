@@ -59,6 +59,9 @@ func checkRelease(view peer.View, entry blobstore.Entry, verified wire.VerifiedF
 	return nil
 }
 
+// IsLeaseFresh reports whether a drop under lease would be permitted now.
+func (local *Store) IsLeaseFresh(lease uint64) bool { return local.leases.isValid(lease) }
+
 // DropHandedOff drops records of one group that their slots' current holders acknowledged under the map
 // of epoch. The check of the slot list is atomic with map updates: if a slot has moved back to this
 // node meanwhile, its other holder may be dropping the same records on this node's acknowledgement.

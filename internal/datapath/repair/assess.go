@@ -11,36 +11,39 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// redundancy describes a group's replicas or fragments by the counts in its holders' summaries.
+// redundancy describes a group's replicas or fragments by the digests in its holders' summaries.
 type redundancy struct {
 	// minMargin is the margin of a video that every incomplete holder lacks.
 	minMargin    int
 	videoCount   int
 	missingCount int // Over all slots that should hold the videos.
 	answered     clustermap.SlotSet
-	complete     clustermap.SlotSet // The other slots that have at least videoCount records.
+	complete     clustermap.SlotSet // The other slots whose digests show a record of each of the videos.
 }
 
 // assessRedundancy evaluates the summaries of one group's holders, by slot. The holder of ownSlot
 // counts as incomplete, because only the videos that it lacks are of interest.
 func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot int, summaries map[int]wire.Summary) (result redundancy) {
-	recordCounts := map[int]int{}
+	recordDigests, isVideoDigest := map[int]wire.Digest{}, map[wire.Digest]bool{}
 	for slot, summary := range summaries {
-		recordCount, videoCount := summary.Fragments.Count, summary.CommitMarkers.Count
+		records, videos := summary.Fragments, summary.CommitMarkers
 		if kind == blobstore.KindReplica {
-			recordCount, videoCount = summary.Hot.Count, summary.Hot.Count
+			records, videos = summary.Hot, summary.Hot
 		}
-		recordCounts[slot] = int(recordCount)
-		result.videoCount, result.answered = max(result.videoCount, int(videoCount)), result.answered.With(slot)
+		recordDigests[slot], isVideoDigest[videos] = records, true
+		result.videoCount, result.answered = max(result.videoCount, int(videos.Count)), result.answered.With(slot)
 	}
 	result.minMargin = -clusterMap.GetDataFragmentCount()
 	if kind == blobstore.KindReplica {
 		result.minMargin = -1
 	}
 	for slot := range getTargetSlots(clusterMap, kind).All() {
-		if recordCounts[slot] < result.videoCount {
-			result.missingCount += result.videoCount - recordCounts[slot]
-		} else if slot != ownSlot {
+		records, summary := recordDigests[slot], summaries[slot]
+		// Records of other videos, or fragments of another slot, may hide missing ones.
+		hasNoSurplus := isVideoDigest[records] && (kind == blobstore.KindReplica || summary.HasOnlyFragmentsOf(slot))
+		if int(records.Count) < result.videoCount {
+			result.missingCount += result.videoCount - int(records.Count)
+		} else if slot != ownSlot && hasNoSurplus {
 			result.minMargin, result.complete = result.minMargin+1, result.complete.With(slot)
 		}
 	}

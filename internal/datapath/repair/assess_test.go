@@ -105,7 +105,7 @@ func TestAssessRedundancy(t *testing.T) {
 		"own slot":           {fragmentKind, map[int]int{0: 0}, 6, 100},
 		"own count complete": {fragmentKind, nil, 6, 0},
 		"partial and silent": {fragmentKind, map[int]int{0: 40, 5: 99, 9: silent}, 4, 161},
-		"extra fragments":    {fragmentKind, map[int]int{0: 0, 5: 120}, 6, 100},
+		"extra fragments":    {fragmentKind, map[int]int{0: 0, 5: 120}, 5, 100},
 		"primaries only":     {replicaKind, map[int]int{0: 0, 2: 0, 3: 0}, 4, 100},
 		"two primaries":      {replicaKind, map[int]int{0: 0, 4: silent}, 3, 200},
 	}
@@ -117,7 +117,7 @@ func TestAssessRedundancy(t *testing.T) {
 				recordCount = 100
 			}
 			if records := (wire.Digest{Count: uint32(recordCount)}); recordCount != silent {
-				summaries[slot] = wire.Summary{CommitMarkers: wire.Digest{Count: 100}, Fragments: records, Hot: records}
+				summaries[slot] = wire.Summary{CommitMarkers: wire.Digest{Count: 100}, Fragments: records, Hot: records, FragmentIndexes: newSlotSet(slot)}
 			}
 		}
 		actual := assessRedundancy(createMap(t), testCase.kind, 0, summaries)

@@ -167,6 +167,22 @@ func (backlog *backlog) takePage(now time.Time) (taken page) {
 	return taken
 }
 
+// setListedCounts replaces the estimates of a page's buckets with the counts of their tasks. In an estimate, a
+// surplus of this node hides missing records, and a surplus of the source counts as missing.
+func (backlog *backlog) setListedCounts(listed page, tasks []task, outcomes map[bucketKey]outcome, getOwnCount func(bucketKey) int) {
+	taskCounts := map[bucketKey]int{}
+	for _, item := range tasks {
+		taskCounts[getBucketKey(item.id, item.kind)]++
+	}
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	for _, taken := range listed.buckets {
+		if !outcomes[taken.bucketKey].isUnlisted {
+			taken.missingCount, taken.ownCount = taskCounts[taken.bucketKey], getOwnCount(taken.bucketKey)
+		}
+	}
+}
+
 // getMarginLimit returns the highest margin that the current page may repair in records of kind.
 // Above it, a bucket outside the page may be more urgent.
 func (backlog *backlog) getMarginLimit(current page, kind blobstore.Kind, now time.Time) int {

@@ -19,7 +19,7 @@ const maxConcurrentHandoffs = 8
 
 // handoff moves the misplaced records of one group to their holders. A record is dropped only on
 // acknowledgements that arrived under an unexpired lease, and only while the group's slot list is that
-// of view. A batch that outlasts its lease is repeated, and then finds its records on their holders.
+// of view. If a batch outlasts its lease, the holders confirm under a new one that they still have its records.
 type handoff struct {
 	*Repairer
 	view    peer.View
@@ -52,8 +52,7 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 			handoff.ownSlot = slot
 		}
 		handoffs.Go(func() error {
-			handoff.moveReplicas(ctx)
-			isEmptied[index] = repairer.Local.Groups.GetState(group).IsClean || handoff.isNewHolderSynced(ctx) && handoff.moveOtherRecords(ctx)
+			isEmptied[index] = handoff.isNewHolderSynced(ctx) && handoff.moveRecords(ctx)
 			return nil
 		})
 	}
@@ -89,6 +88,14 @@ func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// moveRecords reports whether nothing is left that belongs elsewhere.
+func (handoff *handoff) moveRecords(ctx context.Context) (isEmptied bool) {
+	handoff.moveReplicas(ctx)
+	// The group table follows a map only after its installation, so state may still be that of a former slot.
+	state := handoff.Local.Groups.GetState(handoff.group)
+	return state.IsClean && state.Slot == handoff.ownSlot || handoff.moveOtherRecords(ctx)
 }
 
 // moveOtherRecords scans the group, and reports whether nothing is left that belongs elsewhere.

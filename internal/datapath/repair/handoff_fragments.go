@@ -57,12 +57,18 @@ func (handoff *handoff) moveFragmentBatch(ctx context.Context, keys []blobstore.
 			startShard, _ := handoff.Local.ReadStartShard(id, target.Slot) // Without it, the new holder copies it from its source.
 			return wire.Fragment{ID: id, Index: target.Slot, Checksum: erasure.ComputeChecksum(payload), Payload: payload, StartShard: startShard}
 		})
+	var confirmations []peer.RecordLocations
+	if !handoff.Local.IsLeaseFresh(lease) {
+		lease = handoff.Local.IssueLease()
+		confirmations = peer.InspectRecords(ctx, handoff.view, ids, getSlot, false, peer.Options{Timeout: callTimeout})
+	}
 	var movedKeys []blobstore.Key
 	var writtenBytes int64
 	for index, key := range keys {
 		failed, succeeded = failed|sent[index], succeeded|stored[index]
 		writtenBytes += int64(stored[index].Count() * len(payloads[index]))
-		if canDropFragment(targets[index], stored[index] != 0, handoff.hasOwnFragment(key.ID)) {
+		isConfirmed := confirmations == nil || confirmations[index].Fragments != 0
+		if isConfirmed && canDropFragment(targets[index], stored[index] != 0, handoff.hasOwnFragment(key.ID)) {
 			movedKeys = append(movedKeys, key)
 		}
 	}

@@ -27,10 +27,11 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 			ids = append(ids, replica.ID)
 		}
 	})
-	localPrimaries := view.GetResponsiveSlots(group, view.GetPrimarySlots()&view.GetRegionSlots(view.Region))
-	primaries := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots()),
-		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, localPrimaries) })
-	if len(ids) == 0 || !canDropReplica(view.Map, group, primaries, localPrimaries) {
+	responsive := view.GetResponsiveSlots(group, view.GetPrimarySlots())
+	required := getRequiredPrimaries(view.Map, group, view.Self, responsive)
+	primaries := view.SkipStalled(group, responsive,
+		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, required) })
+	if len(ids) == 0 || !canDropReplica(view.Map, group, primaries, required) {
 		return
 	}
 	for len(ids) > 0 && ctx.Err() == nil {
@@ -39,14 +40,22 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 		lease := handoff.Local.IssueLease()
 		var keys []blobstore.Key
 		var movedBytes int64
-		for index, stored := range handoff.restoreOnPrimaries(ctx, primaries, batch) {
-			if canDropReplica(view.Map, group, stored, localPrimaries) {
+		storedByVideo := handoff.restoreOnPrimaries(ctx, primaries, batch)
+		if !handoff.Local.IsLeaseFresh(lease) {
+			lease = handoff.Local.IssueLease()
+			getStored := func(index int) clustermap.SlotSet { return storedByVideo[index] }
+			for index, confirmed := range peer.InspectRecords(ctx, view, batch, getStored, false, peer.Options{Timeout: callTimeout}) {
+				storedByVideo[index] &= confirmed.Replicas
+			}
+		}
+		for index, stored := range storedByVideo {
+			if canDropReplica(view.Map, group, stored, required) {
 				keys, movedBytes = append(keys, localstore.GetReplicaKey(batch[index])), movedBytes+batch[index].GetSizeBytes()
 			}
 		}
 		handoff.dropRecords(lease, keys)
 		handoff.waitForBudget(ctx, 0, movedBytes)
-		if !canDropReplica(view.Map, group, primaries&^handoff.failedSlots, localPrimaries) {
+		if !canDropReplica(view.Map, group, primaries&^handoff.failedSlots, required) {
 			return
 		}
 	}

@@ -40,11 +40,24 @@ func findMisplacedRecords(clusterMap *clustermap.Map, ownSlot int, entries []blo
 	return misplaced
 }
 
+// getRequiredPrimaries returns the primaries that must have a hot video before node drops its replica, so that the
+// drop makes the video no less durable. If node is leaving a primary's slot, its replica goes to that slot's new
+// holder, and the responsive primaries of its region keep the reads local. Any other replica may stand in for any primary.
+func getRequiredPrimaries(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex, responsive clustermap.SlotSet) clustermap.SlotSet {
+	primaries := clusterMap.GetPrimarySlots()
+	for slot := range primaries.All() {
+		if clusterMap.Groups[group].Slots[slot].Previous == node {
+			return (primaries & responsive & clusterMap.GetRegionSlots(slot/clusterMap.Width)).With(slot)
+		}
+	}
+	return primaries
+}
+
 // canDropReplica reports whether a node that is not a primary may drop its replica of a hot video.
 // stored are the primaries that have acknowledged theirs. They must be durable without this replica,
-// and include localPrimaries, the responsive ones of this region, so that its reads stay local.
-func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, localPrimaries clustermap.SlotSet) bool {
-	return clusterMap.AreReplicasDurable(group, stored) && localPrimaries&^stored == 0
+// and include required, the result of getRequiredPrimaries.
+func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, required clustermap.SlotSet) bool {
+	return clusterMap.AreReplicasDurable(group, stored) && required&^stored == 0
 }
 
 // canDropFragment reports whether a node may drop a misplaced fragment. target is what the holder of

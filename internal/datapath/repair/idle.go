@@ -55,10 +55,10 @@ func (repairer *Repairer) skipRound(state *idleState) bool {
 		slices.Equal(state.own, repairer.summarizeOwnGroups(repairer.listGroups(repairer.Network.GetView()), time.Now()))
 }
 
-// isBehind reports whether node, by its summary, has fewer of the records of its slot than other calls for.
+// isBehind reports whether node, by its summary, may lack records of its slot that other calls for.
 func isBehind(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex, summary, other wire.Summary) bool {
 	slot, isHolder := clusterMap.FindSlot(group, node)
 	lacksFlags := summary.Tombstones.Count < other.Tombstones.Count || summary.CommitMarkers.Count < other.CommitMarkers.Count
-	return isHolder && (summary.Fragments.Count < other.CommitMarkers.Count ||
+	return isHolder && (needsComparison(summary.Fragments, other.CommitMarkers) ||
 		clusterMap.GetCandidateSlots().Has(slot) && lacksFlags || clusterMap.GetPrimarySlots().Has(slot) && summary.Hot.Count < other.Hot.Count)
 }

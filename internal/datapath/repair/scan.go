@@ -40,6 +40,7 @@ func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound, p
 	var workers errgroup.Group
 	workers.SetLimit(maxConcurrentGroups)
 	for _, group := range round.groups {
+		repairer.Local.ScanFragmentIndexes(group)
 		if slot, isHolder := view.FindSlot(group, view.Self); isHolder && repairer.Local.Groups.IsReady(group) {
 			scan := &groupScan{repairer: repairer, round: round, group: group, slot: slot}
 			scans = append(scans, scan)
@@ -111,7 +112,8 @@ func (scan *groupScan) run(ctx context.Context) (err error) {
 		err = scan.pullCommitMarkers(ctx)
 	}
 	if view.GetPrimarySlots().Has(scan.slot) {
-		err = errors.Join(err, scan.findBuckets(ctx, blobstore.KindReplica, local.SummarizeGroup(scan.group, scan.round.takenAt).Hot))
+		hot := local.SummarizeGroup(scan.group, scan.round.takenAt).Hot
+		err = errors.Join(err, scan.findBuckets(ctx, blobstore.KindReplica, hot, local.DigestBuckets(scan.group, wire.InventoryHot)))
 	}
 	switch answers := scan.round.answers[scan.group]; {
 	case len(answers) == 0:
@@ -119,7 +121,11 @@ func (scan *groupScan) run(ctx context.Context) (err error) {
 	case isHandoffExpected(view, view.Groups[scan.group].Slots[scan.slot].Previous, answers):
 		return wire.ErrNotReady
 	}
-	return errors.Join(err, scan.findBuckets(ctx, blobstore.KindFragment, local.GetDigest(scan.group, blobstore.KindFragment)))
+	fragments, digestErr := local.DigestSlotFragments(scan.group, scan.slot)
+	if digestErr != nil {
+		clear(fragments) // Every bucket is then compared by its records.
+	}
+	return errors.Join(err, scan.findBuckets(ctx, blobstore.KindFragment, wire.SumDigests(fragments), fragments))
 }
 
 // mayLackRecentUpload reports whether an upload that was acknowledged before the move may be missing here. The
@@ -150,14 +156,14 @@ func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {
 }
 
 // findBuckets compares bucket digests with each version of the peers' inventory, and lists no IDs.
-func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, ownDigest wire.Digest) (err error) {
+func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, ownDigest wire.Digest, ownDigests []wire.Digest) (err error) {
 	repairer, order := scan.repairer, rand.Uint64()
 	records := newRecordComparison(scan.group, kind, scan.slot)
 	nodeLists := groupByDigest(scan.round.answers[scan.group], records.inventory, ownDigest)
 	if len(nodeLists) == 0 {
 		return nil
 	}
-	ownDigests := repairer.Local.DigestBuckets(scan.group, records.own)
+	storedDigests := repairer.Local.DigestBuckets(scan.group, records.own) // Unlike ownDigests, with other slots' fragments.
 	var buckets [videoid.BucketCount]*bucket
 	for _, nodes := range nodeLists {
 		var digests []wire.Digest
@@ -172,12 +178,13 @@ func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, own
 				continue
 			}
 			if buckets[index] == nil {
-				buckets[index] = &bucket{bucketKey: bucketKey{group: scan.group, kind: kind, index: index}, order: order, ownCount: int(ownDigests[index].Count)}
+				key := bucketKey{group: scan.group, kind: kind, index: index}
+				buckets[index] = &bucket{bucketKey: key, order: order, ownCount: int(storedDigests[index].Count)}
 				scan.buckets = append(scan.buckets, buckets[index])
 			}
 			found := buckets[index]
 			found.sources, found.listedCount = append(found.sources, version), found.listedCount+int(digest.Count)
-			found.missingCount = max(found.missingCount, int(digest.Count)-found.ownCount)
+			found.missingCount = max(found.missingCount, int(digest.Count)-int(ownDigests[index].Count))
 		}
 	}
 	return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -127,8 +126,7 @@ func getTargetRecords(allRecords recordSet, slot, position int) (required, optio
 
 // checkStatus compares the operator's view of a converged cluster with the disks.
 func (cluster *cluster) checkStatus(gateway *node) {
-	running := cluster.getProcess(gateway)
-	actual := status.CollectStatus(running.ctx, running.dataPath.Network.GetView())
+	actual := cluster.collectStatus(gateway)
 	listedIDs, err := cluster.listVideos(gateway, 100)
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
 // The oracle enumerates failures by brute force, and shares no code with package durability.
@@ -46,7 +47,10 @@ func (records recordSet) String() string {
 
 // readRecords returns the video's intact records on the node's disk.
 func readRecords(member *node, subject *video) recordSet {
-	entry := member.disk.GetIntactEntry(subject.id)
+	return convertEntry(member.disk.GetIntactEntry(subject.id))
+}
+
+func convertEntry(entry blobstore.Entry) recordSet {
 	records := recordSet(entry.Fragments)
 	if entry.HasReplica {
 		records |= replicaRecord

@@ -13,8 +13,7 @@ import (
 // these scenarios any video that status reports as at risk is a false alarm.
 
 func (cluster *cluster) collectStatus(gateway *node) status.Cluster {
-	running := cluster.getProcess(gateway)
-	return status.CollectStatus(running.ctx, running.dataPath.Network.GetView())
+	return cluster.collectCheckedStatus(cluster.getProcess(gateway))
 }
 
 func (cluster *cluster) requireNothingAtRisk(gateway *node, expectedVideoCount int) status.Cluster {

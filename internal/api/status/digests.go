@@ -1,0 +1,140 @@
+package status
+
+import (
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// holderDigests are one holder's digests of a group or of a bucket. Those of a silent holder are empty.
+type holderDigests struct {
+	hot, markers, fragments wire.Digest
+	// unreliable are the kinds whose digests may include records that do not count: fragments of another slot, or
+	// records on a stalled disk.
+	unreliable recordSet
+}
+
+// getSummaryDigests returns the digests of the whole group, by holder.
+func (group *groupHolders) getSummaryDigests() []holderDigests {
+	digests := make([]holderDigests, len(group.holders))
+	for index, member := range group.holders {
+		if summary := member.summary; summary != nil {
+			digests[index] = holderDigests{hot: summary.Hot, markers: summary.CommitMarkers, fragments: summary.Fragments}
+			if group.mayHaveOtherFragments(member) {
+				digests[index].unreliable = fragmentRecord
+			}
+		}
+	}
+	return digests
+}
+
+func (digests *holderDigests) getDigest(record recordSet) *wire.Digest {
+	switch record {
+	case replicaRecord:
+		return &digests.hot
+	case markerRecord:
+		return &digests.markers
+	default:
+		return &digests.fragments
+	}
+}
+
+// removeVideo subtracts a video's commit marker and fragment. If holding is of another instant than the digests, the
+// remainder may be no set's digest. It then equals another holder's only if both have the same other videos.
+func (digests *holderDigests) removeVideo(id videoid.ID, holding wire.Holding) {
+	removeFrom := func(digest *wire.Digest, isIncluded bool) {
+		if isIncluded {
+			digest.Count, digest.Sum = max(digest.Count, 1)-1, digest.Sum-id.GetHash()
+		}
+	}
+	removeFrom(&digests.markers, holding.IsCommitted)
+	removeFrom(&digests.fragments, holding.Fragments != 0)
+}
+
+// precision says how much digests have proved about a set of videos.
+type precision int
+
+const (
+	// precisionExact means that each holder has all of the videos or none, and that no write in progress can be the reason.
+	precisionExact precision = iota
+	// precisionVerdict means that the records would change at most the counts, and which machines are critical.
+	precisionVerdict
+	// precisionNone means that only the records can tell whether a video is degraded or at risk.
+	precisionNone
+)
+
+// estimate is the assessment of a set of videos by digests alone. A holder's records count only if its digest equals
+// that of the set, so a surplus never offsets a shortfall. The exception is a difference on a holder without a
+// visible fault, which is probably a write in progress: that sets isUnproved.
+type estimate struct {
+	groupHealth
+	precision precision
+}
+
+// assessDigests assesses the hot and the committed videos that digests, by holder, cover.
+func (group *groupHolders) assessDigests(digests []holderDigests) estimate {
+	result, committed := group.assessTier(digests, replicaRecord), group.assessTier(digests, markerRecord, fragmentRecord)
+	result.add(committed.groupHealth, 1)
+	result.precision = max(result.precision, committed.precision)
+	if result.isUnproved { // A video may be hot on one holder, and committed on another.
+		liveCount := 0
+		for _, held := range digests {
+			liveCount = max(liveCount, int(held.hot.Count+held.markers.Count))
+		}
+		result.hotCount = max(0, liveCount-result.committedCount)
+	}
+	return result
+}
+
+// assessTier assesses the videos of the largest digest of records[0], by the digests of all records.
+func (group *groupHolders) assessTier(digests []holderDigests, records ...recordSet) (result estimate) {
+	var expected wire.Digest
+	for index := range digests {
+		if digest := *digests[index].getDigest(records[0]); digest.Count > expected.Count || expected == (wire.Digest{}) {
+			expected = digest
+		}
+	}
+	if expected == (wire.Digest{}) {
+		return result
+	}
+	// possible adds the holders that may have any of the videos to assumed.
+	assumed, possible := make(videoLayout, len(digests)), make(videoLayout, len(digests))
+	missingCount := 0 // The most videos that one holder is known to lack.
+	for index, member := range group.holders {
+		for _, record := range records {
+			digest, isTarget := *digests[index].getDigest(record), (member.hotTarget|member.committedTarget)&record != 0
+			isEmpty := digest == wire.Digest{}
+			if !isEmpty {
+				possible[index] |= record
+			}
+			switch {
+			case digest == expected && digests[index].unreliable&record == 0:
+				assumed[index] |= record
+			case isEmpty && (!isTarget || member.served == 0):
+			case !member.hasVisibleFault:
+				result.isUnproved, result.precision = true, precisionNone
+				if isTarget {
+					assumed[index], possible[index] = assumed[index]|record, possible[index]|record
+				}
+			default:
+				result.precision = max(result.precision, precisionVerdict)
+				if isTarget {
+					missingCount = max(missingCount, int(expected.Count)-int(digest.Count))
+				}
+				if record == records[0] && !isEmpty && digest != expected { // It may have videos that no other holder has.
+					result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots()
+					result.precision = precisionNone
+				}
+			}
+		}
+	}
+	worst, best := group.assessVideo(assumed), group.assessVideo(possible)
+	worst.hotCount, worst.committedCount, worst.unreadableCount = best.hotCount, best.committedCount, best.unreadableCount
+	result.add(worst, int(expected.Count))
+	if worst.atRiskCount > best.atRiskCount || worst.degradedCount > best.degradedCount && missingCount == 0 {
+		result.precision = precisionNone
+	}
+	if best.degradedCount == 0 {
+		result.degradedCount = min(result.degradedCount, max(1, missingCount, result.atRiskCount))
+	}
+	return result
+}

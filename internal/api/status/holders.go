@@ -1,0 +1,94 @@
+package status
+
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// recordSet is the records of one video that a holder has for its slot.
+type recordSet uint8
+
+const (
+	replicaRecord recordSet = 1 << iota
+	markerRecord
+	fragmentRecord
+)
+
+// holder is the current or the previous holder of a slot. The latter keeps each record until it is handed off.
+type holder struct {
+	node       clustermap.NodeIndex
+	slot       int
+	isPrevious bool
+	// hotTarget and committedTarget are its part of a hot and of a committed video's target layout.
+	hotTarget, committedTarget recordSet
+	// served are the kinds of record that a read would get from it.
+	served  recordSet
+	summary *wire.Summary // Nil if it is silent.
+	// hasVisibleFault means that it is known to lack records, so a write in progress need not explain a missing one.
+	hasVisibleFault bool
+	hasStalledDisk  bool
+}
+
+// groupHolders are the holders of one group. It is not safe for concurrent use.
+type groupHolders struct {
+	clusterMap *clustermap.Map
+	number     uint32
+	holders    []holder
+	healths    map[string]groupHealth // The results of assessVideo, by its argument.
+}
+
+func listHolders(clusterMap *clustermap.Map, number uint32) *groupHolders {
+	group := &groupHolders{clusterMap: clusterMap, number: number, healths: map[string]groupHealth{}}
+	for slot, nodes := range clusterMap.Groups[number].Slots {
+		current := holder{node: nodes.Node, slot: slot, committedTarget: fragmentRecord, served: fragmentRecord}
+		if clusterMap.GetCandidateSlots().Has(slot) {
+			current.committedTarget |= markerRecord
+			current.served |= markerRecord | replicaRecord
+		}
+		if clusterMap.GetPrimarySlots().Has(slot) {
+			current.hotTarget = replicaRecord
+		}
+		group.holders = append(group.holders, current)
+		if nodes.Previous != clustermap.NoNode {
+			group.holders = append(group.holders, holder{node: nodes.Previous, slot: slot, isPrevious: true, served: current.served})
+		}
+	}
+	return group
+}
+
+// markFaults completes the holders once they have their summaries, and returns a health without any video.
+func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) {
+	candidates := group.clusterMap.GetCandidateSlots()
+	health.blocked, health.silentCandidates = group.findBlockedSlots(reports), candidates
+	for index := range group.holders {
+		member := &group.holders[index]
+		report, isMoving := reports[member.node], group.clusterMap.Groups[group.number].Slots[member.slot].Previous != clustermap.NoNode
+		if member.summary == nil || !member.isPrevious && health.blocked.Has(member.slot) {
+			member.served = 0
+		}
+		member.hasStalledDisk = report.hasStalledDisk()
+		member.hasVisibleFault = member.served == 0 || isMoving || member.hasStalledDisk || report.RepairQueue+report.UnreadyGroups > 0
+		if member.summary == nil || member.isPrevious || !candidates.Has(member.slot) {
+			continue
+		}
+		health.deletedCount = max(health.deletedCount, int(member.summary.Tombstones.Count))
+		// Until it has caught up, only its failed volume may know the videos of the slot.
+		if member.summary.IsSynced || report.FailedVolumes == 0 {
+			health.silentCandidates = health.silentCandidates.Without(member.slot)
+		}
+	}
+	return health
+}
+
+// mayHaveOtherFragments reports whether the digest of a holder that answered may include fragments of another slot.
+func (group *groupHolders) mayHaveOtherFragments(member holder) bool {
+	described := &group.clusterMap.Groups[group.number]
+	return described.Version != described.Created && !member.summary.HasOnlyFragmentsOf(member.slot)
+}
+
+// hasStaleSlotList reports whether a holder has a newer slot list, under which it may have dropped records.
+func (group *groupHolders) hasStaleSlotList() bool {
+	return slices.ContainsFunc(group.holders, func(member holder) bool { return member.summary != nil && member.summary.IsStale })
+}
