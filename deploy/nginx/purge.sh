@@ -8,17 +8,9 @@ cache_directory="${2:-/var/cache/nginx/coralreel}"
 [[ "$id" =~ ^[A-Za-z0-9_-]{104}$ ]] || { echo "id=$id is not a video ID of 104 characters" >&2; exit 2; }
 cd "$cache_directory"
 
-list_cache_keys() {
-	echo "/v1/videos/$id/manifest"
-	echo "/v1/videos/$id/manifestbytes=0-1048575" # In the configuration of release 0.1.0.
-	# A video has at most 1,024 slices of 1 MiB.
-	for ((start = 0; start < 1 << 30; start += 1 << 20)); do
-		echo "/v1/videos/${id}bytes=$start-$((start + (1 << 20) - 1))"
-	done
-}
-
-# A cache file is named after the MD5 of its key.
-list_cache_keys | while read -r key; do
+# A cache file is named after the MD5 of its key. One that is still being filled has a suffix.
+for key in "/v1/videos/$id" "/v1/videos/$id/manifest"; do
 	digest="$(printf %s "$key" | md5sum)"
-	echo "${digest:31:1}/${digest:29:2}/${digest:0:32}"
-done | xargs rm -fv
+	path="${digest:31:1}/${digest:29:2}/${digest:0:32}"
+	rm -fv "$path".* "$path"
+done

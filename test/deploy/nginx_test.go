@@ -56,10 +56,12 @@ func TestNginxCachesVideosButNoErrors(t *testing.T) {
 	}
 	cached := checkUploadIsStreamed(t, cluster, proxyURL)
 	expectRead(cached.ID, "0-1", http.StatusPartialContent, "MISS")
-	expectRead(cached.ID+"?bypass=1", "100-200", http.StatusPartialContent, "HIT")
 	expectRead(cached.ID, "3000000-3000001", http.StatusPartialContent, "MISS")
-	checkExtensions(t, cluster, proxyURL, cached) // Two of its seven slices are cached.
-	checkExtensions(t, cluster, proxyURL, cluster.Upload([]byte("no slice is cached")))
+	expectRead(cached.ID, "0-", http.StatusPartialContent, "MISS")
+	expectRead(cached.ID+"?bypass=1", "100-200", http.StatusPartialContent, "HIT")
+	checkExtensions(t, cluster, proxyURL, cached)
+	checkExtensions(t, cluster, proxyURL, cluster.Upload([]byte("not cached")))
+	checkRanges(t, cluster, proxyURL, cluster.Upload(cached.Content))
 	checkRanges(t, cluster, proxyURL, cached)
 
 	deleted := cluster.Upload([]byte("deleted"))

@@ -86,6 +86,10 @@ func parseGeneralRequest(reader *bufio.Reader) (*http.Request, error) {
 	if request.ProtoMajor != 1 {
 		return nil, fmt.Errorf("protocol=%s is not supported: use HTTP/1.1", request.Proto)
 	}
+	// A cache ends the path at "#", so it would store the response under the key of another resource.
+	if strings.Contains(request.RequestURI, "#") {
+		return nil, errors.New("the request target has a fragment")
+	}
 	if (request.Host == "" && request.ProtoMinor > 0) || !httpguts.ValidHostHeader(request.Host) {
 		return nil, errors.New("missing or invalid Host header")
 	}
