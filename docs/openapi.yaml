@@ -483,7 +483,7 @@ components:
   requestBodies:
     Video:
       required: true
-      description: The raw bytes. An upload without a video or audio type gets the one that its first bytes show.
+      description: The raw bytes. An upload without a known video, audio, raster image, playlist or subtitle type gets the one that its first bytes show.
       content: {video/*: *binary, audio/*: *binary, application/octet-stream: *binary}
 
   responses:

@@ -21,7 +21,7 @@ func closeAmbiguousConnections(next http.Handler) http.Handler {
 // requireWholeBody refuses a request that declares its body to be a part or an encoding of a video.
 func requireWholeBody(next http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if problem := httputil.FindBodyProblem(request); problem != nil {
+		if problem := httputil.FindBodyProblem(request, request.ContentLength); problem != nil {
 			httputil.WriteProblem(writer, problem.Status, problem.Detail)
 			return
 		}

@@ -8,6 +8,8 @@ import (
 	"hash"
 	"net/http"
 	"strings"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 const digestField = "Content-Digest"
@@ -16,6 +18,8 @@ const digestField = "Content-Digest"
 type digestVerifier struct {
 	hashes   map[string]hash.Hash
 	expected []contentDigest
+	// isTrailerAnnounced makes the trailer mandatory, because a proxy may forward its announcement and drop it.
+	isTrailerAnnounced bool
 }
 
 type contentDigest struct {
@@ -40,8 +44,9 @@ func newDigestVerifier(request *http.Request) (*digestVerifier, error) {
 	for _, digest := range expected {
 		verifier.hashes[digest.algorithm] = newHash(digest.algorithm)
 	}
-	if _, isAnnounced := request.Trailer[digestField]; isAnnounced {
-		verifier.hashes["sha-256"] = sha256.New()
+	// net/http moves the announcement from Header to Trailer only for a chunked request.
+	if _, isAnnounced := request.Trailer[digestField]; isAnnounced || httpguts.HeaderValuesContainsToken(request.Header["Trailer"], digestField) {
+		verifier.hashes["sha-256"], verifier.isTrailerAnnounced = sha256.New(), true
 	}
 	return verifier, err
 }
@@ -81,6 +86,10 @@ func (verifier *digestVerifier) verify(trailer http.Header) error {
 	trailerDigests, err := parseContentDigests(trailer.Values(digestField))
 	if err != nil {
 		return err
+	}
+	if verifier.isTrailerAnnounced && len(trailerDigests) == 0 {
+		return newRequestError(http.StatusBadRequest,
+			"the announced %s trailer did not arrive, and a proxy may have dropped it: send the field in the header", digestField)
 	}
 	for _, expected := range append(trailerDigests, verifier.expected...) {
 		digestHash := verifier.hashes[expected.algorithm]

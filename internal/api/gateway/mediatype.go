@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/gabriel-vasile/mimetype"
@@ -48,7 +49,16 @@ func detectMediaType(prefix []byte) videoid.MediaType {
 			return mediaType
 		}
 	}
+	if startsWithQuickTimeBox(prefix) {
+		return videoid.FindMediaType("video/quicktime")
+	}
 	return videoid.MediaTypeUnknown
+}
+
+// startsWithQuickTimeBox detects a movie without an ftyp box. Package mimetype does so only if the first box's
+// content starts with a zero byte. A box of under 128 MiB has a size that is not text.
+func startsWithQuickTimeBox(prefix []byte) bool {
+	return len(prefix) >= 8 && prefix[0] < 8 && slices.Contains([]string{"free", "skip", "mdat", "pnot"}, string(prefix[4:8]))
 }
 
 // isTransportStream detects MPEG-TS and M2TS, which package mimetype lacks, by the sync bytes of three packets.

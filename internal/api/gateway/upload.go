@@ -69,7 +69,7 @@ type uploadBody struct {
 }
 
 func newUploadBody(request *http.Request, maxBytes int64) (*uploadBody, error) {
-	if err := checkWholeBody(request); err != nil {
+	if err := checkWholeBody(request, request.ContentLength); err != nil {
 		return nil, err
 	}
 	if request.ContentLength > maxBytes {
@@ -80,8 +80,8 @@ func newUploadBody(request *http.Request, maxBytes int64) (*uploadBody, error) {
 	return &uploadBody{request: request, digests: digests, maxBytes: maxBytes}, err
 }
 
-func checkWholeBody(request *http.Request) error {
-	if problem := httputil.FindBodyProblem(request); problem != nil {
+func checkWholeBody(request *http.Request, sizeBytes int64) error {
+	if problem := httputil.FindBodyProblem(request, sizeBytes); problem != nil {
 		return newRequestError(problem.Status, "%s", problem.Detail)
 	}
 	return nil
@@ -115,5 +115,5 @@ func (body *uploadBody) checkProgress(readErr error) error {
 	case body.readBytes == 0:
 		return newRequestError(http.StatusBadRequest, "upload is empty: send the video as the raw body")
 	}
-	return cmp.Or(checkWholeBody(body.request), body.digests.verify(body.request.Trailer), io.EOF)
+	return cmp.Or(checkWholeBody(body.request, body.readBytes), body.digests.verify(body.request.Trailer), io.EOF)
 }

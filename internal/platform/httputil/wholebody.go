@@ -2,7 +2,9 @@ package httputil
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,14 +19,15 @@ type bodyRule struct {
 
 // FindBodyProblem returns the refusal of a request that declares its body to be a part of a file
 // (400) or an encoding of it (415), and nil for any other. A server that ignored the declaration would
-// store those bytes as the file. The trailer counts too, so call it again at the end of the body.
-func FindBodyProblem(request *http.Request) *Problem {
+// store those bytes as the file. sizeBytes is the size of the body, or -1 while it is unknown.
+// Call it again at the end of the body, when the size and the trailer are known.
+func FindBodyProblem(request *http.Request, sizeBytes int64) *Problem {
 	const partialDetail = "%s is not accepted: partial and resumable uploads are not supported; send the whole video as the raw body of one request"
 	const encodedDetail = "%s is not accepted: send the video as the raw body, as in curl --data-binary @FILE"
-	if cause := findViolation(request, listPartialBodyRules(request.ContentLength)); cause != "" {
+	if cause := findViolation(request, listPartialBodyRules(sizeBytes)); cause != "" {
 		return newProblem(http.StatusBadRequest, fmt.Sprintf(partialDetail, cause))
 	}
-	if cause := findPartParameter(request); cause != "" {
+	if cause := findPartNumber(request); cause != "" {
 		return newProblem(http.StatusBadRequest, fmt.Sprintf(partialDetail, cause))
 	}
 	if cause := findViolation(request, listEncodedBodyRules()); cause != "" {
@@ -33,17 +36,22 @@ func FindBodyProblem(request *http.Request) *Problem {
 	return nil
 }
 
-// listPartialBodyRules allows the values that say that a body of contentLength bytes is complete. iOS
-// sends those with ordinary uploads. A body of unknown length (-1) matches no declared size.
-func listPartialBodyRules(contentLength int64) []bodyRule {
-	var wholeSize, wholeRange []string
-	if contentLength >= 0 {
-		wholeSize = []string{strconv.FormatInt(contentLength, 10)}
-		wholeRange = []string{fmt.Sprintf("bytes 0-%d/%d", contentLength-1, contentLength)}
+// listPartialBodyRules allows the values that say that a body of sizeBytes is complete. iOS
+// sends those with ordinary uploads. While the size is unknown (-1), the declared one stands for it.
+func listPartialBodyRules(sizeBytes int64) []bodyRule {
+	isWholeSize := func(value string) bool {
+		declaredBytes, err := strconv.ParseUint(value, 10, 63)
+		return err == nil && (sizeBytes < 0 || int64(declaredBytes) == sizeBytes)
+	}
+	isWholeRange := func(value string) bool {
+		_, declaredSize, _ := strings.Cut(value, "/")
+		declaredBytes, _ := strconv.ParseInt(declaredSize, 10, 64) // isWholeSize refuses a malformed size.
+		return isWholeSize(declaredSize) && value == fmt.Sprintf("bytes 0-%d/%d", declaredBytes-1, declaredBytes)
 	}
 	return []bodyRule{
-		{"Content-Range", allowValues(wholeRange...)},
-		{"X-Content-Range", allowValues(wholeRange...)},
+		{"Content-Range", isWholeRange},
+		{"X-Content-Range", isWholeRange},
+		{"Range", allowValues()},
 		// tus
 		{"Tus-Resumable", allowValues()},
 		{"Upload-Concat", allowValues()},
@@ -52,11 +60,12 @@ func listPartialBodyRules(contentLength int64) []bodyRule {
 		{"Upload-Complete", allowValues("?1")},
 		{"Upload-Incomplete", allowValues("?0")},
 		{"Upload-Offset", allowValues("0")},
-		{"Upload-Length", allowValues(wholeSize...)},
+		{"Upload-Length", isWholeSize},
 		// Google Cloud and Azure
 		{"X-Goog-Resumable", allowValues()},
 		{"X-Goog-Upload-Command", allowValues()},
-		{"X-Upload-Content-Length", allowValues(wholeSize...)},
+		{"X-Goog-Upload-Offset", allowValues("0")},
+		{"X-Upload-Content-Length", isWholeSize},
 		{"X-Ms-Range", allowValues()},
 		{"Content-Type", refusePrefixes("application/offset+octet-stream", "application/partial-upload", "application/byteranges", "message/byterange")},
 	}
@@ -96,13 +105,17 @@ func findViolation(request *http.Request, rules []bodyRule) string {
 	return ""
 }
 
-// findPartParameter recognizes the query parameters that number the parts of an upload in S3, Azure,
-// Resumable.js, Flow.js, Dropzone, Fine Uploader and Plupload.
-func findPartParameter(request *http.Request) string {
-	query := request.URL.Query()
-	for _, name := range []string{"partNumber", "blockid", "resumableChunkNumber", "flowChunkNumber", "dzchunkindex", "qqpartindex", "chunk"} {
-		if query.Has(name) {
-			return "the query parameter " + name
+// partNamePattern matches the names under which uploaders number or count the parts of a file, such as those
+// of S3, Azure, Resumable.js, Flow.js, Dropzone, Fine Uploader and Plupload.
+var partNamePattern = regexp.MustCompile(`(?i)((chunk|part)s?[-_]?(number|num|index|offset|count|total)|total[-_]?(chunk|part)s|^chunks?|^blockid)$`)
+
+// findPartNumber returns the first query parameter or field whose name matches partNamePattern.
+func findPartNumber(request *http.Request) string {
+	for _, fields := range []map[string][]string{request.URL.Query(), request.Header, request.Trailer} {
+		for _, name := range slices.Sorted(maps.Keys(fields)) {
+			if partNamePattern.MatchString(name) {
+				return fmt.Sprintf("the part number %.100q", name)
+			}
 		}
 	}
 	return ""
