@@ -114,8 +114,9 @@ func (server server) requireToken(next http.Handler) http.Handler {
 				"missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
 			return
 		}
-		// An import may take longer than the server's read timeout. Only a test recorder lacks deadlines.
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
+		// An import may take longer than anonymousTimeout. Only a test recorder lacks deadlines.
+		controller := http.NewResponseController(writer)
+		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 		next.ServeHTTP(writer, request)
 	})
 }
