@@ -15,7 +15,8 @@ const expectContinueBytes = 1 << 20
 
 // UploadOptions are the optional parameters of Upload.
 type UploadOptions struct {
-	// ContentType is a video or audio type. By default the node detects it.
+	// ContentType is a known video, audio, raster image, playlist or subtitle type.
+	// Otherwise the node detects one.
 	ContentType string
 }
 
@@ -79,10 +80,11 @@ func inspectSource(body io.Reader) (uploadSource, error) {
 	if err != nil {
 		return source, fmt.Errorf("measure body: %w", err)
 	}
-	source.seeker, source.start = seeker, start
-	if end > start {
-		source.sizeBytes = end - start
+	// A Seek that does nothing reports no bytes to send. A repeated attempt would upload only a suffix.
+	if end <= start {
+		return source, nil
 	}
+	source.seeker, source.start, source.sizeBytes = seeker, start, end-start
 	return source, source.rewind()
 }
 
