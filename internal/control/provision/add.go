@@ -52,6 +52,9 @@ func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([
 	if err != nil {
 		return nil, err
 	}
+	if err := checkSchemes(clusterMap, newNodes); err != nil {
+		return nil, err
+	}
 	if err := writeProcesses(authority, newProcesses, clusterMap.Encode(), outputDirectory); err != nil {
 		return nil, err
 	}

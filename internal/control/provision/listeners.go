@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
@@ -88,12 +89,16 @@ func EnableTLS(topology Topology, outputDirectory string) ([]IssuedProcess, erro
 	return listIssued(processes, outputDirectory), nil
 }
 
-func enableListenerTLS(authority *secrets.Authority, listener listenerPlan, nodeDirectory string) error {
+func readSettings(configPath string) (config.Values, error) {
 	var document map[string]any
-	if err := config.DecodeFile(filepath.Join(nodeDirectory, ConfigFileName), &document); err != nil {
-		return err
+	if err := config.DecodeFile(configPath, &document); err != nil {
+		return nil, err
 	}
-	settings, err := config.ParseTable(document)
+	return config.ParseTable(document)
+}
+
+func enableListenerTLS(authority *secrets.Authority, listener listenerPlan, nodeDirectory string) error {
+	settings, err := readSettings(filepath.Join(nodeDirectory, ConfigFileName))
 	if err != nil {
 		return err
 	}
@@ -133,15 +138,35 @@ func ListNodeURLs(topology Topology, names []string) ([]protocol.NodeURLs, error
 // isPlaintextMap reports whether every node of clusterMap has a listener without TLS.
 func isPlaintextMap(clusterMap *clustermap.Map) bool {
 	return !slices.ContainsFunc(clusterMap.Nodes, func(node clustermap.Node) bool {
-		return node.State != clustermap.StateRemoved && strings.HasPrefix(node.URL, "https://") && strings.HasPrefix(node.AdminURL, "https://")
+		return node.State != clustermap.StateRemoved && isHTTPS(node.URL) && isHTTPS(node.AdminURL)
 	})
 }
 
-// isPlaintextDeployment reports whether outputDirectory has nodes, and none with a listener certificate.
+// isPlaintextDeployment reports whether outputDirectory has nodes, and each has a listener without a certificate.
 func isPlaintextDeployment(outputDirectory string) bool {
-	nodeDirectories := os.DirFS(GetNodeDirectory(outputDirectory, ""))
-	// Glob fails only for a malformed pattern.
-	configPaths, _ := fs.Glob(nodeDirectories, path.Join("*", ConfigFileName))
-	certificatePaths, _ := fs.Glob(nodeDirectories, path.Join("*", credentialsDirectoryName, secrets.ListenerCertificateFile))
-	return len(configPaths) > 0 && len(certificatePaths) == 0
+	nodesDirectory := GetNodeDirectory(outputDirectory, "")
+	configPaths, _ := fs.Glob(os.DirFS(nodesDirectory), path.Join("*", ConfigFileName)) // It fails only for a malformed pattern.
+	return len(configPaths) > 0 && !slices.ContainsFunc(configPaths, func(configPath string) bool {
+		settings, err := readSettings(filepath.Join(nodesDirectory, configPath))
+		publicPath, _ := settings["http.tls_certificate_file"].(string)
+		adminPath, _ := settings["admin.tls_certificate_file"].(string)
+		return err != nil || publicPath != "" && adminPath != "" // An unreadable file is no evidence of plain HTTP.
+	})
 }
+
+// checkSchemes fails if a node of nodes would not serve the scheme that clusterMap advertises for it.
+func checkSchemes(clusterMap *clustermap.Map, nodes []placement.NodeSpec) error {
+	for _, node := range nodes {
+		index, isFound := clusterMap.FindNode(node.Name)
+		if !isFound {
+			continue
+		}
+		if listed := clusterMap.Nodes[index]; isHTTPS(listed.URL) != isHTTPS(node.URL) || isHTTPS(listed.AdminURL) != isHTTPS(node.AdminURL) {
+			return fmt.Errorf("node=%s would serve url=%s admin_url=%s, but the cluster map has url=%s admin_url=%s: correct the key plaintext or "+
+				"the certificates in the topology, or the map with `coralreel cluster set-urls`", node.Name, node.URL, node.AdminURL, listed.URL, listed.AdminURL)
+		}
+	}
+	return nil
+}
+
+func isHTTPS(listenerURL string) bool { return strings.HasPrefix(listenerURL, "https://") }
