@@ -34,11 +34,11 @@ func (batch videoBatch) run(ctx context.Context) error {
 	failureCount := 0
 	for index, result := range batch.startWorkers(ctx, cancel, &workers) {
 		failure := <-result
-		if failure != nil && batch.count == 1 {
-			return failure
-		}
 		if err := batch.printResult(index, failure); err != nil {
 			return fmt.Errorf("print result: %w", err)
+		}
+		if failure != nil && batch.count == 1 {
+			return failure
 		}
 		if failure != nil {
 			failureCount++

@@ -1,14 +1,8 @@
 package main
 
 import (
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 )
 
@@ -75,40 +69,4 @@ func (flags *downloadFlags) checkOutput(command *cobra.Command) error {
 		return newUsageError("standard output is a terminal: pass -o FILE, or pipe the video into a player")
 	}
 	return nil
-}
-
-// writeOutputFile replaces path atomically once write has succeeded. A device or
-// a pipe cannot be replaced, and is written directly.
-func writeOutputFile(path string, write func(io.Writer) error) error {
-	info, err := os.Stat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return err
-	case info.IsDir():
-		return newUsageError("--output %q is a directory: name a file", path)
-	case !info.Mode().IsRegular():
-		return writeSpecialFile(path, write)
-	default:
-		if path, err = filepath.EvalSymlinks(path); err != nil {
-			return err
-		}
-	}
-	pending, err := renameio.NewPendingFile(path,
-		renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
-	if err != nil {
-		return fmt.Errorf("create %q: %w", path, err)
-	}
-	if err = write(pending); err == nil {
-		err = pending.CloseAtomicallyReplace()
-	}
-	return errors.Join(err, pending.Cleanup())
-}
-
-func writeSpecialFile(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(file), file.Close())
 }

@@ -37,12 +37,12 @@ func newUploadCommand() *cobra.Command {
 printed once its video is durable and the ID is verified against the file.
 
 A directory stands for the files below it in lexical order, except hidden and
-empty ones. "-" is standard input. If one of several uploads fails, its line is
-empty, the cause is on stderr, and the others continue.
+empty ones and resume files. "-" is standard input. If an upload fails, its line
+is empty, the cause is on stderr, and the others continue.
 
-An interrupt lets the uploads in progress finish, for up to 10 s. With --resume,
-the same command then uploads only the remaining and the modified files, and
-prints every ID.`,
+An interrupt aborts the upload of a stream, and lets those of files finish, for up
+to 10 s. With --resume, the same command then uploads only the remaining and the
+modified files, and prints every ID that matches its file and is readable.`,
 		Example: `  coralreel upload clip.mp4
   coralreel upload --resume clips.progress --json clips/ > uploaded.jsonl
   ffmpeg -i raw.mov -f webm - | coralreel upload -
@@ -58,10 +58,14 @@ prints every ID.`,
 	return command
 }
 
+func parseMediaType(contentType string) videoid.MediaType {
+	mediaType, _, _ := mime.ParseMediaType(contentType) // A malformed type yields "".
+	return videoid.FindMediaType(mediaType)
+}
+
 // checkContentType rejects a type that the node would silently replace by the detected one.
 func checkContentType(contentType string) error {
-	mediaType, _, _ := mime.ParseMediaType(contentType) // A malformed type yields "".
-	if contentType != "" && videoid.FindMediaType(mediaType) == videoid.MediaTypeUnknown {
+	if contentType != "" && parseMediaType(contentType) == videoid.MediaTypeUnknown {
 		return newUsageError("--content-type=%q is not a known video, audio, image, playlist or subtitle type, such as video/mp4; "+
 			"without the flag the type is detected", contentType)
 	}
@@ -107,9 +111,13 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 	videos := make([]client.Video, len(files))
 	return videoBatch{
 		noun: "uploads", count: len(files), concurrency: cmp.Or(flags.concurrency, chooseUploadConcurrency(len(files), files.sumBytes())),
-		execute: func(_ context.Context, index int) (err error) {
-			videos[index], err = log.uploadOnce(files[index], func() (client.Video, error) {
-				return files[index].upload(uploadCtx, cluster, progress, client.UploadOptions{ContentType: flags.contentType})
+		execute: func(ctx context.Context, index int) (err error) {
+			fileCtx := uploadCtx
+			if files[index].spool != nil {
+				fileCtx = ctx // The interrupt may have ended its producer too.
+			}
+			videos[index], err = log.uploadOnce(ctx, files[index], flags.contentType, func() (client.Video, error) {
+				return files[index].upload(fileCtx, cluster, progress, client.UploadOptions{ContentType: flags.contentType})
 			})
 			if err != nil {
 				return fmt.Errorf("%q: %w", files[index].name, err)

@@ -15,12 +15,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
 	standardStreamName = "-"
 	// maxSpoolBytes is the largest value that upload.max_bytes accepts.
 	maxSpoolBytes = 1 << 30
+	// signalDeliveryDelay is the wait for an interrupt after the end of a stream. Ctrl-C goes to a whole
+	// pipeline, and the end of input that it causes can arrive before the signal does.
+	signalDeliveryDelay = 200 * time.Millisecond
 )
 
 // uploadFile is one video to upload.
@@ -101,6 +105,8 @@ func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles,
 		return nil, err
 	case info.IsDir():
 		return listDirectoryFiles(argument, command.ErrOrStderr())
+	case info.Mode().IsRegular() && isResumeFile(argument):
+		return nil, newUsageError("%q is a resume file, which holds the IDs of other videos: keep it out of the arguments", argument)
 	case info.Mode().IsRegular():
 		return uploadFiles{{name: argument, sizeBytes: info.Size(), modifiedAt: info.ModTime()}}, nil
 	}
@@ -116,6 +122,13 @@ func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles,
 func listDirectoryFiles(directory string, notices io.Writer) (uploadFiles, error) {
 	var files uploadFiles
 	skippedPaths := map[string][]string{} // By reason.
+	// WalkDir removes ".." lexically, which after a symbolic link would name another directory.
+	if slices.Contains(strings.Split(directory, string(filepath.Separator)), "..") {
+		var err error
+		if directory, err = filepath.EvalSymlinks(directory); err != nil {
+			return nil, err
+		}
+	}
 	// The separator makes WalkDir enter a directory that is itself a symbolic link.
 	root := directory + string(filepath.Separator)
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
@@ -133,6 +146,8 @@ func listDirectoryFiles(directory string, notices io.Writer) (uploadFiles, error
 			reason = "a link to a directory"
 		case !info.Mode().IsRegular() || info.Size() == 0:
 			reason = "empty or not a regular file"
+		case isResumeFile(path):
+			reason = "a resume file"
 		default:
 			files = append(files, uploadFile{name: path, sizeBytes: info.Size(), modifiedAt: info.ModTime()})
 			return nil
@@ -157,6 +172,9 @@ func spoolStream(ctx context.Context, name string, stream io.Reader) (uploadFile
 	file := uploadFile{name: name, spool: spool}
 	if err = os.Remove(spool.Name()); err == nil {
 		file.sizeBytes, err = copyUntilCanceled(ctx, spool, io.LimitReader(stream, maxSpoolBytes+1))
+	}
+	if err == nil && !wait.Sleep(ctx, signalDeliveryDelay) {
+		err = context.Cause(ctx)
 	}
 	if err == nil && file.sizeBytes > maxSpoolBytes {
 		err = fmt.Errorf("%w: maxBytes=%d", client.ErrTooLarge, maxSpoolBytes)

@@ -6,35 +6,37 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/archive"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-// resumeHeader is the first line of a resume file. Each later one is a video's ID, a space and the key of its file.
+// resumeHeader is the first line of a resume file. Each later one has a video's ID, and the size, the modification
+// time and the quoted path of its file. Only the digest in the ID decides whether the file is unchanged.
 const resumeHeader = "coralreel upload resume file, version 1"
 
 // resumeLog records each completed upload at once. A nil *resumeLog records nothing.
 type resumeLog struct {
-	file             *os.File
-	workingDirectory string
-	videosByKey      map[string]client.Video // Of earlier runs.
+	file      *os.File
+	cluster   *client.Client
+	idsByPath map[string][]videoid.ID // Of earlier runs, oldest first. Each path is a result of resolveParentDirectory.
 }
 
 // openResumeLog creates the file at path if it is missing. The caller closes the result.
 func openResumeLog(ctx context.Context, path string, cluster *client.Client) (*resumeLog, error) {
-	workingDirectory, err := os.Getwd()
-	if err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600) // IDs are credentials.
 	if err != nil {
 		return nil, err
 	}
-	log := &resumeLog{file: file, workingDirectory: workingDirectory, videosByKey: map[string]client.Video{}}
+	log := &resumeLog{file: file, cluster: cluster, idsByPath: map[string][]videoid.ID{}}
 	if err = log.loadVideos(); err == nil {
-		err = log.checkCluster(ctx, cluster)
+		err = log.checkCluster(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--resume=%q: %w", path, err), file.Close())
@@ -42,69 +44,115 @@ func openResumeLog(ctx context.Context, path string, cluster *client.Client) (*r
 	return log, nil
 }
 
+// readResumeText returns the text of source without a byte order mark and surrounding white space.
+func readResumeText(source io.Reader) (string, error) {
+	content, err := io.ReadAll(transform.NewReader(source, unicode.UTF8BOM.NewDecoder()))
+	return strings.TrimSpace(string(content)), err
+}
+
+// cutResumeHeader returns the lines of text after the header.
+func cutResumeHeader(text string) (entries string, hasHeader bool) {
+	header, entries, _ := strings.Cut(text, "\n")
+	return entries, strings.EqualFold(strings.Join(strings.Fields(header), " "), resumeHeader)
+}
+
+// isResumeFile reports whether the regular file at path is the resume file of any run. It must not
+// become a video, because it holds the credentials of other videos.
+func isResumeFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false // Its upload reports the error.
+	}
+	defer file.Close()
+	text, _ := readResumeText(io.LimitReader(file, 256)) // Likewise.
+	_, hasHeader := cutResumeHeader(text)
+	return hasHeader
+}
+
 func (log *resumeLog) loadVideos() error {
-	content, err := io.ReadAll(log.file)
+	text, err := readResumeText(log.file)
 	if err != nil {
 		return err
 	}
-	if len(content) == 0 {
+	if text == "" {
 		_, err := log.file.WriteString(resumeHeader)
 		return err
 	}
-	header, entries, _ := strings.Cut(string(content), "\n")
-	if strings.TrimSpace(header) != resumeHeader {
-		return fmt.Errorf("expected a new file, or one that starts with %q", resumeHeader)
+	entries, hasHeader := cutResumeHeader(text)
+	if !hasHeader {
+		return fmt.Errorf("expected a new file, or UTF-8 text whose first line is %q", resumeHeader)
 	}
 	for line := range strings.Lines(entries) {
-		id, key, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if video, err := client.ParseID(id); err == nil { // A crash can truncate a line, whose file is then uploaded again.
-			log.videosByKey[key] = video
+		// A crash can truncate a line, whose file is then uploaded again.
+		if id, path, err := parseResumeEntry(line); err == nil {
+			// No argument is in a directory that cannot be resolved.
+			path, _ = resolveParentDirectory(path)
+			log.idsByPath[path] = append(log.idsByPath[path], id)
 		}
 	}
 	return nil
 }
 
-// checkCluster asks for one of the recorded videos, because all have the same cluster.
-func (log *resumeLog) checkCluster(ctx context.Context, cluster *client.Client) (err error) {
-	for _, video := range log.videosByKey {
-		_, err = cluster.Stat(ctx, video.ID)
+// parseResumeEntry returns an empty path if line is truncated after its ID.
+func parseResumeEntry(line string) (id videoid.ID, path string, err error) {
+	var idText string
+	_, _ = fmt.Sscanf(strings.TrimSpace(line), "%s %d %d %q", &idText, new(int64), new(int64), &path) // A malformed field stays empty.
+	id, err = videoid.Parse(idText)
+	return id, path, err
+}
+
+// checkCluster asks for one of the recorded videos, because all have the same cluster key.
+// uploadOnce reports the other failures of each video.
+func (log *resumeLog) checkCluster(ctx context.Context) error {
+	for _, ids := range log.idsByPath {
+		if _, err := log.cluster.Stat(ctx, ids[0].String()); errors.Is(err, client.ErrNotFound) {
+			return errors.New("its videos belong to another cluster")
+		}
 		break
 	}
-	switch {
-	case errors.Is(err, client.ErrNotFound):
-		return errors.New("its videos belong to another cluster")
-	case errors.Is(err, client.ErrDeleted):
-		return nil
-	}
-	return err
+	return nil
 }
 
-// getKey changes whenever the file is modified.
-func (log *resumeLog) getKey(file uploadFile) string {
-	path := file.name
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(log.workingDirectory, path)
-	}
-	return fmt.Sprintf("%d %d %q", file.sizeBytes, file.modifiedAt.UnixNano(), path)
-}
-
-// uploadOnce returns the recorded video of file, or else calls upload and records its result.
-func (log *resumeLog) uploadOnce(file uploadFile, upload func() (client.Video, error)) (client.Video, error) {
+// uploadOnce returns the recorded video that has the bytes of file and, unless it is empty, contentType.
+// If there is none, it calls upload and records its result.
+func (log *resumeLog) uploadOnce(ctx context.Context, file uploadFile, contentType string,
+	upload func() (client.Video, error)) (client.Video, error) {
 	if log == nil || file.spool != nil {
 		return upload()
 	}
-	if video, isRecorded := log.videosByKey[log.getKey(file)]; isRecorded {
-		return video, nil
+	path, err := resolveParentDirectory(file.name)
+	if err != nil {
+		return client.Video{}, err
+	}
+	for _, id := range slices.Backward(log.idsByPath[path]) {
+		if contentType != "" && id.GetMediaType() != parseMediaType(contentType) {
+			continue
+		}
+		if err := archive.VerifyFile(path, id); err == nil {
+			return log.confirmVideo(ctx, id)
+		} else if !errors.Is(err, videoid.ErrDigestMismatch) {
+			return client.Video{}, err
+		}
 	}
 	video, err := upload()
 	if err != nil {
 		return video, err
 	}
 	// The line break comes first, so that a truncated line cannot damage the next one.
-	if _, err := fmt.Fprintf(log.file, "\n%s %s", video.ID, log.getKey(file)); err != nil {
-		return video, fmt.Errorf("uploaded as id=%s, but not recorded: %w", video.ID, err)
+	if _, err := fmt.Fprintf(log.file, "\n%s %d %d %q", video.ID, file.sizeBytes, file.modifiedAt.UnixNano(), path); err != nil {
+		return client.Video{}, fmt.Errorf("uploaded as id=%s, but not recorded: %w", video.ID, err)
 	}
 	return video, nil
+}
+
+// confirmVideo fails unless the cluster serves the recorded video. To upload it again instead
+// would undo a takedown, or duplicate a video that is only unreachable.
+func (log *resumeLog) confirmVideo(ctx context.Context, id videoid.ID) (client.Video, error) {
+	video, err := log.cluster.Stat(ctx, id.String())
+	if err != nil {
+		err = fmt.Errorf("its recorded video is not readable; to upload it again, delete its lines from %q: %w", log.file.Name(), err)
+	}
+	return video, err
 }
 
 // Close makes the recorded uploads durable.

@@ -2,13 +2,16 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 )
@@ -54,4 +57,70 @@ func TestUploadRefusesForeignResumeFile(t *testing.T) {
 			t.Errorf("stdout=%q stderr=%q expectedText=%q", stdout, stderr, expectedText)
 		}
 	}
+}
+
+func TestResumeComparesTheBytesAndTheType(t *testing.T) {
+	f := newVideoCommandFixture(t)
+	for _, content := range []string{"first", "other", "first"} {
+		f.checkError(os.WriteFile("a", []byte(content), 0o644))
+		f.checkError(os.Chtimes("a", time.Unix(1, 0), time.Unix(1, 0)))
+		if stdout, _ := f.runCommand(exitSuccess, "upload", "--resume", "progress", "a"); f.listContents(stdout)[0] != content {
+			t.Errorf("actual=%q expected=%q", f.listContents(stdout), content)
+		}
+	}
+	stdout, _ := f.runCommand(exitSuccess, "upload", "--resume", "progress", "--json", "--content-type", "video/webm", "a")
+	if !strings.Contains(stdout, "video/webm") || len(f.ListIDs()) != 3 {
+		t.Errorf("stdout=%q videoCount=%d expectedCount=3", stdout, len(f.ListIDs()))
+	}
+}
+
+func TestResumePrintsOnlyReadableVideos(t *testing.T) {
+	f := newVideoCommandFixture(t)
+	f.createFiles("deleted", "kept", "missing")
+	arguments := []string{"upload", "--resume", "progress", "deleted", "kept", "missing"}
+	stdout, _ := f.runCommand(exitSuccess, arguments...)
+	ids := strings.Fields(stdout)
+	f.runCommand(exitSuccess, "delete", ids[0])
+	f.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if strings.HasSuffix(request.URL.Path, ids[2]) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+	stdout, stderr := f.runCommand(exitFailure, arguments...)
+	if stdout != "\n"+ids[1]+"\n\n" || strings.Count(stderr, "not readable") != 2 || len(f.ListIDs()) != 2 {
+		t.Errorf("stdout=%q stderr=%q videoCount=%d", stdout, stderr, len(f.ListIDs()))
+	}
+}
+
+func TestResumeRecognizesEverySpellingOfADirectory(t *testing.T) {
+	f := newVideoCommandFixture(t)
+	f.createFiles("project/a")
+	f.checkError(os.Symlink("project", "link"))
+	linkPath, err := filepath.Abs("link")
+	f.checkError(err)
+	id := f.AddVideo([]byte("project/a"), "")
+	// Release 0.3.0 recorded the unresolved path, and an editor has saved the file again.
+	text := fmt.Sprintf("\uFEFF\r\n%s \r\n\r\n  %s  9\t1 %q \r\n", strings.ToUpper(resumeHeader), id, linkPath+"/a")
+	f.checkError(os.WriteFile("project/progress", []byte(text), 0o600))
+	t.Chdir(linkPath)
+	stdout, _ := f.runCommand(exitSuccess, "upload", "--resume", "progress", "a", "../project/a", linkPath)
+	if stdout != strings.Repeat(id+"\n", 3) {
+		t.Errorf("stdout=%q expectedID=%s", stdout, id)
+	}
+}
+
+func FuzzResumeEntry(f *testing.F) {
+	id, _ := videotest.GenerateVideo(1, 0, 10)
+	f.Add("/clips/a \"b\"\n\xff", uint(7))
+	f.Fuzz(func(t *testing.T, path string, truncatedBytes uint) {
+		line := fmt.Sprintf("%s 10 -1 %q", id, path)
+		if actualID, actualPath, err := parseResumeEntry(line); err != nil || actualID != id || actualPath != path {
+			t.Errorf("line=%q actualPath=%q err=%v", line, actualPath, err)
+		}
+		if _, actualPath, _ := parseResumeEntry(line[:truncatedBytes%uint(len(line))]); actualPath != "" {
+			t.Errorf("line=%q is accepted with truncatedBytes=%d", line, truncatedBytes)
+		}
+	})
 }

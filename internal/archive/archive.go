@@ -94,8 +94,8 @@ func listVideos(directory string, order listOrder) iter.Seq2[videoid.ID, error] 
 	return listTree(filepath.Join(directory, videoDirectoryName), order)
 }
 
-// verifyFile checks a file against id. Other bytes give videoid.ErrDigestMismatch.
-func verifyFile(path string, id videoid.ID) error {
+// VerifyFile checks a file against id. Other bytes give videoid.ErrDigestMismatch.
+func VerifyFile(path string, id videoid.ID) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -182,7 +182,7 @@ func TestOnlyTombstonesTakeVideosOutOfAnExport(t *testing.T) {
 		source.failures[ids[index]] = failure
 	}
 	h.checkExport(source, Summary{Present: 7, Deleted: 2, Failed: 1}, "its file is kept")
-	if err := errors.Join(verifyFile(getVideoPath(h.directory, ids[4]), ids[4]), verifyFile(filepath.Join(h.directory, deletedDirectoryName, ids[9].String()), ids[9])); err != nil {
+	if err := errors.Join(VerifyFile(getVideoPath(h.directory, ids[4]), ids[4]), VerifyFile(filepath.Join(h.directory, deletedDirectoryName, ids[9].String()), ids[9])); err != nil {
 		t.Error(err)
 	}
 	clear(source.failures)

@@ -179,7 +179,7 @@ func (exporter exporter) moveToDeleted(id videoid.ID) error {
 
 func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
 	path := getVideoPath(exporter.Directory, id)
-	if verifyFile(path, id) == nil {
+	if VerifyFile(path, id) == nil {
 		return false, removeTombstone(exporter.Directory, id)
 	}
 	if err := exporter.downloadFile(ctx, id, path); errors.Is(err, client.ErrDeleted) {

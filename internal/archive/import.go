@@ -75,7 +75,7 @@ func importFile(ctx context.Context, destination Destination, id videoid.ID, pat
 		return false, err
 	}
 	isNew, err = destination.Import(ctx, id, file)
-	if err != nil && !errors.Is(err, client.ErrDeleted) && errors.Is(verifyFile(path, id), videoid.ErrDigestMismatch) {
+	if err != nil && !errors.Is(err, client.ErrDeleted) && errors.Is(VerifyFile(path, id), videoid.ErrDigestMismatch) {
 		return false, fmt.Errorf("file %q is damaged: %w", path, videoid.ErrDigestMismatch)
 	}
 	return isNew, markFatal(err)
