@@ -137,9 +137,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() { neighbors.Run(dataPathCtx) })
 	background.Go(func() {
-		if err := process.scheduling.Run(dataPathCtx); err != nil {
-			process.logger.Warn("the scheduling delay is no longer measured", "error", err)
-		}
+		process.scheduling.Run(dataPathCtx, func(err error) { process.logger.Warn("cannot measure the scheduling delay", "error", err) })
 	})
 	background.Go(func() { process.agent.Run(dataPathCtx, process.transport) })
 	return process.serveListeners(ctx, listeners)

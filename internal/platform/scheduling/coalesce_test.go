@@ -89,7 +89,7 @@ func TestMonitorReportsGoroutinesThatWaitForAProcessor(t *testing.T) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	goroutines.Go(func() { testsupport.RequireSuccess(t, monitor.Run(ctx)) })
+	goroutines.Go(func() { monitor.Run(ctx, func(err error) { t.Error(err) }) })
 	for range 3 {
 		goroutines.Go(func() {
 			for ctx.Err() == nil {

@@ -4,10 +4,12 @@ package scheduling
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/metrics"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -55,24 +57,26 @@ func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.
 // CountRequest counts one request of a client.
 func (monitor *Monitor) CountRequest() { monitor.requestCount.Add(1) }
 
-// Run measures, and coalesces wake-ups while that saves CPU time, until ctx ends.
-func (monitor *Monitor) Run(ctx context.Context) error {
+// Run measures, and coalesces wake-ups while that saves CPU time, until ctx ends. It passes each error, such as a
+// shortage of descriptors, to onError, and starts again.
+func (monitor *Monitor) Run(ctx context.Context, onError func(error)) {
+	for computeInterval := selectPolicy(); wait.SleepUntilTick(ctx, time.Second); {
+		if monitor.requestCount.Load() == 0 {
+			continue
+		}
+		if err := monitor.sampleUntilIdle(ctx, computeInterval); err != nil {
+			onError(err)
+		}
+	}
+}
+
+// sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
+func (monitor *Monitor) sampleUntilIdle(ctx context.Context, computeInterval policy) error {
 	coalescer, err := newCoalescer()
 	if err != nil {
 		return err
 	}
 	defer coalescer.close()
-	for computeInterval := selectPolicy(); err == nil && wait.SleepUntilTick(ctx, time.Second); {
-		if monitor.requestCount.Load() > 0 {
-			err = monitor.sampleUntilIdle(ctx, coalescer, computeInterval)
-		}
-	}
-	return err
-}
-
-// sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
-func (monitor *Monitor) sampleUntilIdle(ctx context.Context, coalescer *coalescer, computeInterval policy) error {
-	defer coalescer.restoreProcessors()
 	defer monitor.delay.Store(0)
 	previous, err := readUsage()
 	monitor.requestCount.Store(0)
@@ -99,7 +103,10 @@ func readUsage() (total usage, err error) {
 		return usage{}, fmt.Errorf("list threads: %w", err)
 	}
 	for _, thread := range threads {
-		statistics, _ := thread.Schedstat() // A thread that has just exited counts for nothing.
+		statistics, err := thread.Schedstat()
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // A thread that has just exited counts for nothing.
+			return usage{}, fmt.Errorf("read schedstat: %w", err)
+		}
 		total.running += time.Duration(statistics.RunningNanoseconds)
 		total.waiting += time.Duration(statistics.WaitingNanoseconds)
 		total.threadRunCount += statistics.RunTimeslices

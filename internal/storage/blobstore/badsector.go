@@ -47,7 +47,8 @@ func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) 
 func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
 	byteCount, err := file.File.WriteAt(data, offset)
 	if errors.Is(err, syscall.EIO) {
-		if _, readErr := file.ReadAt(make([]byte, len(data)), offset); errors.Is(readErr, errBadSector) {
+		pageOffset := offset % pageBytes // After a failed append, only these bytes of the page are within the file.
+		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, errBadSector) {
 			return byteCount, readErr
 		}
 	}
@@ -65,6 +66,9 @@ type badSectorTracker struct {
 
 	mutex   sync.Mutex
 	sectors map[filePage]struct{} // the first page of each failed read; at most maxBadSectorCount
+	// tailPages has the first page of the log's tail in each of its segments. That part counts as one sector, because
+	// ext4 may return EIO for all bytes of a failed write until a remount.
+	tailPages map[string]int64
 }
 
 type filePage struct {
@@ -108,9 +112,18 @@ func (tracker *badSectorTracker) probeDisk() error {
 func (tracker *badSectorTracker) addSector(page filePage) (isWithinLimit bool) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
+	if tailPage, hasTail := tracker.tailPages[page.path]; hasTail {
+		page.pageIndex = min(page.pageIndex, tailPage)
+	}
 	if _, isKnown := tracker.sectors[page]; !isKnown && len(tracker.sectors) == maxBadSectorCount {
 		return false
 	}
 	tracker.sectors[page] = struct{}{}
 	return true
+}
+
+func (tracker *badSectorTracker) addTail(path string, offset int64) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.tailPages[path] = offset / pageBytes
 }

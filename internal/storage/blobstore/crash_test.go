@@ -30,12 +30,7 @@ func buildWorkload() (steps []workloadStep, keys []blobstore.Key) {
 		return func(store blobstore.Store) error { return errors.Join(store.Put(records)...) }
 	}
 	drop := func(records ...blobstore.Record) workloadStep {
-		return func(store blobstore.Store) error {
-			if harness, isDisk := store.(*harness); isDisk {
-				harness.dropStepCount++
-			}
-			return store.Drop(storetest.ListKeys(records))
-		}
+		return func(store blobstore.Store) error { return store.Drop(storetest.ListKeys(records)) }
 	}
 	reclaim := func(store blobstore.Store) error {
 		if harness, isDisk := store.(*harness); isDisk {
@@ -156,29 +151,22 @@ func TestErrorAtEveryWrite(t *testing.T) {
 	for _, injectedErr := range []error{syscall.EIO, syscall.ENOSPC} {
 		for failingIndex, isReached := int64(1), true; isReached; failingIndex += int64(getSampleStride()) {
 			var remainingCount atomic.Int64
-			var isFastIndexError atomic.Bool
 			harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
 				// A failed Close in errorfs leaks the file, which MemFS reports by a panic.
 				if isWrite(op) && op.Kind != errorfs.OpFileClose && remainingCount.Add(-1) == 0 {
-					isFastIndexError.Store(strings.Contains(op.Path, "/fast/index"))
 					return fmt.Errorf("path=%q: %w", op.Path, injectedErr)
 				}
 				return nil
 			}))
 			remainingCount.Store(failingIndex)
-			stepIndex, stepErr, isDrop := -1, error(nil), false
+			stepIndex, stepErr := -1, error(nil)
 			for stepIndex+1 < len(steps) && remainingCount.Load() > 0 {
 				stepIndex++
-				harness.dropStepCount = 0
 				stepErr = steps[stepIndex](harness)
-				isDrop = harness.dropStepCount > 0
 			}
 			isReached = remainingCount.Swap(0) <= 0
-			// An error in Pebble's background work can fail a volume just before a Drop, which then ignores
-			// that volume's records. The workload drops only replicas, which are on the fast volume.
-			mayIgnoreDrop := isDrop && isFastIndexError.Load() && harness.GetUsage().Fast.FailedVolumeCount == 1
 			harness.crashAndRestart()
-			if stepErr != nil || !isReached || mayIgnoreDrop {
+			if stepErr != nil || !isReached {
 				expectOneOf(t, harness, keys, models[stepIndex], models[stepIndex+1])
 			} else {
 				expectOneOf(t, harness, keys, models[stepIndex+1])
@@ -232,7 +220,7 @@ func TestDeadDiskFailsVolumeAndDeletesNothing(t *testing.T) {
 			t.Errorf("errno=%v actualFailedCount=%d expectedFailedCount=%d", errno, actualCount, expectedFailedCount)
 		}
 	}
-	harness.expectSuccess(harness.Drop([]blobstore.Key{record.Key})) // Drop ignores a failed volume.
+	storetest.ExpectError(t, harness.Drop([]blobstore.Key{record.Key}), blobstore.ErrUnavailable)
 	harness.crashAndRestart()
 	storetest.ExpectRecords(t, harness, record)
 }

@@ -23,6 +23,7 @@ import (
 const (
 	indexDirectoryName = "index"
 	manifestPrefix     = "MANIFEST-"
+	tableSuffix        = ".sst"
 	ingestFileName     = "checkpoint.tmp"
 	indexProbeName     = "index-probe" + temporarySuffix
 	// blockCacheBytes serves mutations, listings and the scrubber; reads use the locator tables.
@@ -33,8 +34,9 @@ const (
 )
 
 var (
-	errIndexCorrupt = errors.New("index is corrupt")
-	errIndexFatal   = errors.New("index cannot continue")
+	errIndexCorrupt  = errors.New("index is corrupt")
+	errIndexFatal    = errors.New("index cannot continue")
+	errIndexShortage = fmt.Errorf("%w after a shortage", errIndexFatal)
 )
 
 // database is the Pebble instance that holds a volume's checkpoint. It is written only by ingesting
@@ -45,6 +47,7 @@ type database struct {
 	badSectors *badSectorTracker
 	cache      *pebble.Cache
 	onError    func(error) // receives the errors of Pebble's background goroutines
+	isStopping func() bool // ends the retries of waitForResources
 
 	hasNewTables atomic.Bool // since the last call of compactGarbage
 
@@ -57,10 +60,6 @@ type database struct {
 	options   *pebble.Options
 	scheduler *compactionScheduler
 	isClosed  bool
-}
-
-func newDatabase(directory directory, badSectors *badSectorTracker, cache *pebble.Cache, onError func(error)) *database {
-	return &database{directory: directory, badSectors: badSectors, cache: cache, onError: onError, fatal: make(chan struct{})}
 }
 
 func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.Options {
@@ -153,7 +152,11 @@ func (database *database) makeWritable() error {
 		// A database that exists must not read as empty.
 		if reopenErr := database.openLocked(true); reopenErr != nil {
 			database.isClosed = true
-			return fmt.Errorf("%w: reopen: %s", errIndexCorrupt, errors.Join(err, reopenErr).Error())
+			cause := errIndexCorrupt
+			if isTransient(reopenErr) {
+				cause = errIndexShortage
+			}
+			return fmt.Errorf("%w: reopen: %s", cause, errors.Join(err, reopenErr).Error())
 		}
 	}
 	return errors.Join(markCorruption(err), database.directory.syncEntries())

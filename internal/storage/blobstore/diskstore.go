@@ -39,12 +39,14 @@ type DiskStore struct {
 	// mutationGate is shared by mutations, and exclusive in Close.
 	mutationGate sync.RWMutex
 
-	lifecycleMutex  sync.Mutex // orders failureHandlers.Go with Open's end and Close's start
-	isServing       bool
-	isClosed        atomic.Bool
-	failureHandlers sync.WaitGroup
-	gcPercent       atomic.Int32 // the last argument of Options.SetGCPercent
-	rebuildCount    atomic.Int32
+	lifecycleMutex      sync.Mutex // orders failureHandlers.Go with Open's end and Close's start
+	isServing           bool
+	isClosed            atomic.Bool
+	closed              chan struct{} // closed once isClosed is set
+	failureHandlers     sync.WaitGroup
+	gcPercent           atomic.Int32 // the last argument of Options.SetGCPercent
+	rebuildCount        atomic.Int32
+	abandonedIndexCount atomic.Int32
 }
 
 var _ Store = (*DiskStore)(nil)
@@ -64,7 +66,7 @@ func Open(options Options) (*DiskStore, error) {
 		options.OnVolumeChange = func() {}
 	}
 	store := &DiskStore{
-		options: options, specs: specs, locks: newVideoLocks(),
+		options: options, specs: specs, locks: newVideoLocks(), closed: make(chan struct{}),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		blockCache: pebble.NewCache(blockCacheBytes),
 	}
@@ -118,6 +120,7 @@ func (store *DiskStore) Close() error {
 	if wasClosed {
 		return nil
 	}
+	close(store.closed)
 	if store.options.Registerer != nil {
 		store.options.Registerer.Unregister(store.metrics)
 	}

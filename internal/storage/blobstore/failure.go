@@ -3,10 +3,14 @@ package blobstore
 import (
 	"errors"
 	"slices"
+	"time"
 )
 
 // maxRebuildCount bounds the index rebuilds of a running store. After that, corruption is the disk's fault.
 const maxRebuildCount = 8
+
+// maxAbandonedIndexCount bounds the Pebble instances that a shortage has stopped. Each keeps its descriptors.
+const maxAbandonedIndexCount = 64
 
 // startFailureHandler uses a goroutine, because a volume can fail under any lock.
 func (store *DiskStore) startFailureHandler(volume *volume, cause error) {
@@ -24,6 +28,9 @@ func (store *DiskStore) startVolume(volume *volume) {
 		volume.maintenance.start(func() { store.runMaintenance(volume) })
 	} else if volume.lock != nil { // It failed after it was opened.
 		store.startHandlerOnce(volume)
+	} else if isTransient(volume.checkHealthy()) {
+		volumeIndex := slices.Index(store.volumes.Load().volumes, volume)
+		store.failureHandlers.Go(func() { store.recoverVolume(volumeIndex, volume) })
 	}
 }
 
@@ -42,11 +49,25 @@ func (store *DiskStore) handleFailure(volume *volume) {
 	store.recoverVolume(slices.Index(store.volumes.Load().volumes, volume), volume)
 }
 
+func isTransient(failure error) bool {
+	return isShortage(failure) || errors.Is(failure, errIndexShortage)
+}
+
 // recoverVolume closes a failed volume, and opens it again if its failure need not be permanent.
 func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 	closeErr := volume.close() // On a stalled disk this returns once the disk answers.
 	switch cause := volume.checkHealthy(); {
-	case errors.Is(closeErr, errIndexFatal), store.isClosed.Load():
+	case store.isClosed.Load():
+	case errors.Is(cause, errIndexShortage) && store.abandonedIndexCount.Add(1) > maxAbandonedIndexCount:
+	case isTransient(cause): // The closed handle keeps a stopped Pebble from the directory.
+		store.failureHandlers.Go(func() {
+			select {
+			case <-store.closed:
+			case <-time.After(idleDelay):
+				store.joinVolume(store.startOpening(volumeIndex, nil))
+			}
+		})
+	case errors.Is(closeErr, errIndexFatal):
 	case errors.Is(cause, errStallTimeout):
 		store.joinVolume(store.startOpening(volumeIndex, nil))
 	case errors.Is(cause, errIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:

@@ -2,11 +2,15 @@ package blobstore
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const resourceRetryInterval = 20 * time.Millisecond
 
 // pebbleLogger turns Pebble's process exit into the failure of one volume.
 type pebbleLogger struct{ database *database }
@@ -18,6 +22,10 @@ func (pebbleLogger) Errorf(string, ...any) {}
 func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
 	logger.database.fatalOnce.Do(func() {
 		logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexFatal, fmt.Sprintf(format, arguments...))
+		if slices.ContainsFunc(arguments, func(argument any) bool { err, _ := argument.(error); return isShortage(err) }) {
+			// The cause is not wrapped, because volume.handleError would then not fail the volume.
+			logger.database.fatalErr = fmt.Errorf("%w: %s", errIndexShortage, fmt.Sprintf(format, arguments...))
+		}
 		close(logger.database.fatal)
 		logger.database.onError(logger.database.fatalErr)
 	})
@@ -38,9 +46,27 @@ type indexDirectory struct {
 	logger pebbleLogger
 }
 
+// waitForResources repeats call while the process lacks descriptors or memory, because Pebble survives that error
+// only for a table.
+func waitForResources[Result any](database *database, name string, call func() (Result, error)) (Result, error) {
+	for ; ; time.Sleep(resourceRetryInterval) {
+		if result, err := call(); !isOutOfResources(err) || strings.HasSuffix(name, tableSuffix) || database.isStopping() {
+			return result, err
+		}
+	}
+}
+
+// Lock implements vfs.FS. The volume's lock covers the index, and Pebble would keep its own after Fatalf.
+func (indexFileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// List implements vfs.FS.
+func (fileSystem indexFileSystem) List(name string) ([]string, error) {
+	return waitForResources(fileSystem.logger.database, name, func() ([]string, error) { return fileSystem.FS.List(name) })
+}
+
 // Open implements vfs.FS.
 func (fileSystem indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fileSystem.FS.Open(name, options...)
+	file, err := waitForResources(fileSystem.logger.database, name, func() (vfs.File, error) { return fileSystem.FS.Open(name, options...) })
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +75,7 @@ func (fileSystem indexFileSystem) Open(name string, options ...vfs.OpenOption) (
 
 // Create implements vfs.FS.
 func (fileSystem indexFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fileSystem.FS.Create(name, category)
+	file, err := waitForResources(fileSystem.logger.database, name, func() (vfs.File, error) { return fileSystem.FS.Create(name, category) })
 	if isOutOfSpace(err) {
 		fileSystem.logger.database.onError(err)
 		file, err = fileSystem.FS.Create(name, category)
@@ -78,7 +104,7 @@ func (file manifestFile) Write(data []byte) (int, error) {
 
 // OpenDir implements vfs.FS.
 func (fileSystem indexFileSystem) OpenDir(name string) (vfs.File, error) {
-	file, err := fileSystem.FS.OpenDir(name)
+	file, err := waitForResources(fileSystem.logger.database, name, func() (vfs.File, error) { return fileSystem.FS.OpenDir(name) })
 	if err != nil {
 		return nil, err
 	}

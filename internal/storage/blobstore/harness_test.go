@@ -26,8 +26,7 @@ type harness struct {
 	options blobstore.Options
 	memory  *vfs.MemFS // nil on the real file system
 	// linkMutex keeps a clone from starting inside MemFS.Link, which takes its read lock twice and would deadlock.
-	linkMutex     sync.Mutex
-	dropStepCount int // of buildWorkload
+	linkMutex sync.Mutex
 }
 
 type linkLockingFileSystem struct {

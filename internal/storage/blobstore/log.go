@@ -182,7 +182,7 @@ func (log *segmentLog) prepareSegment() error {
 	if err != nil {
 		return err
 	}
-	log.file, log.path, log.end = file, volume.getPath(name.String()), position{Segment: name.number}
+	log.file, log.path, log.end = volume.wrapFile(file, name), volume.getPath(name.String()), position{Segment: name.number}
 	return nil
 }
 

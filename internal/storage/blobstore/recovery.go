@@ -41,7 +41,9 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 		return result, fmt.Errorf("lock the directory: %w", err)
 	}
 	volume.lock = lock
-	volume.badSectors = &badSectorTracker{directory: volume.directory, monitor: volume.monitor, sectors: map[filePage]struct{}{}}
+	volume.badSectors = &badSectorTracker{
+		directory: volume.directory, monitor: volume.monitor, sectors: map[filePage]struct{}{}, tailPages: map[string]int64{},
+	}
 	volume.files = fileCache{volume: volume, files: map[fileName]*sharedFile{}}
 	volume.log.volume, volume.log.leaderLeft.L = volume, &volume.log.mutex
 	volume.initializeSpace()
@@ -77,12 +79,18 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 }
 
 func (volume *volume) resetIndex() {
-	volume.index = newIndex(newDatabase(volume.directory, volume.badSectors, volume.blockCache, func(err error) {
-		// During recovery the next lookup meets the same corruption, and rebuilds the index.
-		if volume.maintenance.isStarted() || !errors.Is(err, errIndexCorrupt) {
-			_ = volume.handleError(err) // A shortage is retried by the next checkpoint.
-		}
-	}), volume.residentLimit)
+	volume.index = newIndex(&database{
+		directory: volume.directory, badSectors: volume.badSectors, cache: volume.blockCache, fatal: make(chan struct{}),
+		isStopping: func() bool {
+			return volume.isStoreClosed.Load() || !volume.isHealthy() || !volume.maintenance.isStarted()
+		},
+		onError: func(err error) {
+			// During recovery the next lookup meets the same corruption, and rebuilds the index.
+			if volume.maintenance.isStarted() || !errors.Is(err, errIndexCorrupt) {
+				_ = volume.handleError(err) // A shortage is retried by the next checkpoint.
+			}
+		},
+	}, volume.residentLimit)
 }
 
 // discardIndex renames first, because a partly removed database could open as an older checkpoint.
@@ -103,7 +111,7 @@ func (volume *volume) discardIndex() error {
 
 func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) {
 	if err := volume.index.database.openReadOnly(); err != nil {
-		if isOutOfResources(err) || isOutOfSpace(err) || errors.Is(err, errIndexFatal) {
+		if isShortage(err) || errors.Is(err, errIndexFatal) {
 			return result, err
 		}
 		return result, fmt.Errorf("%w: %w", errIndexCorrupt, err)
@@ -123,7 +131,7 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	replay := replayer{volume: volume, blobs: blobs}
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
-	if err := replay.replaySegments(segments); err != nil {
+	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
 	volume.auditSegments(segments)
@@ -174,7 +182,7 @@ type replayer struct {
 	blobs  map[uint32]bool
 }
 
-func (replayer *replayer) replaySegments(segments []uint32) error {
+func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) error {
 	start := replayer.volume.index.summary.LogEnd
 	for _, number := range segments {
 		from := position{Segment: number}
@@ -182,6 +190,9 @@ func (replayer *replayer) replaySegments(segments []uint32) error {
 			continue
 		} else if number == start.Segment {
 			from = start
+		}
+		if isTail := start != (position{}) || !isRebuild && number == segments[len(segments)-1]; isTail {
+			replayer.volume.badSectors.addTail(replayer.volume.getPath(fileName{number: number}.String()), int64(from.Offset))
 		}
 		if err := replayer.replaySegment(from); err != nil {
 			return fmt.Errorf("replay segment=%d: %w", number, err)

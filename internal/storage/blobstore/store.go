@@ -201,7 +201,7 @@ type Store interface {
 	VerifyAll(keys []Key) []error
 	// Discard removes a record that the caller proved corrupt, and reports it to OnLoss.
 	Discard(key Key) error
-	// Drop durably removes records. Missing records are ignored, and so are those of a failed volume.
+	// Drop durably removes records. Missing records are ignored. One that only a failed volume has is ErrUnavailable.
 	Drop(keys []Key) error
 	// HasBytes reports whether any file holds payload bytes of a video, in a live record or an unerased
 	// dead one. It returns ErrUnavailable if it finds none but cannot rule them out. It ignores a Staged.

@@ -92,6 +92,9 @@ func isOutOfResources(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
+// isShortage reports an error that says nothing against the disk, and may not recur.
+func isShortage(err error) bool { return isOutOfSpace(err) || isOutOfResources(err) }
+
 // handleError translates the error of a file operation to the errors of Store. Whatever is neither
 // corruption of a record nor a shortage fails the volume.
 func (volume *volume) handleError(err error) error {

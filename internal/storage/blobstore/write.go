@@ -193,17 +193,36 @@ func (store *DiskStore) Drop(keys []Key) error {
 		}
 		ids[index] = key.ID
 	}
-	return store.mutateVideos(ids, func(mutation *mutation) error {
+	return store.mutateVideos(ids, func(mutation *mutation) (failedErr error) {
 		for index, key := range keys {
+			isQueued := false
 			for volumeIndex, entry := range mutation.videos[index].entries {
 				if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
 					mutation.queueDrop(mutation.videos[index], volumeIndex, record)
+					isQueued = true
 				}
+			}
+			if !isQueued {
+				failedErr = cmp.Or(failedErr, mutation.checkAbsentFromFailedVolumes(&key))
 			}
 		}
 		_, err := mutation.commitQueues()
-		return err
+		return cmp.Or(err, failedErr)
 	})
+}
+
+// checkAbsentFromFailedVolumes returns the failure of a volume whose index in memory may have the record of key.
+func (set *volumeSet) checkAbsentFromFailedVolumes(key *Key) error {
+	for _, volume := range set.volumes {
+		if volume.isHealthy() || volume.index == nil {
+			continue
+		}
+		entry, kinds, isKnown := volume.index.appendEntryFromMemory(nil, &key.ID)
+		if _, isFound := entry.findRecord(key.Kind, key.Fragment); isFound || !isKnown && (kinds == 0 || kinds.has(key.Kind)) {
+			return volume.newAbandonedError()
+		}
+	}
+	return nil
 }
 
 // Discard implements Store.

@@ -1,0 +1,37 @@
+package scheduling
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+// This test is not parallel, because it lowers the descriptor limit of the process.
+func TestMonitorOutlastsDescriptorShortage(t *testing.T) {
+	var monitor Monitor
+	var hasFailed atomic.Bool
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	running.Go(func() { monitor.Run(ctx, func(error) { hasFailed.Store(true) }) })
+	countRequestsUntil := func(description string, isDone func() bool) {
+		testsupport.WaitUntil(t, time.Minute, description, func() bool { monitor.CountRequest(); return isDone() })
+	}
+	isMeasured := func() bool { return monitor.GetDelay() > 0 }
+	countRequestsUntil("the delay is measured", isMeasured)
+
+	var limit syscall.Rlimit
+	testsupport.RequireSuccess(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	restoreLimit := func() { testsupport.RequireSuccess(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)) }
+	defer restoreLimit()
+	testsupport.RequireSuccess(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+	countRequestsUntil("a sample fails", hasFailed.Load)
+	restoreLimit()
+	countRequestsUntil("the delay is measured again", isMeasured)
+}
