@@ -167,6 +167,22 @@ func (backlog *backlog) takePage(now time.Time) (taken page) {
 	return taken
 }
 
+// getShortRemainder returns the buckets that count as missing records, or none if they list over pageRecordCount IDs.
+func (backlog *backlog) getShortRemainder() (remainder page) {
+	backlog.mutex.Lock()
+	defer backlog.mutex.Unlock()
+	listedCount := 0
+	for _, counted := range backlog.buckets {
+		if counted.missingCount > 0 {
+			remainder.buckets, listedCount = append(remainder.buckets, counted), listedCount+counted.listedCount
+		}
+	}
+	if listedCount > pageRecordCount {
+		return page{}
+	}
+	return remainder
+}
+
 // setListedCounts replaces the estimates of a page's buckets with the counts of their tasks. In an estimate, a
 // surplus of this node hides missing records, and a surplus of the source counts as missing.
 func (backlog *backlog) setListedCounts(listed page, tasks []task, outcomes map[bucketKey]outcome, getOwnCount func(bucketKey) int) {
