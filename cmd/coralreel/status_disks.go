@@ -12,15 +12,16 @@ import (
 func formatDisks(nodes []status.Node) string {
 	var text, failures strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tDIRECTORY\tCLASS\tSTATE\tUSED\tFREE\tREAD")
+	fmt.Fprintln(table, "NODE\tDIRECTORY\tCLASS\tSTATE\tUSED\tFREE\tREAD\tWRITE")
 	for _, node := range nodes {
 		if !node.IsReachable {
-			fmt.Fprintf(table, "%s\t-\t-\tunreachable\t-\t-\t-\n", node.Name)
+			fmt.Fprintf(table, "%s\t-\t-\tunreachable\t-\t-\t-\t-\n", node.Name)
 		}
 		for _, disk := range node.Disks {
-			figures := "-\t-\t-"
+			figures := "-\t-\t-\t-"
 			if disk.LimitBytes > 0 {
-				figures = fmt.Sprintf("%s\t%s\t%.1f ms", formatSize(disk.AllocatedBytes), formatSize(disk.AvailableBytes), 1000*disk.ReadLatencySeconds)
+				figures = fmt.Sprintf("%s\t%s\t%.1f ms\t%.1f ms", formatSize(disk.AllocatedBytes), formatSize(disk.AvailableBytes),
+					1000*disk.ReadLatencySeconds, 1000*disk.WriteLatencySeconds)
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, disk.Directory, disk.Class,
 				strings.ReplaceAll(string(disk.State), "_", " "), figures)

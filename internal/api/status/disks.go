@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// A disk is slow if its read latency is over minSlowLatency, and over slowFactor times the median of its class.
-	slowFactor     = 4
-	minSlowLatency = 20 * time.Millisecond
+	// A disk is slow if one of its latencies is over that minimum, and over slowFactor times the median of its class.
+	// An fsync also waits for the other writes in the drive's cache, so its minimum is higher.
+	slowFactor          = 4
+	minSlowReadLatency  = 20 * time.Millisecond
+	minSlowWriteLatency = 100 * time.Millisecond
 )
 
 // DiskState is the most severe condition of a disk.
@@ -39,9 +41,10 @@ type Disk struct {
 	AllocatedBytes int64 `json:"allocated_bytes"`
 	LimitBytes     int64 `json:"limit_bytes"`
 	AvailableBytes int64 `json:"available_bytes"`
-	// ReadLatencySeconds is that of the fastest recent probe. SyncLatencySeconds is a recent median, or 0 without writes.
-	ReadLatencySeconds float64 `json:"read_latency_seconds"`
-	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
+	// The first two are those of the fastest recent probes. SyncLatencySeconds is a recent median, or 0 without writes.
+	ReadLatencySeconds  float64 `json:"read_latency_seconds"`
+	WriteLatencySeconds float64 `json:"write_latency_seconds"`
+	SyncLatencySeconds  float64 `json:"sync_latency_seconds"`
 }
 
 func (disk Disk) isWorking() bool { return disk.Failure == "" && !disk.IsStalled }
@@ -55,7 +58,8 @@ func convertDisks(disks []blobstore.Disk) (converted []Disk) {
 		described := Disk{
 			Directory: disk.Directory, Class: disk.Class, IsStalled: disk.IsStalled,
 			AllocatedBytes: disk.AllocatedBytes, LimitBytes: disk.LimitBytes, AvailableBytes: disk.AvailableBytes,
-			ReadLatencySeconds: disk.ReadLatency.Seconds(), SyncLatencySeconds: disk.SyncLatency.Seconds(),
+			ReadLatencySeconds: disk.ReadLatency.Seconds(), WriteLatencySeconds: disk.WriteLatency.Seconds(),
+			SyncLatencySeconds: disk.SyncLatency.Seconds(),
 		}
 		if disk.Failure != nil {
 			described.Failure = disk.Failure.Error()
@@ -67,11 +71,22 @@ func convertDisks(disks []blobstore.Disk) (converted []Disk) {
 
 // classifyDisks sets the State of every disk.
 func (cluster *Cluster) classifyDisks() {
+	hasSlowReads := cluster.newOutlierTest(minSlowReadLatency, func(disk Disk) float64 { return disk.ReadLatencySeconds })
+	hasSlowWrites := cluster.newOutlierTest(minSlowWriteLatency, func(disk Disk) float64 { return disk.WriteLatencySeconds })
+	for index := range cluster.Nodes {
+		for diskIndex, disk := range cluster.Nodes[index].Disks {
+			cluster.Nodes[index].Disks[diskIndex].State = disk.computeState(hasSlowReads(disk) || hasSlowWrites(disk))
+		}
+	}
+}
+
+// newOutlierTest returns a function that reports whether a disk's latency is over minLatency, and far above that of its class.
+func (cluster *Cluster) newOutlierTest(minLatency time.Duration, getSeconds func(Disk) float64) func(Disk) bool {
 	latenciesByClass := map[string][]float64{}
 	for index := range cluster.Nodes {
 		for _, disk := range cluster.Nodes[index].Disks {
-			if disk.ReadLatencySeconds > 0 {
-				latenciesByClass[disk.Class] = append(latenciesByClass[disk.Class], disk.ReadLatencySeconds)
+			if getSeconds(disk) > 0 {
+				latenciesByClass[disk.Class] = append(latenciesByClass[disk.Class], getSeconds(disk))
 			}
 		}
 	}
@@ -80,20 +95,18 @@ func (cluster *Cluster) classifyDisks() {
 		slices.Sort(latencies)
 		mediansByClass[class] = latencies[(len(latencies)-1)/2]
 	}
-	for index := range cluster.Nodes {
-		for diskIndex, disk := range cluster.Nodes[index].Disks {
-			cluster.Nodes[index].Disks[diskIndex].State = disk.computeState(mediansByClass[disk.Class])
-		}
+	return func(disk Disk) bool {
+		return getSeconds(disk) > max(minLatency.Seconds(), slowFactor*mediansByClass[disk.Class])
 	}
 }
 
-func (disk Disk) computeState(medianLatencySeconds float64) DiskState {
+func (disk Disk) computeState(isSlow bool) DiskState {
 	switch {
 	case disk.Failure != "":
 		return DiskFailed
 	case disk.IsStalled:
 		return DiskStalled
-	case disk.ReadLatencySeconds > max(minSlowLatency.Seconds(), slowFactor*medianLatencySeconds):
+	case isSlow:
 		return DiskSlow
 	case !(tierSpace{disk.LimitBytes, disk.AvailableBytes}).isNearlyFull():
 		return DiskHealthy

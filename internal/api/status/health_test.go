@@ -78,9 +78,16 @@ func TestDiagnose(t *testing.T) {
 					{Directory: "/a", Class: "fast", ReadLatencySeconds: 1e-4}, {Directory: "/b", Class: "capacity", ReadLatencySeconds: 0.008},
 				}
 			}
-			cluster.Nodes[1].Disks[0].ReadLatencySeconds *= 10 // It stays below minSlowLatency.
+			cluster.Nodes[1].Disks[0].ReadLatencySeconds *= 10 // It stays below minSlowReadLatency.
 			cluster.Nodes[4].Disks[1].ReadLatencySeconds *= 10
 		}, VerdictDegraded, "slow_disks", "class: central-1:/b.", "replace it"},
+		{"disk slow only at writing", func(cluster *Cluster) {
+			for index := range cluster.Nodes {
+				cluster.Nodes[index].Disks = []Disk{{Directory: "/a", ReadLatencySeconds: 0.008, WriteLatencySeconds: 0.015}}
+			}
+			cluster.Nodes[1].Disks[0].WriteLatencySeconds *= 5 // It stays below minSlowWriteLatency.
+			cluster.Nodes[4].Disks[0].WriteLatencySeconds *= 10
+		}, VerdictDegraded, "slow_disks", "class: central-1:/a.", "replace it"},
 		{"slow node", func(cluster *Cluster) { cluster.Nodes[4].IsSlow = true }, VerdictHealthy, "slow_nodes", "No video is degraded", "each slow node"},
 		{"node down", func(cluster *Cluster) {
 			cluster.disconnectNode(4)

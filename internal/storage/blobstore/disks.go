@@ -17,8 +17,8 @@ func (store *DiskStore) ListDisks() (disks []Disk) {
 			AllocatedBytes: usage.AllocatedBytes, LimitBytes: usage.LimitBytes, AvailableBytes: usage.AvailableBytes,
 		}
 		if disk.Failure == nil {
-			disk.IsStalled, disk.ReadLatency = volume.checkWritable() != nil, time.Duration(volume.probe.latency.Load())
-			disk.SyncLatency = volume.monitor.GetSyncLatency()
+			disk.IsStalled, disk.ReadLatency = volume.checkWritable() != nil, time.Duration(volume.readProbe.latency.Load())
+			disk.WriteLatency, disk.SyncLatency = time.Duration(volume.writeProbe.latency.Load()), volume.monitor.GetSyncLatency()
 		}
 		disks = append(disks, disk)
 	}
@@ -38,11 +38,12 @@ func NewDiskCollector(store Store) prometheus.Collector {
 	}
 	indicators := map[bool]float64{true: 1}
 	return diskCollector{store.ListDisks, map[*prometheus.Desc]func(Disk) float64{
-		describeGauge("failed", "1 if the volume is not serving."):     func(disk Disk) float64 { return indicators[disk.Failure != nil] },
-		describeGauge("stalled", "1 if the disk does not answer."):     func(disk Disk) float64 { return indicators[disk.IsStalled] },
-		describeGauge("limit_bytes", "Size limit of the volume."):      func(disk Disk) float64 { return float64(disk.LimitBytes) },
-		describeGauge("available_bytes", "Bytes that it can accept."):  func(disk Disk) float64 { return float64(disk.AvailableBytes) },
-		describeGauge("read_latency_seconds", "Fastest recent probe."): func(disk Disk) float64 { return disk.ReadLatency.Seconds() },
+		describeGauge("failed", "1 if the volume is not serving."):      func(disk Disk) float64 { return indicators[disk.Failure != nil] },
+		describeGauge("stalled", "1 if the disk does not answer."):      func(disk Disk) float64 { return indicators[disk.IsStalled] },
+		describeGauge("limit_bytes", "Size limit of the volume."):       func(disk Disk) float64 { return float64(disk.LimitBytes) },
+		describeGauge("available_bytes", "Bytes that it can accept."):   func(disk Disk) float64 { return float64(disk.AvailableBytes) },
+		describeGauge("read_latency_seconds", "Fastest recent probe."):  func(disk Disk) float64 { return disk.ReadLatency.Seconds() },
+		describeGauge("write_latency_seconds", "Fastest recent probe."): func(disk Disk) float64 { return disk.WriteLatency.Seconds() },
 	}}
 }
 

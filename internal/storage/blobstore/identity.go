@@ -45,7 +45,8 @@ type volumeSpec struct {
 	wrapFileSystem func(vfs.FS) vfs.FS  // makes directory.fileSystem from directory.route
 	monitor        *diskmonitor.Monitor // of directory.fileSystem
 	limitBytes     int64                // 0: the size of the file system
-	probe          *diskProbe
+	readProbe      *diskProbe
+	writeProbe     *diskProbe
 	residentLimit  int
 	isCopy         bool // Set by open, before the store rewrites the state file.
 }
@@ -69,7 +70,7 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 		spec := volumeSpec{
 			baseFileSystem: fileSystem, wrapFileSystem: wrapFileSystem,
 			monitor:   monitor,
-			probe:     &diskProbe{page: newAlignedPage()},
+			readProbe: &diskProbe{page: newAlignedPage()}, writeProbe: &diskProbe{page: make([]byte, pageBytes)},
 			directory: directory{wrapFileSystem(fileSystem), filepath.Clean(path), routeByPath},
 			owner:     owner{formatVersion, options.ClusterID, options.NodeName, classCapacity},
 		}

@@ -21,11 +21,13 @@ const (
 	// A probe that takes minRepeatLatency is repeated every repeatInterval, until probeCount have or one is quicker.
 	minRepeatLatency = 20 * time.Millisecond
 	repeatInterval   = 1500 * time.Millisecond
-	// A disk's read latency is the shortest of its last probeCount probes, so only a lasting delay raises it.
+	// A disk's latency is the shortest of its last probeCount probes, so only a lasting delay raises it.
 	probeCount = 4
+	// probeFileName has one page of zeros, which nothing reads.
+	probeFileName = "PROBE"
 )
 
-// diskProbe is the state of one disk's probes. It outlives a volume that fails and returns.
+// diskProbe is the state of one disk's read probes, or of its write probes. It outlives a volume that fails and returns.
 type diskProbe struct {
 	latency   atomic.Int64 // in nanoseconds
 	isRunning atomic.Bool  // The probe that has set it owns the other fields.
@@ -33,25 +35,32 @@ type diskProbe struct {
 	page      []byte
 }
 
-// RunProbes reads one page from each disk every probeInterval, until the store is closed. A dead, stalled or slow
-// disk is then found on an idle node too, and the latencies of two disks are comparable whatever is cached.
+// RunProbes reads one page from each disk and syncs another every probeInterval, until the store is closed. A dead,
+// stalled or slow disk is then found on an idle node too, and the latencies of two disks are comparable whatever
+// they cache or write.
 func (store *DiskStore) RunProbes() {
 	for ; !store.isClosed.Load(); wait.SleepUntilTick(context.Background(), probeInterval) {
 		for _, volume := range store.volumes.Load().listHealthy() {
-			if volume.probe.isRunning.CompareAndSwap(false, true) {
-				go volume.runProbe() // It holds no lock and no shared file, so nothing waits for it on a stalled disk.
-			}
+			// They hold no lock of the store and no shared file, so no request waits for them on a stalled disk.
+			go volume.runProbe(volume.readProbe, volume.probeRead)
+			go volume.runProbe(volume.writeProbe, volume.probeWrite)
 		}
 	}
 }
 
-func (volume *volume) runProbe() {
-	probe := volume.probe
+func (volume *volume) runProbe(probe *diskProbe, operation func(page []byte)) {
+	if !probe.isRunning.CompareAndSwap(false, true) {
+		return
+	}
 	defer probe.isRunning.Store(false)
-	volume.failIfReplaced()
+	if probe == volume.readProbe {
+		defer volume.failIfReplaced() // Afterwards, so that it does not delay the finding of a slow disk.
+	}
 	for ; !volume.isStoreClosed.Load(); time.Sleep(repeatInterval - probe.latencies[0]) {
 		copy(probe.latencies[1:], probe.latencies[:])
-		probe.latencies[0] = volume.probeLatency(probe.page)
+		startedAt := time.Now()
+		operation(probe.page)
+		probe.latencies[0] = time.Since(startedAt)
 		shortest := slices.Min(probe.latencies[:])
 		if probe.latency.Store(int64(shortest)); probe.latencies[0] < minRepeatLatency || shortest >= minRepeatLatency {
 			return
@@ -61,20 +70,33 @@ func (volume *volume) runProbe() {
 
 func newAlignedPage() []byte { return alignToPage(make([]byte, 2*pageBytes))[:pageBytes] }
 
-// probeLatency fails the volume only if its identity file is unreadable too, twice. One segment may have a bad
+// probeRead fails the volume only if its identity file is unreadable too, twice. One segment may have a bad
 // sector, or may just have been compacted.
-func (volume *volume) probeLatency(page []byte) time.Duration {
+func (volume *volume) probeRead(page []byte) {
 	name, offset := identityFileName, int64(0)
 	if number, sizeBytes := volume.index.drawSegment(); sizeBytes > 0 {
 		name, offset = fileName{number: number}.String(), rand.N(sizeBytes) // A random position misses the drive's own cache.
 	}
-	startedAt := time.Now()
 	if volume.readPageDirectly(name, offset, page) != nil && volume.badSectors.probeDisk() != nil {
 		if err := volume.badSectors.probeDisk(); err != nil {
 			_ = volume.handleError(fmt.Errorf("probe the disk: %w", err)) // It is logged.
 		}
 	}
-	return time.Since(startedAt)
+}
+
+// probeWrite only measures. It leaves an error to the next write of a record, which tells a full disk from a failed one.
+func (volume *volume) probeWrite(page []byte) {
+	if volume.checkExists(identityFileName) != nil || volume.space.ballast.isReleased.Load() {
+		return // A wiped directory stays untouched, and the ballast's space is for deletes.
+	}
+	file, err := volume.fileSystem.OpenReadWrite(volume.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	defer closeQuietly(file)
+	if _, err := file.WriteAt(page, 0); err == nil {
+		_ = file.SyncData()
+	}
 }
 
 // drawSegment returns any segment that has live records, or zeros.

@@ -162,11 +162,12 @@ type Usage struct {
 	FragmentBytes  int64
 }
 
-// Disk describes one volume. ReadLatency is that of its fastest recent probe, and SyncLatency a recent median or 0.
+// Disk describes one volume. ReadLatency and WriteLatency are those of its fastest recent probes, and SyncLatency
+// a recent median or 0.
 type Disk struct {
 	Directory, Class                           string
 	IsStalled                                  bool
-	ReadLatency, SyncLatency                   time.Duration
+	ReadLatency, WriteLatency, SyncLatency     time.Duration
 	Failure                                    error // nil unless the volume has failed
 	AllocatedBytes, LimitBytes, AvailableBytes int64
 }
