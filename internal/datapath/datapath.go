@@ -165,6 +165,7 @@ func (node *Node) Run() {
 	loops.Go(func() { node.reporter.Run(node.ctx, policy.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
 	loops.Go(func() { wait.RunOnTicks(node.ctx, time.Second, node.Local.ExpireUploads) })
+	loops.Go(func() { wait.RunOnTicks(node.ctx, time.Second, node.Local.RetryFailedUpdates) })
 	loops.Go(func() { wait.RunOnTicks(node.ctx, cache.ExpiryInterval, node.Cache.ExpireNextPartition) })
 	loops.Wait()
 }

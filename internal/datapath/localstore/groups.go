@@ -2,6 +2,7 @@ package localstore
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -51,6 +52,7 @@ type GroupTable struct {
 
 	mutex        sync.Mutex
 	stored       storedGroups
+	saveErr      error  // Of the last save. Unless it is nil, the store has an earlier value of stored.
 	isRemoved    bool   // The node is no longer told of deletions, so no group is ready again.
 	generation   uint64 // Counts resets, to reject conclusions drawn before one.
 	uncleanCount uint64 // Counts calls of markUnclean, to reject scans that started before one.
@@ -66,7 +68,7 @@ func MarkNew(store blobstore.Store) error {
 func MarkUnsynced(store blobstore.Store) error {
 	value, err := store.GetValue(groupStateName)
 	if err == nil && value != nil {
-		err = store.SetValue(groupStateName, nil)
+		err = clearValuesIfFull(store, store.SetValue(groupStateName, nil))
 	}
 	if err != nil {
 		return fmt.Errorf("clear group state: %w", err)
@@ -85,7 +87,15 @@ func MarkCopied(store blobstore.Store) error {
 		wasSynced := state.IsSynced || state.WasSyncedWhenCopied
 		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, MoveVersion: state.MoveVersion}
 	}
-	return saveGroups(store, storedGroups{Version: groupStateVersion, Slots: stored.Slots})
+	return clearValuesIfFull(store, saveGroups(store, storedGroups{Version: groupStateVersion, Slots: stored.Slots}))
+}
+
+// clearValuesIfFull withdraws every claim of store if saveErr shows that there is no space to withdraw only some.
+func clearValuesIfFull(store blobstore.Store, saveErr error) error {
+	if errors.Is(saveErr, blobstore.ErrFull) {
+		return store.ClearValues()
+	}
+	return saveErr
 }
 
 func loadGroups(store blobstore.Store) (storedGroups, error) {
@@ -162,7 +172,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	table.ready.Store(&ready)
 	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) {
 		table.stored.Slots, table.stored.SyncedFormerGroups = slots, syncedFormerGroups
-		_ = saveGroups(table.store, table.stored) // See replaceSlots.
+		table.saveLocked()
 	}
 }
 
@@ -182,17 +192,32 @@ func (table *GroupTable) isSyncedLocked(group uint32) bool {
 	return isSyncedFormerGroup || table.stored.Slots[group].IsSynced
 }
 
-// replaceSlots persists the states if they changed. A failure is not an error: it means that no
-// volume takes writes, and a volume that fails loses the stored value, which is the safe state.
+// saveLocked persists the table, and reports whether it succeeded. retrySave repeats a failed save. The earlier value is
+// safe meanwhile, because the evidence against one of its claims is kept until the save has succeeded.
+func (table *GroupTable) saveLocked() (isSaved bool) {
+	table.saveErr = saveGroups(table.store, table.stored)
+	return table.saveErr == nil
+}
+
+func (table *GroupTable) retrySave() error {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.saveErr != nil && table.saveLocked() {
+		table.releaseLateVolumes()
+	}
+	return table.saveErr
+}
+
+// replaceSlots persists the states if they changed.
 func (table *GroupTable) replaceSlots(slots map[uint32]SlotState) {
 	if !maps.Equal(slots, table.stored.Slots) {
 		table.stored.Slots = slots
-		_ = saveGroups(table.store, table.stored)
+		table.saveLocked()
 	}
 }
 
-// reset makes every group unsynced. After an error, only this process knows of it.
-func (table *GroupTable) reset() error {
+// reset makes every group unsynced.
+func (table *GroupTable) reset() (isSaved bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.generation++
@@ -203,7 +228,7 @@ func (table *GroupTable) reset() error {
 	}
 	table.ready.Store(&map[uint32]struct{}{})
 	table.stored.Slots = slots
-	return saveGroups(table.store, table.stored)
+	return table.saveLocked()
 }
 
 // IsUnconfirmedCopy reports whether confirmCopy would make a slot count.

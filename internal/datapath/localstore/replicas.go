@@ -2,11 +2,11 @@ package localstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -28,6 +28,7 @@ type replicaTable struct {
 	store blobstore.Store
 	// refreshMutexes order the lookups and updates of one video. Readers take only mutex, which is never held across a lookup.
 	refreshMutexes [videoid.BucketCount]sync.Mutex
+	isStale        atomic.Bool // A lookup has failed since the last complete reload.
 
 	mutex     sync.RWMutex
 	positions idmap.Map[int] // of each replica within its group
@@ -42,12 +43,12 @@ func (table *replicaTable) reload() error {
 		defer table.refreshMutexes[index].Unlock()
 	}
 	entries, err := table.store.ListReplicas()
+	if table.isStale.Store(err != nil); err != nil {
+		return fmt.Errorf("list replicas: %w", err)
+	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.positions, table.groups = idmap.Map[int]{}, map[uint32][]Replica{}
-	if err != nil {
-		return fmt.Errorf("list replicas: %w", err)
-	}
 	for _, entry := range entries {
 		table.applyEntry(entry)
 	}
@@ -59,7 +60,8 @@ func (table *replicaTable) refreshVideo(id videoid.ID) {
 	table.refreshMutexes[id.GetBucket()].Lock()
 	defer table.refreshMutexes[id.GetBucket()].Unlock()
 	entry, err := table.store.GetReplicaEntry(id)
-	if errors.Is(err, blobstore.ErrStalled) { // After any other error, the replica counts as missing.
+	if err != nil {
+		table.isStale.Store(true)
 		return
 	}
 	table.mutex.Lock()

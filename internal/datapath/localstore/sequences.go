@@ -40,7 +40,7 @@ type SequenceTable struct {
 
 	mutex   sync.Mutex
 	highest map[clustermap.NodeIndex]uint64
-	isDirty bool // highest has changed since the last save began.
+	isDirty bool // highest has changed since the last save began, or that save failed.
 
 	saveMutex sync.Mutex // Orders the saves, and is taken before mutex.
 }
@@ -94,6 +94,9 @@ func (table *SequenceTable) save(minOwn uint64) error {
 		err = table.store.SetValue(sequenceStateName, value)
 	}
 	if err != nil {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		table.isDirty = true
 		return fmt.Errorf("save disk sequences: %w", err)
 	}
 	table.own.Store(stored.Own)
@@ -122,7 +125,7 @@ func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 		table.ObserveSequence(observed.Node, observed.Sequence)
 		if own := table.GetOwn(); observed.Node == self && observed.Sequence > own {
 			local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
-			if local.Groups.reset() == nil {
+			if local.Groups.reset() {
 				local.AdvanceSequence()
 			}
 		}

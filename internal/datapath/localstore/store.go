@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -53,7 +55,8 @@ type Store struct {
 
 	fragmentIndexes fragmentIndexTable
 	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
-	lostAt atomic.Pointer[time.Time]
+	lostAt   atomic.Pointer[time.Time]
+	retryLog rate.Sometimes
 }
 
 // Open loads the holder's state from the store, and registers its handlers.
@@ -61,6 +64,7 @@ func Open(options Options) (*Store, error) {
 	local := &Store{Options: options, uploads: newUploadTable(), leases: newLeaseTable(options.Clock)}
 	local.drops = &dropFence{epochs: map[uint32][]clustermap.Epoch{}}
 	local.lostAt.Store(new(time.Now()))
+	local.retryLog.Interval = time.Minute
 	var err error
 	if local.Groups, err = openGroupTable(options.Blobs, local.drops, options.Network.GetView()); err != nil {
 		return nil, err
@@ -97,10 +101,24 @@ func (local *Store) HandleLoss(keys []blobstore.Key) {
 		requiresFullSync = requiresFullSync || key.Kind == blobstore.KindTombstone
 	}
 	if requiresFullSync {
-		_ = local.Groups.reset() // The store has already dropped the persisted state.
-		if err := local.replicas.reload(); err != nil {
-			local.Logger.Error("reload the replica table", "error", err)
-		}
+		local.Groups.reset()
+		local.reloadReplicas()
+	}
+}
+
+func (local *Store) reloadReplicas() {
+	if err := local.replicas.reload(); err != nil {
+		local.retryLog.Do(func() { local.Logger.Warn("cannot reload the replica table yet", "error", err) })
+	}
+}
+
+// RetryFailedUpdates repeats the failed updates of this node's own tables. It does no I/O unless there is one.
+func (local *Store) RetryFailedUpdates() {
+	if err := local.Groups.retrySave(); err != nil {
+		local.retryLog.Do(func() { local.Logger.Warn("cannot save the state of the slots yet", "error", err) })
+	}
+	if local.replicas.isStale.Load() {
+		local.reloadReplicas()
 	}
 }
 

@@ -1,7 +1,6 @@
 package localstore
 
 import (
-	"errors"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -17,18 +16,15 @@ func (local *Store) HasReturnedVolume() bool {
 // HandleVolumeChange takes note of a change of the volumes that has cost no tombstone, so the node stays synced.
 func (local *Store) HandleVolumeChange() {
 	local.lostAt.Store(new(time.Now()))
-	// The value is removed first, because another volume may set it again. If a write fails, only this process knows.
 	if local.HasReturnedVolume() {
-		_ = errors.Join(local.Blobs.SetValue(blobstore.ReturnedValueName, nil), local.Groups.recheckAll())
+		local.Groups.recheckAll()
 	}
-	if err := local.replicas.reload(); err != nil {
-		local.Logger.Error("reload the replica table", "error", err)
-	}
+	local.reloadReplicas()
 }
 
 // recheckAll makes every group pull its tombstones again, because most have only those of the records that they had,
 // and makes the handoff scan it.
-func (table *GroupTable) recheckAll() error {
+func (table *GroupTable) recheckAll() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.generation++
@@ -39,7 +35,15 @@ func (table *GroupTable) recheckAll() error {
 	}
 	table.ready.Store(&map[uint32]struct{}{})
 	table.stored.Slots = slots
-	return saveGroups(table.store, table.stored)
+	table.saveAndRemoveValue(blobstore.ReturnedValueName)
+}
+
+// saveAndRemoveValue removes a value of the store once the saved table accounts for it. It needs the mutex, so no Observation
+// starts before the removal, and the table also accounts for another volume that sets the value meanwhile.
+func (table *GroupTable) saveAndRemoveValue(name string) {
+	if table.saveLocked() {
+		table.saveErr = table.store.SetValue(name, nil)
+	}
 }
 
 // isStoreIncomplete reports whether the stored flags rely on a volume that is still opening.
@@ -58,9 +62,8 @@ func (table *GroupTable) releaseLateVolumes() {
 			return
 		}
 	}
-	if table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil; saveGroups(table.store, table.stored) == nil {
-		_ = table.store.SetValue(blobstore.IncompleteValueName, nil) // After a failure, the next start catches up again.
-	}
+	table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil
+	table.saveAndRemoveValue(blobstore.IncompleteValueName)
 }
 
 // excludeStalledRecords removes the records of stalled volumes from a summary, so that they count as missing. It

@@ -254,6 +254,12 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 	// This is a rebuild. The checkpoint bounds its memory, but later replays start after it and cannot find
 	// suspectIDs again, so reconciliation must scan every video.
 	replayer.suspectIDs = nil
+	// Nor can they find a loss again. Without its state file, the volume does not pass for intact after a crash.
+	if replayer.hasLostRecords || records.hasLostRecords || records.hasBadSector {
+		if err := errors.Join(volume.removeFile(stateFileName), volume.syncEntries()); err != nil {
+			return err
+		}
+	}
 	volume.index.requestReconciliation()
 	return volume.index.persistCheckpoint(volume.index.captureCheckpoint())
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,22 +14,10 @@ import (
 
 const (
 	stateFileName = "STATE"
-	// maxTotalValueBytes bounds the names and values together; every SetValue rewrites all of them.
-	maxTotalValueBytes = 1 << 20
-	// maxPreviousTokenCount bounds stateDocument.PreviousTokens. A volume that returns later than that clears the values.
-	maxPreviousTokenCount = 64
+	// maxTotalValueBytes bounds the names and values together; every SetValue rewrites all of them. It holds the slots of
+	// 65,536 groups, and its base64 fits maxDocumentBytes.
+	maxTotalValueBytes = 11 << 20
 )
-
-// stateDocument is stored on every member: the volumes that serve together. Equal copies on exactly MemberCount
-// volumes prove that none of the members has been lost since Token was generated.
-type stateDocument struct {
-	Token       string            `json:"token"`
-	MemberCount int               `json:"member_count"`
-	Sequence    uint64            `json:"sequence"`
-	Values      map[string][]byte `json:"values,omitempty"`
-	// PreviousTokens are those that the volumes which left may still have, oldest first.
-	PreviousTokens []string `json:"previous_tokens,omitempty"`
-}
 
 // nodeState holds the values of GetValue and SetValue. They describe the members, so they vanish when a member's
 // records are lost, and neither while a former member stays away nor when it returns.
@@ -38,70 +25,46 @@ type nodeState struct {
 	mutex    sync.Mutex // held while the files are written
 	members  atomic.Pointer[[]*volume]
 	document atomic.Pointer[stateDocument]
-	// awaited is the document that awaitedCount late members must have for IncompleteValueName to be removed.
-	awaited      *stateDocument
-	awaitedCount int
+	// isTokenUnsaved is set from a change of the token until the files record it. No record is written meanwhile.
+	isTokenUnsaved atomic.Bool
+	copyMutex      sync.Mutex // guards the storedState of the members
 }
 
 // loadDocument finds the members among volumes, and reports whether there are any. If more of them are missing than the
 // lateCount volumes that are still opening, there are neither members nor values.
 func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembers bool) {
-	documents := map[*volume]*stateDocument{}
-	for _, volume := range volumes {
-		if volume.storedState != nil {
-			documents[volume] = volume.storedState
-		}
-	}
+	var documents []*stateDocument
 	var tokens []string
-	for _, document := range documents {
-		if newest, members := findMembers(documents, document.Token, lateCount); newest != nil {
-			state.document.Store(newest)
-			state.members.Store(&members)
-			if state.awaitedCount = newest.MemberCount - len(members); state.awaitedCount > 0 && newest.Values[IncompleteValueName] == nil {
-				state.awaited, newest.Values = newest, cloneValues(newest.Values)
-				newest.Values[IncompleteValueName] = []byte{1}
-			}
-			return true
-		}
-		for _, token := range append(document.PreviousTokens, document.Token) {
-			if !slices.Contains(tokens, token) {
-				tokens = append(tokens, token)
-			}
+	for _, volume := range volumes {
+		if stored := volume.storedState; stored != nil {
+			documents = append(documents, stored)
+			tokens = append(tokens, slices.DeleteFunc(stored.listTokens(), func(token string) bool { return slices.Contains(tokens, token) })...)
 		}
 	}
 	state.document.Store(&stateDocument{PreviousTokens: tokens})
 	state.members.Store(new([]*volume))
-	return false
-}
-
-func cloneValues(values map[string][]byte) map[string][]byte { return maps.Collect(maps.All(values)) }
-
-// isCopyOf reports whether both documents stem from the last SetValue. A crash within it leaves their Sequence values 1
-// apart. A greater difference means that a volume was stalled, or restored from an old copy.
-func (document *stateDocument) isCopyOf(other *stateDocument) bool {
-	return document != nil && other != nil && document.Token == other.Token &&
-		max(document.Sequence, other.Sequence)-min(document.Sequence, other.Sequence) <= 1
-}
-
-// findMembers returns the volumes that have token and their newest document. It returns nil unless at most
-// lateCount are missing, and every other document is known to be older.
-func findMembers(documents map[*volume]*stateDocument, token string, lateCount int) (newest *stateDocument, members []*volume) {
-	for volume, document := range documents {
-		if document.Token == token {
-			if members = append(members, volume); newest == nil || document.Sequence > newest.Sequence {
-				newest = document
-			}
+	newest := findNewestDocument(documents)
+	if newest == nil {
+		return false
+	}
+	var members []*volume
+	missing := newest.listMembers()
+	for _, volume := range volumes {
+		if index := newest.findEntry(missing, volume, volume.storedState.getVersion()); index >= 0 {
+			members, missing = append(members, volume), slices.Delete(missing, index, index+1)
 		}
 	}
-	for _, document := range documents {
-		if !document.isCopyOf(newest) && !slices.Contains(newest.PreviousTokens, document.Token) {
-			return nil, nil
-		}
+	if len(missing) > lateCount || len(members) == 0 {
+		return false
 	}
-	if missingCount := newest.MemberCount - len(members); missingCount < 0 || missingCount > lateCount {
-		return nil, nil
-	}
-	return newest, members
+	document := newest.cloneDocument()
+	document.awaitMembers(missing)
+	state.document.Store(document)
+	state.members.Store(&members)
+	state.isTokenUnsaved.Store(slices.ContainsFunc(members, func(member *volume) bool {
+		return member.storedState != nil && member.storedState.Token != document.Token
+	}))
+	return true
 }
 
 func (state *nodeState) isMember(volume *volume) bool {
@@ -113,140 +76,220 @@ func (state *nodeState) hasLostRecords() bool {
 	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && !member.hasOnlyReplicas() })
 }
 
+// hasLostVolume is hasLostRecords for records of any kind.
+func (state *nodeState) hasLostVolume() bool {
+	return slices.ContainsFunc(*state.members.Load(), func(member *volume) bool { return !member.isHealthy() && member.hasRecords() })
+}
+
 func (state *nodeState) isMembershipCurrent(set *volumeSet) bool {
 	members := *state.members.Load()
 	return len(members) == set.countHealthy() && len(members) == state.document.Load().MemberCount &&
 		!slices.ContainsFunc(members, func(member *volume) bool { return !member.isHealthy() })
 }
 
-// recordMembership makes the healthy volumes of the current set the members.
+// recordMembership durably makes the healthy volumes of the current set the members.
 func (state *nodeState) recordMembership(current *atomic.Pointer[volumeSet]) error {
-	if state.isMembershipCurrent(current.Load()) {
+	if state.isMembershipCurrent(current.Load()) && !state.isTokenUnsaved.Load() {
 		return nil
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.recordMembershipLocked(current.Load(), func(map[string][]byte) {})
+	return state.recordMembershipLocked(current.Load())
 }
 
-func (state *nodeState) recordMembershipLocked(set *volumeSet, updateValues func(map[string][]byte)) (err error) {
-	for err == nil && !state.isMembershipCurrent(set) { // Each repetition has one healthy volume fewer.
-		healthy, values := set.listHealthy(), cloneValues(state.document.Load().Values)
-		if state.hasLostRecords() {
-			clear(values)
+func (state *nodeState) recordMembershipLocked(set *volumeSet) error {
+	for { // Each repetition has one healthy volume fewer.
+		if !state.isMembershipCurrent(set) {
+			state.replaceToken(set.listHealthy(), state.cloneWithoutLosses())
 		}
-		updateValues(values)
-		err = state.replaceDocument(healthy, values)
+		if !state.isTokenUnsaved.Load() {
+			return nil
+		}
+		if err := state.saveToken(); err != nil {
+			return err
+		}
+	}
+}
+
+// cloneWithoutLosses returns the document without the values that the failure of a member has voided.
+func (state *nodeState) cloneWithoutLosses() *stateDocument {
+	document := state.document.Load().cloneDocument()
+	if state.hasLostRecords() {
+		document.Values, document.Awaited = map[string][]byte{}, nil
+	}
+	if state.hasLostVolume() {
+		document.Values[LostVolumeValueName] = []byte{1}
+	}
+	return document
+}
+
+// ignoreFull lets a store without space for its state serve reads. Its next mutation saves the state, or fails.
+func ignoreFull(err error) error {
+	if errors.Is(err, ErrFull) {
+		return nil
 	}
 	return err
 }
 
-// addMember records set, which a reconciled volume has joined, and calls publish to make it the current one.
+// addMember calls publish to make set, which a reconciled volume has joined, the current one, and records it.
 func (state *nodeState) addMember(joined *opening, set *volumeSet, publish func() error) error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	err := state.recordMembershipLocked(set, func(values map[string][]byte) {
-		if joined.volume.hasRecords() {
-			values[ReturnedValueName] = []byte{1}
-		}
-	})
-	if err == nil {
-		err = publish()
+	if err := publish(); err != nil {
+		return err
 	}
-	if volume := joined.volume; err == nil && state.isMember(volume) && volume.storedState.isCopyOf(state.awaited) &&
-		!volume.isCopy && !joined.hasLostRecords {
-		if state.awaitedCount--; state.awaitedCount == 0 {
-			_ = state.setValueLocked(IncompleteValueName, nil) // After a failure, the caller removes it.
-		}
+	members, document := set.listHealthy(), state.cloneWithoutLosses()
+	if slices.Contains(members, joined.volume) {
+		document.recordJoin(joined, state.getStoredVersion(joined.volume))
 	}
-	return err
+	state.replaceToken(members, document)
+	_ = state.recordMembershipLocked(set) // The volume already serves. The next mutation repeats the write, and reports its error.
+	return nil
 }
 
 // resetValues durably clears the values.
 func (state *nodeState) resetValues() error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.replaceDocument(state.listHealthyMembers(), nil)
+	document := state.document.Load().cloneDocument()
+	document.Values, document.Awaited = nil, nil
+	state.replaceToken(state.listHealthyMembers(), document)
+	return state.saveToken()
 }
 
 func (state *nodeState) listHealthyMembers() []*volume {
 	return slices.DeleteFunc(slices.Clone(*state.members.Load()), func(member *volume) bool { return !member.isHealthy() })
 }
 
-// replaceDocument writes a document with a new token to members.
-func (state *nodeState) replaceDocument(members []*volume, values map[string][]byte) error {
-	previous := state.document.Load()
-	previousTokens := previous.PreviousTokens[max(0, len(previous.PreviousTokens)+1-maxPreviousTokenCount):]
-	document := &stateDocument{Token: rand.Text(), MemberCount: len(members), Values: values, PreviousTokens: previousTokens}
-	if previous.Token != "" {
-		document.PreviousTokens = append(slices.Clip(previousTokens), previous.Token)
+// replaceToken makes document, under a new token, that of members. It writes nothing.
+func (state *nodeState) replaceToken(members []*volume, document *stateDocument) {
+	if document.Token != "" {
+		document.PreviousTokens = document.listTokens()
 	}
+	document.PreviousTokens = document.PreviousTokens[max(0, len(document.PreviousTokens)-maxPreviousTokenCount):]
+	document.stateVersion, document.MemberCount = stateVersion{Token: rand.Text()}, len(members)
+	state.isTokenUnsaved.Store(true)
 	state.document.Store(document)
-	if err := writeCopies(members, func(volume *volume) error {
-		err := volume.writeState(document)
-		if errors.Is(err, ErrFull) { // A missing copy invalidates the state, and needs no space.
-			err = errors.Join(volume.removeFile(stateFileName), volume.syncEntries())
+	state.members.Store(&members)
+}
+
+// saveToken writes the document, and removes the copies of the full members: one of them could otherwise pass for the
+// newest, if only the members that it lists were present.
+func (state *nodeState) saveToken() error {
+	document := state.document.Load()
+	full, err := state.writeCopies(document)
+	if _, hasLostVolume := document.Values[LostVolumeValueName]; len(document.Values) == 0 || len(document.Values) == 1 && hasLostVolume {
+		err = ignoreFull(err) // Without any copy there are no values either.
+	} else if err == nil && len(full) > 0 {
+		for _, volume := range full {
+			state.setStoredState(volume, nil)
 		}
-		return volume.ignoreFailure(err)
-	}); err != nil {
+		full, err = state.writeCopies(document) // The other copies must allow the removal first.
+	}
+	for _, volume := range full {
+		if err == nil {
+			state.setStoredState(volume, nil)
+			err = volume.ignoreFailure(errors.Join(volume.removeFile(stateFileName), volume.syncEntries()))
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("replace node state: %w", err)
 	}
-	state.members.Store(&members)
+	state.isTokenUnsaved.Store(false)
 	return nil
 }
 
 func (state *nodeState) setValueLocked(name string, value []byte) error {
-	document, members := *state.document.Load(), state.listHealthyMembers()
-	if len(members) == 0 {
-		return errNoVolume
+	document := state.document.Load().cloneDocument()
+	if document.Values[name] = slices.Clone(value); len(value) == 0 {
+		delete(document.Values, name)
 	}
-	values := cloneValues(document.Values)
-	if values[name] = slices.Clone(value); len(value) == 0 {
-		delete(values, name)
+	if name == IncompleteValueName {
+		document.Awaited = nil
 	}
 	totalBytes := 0
-	for name, value := range values {
+	for name, value := range document.Values {
 		totalBytes += len(name) + len(value)
 	}
 	if totalBytes > maxTotalValueBytes || !utf8.ValidString(name) {
 		return fmt.Errorf("%w: the name must be UTF-8, and totalBytes=%d at most %d", ErrInvalid, totalBytes, maxTotalValueBytes)
 	}
-	document.Values, document.Sequence = values, document.Sequence+1
-	if err := writeCopies(members, func(volume *volume) error { return volume.writeState(&document) }); err != nil {
+	if _, err := state.writeCopies(document); err != nil {
 		return err
 	}
-	state.document.Store(&document)
+	if len(state.listHealthyMembers()) == 0 || state.hasLostRecords() {
+		return errNoVolume
+	}
 	return nil
 }
 
-func (volume *volume) writeState(document *stateDocument) error {
-	return volume.handleError(volume.runInterruptibly(func() error { return volume.writeDocument(stateFileName, document) }))
+func (state *nodeState) getStoredVersion(volume *volume) stateVersion {
+	state.copyMutex.Lock()
+	defer state.copyMutex.Unlock()
+	return volume.storedState.getVersion()
 }
 
-// writeCopies runs write for each volume, and needs at least one that is not stalled. A stalled volume gets
-// the last write once it recovers. Until then loadDocument ignores its copy, or finds the state not intact.
-func writeCopies(volumes []*volume, write func(*volume) error) (stallErr error) {
+func (state *nodeState) setStoredState(volume *volume, document *stateDocument) {
+	state.copyMutex.Lock()
+	defer state.copyMutex.Unlock()
+	volume.storedState = document
+}
+
+// writeCopy returns nil if the volume fails.
+func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error {
+	err := volume.runInterruptibly(func() error {
+		err := volume.writeDocument(stateFileName, document)
+		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
+			err = errors.Join(err, volume.removeFile(stateFileName+temporarySuffix))
+		}
+		return err
+	})
+	if err == nil {
+		state.setStoredState(volume, document)
+	}
+	return volume.ignoreFailure(err)
+}
+
+// writeCopies writes the values of next to the healthy members, and makes them current if one that is neither full nor stalled
+// has them. It returns the full ones. A stalled one gets the last write once it recovers, and a full one the next that fits.
+func (state *nodeState) writeCopies(next *stateDocument) (full []*volume, err error) {
+	// A failed write may have reached a volume, so its Sequence is never reused.
+	current, document := *state.document.Load(), *next
+	current.Sequence++
+	state.document.Store(&current)
+	document.Sequence, document.Members = current.Sequence, nil
+	for _, member := range *state.members.Load() {
+		document.Members = append(document.Members, memberEntry{member.getID(), state.getStoredVersion(member)})
+	}
 	isWritten := false
-	for _, volume := range volumes {
-		var err error
-		done := volume.stateWriter.Submit(func() { err = write(volume) })
-		if stallErr = diskmonitor.WaitUnlessStalled(done, volume.checkWritable); stallErr != nil {
-			continue
+	for _, volume := range state.listHealthyMembers() {
+		var writeErr error
+		done := volume.stateWriter.Submit(func() { writeErr = state.writeCopy(volume, &document) })
+		switch stallErr := diskmonitor.WaitUnlessStalled(done, volume.checkWritable); {
+		case stallErr != nil:
+			err = stallErr
+		case errors.Is(writeErr, ErrFull):
+			full, err = append(full, volume), writeErr
+		case writeErr != nil:
+			return nil, writeErr
+		default:
+			isWritten = isWritten || volume.isHealthy()
 		}
-		if err != nil {
-			return err
-		}
-		isWritten = true
 	}
-	if isWritten {
-		return nil
+	if err != nil && !isWritten {
+		return full, err
 	}
-	return stallErr
+	state.document.Store(&document)
+	return full, nil
 }
 
 // GetValue implements Store.
 func (store *DiskStore) GetValue(name string) ([]byte, error) {
-	if _, err := store.getVolumes(); err != nil || store.state.hasLostRecords() {
+	_, err := store.getVolumes()
+	if err == nil && name == LostVolumeValueName && store.state.hasLostVolume() {
+		return []byte{1}, nil
+	}
+	if err != nil || store.state.hasLostRecords() {
 		return nil, err
 	}
 	return slices.Clone(store.state.document.Load().Values[name]), nil
@@ -263,4 +306,14 @@ func (store *DiskStore) SetValue(name string, value []byte) error {
 		return fmt.Errorf("set value: name=%q: %w", name, err)
 	}
 	return nil
+}
+
+// ClearValues implements Store.
+func (store *DiskStore) ClearValues() error {
+	store.mutationGate.RLock()
+	defer store.mutationGate.RUnlock()
+	if _, err := store.getVolumes(); err != nil {
+		return err
+	}
+	return store.state.resetValues()
 }

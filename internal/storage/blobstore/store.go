@@ -22,6 +22,8 @@ const (
 	// IncompleteValueName is a value that the store sets while the other values also describe a volume that is still
 	// opening. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
 	IncompleteValueName = "incomplete"
+	// LostVolumeValueName is a value that the store sets when a volume with records fails. The caller removes it.
+	LostVolumeValueName = "lost-volume"
 )
 
 var (
@@ -222,6 +224,8 @@ type Store interface {
 	GetValue(name string) ([]byte, error)
 	// SetValue durably stores a small value. An empty value removes the name.
 	SetValue(name string, value []byte) error
+	// ClearValues durably removes all values, and needs no free space.
+	ClearValues() error
 	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage
 	// ListDisks describes every volume. It reads no file.

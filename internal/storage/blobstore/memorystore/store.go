@@ -277,6 +277,17 @@ func (store *Store) SetValue(name string, value []byte) error {
 	})
 }
 
+// ClearValues implements blobstore.Store.
+func (store *Store) ClearValues() error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if store.hasCrashed {
+		return errCrashed
+	}
+	clear(store.values)
+	return nil
+}
+
 // GetUsage implements blobstore.Store. It counts payloads only.
 func (store *Store) GetUsage() blobstore.Usage {
 	store.mutex.RLock()

@@ -77,12 +77,15 @@ func (store *Store) ListDisks() (disks []blobstore.Disk) {
 func (store *Store) FailVolume(volumeIndex int) {
 	store.mutex.Lock()
 	store.volumes[volumeIndex] = volumeFailed
-	store.removeMatches(func(stored record) bool {
+	losesReplicas := store.removeMatches(func(stored record) bool {
 		return stored.volumeIndex == volumeIndex && stored.kind == blobstore.KindReplica
 	})
 	losesValues := store.removeMatches(func(stored record) bool { return stored.volumeIndex == volumeIndex })
 	if losesValues {
 		clear(store.values)
+	}
+	if losesReplicas || losesValues {
+		store.values[blobstore.LostVolumeValueName] = []byte{1}
 	}
 	store.mutex.Unlock()
 	if losesValues {
