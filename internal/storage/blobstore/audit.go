@@ -49,20 +49,31 @@ func (volume *volume) auditSegments(segments []uint32) {
 	volume.unauditedSegments = segments
 }
 
-// auditSegmentSizes finds the segments that are shorter than the index says. It reads one inode per segment, so it
-// runs in the first round of reclamation and does not delay the start.
-func (volume *volume) auditSegmentSizes() error {
+// auditSegmentFiles reads one inode per segment, so it runs in the first round of reclamation and does not delay the start.
+func (volume *volume) auditSegmentFiles() error {
 	for ; len(volume.unauditedSegments) > 0 && !volume.isStoreClosed.Load(); volume.unauditedSegments = volume.unauditedSegments[1:] {
 		number := volume.unauditedSegments[0]
-		info, err := volume.fileSystem.Stat(volume.getPath(fileName{number: number}.String()))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return volume.handleError(err)
-		}
-		if segment, _ := volume.index.getSegment(number); err != nil || info.Size() < segment.SizeBytes {
+		if needsCompaction, err := volume.needsCompaction(number); needsCompaction || errors.Is(err, fs.ErrNotExist) {
 			volume.markSegmentDamaged(number)
+		} else if err != nil {
+			return volume.handleError(err)
 		}
 	}
 	return nil
+}
+
+// needsCompaction reports a segment that is shorter than the index says, or cannot be erased on a full disk.
+func (volume *volume) needsCompaction(number uint32) (bool, error) {
+	name := fileName{number: number}.String()
+	info, err := volume.fileSystem.Stat(volume.getPath(name))
+	if err != nil {
+		return false, err
+	}
+	segment, _ := volume.index.getSegment(number)
+	if isShort := info.Size() < segment.SizeBytes; isShort || !volume.shouldRewriteSegments {
+		return isShort, nil
+	}
+	return volume.isCopyOnWrite(name)
 }
 
 // dropReplicasWithoutBlob needs no drop record, because a replay skips their link records too.

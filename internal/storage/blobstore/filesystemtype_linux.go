@@ -9,10 +9,12 @@ import (
 const zfsSuperMagic = 0x2fc12fc1
 
 // checkFileSystemType refuses the file systems on which a promise of the store does not hold.
-func checkFileSystemType(path string) error {
+func checkFileSystemType(path string) error { return checkFileSystemMagic(getFileSystemMagic(path)) }
+
+func getFileSystemMagic(path string) uint32 {
 	var status unix.Statfs_t
 	_ = unix.Statfs(path, &status) // The first write reports an error of the path.
-	return checkFileSystemMagic(uint32(status.Type))
+	return uint32(status.Type)
 }
 
 func checkFileSystemMagic(magic uint32) error {

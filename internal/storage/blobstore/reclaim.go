@@ -48,7 +48,7 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 	if err := volume.checkHealthy(); err != nil {
 		return err
 	}
-	if err := volume.auditSegmentSizes(); err != nil {
+	if err := volume.auditSegmentFiles(); err != nil {
 		return err
 	}
 	now := time.Now()

@@ -52,6 +52,10 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 	if err := volume.syncEntries(); err != nil {
 		return result, fmt.Errorf("fsync the directory: %w", err)
 	}
+	// Only the directory's owner may set its flags. Without them the volume still serves.
+	if volume.shouldRewriteSegments, err = volume.disableCopyOnWrite(); err != nil && !errors.Is(err, fs.ErrPermission) && !isOutOfSpace(err) {
+		return result, fmt.Errorf("disable copy-on-write: %w", err)
+	}
 	document := &stateDocument{}
 	if isFound, err := volume.readOptionalDocument(stateFileName, document); err != nil {
 		return result, err

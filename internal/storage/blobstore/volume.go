@@ -35,15 +35,16 @@ type volume struct {
 	// callGate is shared by the calls of callInterruptibly, so that close can wait for those that were abandoned.
 	callGate sync.RWMutex
 
-	storedState *stateDocument // as open found it; nil if it was missing or unreadable
-	handle      *diskhandle.Handle
-	lock        io.Closer
-	codec       *codec
-	index       *index
-	files       fileCache
-	badSectors  *badSectorTracker
-	log         segmentLog
-	space       spaceBudget
+	storedState           *stateDocument // as open found it; nil if it was missing or unreadable
+	handle                *diskhandle.Handle
+	lock                  io.Closer
+	shouldRewriteSegments bool // those that are copy-on-write
+	codec                 *codec
+	index                 *index
+	files                 fileCache
+	badSectors            *badSectorTracker
+	log                   segmentLog
+	space                 spaceBudget
 
 	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
 	erasureDueSince atomic.Pointer[time.Time]
