@@ -162,11 +162,13 @@ func (o *operation) sendWithFailover(e *endpoint) {
 		o.endpoint = e
 		isDone := o.isDone
 		o.mutex.Unlock()
+		if attemptCount < maxAttemptCount { // Also if the hedge has already served the request from another node.
+			o.client.failoverCount.Add(1)
+		}
 		if isDone || attemptCount == maxAttemptCount {
 			o.endAttempts(id, err)
 			return
 		}
-		o.client.failoverCount.Add(1)
 	}
 }
 

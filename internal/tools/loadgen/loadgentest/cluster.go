@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -50,7 +52,7 @@ func NewCluster(t testing.TB, nodesPerRegion int, regions ...string) *Cluster {
 		for index := range nodesPerRegion {
 			node := &Node{}
 			handler := cluster.newHandler(node)
-			node.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			node.Server = startServer(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 				if intercept := node.interceptor.Load(); intercept != nil {
 					(*intercept)(w, request, handler)
 					return
@@ -63,6 +65,17 @@ func NewCluster(t testing.TB, nodesPerRegion int, regions ...string) *Cluster {
 		}
 	}
 	return cluster
+}
+
+// startServer listens on a random loopback address, so that no other server gets the address of a killed node.
+func startServer(t testing.TB, handler http.Handler) *httptest.Server {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), 1+rand.N(254)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
+	return server
 }
 
 // GetTarget describes the cluster to the load generator.
