@@ -52,8 +52,6 @@ type Options struct {
 	Signer         *videoid.Signer
 	ReportMoveEnds func(ends []placement.MoveEnd)
 	Clock          clock.Clock
-	// IsMapConfirmed is as in deletion.Options.
-	IsMapConfirmed func() bool
 	// GetSchedulingDelay returns how long runnable work waits for a core.
 	GetSchedulingDelay func() time.Duration
 
@@ -95,7 +93,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	network, codec := peer.NewNetwork(ctx, self, options.Maps, options.Caller), erasure.NewCodec(clusterMap.Width)
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
-		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock, IsMapConfirmed: options.IsMapConfirmed,
+		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
 		Purge:    func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
 		PurgeAll: func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
 	})
@@ -192,6 +190,7 @@ func (node *Node) HandleRecovery(name string) {
 		node.repairer.RequestSync()
 	}
 	node.Network.RequestSync(name)
+	node.feed.HandleRecovery()
 }
 
 // HandleLoss must be called with what the store reports as lost.

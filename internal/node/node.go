@@ -116,7 +116,6 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}()
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
-		IsMapConfirmed: process.agent.IsMapConfirmed,
 		ReportMoveEnds: process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
 		GetSchedulingDelay: process.scheduling.GetDelay,

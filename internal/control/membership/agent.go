@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,7 +62,6 @@ type Agent struct {
 	moveEnds    atomic.Pointer[[]placement.MoveEnd]
 	freeBytes   atomic.Pointer[int64]
 	isMeasuring atomic.Bool
-	confirmedAt atomic.Pointer[time.Time] // when the last relayed heartbeat was sent whose reply had no newer map
 	isRelayed   prometheus.Gauge
 }
 

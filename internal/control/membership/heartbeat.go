@@ -52,7 +52,7 @@ func (a *Agent) fetchAnnouncedMaps(ctx context.Context, announcements <-chan ann
 
 // sendHeartbeat tries the controllers in order of preference, until one relays the heartbeat to the leader.
 func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announcements chan<- announcement) {
-	current, sentAt := a.GetMap(), time.Now()
+	current := a.GetMap()
 	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
 	heartbeat.FreeBytes = a.freeBytes.Load()
 	for _, controller := range orderControllers(current, a.index) {
@@ -68,20 +68,11 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 			}
 		}
 		if reply.IsRelayed {
-			if reply.Epoch <= current.Epoch {
-				a.confirmedAt.Store(&sentAt)
-			}
 			a.isRelayed.Set(1)
 			return
 		}
 	}
 	a.isRelayed.Set(0)
-}
-
-// IsMapConfirmed reports whether, at the latest heartbeat that was due, a controller that reaches the leader had no newer map.
-func (a *Agent) IsMapConfirmed() bool {
-	confirmedAt := a.confirmedAt.Load()
-	return confirmedAt != nil && time.Since(*confirmedAt) < protocol.HeartbeatInterval*3/2
 }
 
 // selectMoveEnds returns the reported move ends that a controller would accept under current.

@@ -2,13 +2,14 @@
 //
 // A delete is acknowledged once its tombstone satisfies the durability rule on the group's replica
 // candidates. The Feed then carries it to all nodes within seconds. Its log is kept in memory only:
-// a node that restarts has an empty cache, and pulls its groups' tombstones before it serves. A
-// node that may have missed deletions with such a log empties its cache (senders.go).
+// a node that restarts has an empty cache, and pulls its groups' tombstones before it serves. Each
+// node confirms that its log is complete, or empties its cache (confirm.go).
 package deletion
 
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -21,6 +22,7 @@ import (
 const (
 	deleteTimeout   = 4 * time.Second
 	maxAttemptCount = 4
+	neighborTimeout = 250 * time.Millisecond
 	retryDelay      = 250 * time.Millisecond
 )
 
@@ -35,8 +37,7 @@ func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 	for range maxAttemptCount {
 		if feed.storeTombstone(ctx, id, &failures) {
 			// The feed ignores later announcements of id, so this node deletes its own fragment here.
-			newIDs := feed.Publish([]videoid.ID{id})
-			go feed.Store(newIDs)
+			feed.applyDeletions(&wire.Announcement{IDs: []videoid.ID{id}})
 			return nil
 		}
 		if !wait.Sleep(ctx, retryDelay) {
@@ -58,15 +59,24 @@ func (feed *Feed) Abort(id videoid.ID) {
 	}
 }
 
-// storeTombstone writes to every candidate, and reports whether the acknowledgements are durable.
+// storeTombstone writes to every candidate, and reports whether the acknowledgements are durable. It then waits
+// for this node's neighbors, so that the announcement outlives a crash of this node and of every holder.
 func (feed *Feed) storeTombstone(ctx context.Context, id videoid.ID, failures *peer.Failures) bool {
 	view := feed.Network.GetView()
 	var stored clustermap.SlotSet
+	var announcements iter.Seq[peer.Reply[wire.Empty]]
+	neighborContext, cancel := context.WithTimeout(ctx, neighborTimeout)
+	defer cancel()
 	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: deleteTimeout}) {
 		if failures.SetStatus(view.GetNode(id.GetGroup(), target.Slot), status); status == wire.StatusOK {
+			if stored == 0 { // The first stored tombstone spreads in any case.
+				announcements = feed.announceNow(neighborContext, id)
+			}
 			stored = stored.With(target.Slot)
 		}
 		if view.AreReplicasDurable(id.GetGroup(), stored) {
+			for range announcements {
+			}
 			return true
 		}
 	}

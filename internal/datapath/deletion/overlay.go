@@ -7,27 +7,27 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
-// listNeighbors returns the at most 14 nodes to which self announces deletions.
+// listSenders returns the at most 14 nodes that announce deletions to self.
 //
-// Each region is a ring in map order. A node reaches 1, 2, n^(1/3) and n^(2/3) positions either way,
-// so a region of 800 is crossed in about 14 hops, and three nodes in each of the other regions, so
-// that every node receives announcements from both directly, with any two machines down.
-func listNeighbors(clusterMap *clustermap.Map, self clustermap.NodeIndex) []clustermap.NodeIndex {
+// Each region is a ring in map order. A node hears from 1, 2, n^(1/3) and n^(2/3) positions either way,
+// so a region of 800 is crossed in about 14 hops, and from three nodes in each of the other regions,
+// whatever their sizes.
+func listSenders(clusterMap *clustermap.Map, self clustermap.NodeIndex) []clustermap.NodeIndex {
 	rings, region := buildRings(clusterMap, self), clusterMap.Nodes[self].Region
-	return rings.listNeighbors(region, slices.Index(rings[region], self))
+	return rings.listSenders(region, slices.Index(rings[region], self))
 }
 
-// listSenders returns the nodes that have self as a neighbor.
-func listSenders(clusterMap *clustermap.Map, self clustermap.NodeIndex) (senders []clustermap.NodeIndex) {
+// listNeighbors returns the nodes that have self as a sender.
+func listNeighbors(clusterMap *clustermap.Map, self clustermap.NodeIndex) (neighbors []clustermap.NodeIndex) {
 	rings := buildRings(clusterMap, self)
 	for region, ring := range rings {
 		for position, node := range ring {
-			if slices.Contains(rings.listNeighbors(region, position), self) {
-				senders = append(senders, node)
+			if slices.Contains(rings.listSenders(region, position), self) {
+				neighbors = append(neighbors, node)
 			}
 		}
 	}
-	return senders
+	return neighbors
 }
 
 // regionRings holds the nodes of each region in map order.
@@ -43,7 +43,7 @@ func buildRings(clusterMap *clustermap.Map, self clustermap.NodeIndex) (rings re
 	return rings
 }
 
-func (rings regionRings) listNeighbors(ownRegion, position int) (neighbors []clustermap.NodeIndex) {
+func (rings regionRings) listSenders(ownRegion, position int) (senders []clustermap.NodeIndex) {
 	self := rings[ownRegion][position]
 	for region, ring := range rings {
 		size := len(ring)
@@ -54,10 +54,10 @@ func (rings regionRings) listNeighbors(ownRegion, position int) (neighbors []clu
 		}
 		for _, offset := range offsets[:min(len(offsets), size*len(offsets))] {
 			index := ((position*size/len(rings[ownRegion])+offset)%size + size) % size
-			if node := ring[index]; node != self && !slices.Contains(neighbors, node) {
-				neighbors = append(neighbors, node)
+			if node := ring[index]; node != self && !slices.Contains(senders, node) {
+				senders = append(senders, node)
 			}
 		}
 	}
-	return neighbors
+	return senders
 }

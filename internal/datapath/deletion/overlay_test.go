@@ -71,3 +71,25 @@ func TestSendersExceedTheFaultBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryNodeHasThreeSendersInEachOtherRegionOfAnySize(t *testing.T) {
+	for _, sizes := range [][clustermap.RegionCount]int{{6, 3, 3}, {5, 3, 3}, {12, 9, 9}, {13, 10, 10}, {3, 20, 100}} {
+		clusterMap := &clustermap.Map{}
+		for region, size := range sizes {
+			clusterMap.Nodes = append(clusterMap.Nodes, slices.Repeat([]clustermap.Node{{Region: region}}, size)...)
+		}
+		senderCounts := make([][clustermap.RegionCount]int, len(clusterMap.Nodes))
+		for index, sender := range clusterMap.Nodes {
+			for _, receiver := range listNeighbors(clusterMap, clustermap.NodeIndex(index)) {
+				senderCounts[receiver][sender.Region]++
+			}
+		}
+		for index, counts := range senderCounts {
+			for region, count := range counts {
+				if region != clusterMap.Nodes[index].Region && count != 3 {
+					t.Fatalf("sizes=%v: node=%d has senderCount=%d in region=%d, expected 3", sizes, index, count, region)
+				}
+			}
+		}
+	}
+}

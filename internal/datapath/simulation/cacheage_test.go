@@ -12,7 +12,7 @@ import (
 func TestCachedVideoExpiresAfterMissedDeletion(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		cluster.failSteps(func(current step) bool {
-			return current.process.node == gateway && !current.isResponse && current.method == uint8(wire.Announce)
+			return isRequest(current, wire.Announce, gateway) || isResponse(current, wire.PullDeletions, gateway)
 		})
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
 		time.Sleep(deletionDelay)

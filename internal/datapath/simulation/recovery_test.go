@@ -248,7 +248,7 @@ func TestTombstonesHandedOffDuringSyncAreNotMissed(t *testing.T) {
 		cluster.withLock(func() { cluster.isControllerDown = true })
 		cluster.setInterceptor(func(current step) error {
 			switch {
-			case isRequest(current, wire.Announce, restarting):
+			case isRequest(current, wire.Announce, restarting), isResponse(current, wire.PullDeletions, restarting):
 				return errInjected
 			case isResponse(current, wire.PutTombstones, previous):
 				time.Sleep(2 * time.Second)

@@ -21,7 +21,7 @@ import (
 //msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
 //msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
-//msgp:vartuple PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
+//msgp:vartuple PullDeletionsRequest PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
 
 // Empty is a message with no content.
 type Empty struct{ Reserved uint8 }
@@ -373,13 +373,26 @@ type ListVideosResponse struct {
 type Announcement struct {
 	IDs     []videoid.ID
 	HasGap  bool // Earlier deletions were discarded before the receiver got them.
-	IsFirst bool // No earlier announcement of the sender's process has been acknowledged.
+	IsFirst bool // No earlier announcement of the sender's process has been acknowledged. Releases up to 0.3.0 then pull.
+	// HopCounts has, for each of IDs, the number of nodes that it has passed.
+	HopCounts []byte
+}
+
+// PullDeletionsRequest asks for the deletions that the responder has logged within AgeMillis, from Cursor on.
+type PullDeletionsRequest struct {
+	Reserved     uint8 // Releases up to 0.3.0 read the request as Empty.
+	AgeMillis    int64
+	Cursor       uint64 // Of the responder's previous answer.
+	IsForHistory bool   // Asks instead for every deletion that the responder remembers.
 }
 
 // PulledDeletions answers PullDeletions.
 type PulledDeletions struct {
-	Pending      Announcement // What the caller has not acknowledged.
-	UptimeMillis int64        // The age of the responder's log.
+	Pending      Announcement
+	UptimeMillis int64 // How far back the responder's log is complete.
+	Cursor       uint64
+	IsBehind     bool   // The responder has not confirmed lately that it has every deletion.
+	HistoryCount uint32 // How many deletions the responder remembers.
 }
 
 // CrossCheckRequest asks whether the caller's map, or any node's disk, is outdated.

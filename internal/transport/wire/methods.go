@@ -32,7 +32,7 @@ const (
 	ListVideos       Method[ListVideosRequest, ListVideosResponse] = 21
 	Announce         Method[Announcement, Empty]                   = 22
 	DescribeNode     Method[Empty, Document]                       = 23
-	PullDeletions    Method[Empty, PulledDeletions]                = 24
+	PullDeletions    Method[PullDeletionsRequest, PulledDeletions] = 24
 	CrossCheck       Method[CrossCheckRequest, CrossCheckResponse] = 25
 	FindBytes        Method[IDList, StatusList]                    = 30 // StatusOK if a disk has bytes of the video, StatusMissing if none can.
 	AwaitWrite       Method[AwaitWriteRequest, WriteResponse]      = 33

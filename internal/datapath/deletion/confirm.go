@@ -1,0 +1,201 @@
+package deletion
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// A node does not rely on announcements. Each pullInterval it confirms that it has every deletion: it pulls
+// what a node of another region has logged since the previous confirmation. That source counts if it has just
+// been confirmed itself, and if its log reaches back far enough. If the logs are too short, the node empties
+// its cache. If no other region answers, it keeps its cache, and catches up when one does.
+//
+// Each response also carries its source's map epoch, which tells a removed node of its removal.
+
+const (
+	// pullInterval leaves time for a few pulls within deliveryDeadline.
+	pullInterval = time.Second
+	// deliveryDeadline is the time in which a deletion reaches every connected node.
+	deliveryDeadline = 5 * time.Second
+	// maxConfirmationAge is how long after a confirmation a node can confirm others.
+	maxConfirmationAge = 3 * pullInterval
+	// maxPullDuration bounds how late a source may have handled a pull that confirms.
+	maxPullDuration = 10 * time.Second
+)
+
+// coverage is the interval of time whose deletions a node's log has.
+type coverage struct{ since, until time.Time }
+
+// sourceReport describes the log of a node of another region.
+type sourceReport struct {
+	completeSince time.Time
+	isBehind      bool
+}
+
+// confirmer is the state of runConfirmations.
+type confirmer struct {
+	*Feed
+	senderEpoch    clustermap.Epoch
+	senders        []clustermap.NodeIndex
+	pullCount      int
+	cursors        map[clustermap.NodeIndex]uint64 // Into the log of each source.
+	disconnectedAt time.Time                       // When this node last lacked an answer from another region.
+	answeredAt     time.Time
+}
+
+// runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
+func (feed *Feed) runConfirmations(ctx context.Context) {
+	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]uint64{}}
+	previous := feed.Clock.GetInstant()
+	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = time.Until(time.Now().Truncate(pullInterval).Add(pullInterval)) {
+		now := feed.Clock.GetInstant()
+		if clock.GetSuspendedTime(previous, now) > pullInterval { // The monotonic clock, which measures the coverage, has stood still.
+			feed.handleGap(time.Now())
+		}
+		previous = now
+		if view := feed.Network.GetView(); view.Nodes[view.Self].State != clustermap.StateRemoved {
+			state.confirmLog(ctx, view)
+		}
+	}
+}
+
+func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
+	if state.senderEpoch != view.Epoch {
+		state.senderEpoch, state.senders = view.Epoch, listSenders(view.Map, view.Self)
+	}
+	startedAt, confirmedAt := time.Now(), state.getCoverage().until
+	if startedAt.Sub(state.answeredAt) > maxConfirmationAge {
+		state.disconnectedAt = startedAt
+	}
+	// After a cut between all regions every node is behind. By deliveryDeadline they have exchanged what they know.
+	hasCaughtUp := startedAt.Sub(state.disconnectedAt) >= deliveryDeadline
+	isTooShort := func(report sourceReport) bool { return report.completeSince.After(confirmedAt) }
+	confirms := func(report sourceReport) bool { return !isTooShort(report) && (!report.isBehind || hasCaughtUp) }
+
+	reports := state.pullDeletions(ctx, view, state.selectNextSender(view), confirmedAt)
+	if !slices.ContainsFunc(reports, confirms) {
+		reports = state.pullDeletions(ctx, view, state.senders, confirmedAt)
+	}
+	if len(reports) == 0 {
+		reports = state.pullDeletions(ctx, view, state.listSubstitutes(view), confirmedAt)
+	}
+	if len(reports) > 0 {
+		state.answeredAt = time.Now()
+	}
+	switch {
+	case slices.ContainsFunc(reports, confirms):
+		state.extendCoverage(startedAt)
+	case slices.ContainsFunc(reports, isTooShort):
+		state.handleGap(findEarliestStart(reports))
+	}
+}
+
+// findEarliestStart returns the time from which on the sources have supplied every deletion.
+func findEarliestStart(reports []sourceReport) time.Time {
+	earliest := time.Now()
+	for _, report := range reports {
+		if !report.isBehind && report.completeSince.Before(earliest) {
+			earliest = report.completeSince
+		}
+	}
+	return earliest
+}
+
+// selectNextSender returns one responsive sender of another region, in rotation, if there is one.
+func (state *confirmer) selectNextSender(view peer.View) []clustermap.NodeIndex {
+	for range state.senders {
+		state.pullCount++
+		if sender := state.senders[state.pullCount%len(state.senders)]; view.Nodes[sender].Region != view.Region && view.IsResponsive(sender) {
+			return []clustermap.NodeIndex{sender}
+		}
+	}
+	return nil
+}
+
+// listSubstitutes returns the nodes of the cell that are no senders.
+func (state *confirmer) listSubstitutes(view peer.View) (substitutes []clustermap.NodeIndex) {
+	for region := range clustermap.RegionCount {
+		substitutes = append(substitutes, view.GetCellPeers(region)...)
+	}
+	return slices.DeleteFunc(substitutes, func(node clustermap.NodeIndex) bool { return slices.Contains(state.senders, node) })
+}
+
+// pullDeletions applies what the responsive sources have logged, and returns the reports of those in other regions.
+func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sources []clustermap.NodeIndex, confirmedAt time.Time) (reports []sourceReport) {
+	sentAt := time.Now()
+	// A source may have logged a deletion up to deliveryDeadline before the previous source did.
+	age := sentAt.Sub(confirmedAt) + deliveryDeadline + maxPullDuration
+	requests := map[clustermap.NodeIndex]*wire.PullDeletionsRequest{}
+	for _, source := range sources {
+		if view.IsResponsive(source) {
+			requests[source] = &wire.PullDeletionsRequest{AgeMillis: age.Milliseconds(), Cursor: state.cursors[source]}
+		}
+	}
+	for reply := range peer.Broadcast(ctx, view, wire.PullDeletions, requests, peer.Options{Timeout: announceTimeout}) {
+		if reply.Err != nil {
+			continue
+		}
+		pulled := reply.Response
+		state.applyDeletions(&pulled.Pending)
+		state.cursors[reply.Node] = pulled.Cursor
+		state.offerHistory(reply.Node, int(pulled.HistoryCount))
+		if view.Nodes[reply.Node].Region == view.Region {
+			continue
+		}
+		report := sourceReport{completeSince: time.Now(), isBehind: pulled.IsBehind}
+		if !pulled.Pending.HasGap && time.Since(sentAt) <= maxPullDuration {
+			report.completeSince = report.completeSince.Add(-time.Duration(pulled.UptimeMillis) * time.Millisecond)
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (feed *Feed) getCoverage() coverage {
+	feed.mutex.RLock()
+	defer feed.mutex.RUnlock()
+	return feed.coverage
+}
+
+func (feed *Feed) extendCoverage(until time.Time) {
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if until.After(feed.coverage.until) {
+		feed.coverage.until = until
+	}
+}
+
+// handleGap empties the cache, because the log may lack deletions from before completeSince.
+func (feed *Feed) handleGap(completeSince time.Time) {
+	feed.mutex.Lock()
+	feed.coverage = coverage{since: completeSince, until: time.Now()}
+	feed.resetHistoryLocked()
+	feed.mutex.Unlock()
+	feed.PurgeAll()
+}
+
+func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {
+	feed.mutex.RLock()
+	defer feed.mutex.RUnlock()
+	response := &wire.PulledDeletions{
+		UptimeMillis: time.Since(feed.coverage.since).Milliseconds(),
+		IsBehind:     time.Since(feed.coverage.until) > maxConfirmationAge,
+		HistoryCount: uint32(feed.countHistoryLocked()),
+	}
+	if request.IsForHistory {
+		response.Pending.IDs = feed.listHistoryLocked()
+		return response, nil
+	}
+	cursor := feed.log.findCursor(time.Duration(request.AgeMillis) * time.Millisecond)
+	if request.Cursor <= feed.log.getEnd() {
+		cursor = max(cursor, request.Cursor)
+	}
+	response.Pending, response.Cursor = feed.log.buildAnnouncement(cursor, maxBacklog)
+	return response, nil
+}
