@@ -128,3 +128,13 @@ func TestBackendRefusesTypedUploadBeforeItsBody(t *testing.T) {
 	client := fixture.dialRaw(formatRequest("POST", videosPath, uploadAuthorization, "Content-Type: video/mp4", "Content-Length: 1000", "Expect: 100-continue"))
 	expectStatus(t, client.readReply("POST"), http.StatusServiceUnavailable)
 }
+
+func TestRefusedUploadThatPausesGetsItsStatus(t *testing.T) {
+	runWithAndWithoutTLS(t, Options{Timeouts: httpserver.Timeouts{Linger: scaledTimeout}}, func(t *testing.T, fixture *fixture) {
+		stream := fixture.dialStream(formatRequest("POST", videosPath, "Authorization: Bearer wrong", "Content-Length: 16777216"))
+		time.Sleep(6 * scaledTimeout)
+		_, err := stream.Write(make([]byte, 16<<20))
+		testsupport.RequireSuccess(t, err)
+		expectStatus(t, readStreamReply(t, stream), http.StatusUnauthorized)
+	})
+}

@@ -39,19 +39,21 @@ func (connection *connection) waitUntilSent() error {
 // send a reset, and a client that reads only after its last write would never see the response.
 func (connection *connection) discardInput() {
 	server := connection.server
-	if !connection.discardFor(server.options.Timeouts.Linger) || connection.isRefused {
+	if _, isOpen := connection.discardFor(server.options.Timeouts.Linger); !isOpen || connection.isRefused {
 		return
 	}
 	server.stalled.addEntry(&connection.stalledEntry, 0)
 	defer server.stalled.removeEntry(&connection.stalledEntry)
-	for startTime, isSending := time.Now(), true; isSending && time.Since(startTime) < maxDiscardDuration; {
-		isSending = connection.discardFor(server.options.Timeouts.Transfer)
+	for startTime := time.Now(); time.Since(startTime) < maxDiscardDuration; {
+		if byteCount, isOpen := connection.discardFor(server.options.Timeouts.Transfer); !isOpen || byteCount == 0 {
+			return
+		}
 	}
 }
 
-// discardFor reports whether the client sent bytes during duration and has not ended its stream.
-func (connection *connection) discardFor(duration time.Duration) (isSending bool) {
+// discardFor returns what the client sent during duration, and whether it has yet to end its stream.
+func (connection *connection) discardFor(duration time.Duration) (byteCount int64, isOpen bool) {
 	_ = connection.accepted.SetReadDeadline(time.Now().Add(duration))
 	byteCount, err := io.Copy(io.Discard, connection.accepted)
-	return byteCount > 0 && errors.Is(err, os.ErrDeadlineExceeded)
+	return byteCount, errors.Is(err, os.ErrDeadlineExceeded)
 }

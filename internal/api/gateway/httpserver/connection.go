@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ type connection struct {
 	idleSince    atomic.Int64 // nanoseconds after Server.startedAt
 	isRefused    bool
 	stalledEntry stalledEntry
+	readPhase    atomic.Int32
+	readCtx      context.Context // of each ServeRead
+	cancelReads  context.CancelCauseFunc
 
 	stream         net.Conn // accepted, or the layers above it
 	input          inputReader
@@ -52,12 +56,13 @@ type connection struct {
 func newConnection(server *Server, accepted net.Conn, isRefused bool) *connection {
 	created := &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused}
 	created.stalledEntry.accepted = accepted
+	created.readCtx, created.cancelReads = context.WithCancelCause(server.ctx)
 	created.idleSince.Store(int64(time.Since(server.startedAt)))
 	return created
 }
 
 func (connection *connection) run() {
-	defer connection.accepted.Close()
+	defer connection.releaseResources()
 	defer func() {
 		if cause := recover(); cause != nil {
 			connection.server.options.Logger.Error("panic in HTTP handler", "cause", cause, "stack", string(debug.Stack()))
@@ -74,6 +79,14 @@ func (connection *connection) run() {
 		connection.serveRequests()
 	}
 	connection.closeStream()
+}
+
+func (connection *connection) releaseResources() {
+	_ = connection.accepted.Close()
+	connection.cancelReads(nil)
+	if sender, isTLS := connection.writer.sender.(*tlsSender); isTLS {
+		sender.releaseBudget()
+	}
 }
 
 // open builds the layers above the accepted connection.
@@ -171,10 +184,12 @@ func (connection *connection) serveRead() {
 	server, writer := connection.server, &connection.writer
 	connection.request.ReceivedAt = time.Now()
 	writer.date = connection.request.ReceivedAt
-	if err := server.options.ServeRead(server.ctx, &connection.request, writer); err != nil {
+	connection.readPhase.Store(phaseFetching)
+	if err := server.options.ServeRead(connection.readCtx, &connection.request, writer); err != nil {
 		writer.isClosing = true
 	}
 	writer.flush()
+	connection.readPhase.Store(phaseNoFetch)
 }
 
 func (connection *connection) markIdle() {

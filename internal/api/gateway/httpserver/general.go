@@ -41,6 +41,9 @@ func (connection *connection) serveGeneralRequest() {
 		if request.Trailer == nil {
 			request.Trailer = http.Header{}
 		}
+		if len(request.TransferEncoding) > 0 {
+			body.source = newChunkedBody(connection.reader, request.Trailer)
+		}
 		request = request.WithContext(connection.server.ctx)
 		request.Body, request.RemoteAddr = body, connection.accepted.RemoteAddr().String()
 		response := &bufferedResponse{header: http.Header{}}

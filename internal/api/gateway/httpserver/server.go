@@ -24,8 +24,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/congestion"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
@@ -42,7 +45,7 @@ type Timeouts struct {
 	Header   time.Duration // for a request header, and for the first byte of a connection; default 10 s
 	Idle     time.Duration // between requests; default 2 min, above that of common clients and proxies
 	Transfer time.Duration // without progress, after which a request body fails and a response can be evicted; default 30 s
-	Linger   time.Duration // for input after an early response, after which a client that still sends can be evicted; default 5 s
+	Linger   time.Duration // for input after an early response, after which its connection can be evicted; default 5 s
 	Stall    time.Duration // until WriteChunk returns ErrStalled; default 200 ms
 }
 
@@ -54,9 +57,10 @@ type Options struct {
 	// when the node is busiest.
 	HealthPath string
 	// ServeRead writes one response with its Content-Length. An error closes the connection.
+	// Its context also ends if the client leaves while it waits.
 	ServeRead func(ctx context.Context, request *ReadRequest, writer *ResponseWriter) error
 	// Handler serves all other requests. Its response is buffered, and it must not read the request
-	// body after it returns. The contexts of both handlers end only when Shutdown aborts them.
+	// body after it returns. The contexts of both handlers end when Shutdown aborts them.
 	Handler http.Handler
 	// CommonHeader is part of every response.
 	CommonHeader http.Header
@@ -79,6 +83,8 @@ type Server struct {
 	goroutines     sync.WaitGroup
 	stalled        stalledList
 	buffers        buffer.Pool
+	batchBudget    *semaphore.Weighted // of batchBudgetBytes
+	startScans     sync.Once
 
 	mutex        sync.Mutex
 	listeners    []net.Listener
@@ -102,6 +108,7 @@ func New(options Options) *Server {
 		options.TLSConfig.DynamicRecordSizingDisabled = true // Small first records only help a browser to render a page.
 	}
 	server := &Server{options: options, startedAt: time.Now(), connections: map[*connection]struct{}{}}
+	server.batchBudget = semaphore.NewWeighted(batchBudgetBytes)
 	server.ctx, server.abort = context.WithCancel(context.Background())
 	return server
 }
@@ -112,6 +119,7 @@ func (server *Server) Serve(listener net.Listener) error {
 	if !server.addListener(listener) {
 		return nil
 	}
+	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, disconnectScanInterval, server.cancelAbandonedReads) })
 	listener = congestion.WrapListener(listener)
 	for isFailing := false; ; {
 		accepted, err := listener.Accept()

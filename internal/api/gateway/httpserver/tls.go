@@ -17,6 +17,8 @@ const (
 	maxRecordOverheadBytes = 128
 	// maxBatchBytes bounds the payload that shares a system call, and so the backlog of a stalled client.
 	maxBatchBytes = 256 << 10
+	// batchBudgetBytes bounds the batches and backlogs of all connections together, beyond one record each.
+	batchBudgetBytes = 128 << 20
 	// batchGrowthDivisor limits a batch to this fraction of what the client has accepted since it last stalled.
 	batchGrowthDivisor = 8
 	// maxBacklogBytes exceeds every batch. Only TLS messages that the client triggers while it reads nothing can reach it.
@@ -31,6 +33,7 @@ type tlsSender struct {
 	stream          *tls.Conn
 	records         recordConn
 	bytesSinceStall int
+	reservedBytes   int64 // of Server.batchBudget, until the batch and its backlog are sent
 }
 
 func newTLSSender(server *Server, records recordConn) *tlsSender {
@@ -41,17 +44,44 @@ func newTLSSender(server *Server, records recordConn) *tlsSender {
 
 func (sender *tlsSender) send(text []byte, chunk cache.Chunk, start, end int) (textBytes, chunkBytes int, err error) {
 	data, startedAt := chunk.Data[start:end], time.Now()
-	for err = sender.records.flushBacklog(); err == nil && textBytes+chunkBytes < len(text)+len(data); {
+	for err = sender.flushBacklog(); err == nil && textBytes+chunkBytes < len(text)+len(data); {
 		if chunkBytes > 0 && time.Since(startedAt) > sender.server.options.Timeouts.Stall {
 			return textBytes, chunkBytes, ErrStalled
 		}
 		recordCount := 1 + sender.bytesSinceStall/batchGrowthDivisor/recordBytes
 		batch := data[chunkBytes:][:min(len(data)-chunkBytes, recordCount*recordBytes, maxBatchBytes)]
-		err = sender.sendBatch(text[textBytes:], batch)
+		batch = batch[:sender.reserveBatch(len(batch))]
+		if err = sender.sendBatch(text[textBytes:], batch); err == nil {
+			sender.releaseBudget()
+		}
 		textBytes, chunkBytes = len(text), chunkBytes+len(batch)
 		sender.bytesSinceStall += len(batch)
 	}
 	return textBytes, chunkBytes, err
+}
+
+// reserveBatch returns sizeBytes, or the size of one record if the budget is exhausted.
+func (sender *tlsSender) reserveBatch(sizeBytes int) int {
+	if sizeBytes <= recordBytes || !sender.server.batchBudget.TryAcquire(int64(sizeBytes)) {
+		return min(sizeBytes, recordBytes)
+	}
+	sender.reservedBytes = int64(sizeBytes)
+	return sizeBytes
+}
+
+func (sender *tlsSender) releaseBudget() {
+	if sender.reservedBytes > 0 {
+		sender.server.batchBudget.Release(sender.reservedBytes)
+		sender.reservedBytes = 0
+	}
+}
+
+func (sender *tlsSender) flushBacklog() error {
+	err := sender.records.flushBacklog()
+	if err == nil {
+		sender.releaseBudget()
+	}
+	return err
 }
 
 // sendBatch accepts all of text and data. After ErrStalled, their rest is in the backlog.
@@ -79,7 +109,7 @@ func (sender *tlsSender) waitWritable() error {
 		if err := sender.records.output.waitWritable(); err != nil {
 			return err
 		}
-		if err := sender.records.flushBacklog(); !errors.Is(err, ErrStalled) {
+		if err := sender.flushBacklog(); !errors.Is(err, ErrStalled) {
 			return err
 		}
 	}

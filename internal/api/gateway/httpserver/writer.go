@@ -121,6 +121,7 @@ func (writer *ResponseWriter) WriteText(text []byte) { writer.text = append(writ
 func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int, error) {
 	writer.connection.socket.setCork(writer.hasSentChunk) // The first chunk starts the player, so none of it waits.
 	writer.hasSentChunk = end > start
+	defer writer.connection.endWrite(writer.connection.beginWrite())
 	textBytes, chunkBytes, err := writer.sender.send(writer.text, chunk, start, end)
 	writer.text = writer.text[:copy(writer.text, writer.text[textBytes:])]
 	if err != nil && !errors.Is(err, ErrStalled) {
@@ -131,6 +132,7 @@ func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int
 
 // WaitWritable blocks until a stalled client accepts bytes again, or its connection ends or is evicted.
 func (writer *ResponseWriter) WaitWritable() error {
+	defer writer.connection.endWrite(writer.connection.beginWrite())
 	writer.err = writer.connection.waitForClient(writer.sender.waitWritable)
 	return writer.err
 }
