@@ -128,6 +128,13 @@ func (window *Window) HasRoom(precedingBytes int64) bool {
 	return window.getClientBytesLocked()+precedingBytes < window.limit.bytes
 }
 
+// IsCongested reports whether the window is full, or many of its recent operations were slow.
+func (window *Window) IsCongested() bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	return window.getClientBytesLocked() >= window.limit.bytes || window.limit.slowShare >= maxSlowShare && time.Since(window.usedAt) <= idleTimeout
+}
+
 func (window *Window) acquire(ctx context.Context, operation Operation) error {
 	class := &window.classes[operation.Priority]
 	window.mutex.Lock()

@@ -30,6 +30,8 @@ type Answer struct {
 	// Parent is the gateway that serves the range instead, if Err is wire.ErrRedirect.
 	Parent clustermap.NodeIndex
 	Route  Route
+	// IsUnanswered says that Err is the loss of a node, and not what a node has answered.
+	IsUnanswered bool
 }
 
 // Route is what a candidate without a replica says of a video. Its fields are those of wire.ReadChunksResponse.
@@ -53,6 +55,10 @@ type Call struct {
 	StopsIfSuspect bool
 	// HedgeDelay extends the latency limit.
 	HedgeDelay time.Duration
+	// HedgeBudget is optional, and as in Plan.
+	HedgeBudget *health.HedgeBudget
+	// HasRemoteBackups adds the candidates of the other regions, once the nodes have been slow for backupDelay.
+	HasRemoteBackups bool
 }
 
 // callExchange is the state of a Call that its replies share, in one allocation.
@@ -61,6 +67,7 @@ type callExchange struct {
 	sources   [clustermap.CandidateCount]Source
 	request   wire.ReadChunksRequest
 	sentCount int
+	nodeCount int // The sources after these are backups.
 
 	// The best reply so far.
 	node       clustermap.NodeIndex
@@ -92,7 +99,7 @@ func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer
 }
 
 func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
-	exchange := &callExchange{request: call.Request, err: wire.ErrFailed}
+	exchange := &callExchange{request: call.Request, err: wire.ErrFailed, nodeCount: len(nodes)}
 	exchange.View, exchange.Timer = call.View, call.Timer
 	exchange.IsFromDisk = call.Request.Mode == wire.ReadModeReplica
 	plan := &exchange.Plan
@@ -100,15 +107,33 @@ func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
 	if call.StopsIfSuspect {
 		plan.FailedHealth = health.Suspect
 	}
-	for _, node := range nodes {
-		region := call.View.Nodes[node].Region
-		plan.Sources = append(plan.Sources, Source{Node: node, Region: uint8(region), Parts: 1})
-		if plan.Latencies[region].Limit == 0 {
-			plan.Latencies[region] = EstimateLatency(call.View.GetLink(node), call.Request.Range.GetSizeBytes(), call.Options.HandlerTime)
-			plan.Latencies[region].Limit += call.HedgeDelay
-		}
+	if plan.HedgeBudget = call.HedgeBudget; plan.HedgeBudget != nil {
+		plan.HedgeBudget.AddRequest()
+	}
+	exchange.addSources(nodes, call.Options.HandlerTime, call.HedgeDelay)
+	if call.HasRemoteBackups {
+		exchange.addBackups = exchange.addRemoteCandidates
 	}
 	return exchange
+}
+
+func (exchange *callExchange) addRemoteCandidates() {
+	view, group := exchange.View, exchange.request.Range.ID.GetGroup()
+	remote := view.GetCandidateSlots() &^ view.GetRegionSlots(view.Region)
+	exchange.addSources(view.GetHolders(group, remote&view.GetPrimarySlots()), 0, 0)
+	exchange.addSources(view.GetHolders(group, remote&^view.GetPrimarySlots()), 0, 0)
+}
+
+func (exchange *callExchange) addSources(nodes []clustermap.NodeIndex, handlerTime, hedgeDelay time.Duration) {
+	plan := &exchange.Plan
+	for _, node := range nodes {
+		region := exchange.View.Nodes[node].Region
+		plan.Sources = append(plan.Sources, Source{Node: node, Region: uint8(region), Parts: 1})
+		if plan.Latencies[region].Limit == 0 {
+			plan.Latencies[region] = EstimateLatency(exchange.View.GetLink(node), exchange.request.Range.GetSizeBytes(), handlerTime)
+			plan.Latencies[region].Limit += hedgeDelay
+		}
+	}
 }
 
 // EstimateLatency describes a request for sizeBytes over link, which is known to wait for waitTime.
@@ -120,7 +145,10 @@ func (call *Call) sendRequest(exchange *callExchange, index int) (cancel func())
 	node, request, stopsIfCommitted := exchange.Plan.Sources[index].Node, &exchange.request, call.StopsIfCommitted
 	if exchange.sentCount++; exchange.sentCount > 1 {
 		request = new(*request)
-		request.CanJoinTree = false // A gateway joins one tree per range.
+		request.CanJoinTree = false      // A gateway joins one tree per range.
+		if index >= exchange.nodeCount { // Another region does not choose this one's resolver.
+			request.NeedsResolver, stopsIfCommitted = false, false
+		}
 	}
 	return peer.Start(call.View, node, wire.ReadChunks, request, call.Options, func(response *wire.ReadChunksResponse, err error) {
 		if err == nil {
@@ -151,7 +179,7 @@ func (call *Call) sendRequest(exchange *callExchange, index int) (cancel func())
 
 func (exchange *callExchange) parseResponse() Answer {
 	answer, response := Answer{Err: exchange.err}, exchange.response
-	if response == nil {
+	if answer.IsUnanswered = response == nil; answer.IsUnanswered {
 		return answer
 	}
 	isTargetKnown := response.Target >= 0 && int(response.Target) < len(exchange.View.Nodes)

@@ -7,8 +7,12 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
+
+// backupDelay is the wait after which sources that still answer pings are no better than unresponsive ones.
+const backupDelay = health.UnresponsiveTimeout
 
 // Exchange runs a Plan on the goroutine that needs its result.
 type Exchange struct {
@@ -16,6 +20,8 @@ type Exchange struct {
 	Timer *Timer
 	// IsFromDisk says that the sources answer from their own disks, so that a late reply is their fault.
 	IsFromDisk bool
+	// addBackups, unless it is nil, appends sources to a plan that still waits after backupDelay.
+	addBackups func()
 
 	mutex     sync.Mutex // Guards Plan and hasEnded during Run.
 	Plan      Plan
@@ -39,6 +45,11 @@ func (exchange *Exchange) Run(ctx context.Context, send func(index int) (cancel 
 	for ; err == nil; now = time.Since(exchange.startedAt) {
 		exchange.mutex.Lock()
 		asked, checkDelay = exchange.Plan.Advance(now, &exchange.View, asked[:0])
+		if checkDelay > 0 && now >= backupDelay && exchange.addBackups != nil {
+			exchange.addBackups()
+			exchange.addBackups = nil
+			asked, checkDelay = exchange.Plan.Advance(now, &exchange.View, asked)
+		}
 		exchange.mutex.Unlock()
 		if checkDelay == 0 {
 			break

@@ -30,6 +30,8 @@ type Flight struct {
 	readEnd        int // No chunk from this index on has been read.
 	retention      *list.Element
 	usedAt         time.Time
+	isCold, isHot  bool
+	onHot          func()
 }
 
 // Table coalesces fetches chunk by chunk. The ranges of one video's flights never overlap. The zero value

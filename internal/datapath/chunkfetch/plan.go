@@ -24,6 +24,7 @@ const (
 type Peers interface {
 	GetHealth(node clustermap.NodeIndex) health.State
 	IsSlow(node clustermap.NodeIndex) bool
+	GetSilenceDuration(node clustermap.NodeIndex) time.Duration
 }
 
 type sourceState uint8
@@ -44,8 +45,9 @@ type Source struct {
 	// JoinsPrevious makes the plan ask this source whenever it asks the one before.
 	JoinsPrevious bool
 
-	state  sourceState
-	sentAt time.Duration
+	state   sourceState
+	isHedge bool // It was charged to the plan's HedgeBudget.
+	sentAt  time.Duration
 }
 
 // Latency describes the requests of a Plan to one region.
@@ -54,6 +56,11 @@ type Latency struct {
 	Minimum time.Duration
 	// Limit is the latency above which a request is late.
 	Limit time.Duration
+	// AllowsSlowStart says that Limit includes the further round trips of a connection in slow start. Even that delivers
+	// its first bytes at once, so a node that is silent for much longer than the region's first reply took is late.
+	AllowsSlowStart bool
+
+	silenceLimit time.Duration // 0 unless it applies.
 }
 
 // Plan collects RequiredCount distinct parts from Sources, and asks as few of them as it can count on. It
@@ -72,6 +79,8 @@ type Plan struct {
 	Latencies   [clustermap.RegionCount]Latency
 	// FailedHealth is the health from which a node is neither asked nor waited for.
 	FailedHealth health.State
+	// HedgeBudget, unless it is nil, pays for each hedge of a request that is late, but not yet overdue.
+	HedgeBudget *health.HedgeBudget
 
 	received               clustermap.SlotSet
 	hasReplied, hasFailure [clustermap.RegionCount]bool
@@ -111,7 +120,7 @@ func (plan *Plan) Advance(now time.Duration, peers Peers, asked []int) (_ []int,
 			}
 			if isNeeded && peers.GetHealth(source.Node) >= plan.FailedHealth {
 				source.state = stateEnded
-			} else if isNeeded {
+			} else if isNeeded && plan.tryChargeHedge(&expected, source) {
 				source.state, source.sentAt, asked = statePending, now, append(asked, index)
 				plan.addToForecast(&expected, source, now, peers)
 			}
@@ -123,7 +132,11 @@ func (plan *Plan) Advance(now time.Duration, peers Peers, asked []int) (_ []int,
 
 func (plan *Plan) addToForecast(expected *forecast, source *Source, now time.Duration, peers Peers) {
 	latency, elapsed, peerHealth := plan.Latencies[source.Region], now-source.sentAt, peers.GetHealth(source.Node)
-	isOnTime := peerHealth == health.Responsive && elapsed < latency.Limit && !peers.IsSlow(source.Node)
+	limit := latency.Limit
+	if latency.silenceLimit > 0 && peers.GetSilenceDuration(source.Node) > elapsed-latency.Minimum/2 {
+		limit = min(limit, latency.silenceLimit)
+	}
+	isOnTime := peerHealth == health.Responsive && elapsed < limit && !peers.IsSlow(source.Node)
 	switch {
 	case isOnTime:
 		expected.onTime |= source.Parts
@@ -140,8 +153,8 @@ func (plan *Plan) addToForecast(expected *forecast, source *Source, now time.Dur
 	// The next check is when the request becomes late, or when its peer can have become suspect.
 	pollInterval := min(max(elapsed/4, health.DetectionDelay), health.UnresponsiveTimeout)
 	delay := max(latency.Minimum+health.DetectionDelay-elapsed, pollInterval)
-	if elapsed < latency.Limit {
-		delay = min(delay, latency.Limit-elapsed)
+	if elapsed < limit {
+		delay = min(delay, limit-elapsed)
 	}
 	if expected.checkDelay == 0 || delay < expected.checkDelay {
 		expected.checkDelay = delay
@@ -158,17 +171,32 @@ func (plan *Plan) lacksParts(expected *forecast, countsOverdue bool) bool {
 	return parts.Count() < plan.RequiredCount+plan.SpareCount
 }
 
+// tryChargeHedge reports whether a source that the plan needs may be asked now.
+func (plan *Plan) tryChargeHedge(expected *forecast, source *Source) bool {
+	if plan.HedgeBudget == nil || (expected.onTime|expected.late).Count() < plan.RequiredCount {
+		return true
+	}
+	source.isHedge = plan.HedgeBudget.TrySpend()
+	return source.isHedge
+}
+
 // Receive takes the parts that the source at index has delivered, which are none if it failed. It reports
 // whether Advance has anything to decide, so that the many replies of a rebuild wake its goroutine once.
 func (plan *Plan) Receive(now time.Duration, index int, parts clustermap.SlotSet) (needsAdvance bool) {
-	source := &plan.Sources[index]
+	source, wasComplete := &plan.Sources[index], plan.IsComplete()
 	source.state, plan.received = stateEnded, plan.received|parts
+	if source.isHedge && parts != 0 && !wasComplete {
+		plan.HedgeBudget.RefundHedge()
+	}
 	if parts == 0 {
 		plan.hasFailure[source.Region] = true
 	} else if latency := &plan.Latencies[source.Region]; !plan.hasReplied[source.Region] && plan.RequiredCount > 1 {
 		// The requests to a region share its link, whose queue can grow far faster than the median follows.
 		plan.hasReplied[source.Region] = true
-		latency.Limit = max(latency.Limit, latency.Minimum+health.GetLatencyLimit(now-source.sentAt-latency.Minimum))
+		excessLimit := health.GetLatencyLimit(now - source.sentAt - latency.Minimum)
+		if latency.Limit = max(latency.Limit, latency.Minimum+excessLimit); latency.AllowsSlowStart {
+			latency.silenceLimit = latency.Minimum + max(excessLimit, health.DetectionDelay)
+		}
 	}
 	return source.Parts&^plan.received != 0 || plan.IsComplete() || !plan.hasPendingRequest()
 }

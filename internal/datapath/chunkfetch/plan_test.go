@@ -15,14 +15,21 @@ import (
 const testLimit = 100 * time.Millisecond
 
 type fakePeers struct {
-	health map[clustermap.NodeIndex]health.State
-	slow   []int
+	health       map[clustermap.NodeIndex]health.State
+	slow, silent []int
 }
 
 func (peers fakePeers) GetHealth(node clustermap.NodeIndex) health.State { return peers.health[node] }
 
 func (peers fakePeers) IsSlow(node clustermap.NodeIndex) bool {
 	return slices.Contains(peers.slow, int(node))
+}
+
+func (peers fakePeers) GetSilenceDuration(node clustermap.NodeIndex) time.Duration {
+	if slices.Contains(peers.silent, int(node)) {
+		return time.Hour
+	}
+	return 0
 }
 
 func listIndexes(first, end int) (indexes []int) {
@@ -169,4 +176,46 @@ func TestPlanCompletesWheneverEnoughSourcesDeliver(t *testing.T) {
 			t.Fatalf("isComplete=%t deliveringCount=%d", plan.IsComplete(), deliveringCount)
 		}
 	})
+}
+
+func TestPlanHedgesASilentHolderButNoneInSlowStart(t *testing.T) {
+	for expectedCount, peers := range []fakePeers{{}, {silent: []int{14}}} {
+		plan := newTestPlan(15)
+		plan.Latencies[1] = Latency{Minimum: testLimit, Limit: 4 * testLimit, AllowsSlowStart: true}
+		asked, _ := plan.Advance(0, peers, nil)
+		for _, index := range asked[:14] {
+			plan.Receive(testLimit, index, plan.Sources[index].Parts)
+		}
+		if hedges, _ := plan.Advance(3*testLimit/2, peers, nil); len(hedges) != expectedCount {
+			t.Errorf("hedges=%v expectedCount=%d", hedges, expectedCount)
+		}
+	}
+}
+
+func TestOnlyHedgesThatLoseExhaustTheBudget(t *testing.T) {
+	const planCount = 1000
+	for _, hedgeWins := range []bool{true, false} {
+		budget, hedgeCount := new(health.HedgeBudget), 0
+		for range planCount {
+			budget.AddRequest()
+			plan := newTestPlan(1)
+			plan.HedgeBudget = budget
+			asked, _ := plan.Advance(0, fakePeers{}, nil)
+			asked, _ = plan.Advance(testLimit, fakePeers{}, asked)
+			if hedgeCount += len(asked) - 1; len(asked) == 1 {
+				if asked, _ = plan.Advance(overdueFactor*testLimit, fakePeers{}, asked); len(asked) == 1 {
+					t.Fatal("an overdue request was not hedged")
+				}
+			}
+			if hedgeWins {
+				slices.Reverse(asked)
+			}
+			for _, index := range asked {
+				plan.Receive(overdueFactor*testLimit, index, 1)
+			}
+		}
+		if hedgeWins && hedgeCount != planCount || !hedgeWins && hedgeCount > planCount/4 {
+			t.Errorf("hedgeWins=%t hedgeCount=%d planCount=%d", hedgeWins, hedgeCount, planCount)
+		}
+	}
 }

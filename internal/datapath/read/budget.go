@@ -9,19 +9,18 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// budgetPartBytes is the size of each of the three parts of a memoryBudget.
+// budgetPartBytes is the size of each of the four parts of a memoryBudget.
 const budgetPartBytes = 64 << 20
 
 // memoryBudget bounds the ranges that all streams are fetching or sending. A stream waits only for the one
-// chunk that it needs now, in the queue of its source, so a read of a local replica never waits for a cold one.
+// chunk that it needs now, in the queue of its source, so a hot read never waits for a cold one.
 type memoryBudget struct {
-	replica, resolver, extra *semaphore.Weighted
+	replica, hotResolver, resolver, extra *semaphore.Weighted
 }
 
 func newMemoryBudget() memoryBudget {
-	return memoryBudget{
-		semaphore.NewWeighted(budgetPartBytes), semaphore.NewWeighted(budgetPartBytes), semaphore.NewWeighted(budgetPartBytes),
-	}
+	newPart := func() *semaphore.Weighted { return semaphore.NewWeighted(budgetPartBytes) }
+	return memoryBudget{newPart(), newPart(), newPart(), newPart()}
 }
 
 // reservation is one stream's share of a memoryBudget.
@@ -37,6 +36,15 @@ func (reserved *reservation) tryExtraChunks(budget *memoryBudget, chunkCount int
 	}
 	reserved.extraBytes = int64(chunkCount) * videoid.ChunkBytes
 	return true
+}
+
+// tryLeaveQueue moves the reservation of a fetched first chunk to the part that no stream waits for, if there is room.
+func (reserved *reservation) tryLeaveQueue(budget *memoryBudget) bool {
+	if reserved.part != nil && budget.extra.TryAcquire(reserved.chunkBytes) {
+		reserved.extraBytes += reserved.chunkBytes
+		reserved.releaseChunk()
+	}
+	return reserved.part == nil
 }
 
 func (reserved *reservation) releaseChunk() {

@@ -22,15 +22,15 @@ const (
 	// resolverTimeout only ends a call that a resolver has lost. It is long, because a resolver behind a
 	// full link queues ranges, and gives up by itself when its holders make no progress.
 	resolverTimeout = 2 * time.Minute
-	// parentTimeout leaves a new read half of its time for asking without the tree. It also ends a cycle
-	// of gateways that are each other's parents in the trees of two nodes.
-	parentTimeout = startTimeout / 2
+	// parentTimeout is the time beyond its latency limit that a parent gets. It covers the levels above that parent,
+	// and ends a cycle of gateways that are each other's parents in the trees of two nodes.
+	parentTimeout = 500 * time.Millisecond
 	// routeLifetime is how long a stream asks the resolver of a cold video without asking a candidate first. It is
 	// less than a candidate remembers that resolver.
 	routeLifetime = 2 * time.Second
 )
 
-// fetchRange returns a range from a replica in this region, or else from a resolver.
+// fetchRange returns a range from a replica, or else from a resolver.
 func (stream *stream) fetchRange(ctx context.Context, chunkRange wire.ChunkRange) chunkfetch.Answer {
 	return stream.retryFetch(ctx, func(ctx context.Context, view peer.View) chunkfetch.Answer {
 		call := chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: wire.ReadChunksRequest{
@@ -97,6 +97,7 @@ func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) c
 		nodes[0], nodes[1] = nodes[1], nodes[0]
 	}
 	call.Options, call.StopsIfCommitted = peer.Options{Timeout: chunkfetch.DiskTimeout}, true
+	call.HedgeBudget, call.HasRemoteBackups = &reader.hedgeBudget, true
 	askedAt := time.Now()
 	answer := stream.runCall(ctx, call, nodes...)
 	if stream.route = answer.Route; !stream.route.IsCommitted {
@@ -112,41 +113,48 @@ func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) c
 	return answer
 }
 
-// askResolvers asks one resolver after another. A later slice of a view has no deadline until one has failed,
-// so it waits for a full link, but not for holders that are out of reach.
+// askResolvers asks one resolver after another. A later slice of a view has no deadline until one has reported a
+// failure. So it waits for a full link, also after the loss of a resolver, but not for holders that are out of reach.
 func (stream *stream) askResolvers(ctx context.Context, call chunkfetch.Call) (answer chunkfetch.Answer) {
-	if err := stream.reserveChunk(ctx, stream.reader.budget.resolver); err != nil {
+	route, group, part := stream.route, stream.id.GetGroup(), stream.reader.budget.hotResolver
+	if route.IsCommitted && !route.MayBeHot {
+		if part = stream.reader.budget.resolver; stream.flight != nil {
+			stream.flight.MarkCold()
+		}
+	}
+	if err := stream.reserveChunk(ctx, part); err != nil {
 		return chunkfetch.Answer{Err: err}
 	}
-	route, group := stream.route, stream.id.GetGroup()
 	call.Request.Mode, call.Request.IsCommitted = wire.ReadModeResolve, route.IsCommitted
 	if route.MayBeHot {
-		call.Request.Priority = wire.PriorityStarted
+		call.Request.Priority, call.Request.IsHot = wire.PriorityStarted, true
 	}
 	// A member of a tree must cache the range for its children.
 	call.Request.CanJoinTree = stream.reader.CanJoinTree && (!route.IsCommitted || call.Request.Range.First < route.RepeatedEnd)
 	call.Options = peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * call.View.GetCrossRegionRoundTrip(group)}
-	for index, resolver := range listResolvers(call.View, group, route) {
-		// The candidate may have named a node that has just stopped. Only the first reader risks a second rebuild.
-		call.StopsIfSuspect = index == 0 && route.HasResolver && route.RepeatedEnd == 0 && stream.id.GetChunkCount() == 1
-		answer = stream.askResolver(ctx, call, resolver, index > 0 || stream.priority == wire.PriorityNew)
+	// The candidate may have named a node that has just stopped. Only the first reader risks a second rebuild.
+	call.StopsIfSuspect = route.HasResolver && route.RepeatedEnd == 0 && stream.id.GetChunkCount() == 1
+	hasDeadline := stream.priority == wire.PriorityNew
+	for resolvers := listResolvers(call.View, group, route, stream.lateResolver); len(resolvers) > 0; resolvers = resolvers[1:] {
+		answer = stream.askResolver(ctx, call, resolvers, hasDeadline)
 		if chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
 			break
 		}
+		call.StopsIfSuspect, hasDeadline = false, hasDeadline || !answer.IsUnanswered
 	}
 	return answer
 }
 
-// askResolver waits for resolver for as long as it is responsive.
+// askResolver waits for the first of resolvers for as long as it is responsive, and hedges to the others.
 func (stream *stream) askResolver(
-	ctx context.Context, call chunkfetch.Call, resolver clustermap.NodeIndex, hasDeadline bool,
+	ctx context.Context, call chunkfetch.Call, resolvers []clustermap.NodeIndex, hasDeadline bool,
 ) (answer chunkfetch.Answer) {
 	ctx, cancel := stream.applyDeadline(ctx, hasDeadline)
 	defer cancel()
-	if resolver == call.View.Self {
+	if resolvers[0] == call.View.Self {
 		answer.Span, answer.Err = stream.reader.Resolve(ctx, call.Request)
 	} else {
-		answer = stream.runCall(ctx, call, resolver)
+		answer = stream.runHedgedCall(ctx, call, resolvers[0], resolvers[1:])
 	}
 	if answer.Err != nil && ctx.Err() != nil {
 		answer.Err = context.Cause(ctx)
@@ -162,20 +170,29 @@ func (stream *stream) runCall(ctx context.Context, call chunkfetch.Call, nodes .
 	}
 	ctx, cancel := stream.applyDeadline(ctx, stream.priority == wire.PriorityNew)
 	defer cancel()
-	parentCall := chunkfetch.Call{
-		View: call.View, Timer: call.Timer, Request: wire.ReadChunksRequest{Range: call.Request.Range, Mode: wire.ReadModeParent},
-		Options: peer.Options{Timeout: parentTimeout, HandlerTime: call.Options.HandlerTime},
-	}
-	if answer = parentCall.Run(ctx, answer.Parent); answer.Err == nil {
+	if answer = askParent(ctx, call, answer.Parent); answer.Err == nil {
 		return answer
 	}
 	call.Request.CanJoinTree = false
 	return call.Run(ctx, nodes...)
 }
 
+// askParent gives up early, because the node that redirected the call can answer it too.
+func askParent(ctx context.Context, call chunkfetch.Call, parent clustermap.NodeIndex) chunkfetch.Answer {
+	chunkRange := call.Request.Range
+	timeout := parentTimeout + chunkfetch.EstimateLatency(call.View.GetLink(parent), chunkRange.GetSizeBytes(), call.Options.HandlerTime).Limit
+	ctx, cancel := context.WithTimeout(ctx, timeout) // Unlike the call's own timeout, it includes the transfer.
+	defer cancel()
+	parentCall := chunkfetch.Call{
+		View: call.View, Timer: call.Timer, Request: wire.ReadChunksRequest{Range: chunkRange, Mode: wire.ReadModeParent},
+		Options: peer.Options{Timeout: chunkfetch.DiskTimeout}, StopsIfSuspect: true,
+	}
+	return parentCall.Run(ctx, parent)
+}
+
 // listResolvers returns the nodes to resolve a video, in order: the one that a candidate has named, this
 // region's candidates, and this node. Gateways that agree on the first healthy one share one rebuild.
-func listResolvers(view peer.View, group uint32, route chunkfetch.Route) []clustermap.NodeIndex {
+func listResolvers(view peer.View, group uint32, route chunkfetch.Route, lateResolver clustermap.NodeIndex) []clustermap.NodeIndex {
 	resolvers := make([]clustermap.NodeIndex, 0, clustermap.CandidateCount+2)
 	addResolver := func(node clustermap.NodeIndex) {
 		if !slices.Contains(resolvers, node) {
@@ -189,6 +206,9 @@ func listResolvers(view peer.View, group uint32, route chunkfetch.Route) []clust
 		addResolver(view.GetNode(group, slot))
 	}
 	addResolver(view.Self)
+	if index := slices.Index(resolvers, lateResolver); index >= 0 {
+		resolvers = append(slices.Delete(resolvers, index, index+1), lateResolver)
+	}
 	if view.GetHealth(resolvers[0]) != health.Responsive {
 		slices.SortStableFunc(resolvers, func(left, right clustermap.NodeIndex) int {
 			return cmp.Compare(view.GetHealth(left), view.GetHealth(right))

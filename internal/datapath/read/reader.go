@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Every chunk is verified against its ID before it is returned or cached.
-//   - Concurrent misses share one fetch.
+//   - Concurrent misses share one fetch, unless that waits among cold reads.
 //   - Only a read that has sent nothing to its client has a deadline, and only the start of a view can be shed.
 package read
 
@@ -24,6 +24,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -53,9 +54,10 @@ type Options struct {
 // Reader serves reads as a gateway. It is safe for concurrent use.
 type Reader struct {
 	Options
-	flights chunkfetch.Table
-	buffers buffer.Pool
-	budget  memoryBudget
+	flights     chunkfetch.Table
+	buffers     buffer.Pool
+	budget      memoryBudget
+	hedgeBudget health.HedgeBudget
 	// purgeCount counts the calls of PurgeCache.
 	purgeCount atomic.Uint64
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -29,8 +30,9 @@ type stream struct {
 	priority  wire.Priority
 	deadline  time.Time // Zero once the client has a part of its response.
 
-	route    chunkfetch.Route
-	routedAt time.Time
+	route        chunkfetch.Route
+	routedAt     time.Time
+	lateResolver clustermap.NodeIndex // The last one that lost against a hedge, or clustermap.NoNode.
 
 	flight      *chunkfetch.Flight // The current range, or nil.
 	index       int                // The chunk of flight that was read last.
@@ -45,7 +47,7 @@ func (reader *Reader) OpenStream(id videoid.ID, lastChunk int, isStarted bool) c
 }
 
 func (reader *Reader) newStream(id videoid.ID, lastChunk int, isStarted bool) *stream {
-	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, priority: wire.PriorityStarted}
+	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, priority: wire.PriorityStarted, lateResolver: clustermap.NoNode}
 	if !isStarted {
 		opened.deadline = time.Now().Add(startTimeout)
 	}
@@ -106,9 +108,19 @@ func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, err
 			// The flight may have been led by a read that could still be refused.
 			mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) ||
 				errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
-			if !mustRetry || stream.isPastDeadline() || !wait.Sleep(ctx, delay) {
+			if mustRetry && stream.isPastDeadline() && (stream.priority == wire.PriorityNew || errors.Is(err, errStartTimeout)) {
+				return cache.Chunk{}, errStartTimeout
+			}
+			if !mustRetry || !wait.Sleep(ctx, delay) {
 				return cache.Chunk{}, err
 			}
+		}
+	}
+	// While its client takes the chunk, the stream keeps no other from fetching, unless the cache is full of pinned chunks too.
+	if !stream.reservation.tryLeaveQueue(&stream.reader.budget) {
+		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
+			stream.Close()
+			return chunk, nil
 		}
 	}
 	stream.index = index
@@ -143,7 +155,7 @@ func (stream *stream) joinFlight(ctx context.Context, index int) error {
 func (stream *stream) waitForLeader(ctx context.Context) error {
 	ctx, cancel := stream.applyDeadline(ctx, stream.priority == wire.PriorityNew)
 	defer cancel()
-	if err := stream.flight.Wait(ctx); err != nil {
+	if err := stream.flight.WaitUnlessCold(ctx); err != nil {
 		return err
 	}
 	stream.route.IsStripeUnreachable = stream.flight.Route.IsStripeUnreachable

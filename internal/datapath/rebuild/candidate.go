@@ -56,6 +56,15 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 	return response
 }
 
+// assignToSelf follows a hedge in which this node has beaten the video's resolver.
+func (resolver *Resolver) assignToSelf(id videoid.ID) {
+	self := resolver.Network.GetView().Self
+	resolver.assignments.update(id, time.Now(), func(assigned assignment) assignment {
+		assigned.hasResolver, assigned.resolver = true, self
+		return assigned
+	})
+}
+
 func isStripeUnreachable(view peer.View, group uint32) bool {
 	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots()).Count() < view.GetDataFragmentCount()
 }

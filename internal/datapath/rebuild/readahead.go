@@ -78,7 +78,7 @@ func (resolver *Resolver) startReadAhead(request *wire.ReadChunksRequest) (deman
 		if resolver.Cache.Contains(id, first) || resolver.flights.Contains(id, first) {
 			continue
 		}
-		if !resolver.window.HasRoom(startedBytes) {
+		if !resolver.selectWindow(request.IsHot).HasRoom(startedBytes) {
 			break
 		}
 		startedBytes += next.GetSizeBytes()

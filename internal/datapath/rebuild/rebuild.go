@@ -23,7 +23,7 @@ const maxQueueingDelay = 120 * time.Millisecond
 
 // rebuildRange decodes the range from fragments, once the window admits it.
 func (search *search) rebuildRange(ctx context.Context) (span localstore.Span, err error) {
-	err = search.window.Run(ctx, search.describeOperation(), func() (err error) {
+	err = search.runInWindow(ctx, func() (err error) {
 		span, err = search.fetchAndDecode(ctx)
 		return err
 	})
@@ -31,10 +31,31 @@ func (search *search) rebuildRange(ctx context.Context) (span localstore.Span, e
 	case search.priority == wire.PriorityBackground || search.chunkRange.Count == 0:
 	case errors.Is(err, wire.ErrOverloaded):
 		search.ShedCount.Inc()
+	case search.isHedge && search.isLocalStart(search.chunkRange, search.priority): // Another node remains the video's resolver.
 	case err == nil && !search.flights.Contains(search.chunkRange.ID, search.chunkRange.First-1): // Consecutive ranges count once.
 		search.rebuildCount.Inc()
 	}
 	return span, err
+}
+
+func (resolver *Resolver) selectWindow(isHot bool) *admission.Window {
+	if isHot {
+		return resolver.hotWindow
+	}
+	return resolver.window
+}
+
+// runInWindow calls fetch once it is admitted. It moves to the hot window if a hot read joins its flight before then.
+func (search *search) runInWindow(ctx context.Context, fetch func() error) error {
+	if !search.isHot && search.flight != nil {
+		queueCtx, cancel := search.flight.CancelWhenHot(ctx)
+		defer cancel()
+		if err := search.window.Run(queueCtx, search.describeOperation(), fetch); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
+			return err
+		}
+		search.isHot, search.priority = true, wire.PriorityStarted
+	}
+	return search.selectWindow(search.isHot).Run(ctx, search.describeOperation(), fetch)
 }
 
 // isLocalStart reports whether a client waits for chunk 0 of a video whose start shards put it in this region.

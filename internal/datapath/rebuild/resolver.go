@@ -88,6 +88,7 @@ type Resolver struct {
 	buffers     buffer.Pool
 	trees       *fanOutTable
 	window      *admission.Window
+	hotWindow   *admission.Window // For popular videos, so that they wait for no cold one.
 	assignments recentTable[assignment]
 	views       recentTable[viewProgress]
 
@@ -100,7 +101,7 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	resolver := &Resolver{
-		Options: options, ctx: ctx, trees: newFanOutTable(), window: admission.NewWindow(),
+		Options: options, ctx: ctx, trees: newFanOutTable(), window: admission.NewWindow(), hotWindow: admission.NewWindow(),
 		rebuildCount:  newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
 		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
 	}
@@ -150,7 +151,11 @@ func (resolver *Resolver) handleReadChunks(
 	if request.Mode == wire.ReadModeParent {
 		return buildResponse(resolver.ServeChild(ctx, chunkRange)), nil
 	}
-	return buildResponse(resolver.Resolve(ctx, *request)), nil
+	span, err := resolver.Resolve(ctx, *request)
+	if err != nil && ctx.Err() != nil {
+		return nil, ctx.Err() // A node that shuts down must not say that the holders have failed.
+	}
+	return buildResponse(span, err), nil
 }
 
 func buildResponse(span localstore.Span, err error) *wire.ReadChunksResponse {
@@ -170,7 +175,12 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 		return answer.Span, answer.Err
 	}
 	demandEnd := requested.GetEnd()
-	if requested.ID.GetChunkCount() > 1 {
+	// On a full link every resolver is late, and a second rebuild would add to the cause.
+	replacesResolver := request.IsHedge && !resolver.isLocalStart(requested, request.Priority)
+	if replacesResolver && !resolver.flights.Contains(requested.ID, requested.First) && resolver.selectWindow(request.IsHot).IsCongested() {
+		return localstore.Span{}, wire.ErrOverloaded
+	}
+	if requested.ID.GetChunkCount() > 1 && !request.IsHedge {
 		demandEnd = resolver.startReadAhead(&request)
 	}
 	for first := requested.First; first < requested.GetEnd(); first = requested.First + len(span.Chunks) {
@@ -178,15 +188,21 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 		flight, isLeader := resolver.flights.Join(next)
 		if isLeader {
 			base.leadFlight(ctx, flight)
+		} else if request.IsHot {
+			flight.MarkHot()
 		}
 		if err = flight.Wait(ctx); err == nil {
 			flight.AppendChunks(&span, first, requested.GetEnd())
 		}
 		flight.Leave()
-		if err != nil && (!errors.Is(err, chunkfetch.ErrAbandoned) || ctx.Err() != nil) {
+		mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) || errors.Is(err, wire.ErrOverloaded) && !isLeader && request.IsHot
+		if err != nil && (!mustRetry || ctx.Err() != nil) {
 			span.Release()
 			return localstore.Span{}, err
 		}
+	}
+	if replacesResolver {
+		resolver.assignToSelf(requested.ID)
 	}
 	return span, nil
 }

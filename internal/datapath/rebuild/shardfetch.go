@@ -63,7 +63,9 @@ func (search *search) planShards(requiredCount int, seed uint64, waitTime time.D
 		link := view.GetLink(view.GetNode(group, region*view.Width))
 		latency := chunkfetch.EstimateLatency(link, shardBytes, waitTime)
 		// The limit follows the median, but this request's connection may be in slow start.
-		latency.Limit = max(latency.Limit, computeSlowStartLatency(shardBytes, link.RoundTrip)-link.RoundTrip)
+		if slowStartLimit := computeSlowStartLatency(shardBytes, link.RoundTrip) - link.RoundTrip; slowStartLimit > latency.Limit {
+			latency.Limit, latency.AllowsSlowStart = slowStartLimit, search.priority != wire.PriorityBackground && region != view.Region
+		}
 		plan.Latencies[region] = latency
 	}
 	return plan

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
@@ -18,7 +19,8 @@ type healthyPeers struct{}
 
 func (healthyPeers) GetHealth(clustermap.NodeIndex) health.State { return health.Responsive }
 
-func (healthyPeers) IsSlow(clustermap.NodeIndex) bool { return false }
+func (healthyPeers) GetSilenceDuration(clustermap.NodeIndex) time.Duration { return 0 }
+func (healthyPeers) IsSlow(clustermap.NodeIndex) bool                      { return false }
 
 func TestShardRequests(t *testing.T) {
 	type nodes = []clustermap.NodeIndex

@@ -21,10 +21,12 @@ const backgroundTimeout = 30 * time.Second
 // search finds one range among the replicas and the fragments of all nodes.
 type search struct {
 	*Resolver
-	priority    wire.Priority
-	isCommitted bool                 // A candidate of this region has the commit marker and no replica.
-	isPrefetch  bool                 // The client needs no later chunk.
-	hint        clustermap.NodeIndex // A node that has a replica, or clustermap.NoNode.
+	priority       wire.Priority
+	isCommitted    bool                 // A candidate of this region has the commit marker and no replica.
+	isPrefetch     bool                 // The client needs no later chunk.
+	hint           clustermap.NodeIndex // A node that has a replica, or clustermap.NoNode.
+	isHot, isHedge bool                 // As in wire.ReadChunksRequest.
+	flight         *chunkfetch.Flight   // The one that the search leads, or nil.
 
 	// Set by findRange.
 	view       peer.View
@@ -34,11 +36,12 @@ type search struct {
 func (resolver *Resolver) newSearch(request *wire.ReadChunksRequest) search {
 	return search{
 		Resolver: resolver, priority: request.Priority, hint: clustermap.NoNode,
-		isCommitted: request.IsCommitted, isPrefetch: request.FollowingChunks == 0,
+		isCommitted: request.IsCommitted, isPrefetch: request.FollowingChunks == 0, isHot: request.IsHot, isHedge: request.IsHedge,
 	}
 }
 
 func (search search) leadFlight(ctx context.Context, flight *chunkfetch.Flight) {
+	search.flight = flight
 	_ = flight.RunFetch(func() (chunkfetch.Answer, bool) { // The flight keeps the error.
 		return search.findRange(ctx, flight.Range), ctx.Err() != nil
 	})
@@ -57,7 +60,9 @@ func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) 
 		return chunkfetch.Answer{Err: wire.ErrStale}
 	}
 	if !search.isCommitted {
-		answer.Span, answer.Err = search.Local.ReadReplica(chunkRange)
+		if answer.Err = wire.ErrMissing; !search.mustHedgeOwnReplica() {
+			answer.Span, answer.Err = search.Local.ReadReplica(chunkRange)
+		}
 		if !chunkfetch.IsFinal(answer.Err) && !errors.Is(answer.Err, wire.ErrCommitted) {
 			answer = search.askReplicas(ctx, true)
 		}
@@ -74,21 +79,29 @@ func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) 
 	return answer
 }
 
-// askReplicas asks the other nodes that may have a replica, this region's first. With stopsIfCommitted it
+// mustHedgeOwnReplica reports whether a client would wait for this node's disk, which is then read through a call.
+func (search *search) mustHedgeOwnReplica() bool {
+	return search.priority != wire.PriorityBackground && search.Local.HasReplica(search.chunkRange.ID)
+}
+
+// askReplicas asks the nodes that may have a replica, this region's first. With stopsIfCommitted it
 // gives up once one of them has released its own.
 func (search *search) askReplicas(ctx context.Context, stopsIfCommitted bool) chunkfetch.Answer {
 	view := search.view
 	local := view.GetHolders(search.chunkRange.ID.GetGroup(), view.GetRegionCandidates(view.Region))
 	local = slices.DeleteFunc(local, func(node clustermap.NodeIndex) bool { return node == view.Self })
+	if search.mustHedgeOwnReplica() {
+		local = slices.Insert(local, 0, view.Self)
+	}
 	call := chunkfetch.Call{
-		View: view, Timer: search.Timer, Options: search.getCallOptions(false),
+		View: view, Timer: search.Timer, Options: search.getCallOptions(false), HasRemoteBackups: search.priority != wire.PriorityBackground,
 		Request: wire.ReadChunksRequest{Range: search.chunkRange, Mode: wire.ReadModeReplica},
 	}
 	answer := call.Run(ctx, local...)
 	if chunkfetch.IsFinal(answer.Err) || stopsIfCommitted && errors.Is(answer.Err, wire.ErrCommitted) {
 		return answer
 	}
-	call.Options, call.StopsIfCommitted = search.getCallOptions(true), stopsIfCommitted
+	call.Options, call.StopsIfCommitted, call.HasRemoteBackups = search.getCallOptions(true), stopsIfCommitted, false
 	if search.priority != wire.PriorityBackground {
 		// A video with replicas is new or hot, and so goes ahead of every rebuild.
 		return call.Run(ctx, search.listRemoteSources(local)...)
@@ -131,7 +144,8 @@ func (search *search) getCallOptions(isRemote bool) peer.Options {
 	case search.priority == wire.PriorityBackground:
 		return peer.Options{Class: rpc.ClassBulk, Timeout: backgroundTimeout}
 	case search.chunkRange.Count > 1 && isRemote:
-		return peer.Options{Class: rpc.ClassBulk, Timeout: chunkfetch.DiskTimeout}
+		// A client waits, so a cut link must show sooner than for other bulk calls.
+		return peer.Options{Class: rpc.ClassBulk, Timeout: chunkfetch.DiskTimeout, HandlerTime: rpc.BackgroundHandlerTime / 2}
 	}
 	return peer.Options{Timeout: chunkfetch.DiskTimeout}
 }

@@ -1,0 +1,16 @@
+# A silent holder cost a large range four round trips
+
+**Found by** an independent stress test.
+
+**Symptom.** A cold range of 4 MiB takes 95 ms. Just after a remote holder was paused it took 420 ms, and just after a link was cut up to 650 ms.
+
+**Cause.** Each shard's latency limit allowed for a connection in slow start, and a bulk call was pinged only after 200 ms.
+
+**Fix.** Even a connection in slow start delivers its first bytes after one round trip. Once one holder of a region has replied, another that has sent nothing
+is late 45 ms after that round trip, or later if the first reply was slow. The bulk calls of a client's read are pinged after 100 ms.
+
+Dropping the allowance was considered. It would hedge every idle connection beside a busy one, at up to half more bytes between regions.
+
+**Cost.** A holder whose disk is that much slower than its region's fastest costs one more shard.
+
+**Tests.** `chunkfetch.TestPlanHedgesASilentHolderButNoneInSlowStart` and `simulation.TestSilentHolderCostsALargeRangeOneRoundTrip`.
