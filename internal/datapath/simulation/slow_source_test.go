@@ -124,11 +124,12 @@ func TestSilentHolderCostsALargeRangeOneRoundTrip(t *testing.T) {
 	for _, slot := range []int{5, 10} {
 		simulateWideStripe(t, func(cluster *cluster) {
 			cold := cluster.createColdVideoOfSize(2 * wire.MaxRangeChunks * videoid.ChunkBytes)
-			defer cluster.pauseNode(cluster.getHolder(slot))()
+			silent := cluster.getHolder(slot)
+			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, silent) })
 			startedAt := time.Now()
 			_, err := cluster.readSlice(cluster.getSpareNode(0), cold, wire.MaxRangeChunks, 2*wire.MaxRangeChunks)
-			// A simulated round trip takes up to a quarter more than its nominal time.
-			if latency := time.Since(startedAt); err != nil || latency > 3*crossRegionRoundTrip {
+			// A simulated round trip takes up to a quarter more than its nominal time, and the latency limit triples that excess.
+			if latency := time.Since(startedAt); err != nil || latency > 2*crossRegionRoundTrip+100*time.Millisecond {
 				t.Errorf("slot=%d latency=%v err=%v", slot, latency, err)
 			}
 		})
