@@ -26,6 +26,7 @@ const (
 	RuleUnlisted       Rule = "unlisted"        // A complete listing lacks an acknowledged video.
 	RuleIsolatedWrite  Rule = "isolated_write"  // An isolated region acknowledged an upload or a delete.
 	RuleNotRepaired    Rule = "not_repaired"    // degraded_videos did not return to 0.
+	RuleFalseVerdict   Rule = "false_verdict"   // The status was safer than the placement of a video.
 	RuleRemovedHealthy Rule = "removed_healthy" // A removed node passed its health check.
 	RuleInvalidFailure Rule = "invalid_failure" // A failure other than 503 with Retry-After.
 )
@@ -132,6 +133,8 @@ func (c *checker) checkEvent(event Event) {
 		if c.LongestRepair = max(c.LongestRepair, event.End-event.Start); event.Error != "" {
 			c.addViolation(RuleNotRepaired, event, "the cluster did not reach its target layout")
 		}
+	case OperationVerdict:
+		c.addViolation(RuleFalseVerdict, event, "the status is safer than the records")
 	case OperationHealth:
 		if event.Status == http.StatusOK {
 			c.addViolation(RuleRemovedHealthy, event, "the node was removed over %v before", deleteTimeout)

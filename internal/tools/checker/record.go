@@ -20,8 +20,8 @@ import (
 )
 
 // formatVersion identifies the record format: one line of JSON for the Header, and one per Event.
-// Version 2 added operations, so a record of version 1 is also valid in it.
-const formatVersion = 2
+// Each version added operations, so a record of an earlier one is also valid.
+const formatVersion = 3
 
 // Header describes a run.
 type Header struct {
@@ -61,6 +61,8 @@ const (
 	OperationRemove  Operation = "remove"
 	// OperationRepair is the wait for degraded_videos to reach 0. It has an Error if that timed out.
 	OperationRepair Operation = "repair"
+	// OperationVerdict is a status that a video's placement contradicts. Its Error says how.
+	OperationVerdict Operation = "verdict"
 )
 
 // Event is one completed operation. Its times are monotonic, and count from the start of the run.

@@ -17,6 +17,7 @@ var errNotRepaired = errors.New("the fault budget did not become whole")
 type clusterStatus struct {
 	IsFaultBudgetWhole bool `json:"fault_budget_whole"`
 	DegradedVideos     int  `json:"degraded_videos"`
+	AtRiskVideos       int  `json:"at_risk_videos"`
 	UnassessedGroups   int  `json:"unassessed_groups"`
 	Totals             struct {
 		UnreadyGroups int `json:"unready_groups"`
@@ -24,7 +25,8 @@ type clusterStatus struct {
 	Nodes []struct {
 		Name          string
 		Reachable     bool
-		FailedVolumes int `json:"failed_volumes"`
+		IsSafeToStop  bool `json:"safe_to_stop"`
+		FailedVolumes int  `json:"failed_volumes"`
 		Disks         []struct{ Class string }
 	}
 	ControlPlane struct {
@@ -74,6 +76,13 @@ func (r *runner) checkRepaired(ctx context.Context, node string) error {
 	status, err := r.client.getStatus(ctx, node)
 	if err != nil {
 		return err
+	}
+	videos, _ := r.library.getVideos()
+	if !status.IsFaultBudgetWhole {
+		videos = sampleVideos(videos)
+	}
+	for _, event := range r.client.auditVerdict(ctx, node, status, videos) {
+		r.recorder.add(event)
 	}
 	for _, member := range status.Nodes {
 		maxFailedCount := 0
