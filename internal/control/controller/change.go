@@ -36,7 +36,7 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	if request.Epoch != nil && *request.Epoch != current.Epoch {
 		return refuseChange(protocol.RefusalConflict, fmt.Errorf("the map is at epoch=%d, not at expectedEpoch=%d: plan the change again", current.Epoch, *request.Epoch))
 	}
-	next, plan, err := planChange(current, request)
+	next, plan, err := planChange(current, request, c.lastRound.Load().freeBytes)
 	if err != nil {
 		return refuseChange(protocol.RefusalInvalid, err)
 	}

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"errors"
-	"maps"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
@@ -39,13 +38,11 @@ type leader struct {
 	// idleEpoch is the last epoch at which no deferred move could start.
 	idleEpoch   clustermap.Epoch
 	lastBatchAt time.Time
-	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
-	freeBytes map[clustermap.NodeIndex]int64
 }
 
 // runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
 func (c *controller) runLeader(ctx context.Context) {
-	l := leader{controller: c, freeBytes: map[clustermap.NodeIndex]int64{}}
+	l := leader{controller: c}
 	for {
 		select {
 		case round := <-c.rounds:
@@ -87,6 +84,7 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 // planNextMap returns the most urgent change, or nil: state changes, then upload weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
+		change.FreeBytes = round.freeBytes
 		plan, err := placement.PlanChange(current, change)
 		if err == nil {
 			l.logger.Warn("changing node states", "down", change.MarkDown, "up", change.MarkUp, "move_count", len(plan.Moves))
@@ -105,7 +103,7 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 	if l.idleEpoch == current.Epoch || len(round.verdict.MassFailureRegions) > 0 {
 		return nil, nil
 	}
-	plan, err := placement.PlanChange(current, placement.Change{})
+	plan, err := placement.PlanChange(current, placement.Change{FreeBytes: round.freeBytes})
 	if err != nil || plan.IsEmpty() {
 		l.idleEpoch = current.Epoch
 		return nil, err
@@ -118,13 +116,12 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 func (l *leader) planUploadWeights(current *clustermap.Map, round leaderRound) *clustermap.Map {
 	reportCount := 0
 	for _, reply := range round.replies {
-		maps.Copy(l.freeBytes, reply.FreeBytes)
 		reportCount += len(reply.FreeBytes)
 	}
 	if reportCount == 0 {
 		return nil
 	}
-	next, hasChanged := placement.FollowFreeSpace(current, l.freeBytes)
+	next, hasChanged := placement.FollowFreeSpace(current, round.freeBytes)
 	if !hasChanged {
 		return nil
 	}

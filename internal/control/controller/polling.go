@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,8 @@ type pollRound struct {
 	replies            map[string]pollReply // of those that answered, this controller included
 	isSampleSufficient bool                 // see liveness.IsSampleSufficient; covers all rounds so far
 	verdict            liveness.Verdict     // empty unless this controller is the leader
+	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
+	freeBytes map[clustermap.NodeIndex]int64
 }
 
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
@@ -102,7 +105,7 @@ func (p *poller) runRound(ctx context.Context) {
 	active, status := p.getRaftStatus()
 	round := &pollRound{generation: p.store.GetMap().Epoch.GetGeneration()}
 	request := pollRequest{IsLeader: status.IsLeader, Generation: round.generation}
-	if status.IsLeader && startedAt.Sub(p.freeBytesPolledAt) >= protocol.FreeSpaceInterval {
+	if startedAt.Sub(p.freeBytesPolledAt) >= protocol.FreeSpaceInterval {
 		request.NeedsFreeBytes, p.freeBytesPolledAt = true, startedAt
 	}
 	round.replies = p.pollControllers(ctx, request)
@@ -122,6 +125,12 @@ func (p *poller) runRound(ctx context.Context) {
 	}
 	p.observedNodes.Merge(observation.Responsive)
 	previous := p.lastRound.Load()
+	if round.freeBytes = previous.freeBytes; request.NeedsFreeBytes {
+		round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
+		for _, reply := range round.replies {
+			maps.Copy(round.freeBytes, reply.FreeBytes)
+		}
+	}
 	round.isSampleSufficient = previous.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)
 	if status.IsLeader {
 		if p.detector == nil || p.detectorTerm != status.Term {

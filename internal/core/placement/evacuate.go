@@ -46,7 +46,12 @@ func (p *pool) chooseReceiver(group uint32, position int) *member {
 	offset := p.random.IntN(max(1, len(p.members)))
 	for index := range p.members {
 		candidate := p.members[(offset+index)%len(p.members)]
-		if need := p.computeNeed(candidate, getRole(position)); need > bestNeed && p.canReceive(slots, position, candidate) {
+		need := p.computeNeed(candidate, getRole(position))
+		isBetter := need > bestNeed
+		if best != nil && best.isFull != candidate.isFull {
+			isBetter = best.isFull
+		}
+		if isBetter && p.canReceive(slots, position, candidate) {
 			best, bestNeed = candidate, need
 		}
 	}

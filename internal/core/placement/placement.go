@@ -54,6 +54,9 @@ type Change struct {
 	Grow bool
 	// MinGroupCount adds groups that take no uploads, for the imported IDs of a larger cluster.
 	MinGroupCount int
+	// FreeBytes is the free capacity of the nodes that have reported it. A node that is far fuller than the others of its
+	// region and cell receives a slot only if no other can.
+	FreeBytes map[clustermap.NodeIndex]int64
 }
 
 // Move is the reassignment of one slot.
@@ -153,6 +156,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			pool.fillGroups(pool.groups)
 			continue
 		}
+		pool.markFullMembers(change.FreeBytes)
 		plan.DeferredMoveCount += pool.evacuateSlots()
 		pool.fillGroups(pool.unassignedGroups)
 		plan.DeferredMoveCount += pool.rebalanceSlots()

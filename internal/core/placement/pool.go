@@ -26,6 +26,8 @@ type member struct {
 	roleCounts [roleCount]int
 	// quota is the number of slots that fillGroups has yet to assign to the node.
 	quota int
+	// isFull means that a move to the node might never end.
+	isFull bool
 }
 
 func (m *member) getDeficit() float64 { return m.target - float64(m.slotCount) }
@@ -109,6 +111,19 @@ func (p *pool) computeTargets() {
 		for _, member := range members {
 			member.target = shares[machine] * member.weight / machineWeights[machine]
 		}
+	}
+}
+
+// markFullMembers marks each member that has, for its weight, under a tenth of the free space of the emptiest one.
+func (p *pool) markFullMembers(freeBytes map[clustermap.NodeIndex]int64) {
+	const minFreeShare = 0.1
+	maxBytesPerWeight := 0.0
+	for _, member := range p.members {
+		maxBytesPerWeight = max(maxBytesPerWeight, float64(freeBytes[member.node])/member.weight)
+	}
+	for _, member := range p.members {
+		memberBytes, isKnown := freeBytes[member.node]
+		member.isFull = isKnown && float64(memberBytes)/member.weight < minFreeShare*maxBytesPerWeight
 	}
 }
 

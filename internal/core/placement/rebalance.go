@@ -82,6 +82,7 @@ func (p *pool) listMemberSlots() map[*member]*[roleCount][]slotAddress {
 // moveSlots serves the largest deficit until no member can receive a slot.
 func (r *rebalancer) moveSlots() {
 	receivers, sources := slices.Clone(r.members), make([]*member, len(r.members))
+	receivers = slices.DeleteFunc(receivers, func(receiver *member) bool { return receiver.isFull })
 	for len(receivers) > 0 {
 		index := findExtremeDeficit(receivers, +1)
 		if !r.moveSlotTo(receivers[index], append(sources[:0], r.members...)) {
