@@ -645,7 +645,7 @@ components:
         health: {$ref: "#/components/schemas/Health"}
         links: {type: array, items: {type: object, properties: {regions: *names, state: {type: string, enum: [connected, cut, unknown]}}}}
         blocked_groups: {type: integer, description: Groups that cannot serve until enough candidates confirm their tombstones}
-        unassessed_groups: {type: integer, description: Groups with too few reachable candidates to count their videos}
+        unassessed_groups: {type: integer, description: "Groups with too few reachable candidates to count their videos, or with records that could not be compared"}
         storage_ratio: {type: number, description: "Bytes allocated to records, unreclaimed ones included, per byte of video. It leaves out the index"}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
@@ -694,6 +694,13 @@ components:
                         use: {type: string, enum: [process, ca, http, admin]}
                         expires_at: {type: string, format: date-time}
                         restart_error: {type: string, description: What is wrong with the files on the disk}
+                        trust: &trust
+                          type: object
+                          description: Fingerprints of the CAs of the running process, or in restart_trust of its files
+                          properties:
+                            issuer: {type: string}
+                            trusted_cas: {type: array, items: {type: string}}
+                        restart_trust: *trust
                   slow: {type: boolean, description: Most nodes of its region and cell get late answers from it}
     Health:
       type: object

@@ -56,8 +56,19 @@ func (cluster *Cluster) markUnrestartableNodes() {
 		return certificate.isNode && (certificate.Use == secrets.UseProcess || certificate.Use == secrets.UseCA) &&
 			certificate.ExpiresAt.Before(cluster.CollectedAt.Add(secrets.RestartMargin))
 	})
+	// Any two processes of equal trust include a peer of each node.
+	peersByTrust := map[string]int{}
+	peers := cluster.selectCertificates(func(certificate ownedCertificate) bool {
+		if certificate.Use != secrets.UseProcess {
+			return false
+		}
+		key := fmt.Sprint(certificate.Trust)
+		peersByTrust[key]++
+		return peersByTrust[key] <= 2
+	})
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
+		node.detectUntrustedFiles(peers)
 		if len(peerCertificates) > 0 {
 			node.UnsafeToStopReason = "it could not reconnect after a restart: " + peerCertificates[0].describeExpiry(cluster.CollectedAt)
 		}
@@ -67,6 +78,19 @@ func (cluster *Cluster) markUnrestartableNodes() {
 			}
 		}
 		node.IsSafeToStop = node.IsSafeToStop && node.UnsafeToStopReason == ""
+	}
+}
+
+// detectUntrustedFiles sets a RestartError if, with the files on its disk, the node and one of peers would not accept each
+// other. A peer of a release up to 0.3.0 reports no trust, and is taken to have that of the running node.
+func (node *Node) detectUntrustedFiles(peers []ownedCertificate) {
+	for index := range node.Certificates {
+		own := &node.Certificates[index]
+		for _, peer := range peers {
+			if own.RestartError == "" && own.RestartTrust != nil && peer.owner != node.Name && !own.RestartTrust.CanConnect(cmp.Or(peer.Trust, own.Trust)) {
+				own.RestartError = fmt.Sprintf("the credentials directory of %s and the running %s do not trust each other's CA", node.Name, peer.owner)
+			}
+		}
 	}
 }
 

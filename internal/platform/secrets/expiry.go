@@ -29,6 +29,9 @@ type CertificateStatus struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// RestartError says why the process could not serve after a restart with the files that are now on its disk.
 	RestartError string `json:"restart_error,omitempty"`
+	// Trust is that of the running process, and RestartTrust that of its files. Only UseProcess has them.
+	Trust        *Trust `json:"trust,omitempty"`
+	RestartTrust *Trust `json:"restart_trust,omitempty"`
 }
 
 // InspectCertificates describes every certificate in use, and rereads the files without loading them.
@@ -38,6 +41,12 @@ func (credentials *Credentials) InspectCertificates() []CertificateStatus {
 		status := CertificateStatus{Use: use, ExpiresAt: expiresAt}
 		if err := checkFiles(); err != nil {
 			status.RestartError = err.Error()
+		}
+		if use == UseProcess {
+			status.Trust = credentials.current.Load().describeTrust()
+			if loaded, err := credentials.readSnapshot(); err == nil {
+				status.RestartTrust = loaded.describeTrust()
+			}
 		}
 		statuses = append(statuses, status)
 	})
