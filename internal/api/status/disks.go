@@ -49,6 +49,10 @@ type Disk struct {
 
 func (disk Disk) isWorking() bool { return disk.Failure == "" && !disk.IsStalled }
 
+func (disk Disk) isNearlyFull() bool {
+	return tierSpace{disk.LimitBytes, disk.AvailableBytes}.isNearlyFull()
+}
+
 func (report *Report) hasStalledDisk() bool {
 	return slices.ContainsFunc(report.Disks, func(disk Disk) bool { return disk.IsStalled })
 }
@@ -108,7 +112,7 @@ func (disk Disk) computeState(isSlow bool) DiskState {
 		return DiskStalled
 	case isSlow:
 		return DiskSlow
-	case !(tierSpace{disk.LimitBytes, disk.AvailableBytes}).isNearlyFull():
+	case !disk.isNearlyFull():
 		return DiskHealthy
 	case disk.AvailableBytes <= typicalVideoBytes:
 		return DiskFull
@@ -140,10 +144,7 @@ func detectFailedDisks(cluster *Cluster) (finding Finding) {
 	var names []string
 	for index := range cluster.Nodes {
 		if node := &cluster.Nodes[index]; node.FailedVolumes > 0 {
-			diskNames := node.selectDiskNames(func(_ *Node, disk Disk) bool { return disk.State == DiskFailed })
-			if diskNames == nil {
-				diskNames = []string{node.Name}
-			}
+			diskNames := node.listDisksOrName(func(_ *Node, disk Disk) bool { return disk.State == DiskFailed })
 			names, finding.Nodes = append(names, diskNames...), append(finding.Nodes, node.Name)
 		}
 	}
@@ -152,6 +153,14 @@ func detectFailedDisks(cluster *Cluster) (finding Finding) {
 		finding.FirstStep = "'coralreel status --node " + finding.Nodes[0] + "' shows the error. Mount or replace that disk, and restart the node."
 	}
 	return finding
+}
+
+// listDisksOrName returns the names of the disks that match, or the node's name if none does.
+func (node *Node) listDisksOrName(matches func(*Node, Disk) bool) []string {
+	if names := node.selectDiskNames(matches); names != nil {
+		return names
+	}
+	return []string{node.Name}
 }
 
 func (node *Node) selectDiskNames(matches func(*Node, Disk) bool) (names []string) {

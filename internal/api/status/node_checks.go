@@ -27,7 +27,6 @@ func listNodeChecks() (checks []check) {
 			func(node *Node) bool { return !node.IsReachable && node.State != clustermap.StateDown.String() },
 		},
 		{"full_nodes", "Full", VerdictDegraded, "No disk has space for an upload on %s.", freeSpaceStep, isFull},
-		{"nearly_full_nodes", "Over 90% full", VerdictDegraded, "A tier has under a tenth of its space free on %s.", freeSpaceStep, isNearlyFull},
 		{
 			"down_nodes", "Marked down", VerdictHealthy, "No answer from %s for longer than repair.delay.",
 			"Start, replace or remove each node that is marked down.",
@@ -49,6 +48,7 @@ func listNodeChecks() (checks []check) {
 	} {
 		checks = append(checks, check{condition.kind, condition.label, condition.detect})
 	}
+	checks = slices.Insert(checks, 2, check{"nearly_full_nodes", "Over 90% full", detectNearlyFullNodes})
 	return slices.Insert(checks, 1, check{"failed_volumes", "Failed volumes", detectFailedDisks})
 }
 
@@ -61,6 +61,23 @@ func (condition nodeCheck) detect(cluster *Cluster) Finding {
 		return Finding{}
 	}
 	return Finding{Verdict: condition.verdict, Summary: fmt.Sprintf(condition.summaryFormat, formatNames(names)), FirstStep: condition.firstStep, Nodes: names}
+}
+
+// detectNearlyFullNodes names only the node if its disks have no sizes, as those of release 0.2.0 do not.
+func detectNearlyFullNodes(cluster *Cluster) Finding {
+	var names []string
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; isNearlyFull(node) {
+			names = append(names, node.listDisksOrName(func(_ *Node, disk Disk) bool { return disk.isNearlyFull() })...)
+		}
+	}
+	if names == nil {
+		return Finding{}
+	}
+	return Finding{
+		Verdict: VerdictDegraded, Summary: "A tier has under a tenth of its space free on " + formatNames(names) + ".",
+		FirstStep: freeSpaceStep, Nodes: cluster.selectNodeNames(isNearlyFull),
+	}
 }
 
 func isFull(node *Node) bool { return node.IsReachable && node.isFull() }

@@ -27,7 +27,7 @@ type Placement struct {
 	TotalFragments int                `json:"total_fragments"` // Of a complete stripe.
 	Replicas       []Location         `json:"replicas"`
 	Fragments      []FragmentLocation `json:"fragments"`
-	// UnreachableHolders gave no answer, so the lists above may omit their records.
+	// UnreachableHolders gave no complete answer, so the lists above may omit their records.
 	UnreachableHolders []Location `json:"unreachable_holders,omitempty"`
 	// Each other fragment of a committed stripe is missing if all of its slot's holders answered, and otherwise unreachable.
 	MissingFragments     []FragmentLocation `json:"missing_fragments,omitempty"`
@@ -69,6 +69,10 @@ func FindPlacement(ctx context.Context, view peer.View, id videoid.ID) (Placemen
 		holding := reply.Response.Holdings[0]
 		if holding.Status == wire.StatusDeleted {
 			return Placement{}, videoid.ErrDeleted
+		}
+		// With a stalled disk, or during a drop, the holder may have more records than it reports.
+		if holding.Status != wire.StatusOK && holding.Status != wire.StatusStale {
+			isSilent[reply.Node], placement.UnreachableHolders = true, append(placement.UnreachableHolders, location)
 		}
 		isCommitted, found = isCommitted || holding.IsCommitted, found|holding.Fragments
 		if holding.HasReplica {

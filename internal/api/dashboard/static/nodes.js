@@ -2,7 +2,7 @@
 
 import { createElement, createFacts, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatDuration, formatNumber, formatQuantity } from "./format.js";
-import { createSpaceMeter, createTierMeters, getUsedFraction } from "./overview.js";
+import { createSpaceMeter, createTierMeters, getTierFraction } from "./overview.js";
 
 /** @import { Disk, Finding, NodeStatus, RegionStatus, Sample, Status } from "../types.js" */
 
@@ -49,13 +49,9 @@ function getMeasure(sample) {
       };
     }
     case "fast":
-      return { colorClass: "fast", maxLabel: "full", getFraction: (node) => getUsedFraction(node.fast_bytes, node.fast_available_bytes) };
+      return { colorClass: "fast", maxLabel: "full", getFraction: (node) => getTierFraction(node, "fast") };
     case "capacity":
-      return {
-        colorClass: "cold",
-        maxLabel: "full",
-        getFraction: (node) => getUsedFraction(node.capacity_bytes, node.capacity_available_bytes),
-      };
+      return { colorClass: "cold", maxLabel: "full", getFraction: (node) => getTierFraction(node, "capacity") };
     default:
       return undefined;
   }

@@ -61,7 +61,7 @@ function renderTraffic(history, getRate, isPartial) {
  * Leaves out the reserve and other programs' files, so an empty tier has an empty bar until no space is left.
  * @param {number} usedBytes @param {number} availableBytes
  */
-export function getUsedFraction(usedBytes, availableBytes) {
+function getUsedFraction(usedBytes, availableBytes) {
   return availableBytes > 0 ? usedBytes / (usedBytes + availableBytes) : 1;
 }
 
@@ -77,10 +77,19 @@ export function createSpaceMeter(label, usedBytes, availableBytes, tier) {
 
 /** @param {Report} report */
 export function createTierMeters(report) {
-  return [
-    createSpaceMeter("Fast tier", report.fast_bytes, report.fast_available_bytes, "fast"),
-    createSpaceMeter("Capacity tier", report.capacity_bytes, report.capacity_available_bytes, "capacity"),
-  ];
+  return [createTierMeter("Fast tier", report, "fast"), createTierMeter("Capacity tier", report, "capacity")];
+}
+
+/** @param {string} label @param {Report} report @param {"fast" | "capacity"} tier */
+function createTierMeter(label, report, tier) {
+  return Number.isNaN(getTierFraction(report, tier))
+    ? createMeter(label, "no working disk", Number.NaN, "unknown")
+    : createSpaceMeter(label, report[`${tier}_bytes`], report[`${tier}_available_bytes`], tier);
+}
+
+/** Returns NaN for a tier without a working disk. @param {Report} report @param {"fast" | "capacity"} tier */
+export function getTierFraction(report, tier) {
+  return report[`${tier}_limit_bytes`] > 0 ? getUsedFraction(report[`${tier}_bytes`], report[`${tier}_available_bytes`]) : Number.NaN;
 }
 
 /** @param {Status} status @returns {[string, string][]} */

@@ -31,11 +31,12 @@ func (tracker *Tracker) Explain(ctx context.Context, id videoid.ID) []RegionExpl
 	view := tracker.Network.GetView()
 	explanations := []RegionExplanation{}
 	for region := 0; region < clustermap.RegionCount && view.HasGroup(id.GetGroup()); region++ {
-		for slot := range view.GetOwnerSlot(id.GetGroup(), region).All() {
+		for slot := range view.GetResponsiveSlots(id.GetGroup(), view.GetRegionCandidates(region)).All() {
 			document, err := peer.Call(ctx, view, view.GetNode(id.GetGroup(), slot), wire.Explain, &wire.IDList{IDs: []videoid.ID{id}}, peer.Options{Timeout: explainTimeout})
 			var explanation RegionExplanation
 			if err == nil && json.Unmarshal(document.JSON, &explanation) == nil {
 				explanations = append(explanations, explanation)
+				break
 			}
 		}
 	}
