@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -174,15 +175,13 @@ func (t target) discoverNodes(ctx context.Context) (target, error) {
 	if t.Token == "" {
 		return target{}, newUsageError("this command needs the admin token: pass --token or set %s", config.TokenVariable)
 	}
-	var failures []error
-	for _, endpoint := range slices.Concat(t.Endpoints, t.AdminEndpoints) {
+	return admin.ProbeEndpoints(ctx, slices.Concat(t.Endpoints, t.AdminEndpoints), func(ctx context.Context, endpoint string) (target, error) {
 		nodes, err := fetchNodes(ctx, endpoint, t.Token)
-		if err == nil {
-			return t.withNodes(nodes), nil
+		if err != nil {
+			return target{}, fmt.Errorf("discover nodes: %w", err)
 		}
-		failures = append(failures, fmt.Errorf("discover nodes: %w", err))
-	}
-	return target{}, errors.Join(failures...)
+		return t.withNodes(nodes), nil
+	}, func(failures []error) error { return errors.Join(failures...) })
 }
 
 func fetchNodes(ctx context.Context, endpoint, token string) ([]targetNode, error) {

@@ -24,14 +24,30 @@ const (
 // Client calls the admin API of one node. An error response is a *client.StatusError.
 type Client struct{ endpoint, token string }
 
-// Connect returns a Client of the first of endpoints that answers. It does not wait for a dead or
-// paused node: every 100 ms, or once all probes have failed, it probes twice as many more.
+// Connect returns a Client of the first of endpoints that answers.
 func Connect(ctx context.Context, endpoints []string, token string) (*Client, error) {
+	return ProbeEndpoints(ctx, endpoints, func(ctx context.Context, endpoint string) (*Client, error) {
+		candidate := &Client{endpoint: endpoint, token: token}
+		return candidate, candidate.callJSON(ctx, probeTimeout, http.MethodGet, "/v1/node", nil, &DiscoveredNode{})
+	}, func(failures []error) error {
+		lastErr := errors.New("no admin endpoint is known")
+		if len(failures) > 0 {
+			lastErr = failures[len(failures)-1]
+		}
+		return fmt.Errorf("none of %d admin endpoints answered: %w", len(endpoints), lastErr)
+	})
+}
+
+// ProbeEndpoints returns the first successful result of sendProbe, or the result of joinFailures. It does not wait for
+// a dead or paused node: every 100 ms, or once all probes have failed, it probes twice as many more.
+func ProbeEndpoints[Result any](ctx context.Context, endpoints []string, sendProbe func(ctx context.Context, endpoint string) (Result, error),
+	joinFailures func([]error) error,
+) (none Result, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type probe struct {
-		client *Client
-		err    error
+		value Result
+		err   error
 	}
 	probes := make(chan probe, len(endpoints))
 	ticker := time.NewTicker(firstProbeDelay)
@@ -39,15 +55,16 @@ func Connect(ctx context.Context, endpoints []string, token string) (*Client, er
 	startedCount := 0
 	startProbes := func() {
 		for end := min(startedCount+min(startedCount+1, maxProbeBatchCount), len(endpoints)); startedCount < end; startedCount++ {
-			candidate := &Client{endpoint: endpoints[startedCount], token: token}
+			endpoint := endpoints[startedCount]
 			go func() {
-				probes <- probe{candidate, candidate.callJSON(ctx, probeTimeout, http.MethodGet, "/v1/node", nil, &DiscoveredNode{})}
+				value, err := sendProbe(ctx, endpoint)
+				probes <- probe{value, err}
 			}()
 		}
 	}
-	lastErr := errors.New("no admin endpoint is known")
-	for failedCount := 0; failedCount < len(endpoints); {
-		if failedCount == startedCount {
+	var failures []error
+	for len(failures) < len(endpoints) {
+		if len(failures) == startedCount {
 			startProbes()
 		}
 		select {
@@ -55,15 +72,15 @@ func Connect(ctx context.Context, endpoints []string, token string) (*Client, er
 			startProbes()
 		case result := <-probes:
 			if result.err == nil {
-				return result.client, nil
+				return result.value, nil
 			}
 			if errors.Is(result.err, client.ErrUnauthorized) || ctx.Err() != nil {
-				return nil, result.err
+				return none, result.err
 			}
-			failedCount, lastErr = failedCount+1, result.err
+			failures = append(failures, result.err)
 		}
 	}
-	return nil, fmt.Errorf("none of %d admin endpoints answered: %w", len(endpoints), lastErr)
+	return none, joinFailures(failures)
 }
 
 // FetchStatus returns a fresh status of the cluster.

@@ -82,38 +82,37 @@ func (group *groupHolders) assessVideo(layout videoLayout) groupHealth {
 	return health
 }
 
-// assessRisk applies the durability rule to a video's bytes, of which a replica is as good as every fragment, and to
-// its replicas and commit markers, without which nothing lists or repairs it.
+// assessRisk applies the durability rule, which never counts across tiers: a video is durable by its replicas alone, or by
+// its fragments and by the replicas and commit markers without which nothing lists or repairs it.
 func (group *groupHolders) assessRisk(layout videoLayout) (health groupHealth) {
-	var byteHolders, listingHolders []durability.Holder
-	var machines []int
-	var available clustermap.SlotSet
-	for index, member := range group.holders {
-		node, records := group.clusterMap.Nodes[member.node], layout[index]&member.served
-		var fragments clustermap.SlotSet
-		if records&replicaRecord != 0 {
-			fragments = group.clusterMap.GetAllSlots()
-		} else if records&fragmentRecord != 0 {
-			fragments = fragments.With(member.slot)
+	const noMachine = -1
+	areRecordsDurable := func(records recordSet, requiredCount, stoppedMachine int) bool {
+		var holders []durability.Holder
+		for index, member := range group.holders {
+			if node := &group.clusterMap.Nodes[member.node]; layout[index]&member.served&records != 0 && node.Machine != stoppedMachine {
+				holders = append(holders, durability.Holder{Region: node.Region, Machine: node.Machine, Fragment: member.slot})
+			}
 		}
-		for fragment := range fragments.All() {
-			byteHolders = append(byteHolders, durability.Holder{Region: node.Region, Machine: node.Machine, Fragment: fragment})
-		}
-		if records&(replicaRecord|markerRecord) != 0 {
-			listingHolders = append(listingHolders, durability.Holder{Region: node.Region, Machine: node.Machine})
-		}
-		available, machines = available|fragments, append(machines, node.Machine)
+		return durability.IsDurable(holders, requiredCount)
 	}
 	dataFragmentCount := group.clusterMap.GetDataFragmentCount()
 	isDurableWithout := func(machine int) bool {
-		isOnMachine := func(record durability.Holder) bool { return record.Machine == machine }
-		return durability.IsDurable(slices.DeleteFunc(slices.Clone(byteHolders), isOnMachine), dataFragmentCount) &&
-			durability.IsDurable(slices.DeleteFunc(slices.Clone(listingHolders), isOnMachine), 1)
+		return areRecordsDurable(replicaRecord, 1, machine) || layout.hasRecord(markerRecord) &&
+			areRecordsDurable(fragmentRecord, dataFragmentCount, machine) && areRecordsDurable(replicaRecord|markerRecord, 1, machine)
 	}
-	if available.Count() < dataFragmentCount {
+	var machines []int
+	var fragments clustermap.SlotSet
+	hasReplica := false
+	for index, member := range group.holders {
+		if layout[index]&member.served&fragmentRecord != 0 {
+			fragments = fragments.With(member.slot)
+		}
+		hasReplica = hasReplica || layout[index]&member.served&replicaRecord != 0
+		machines = append(machines, group.clusterMap.Nodes[member.node].Machine)
+	}
+	if !hasReplica && fragments.Count() < dataFragmentCount {
 		health.unreadableCount = 1
 	}
-	const noMachine = -1
 	if isDurableWithout(noMachine) {
 		health.criticalMachines = slices.DeleteFunc(machines, isDurableWithout)
 	} else {

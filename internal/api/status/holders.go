@@ -65,7 +65,7 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 	for index := range group.holders {
 		member := &group.holders[index]
 		report, isMoving := reports[member.node], group.clusterMap.Groups[group.number].Slots[member.slot].Previous != clustermap.NoNode
-		if member.summary == nil || !member.isPrevious && health.blocked.Has(member.slot) {
+		if member.summary == nil || !member.isPrevious && health.blocked.Has(member.slot) || slices.Contains(report.OverdueDropGroups, group.number) {
 			member.served = 0
 		}
 		member.hasStalledDisk = report.hasStalledDisk()

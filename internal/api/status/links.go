@@ -37,20 +37,33 @@ type reachability struct {
 	wasProbed, wasReached [clustermap.RegionCount][clustermap.RegionCount]bool
 }
 
-// probeLinks asks a sample of each region's nodes to ping the samples of the other regions.
-func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIndex, reports nodeReports) []Link {
-	sample := selectSample(view.Map, members, reports)
+// probeLinks runs beside the collection of the reports, so that a silent node delays a status once. It probes again only
+// if a link appears broken, and the reports show a better sample.
+func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIndex, collected <-chan nodeReports) []Link {
+	sample := selectSample(view.Map, members, nil)
+	probed := probeSample(ctx, view, sample)
+	reports := <-collected
+	classifyLinks := func() []Link {
+		for node := range reports {
+			probed.wasReached[view.Region][view.Nodes[node].Region] = true
+		}
+		return probed.classifyLinks(view.Regions)
+	}
+	isBroken := slices.ContainsFunc(classifyLinks(), func(link Link) bool { return link.State != LinkConnected })
+	informed := selectSample(view.Map, members, reports)
+	if isBroken && slices.ContainsFunc(informed, func(node clustermap.NodeIndex) bool { return !slices.Contains(sample, node) }) {
+		probed = probeSample(ctx, view, informed)
+	}
+	return classifyLinks()
+}
+
+// probeSample asks each node of sample to ping those of the other regions.
+func probeSample(ctx context.Context, view peer.View, sample []clustermap.NodeIndex) (probed reachability) {
 	requests := map[clustermap.NodeIndex]*wire.NodeList{}
 	for _, prober := range sample {
-		if _, isReachable := reports[prober]; isReachable {
-			requests[prober] = &wire.NodeList{Nodes: slices.DeleteFunc(slices.Clone(sample), func(target clustermap.NodeIndex) bool {
-				return view.Nodes[target].Region == view.Nodes[prober].Region
-			})}
-		}
-	}
-	var probed reachability
-	for node := range reports {
-		probed.wasReached[view.Region][view.Nodes[node].Region] = true
+		requests[prober] = &wire.NodeList{Nodes: slices.DeleteFunc(slices.Clone(sample), func(target clustermap.NodeIndex) bool {
+			return view.Nodes[target].Region == view.Nodes[prober].Region
+		})}
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.ProbeNodes, requests, getCollectOptions()) {
 		if reply.Err != nil {
@@ -63,7 +76,7 @@ func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIn
 			probed.wasReached[source][region] = probed.wasReached[source][region] || slices.Contains(reply.Response.Nodes, target)
 		}
 	}
-	return probed.classifyLinks(view.Regions)
+	return probed
 }
 
 // selectSample returns one node on each of sampleMachineCount machines per region. It prefers nodes that

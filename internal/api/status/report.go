@@ -71,6 +71,9 @@ type nodeReport struct {
 	// PromotedCounts has the number of replicas of committed videos, by group.
 	PromotedCounts map[uint32]int         `json:"promoted_counts"`
 	SlowNeighbors  []clustermap.NodeIndex `json:"slow_neighbors,omitempty"`
+	GroupCount     int                    `json:"group_count,omitempty"` // In the node's map.
+	// OverdueDropGroups is the result of localstore.Store.ListOverdueDropGroups.
+	OverdueDropGroups []uint32 `json:"overdue_drop_groups,omitempty"`
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.
@@ -169,6 +172,7 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 	usage := node.Local.Blobs.GetUsage()
 	report := nodeReport{PromotedCounts: map[uint32]int{}}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
+	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()
 	report.Report = Report{
 		FastAvailableBytes: usage.Fast.AvailableBytes, CapacityAvailableBytes: usage.Capacity.AvailableBytes,
 		MaxReplicaBytes: max(usage.Fast.MaxReplicaBytes, usage.Capacity.MaxReplicaBytes),

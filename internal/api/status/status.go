@@ -99,10 +99,15 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 			members = append(members, clustermap.NodeIndex(index))
 		}
 	}
-	reports := collectReports(ctx, view, members)
-	cluster.CollectedAt = time.Now()
+	collected := make(chan nodeReports, 1)
 	var probes sync.WaitGroup
-	probes.Go(func() { cluster.Links = probeLinks(ctx, view, members, reports) })
+	probes.Go(func() { cluster.Links = probeLinks(ctx, view, members, collected) })
+	reports := collectReports(ctx, view, members)
+	collected <- reports
+	cluster.CollectedAt = time.Now()
+	for _, report := range reports { // A newer map may have more groups.
+		cluster.UnassessedGroups = max(cluster.UnassessedGroups, report.GroupCount-len(view.Groups))
+	}
 	healths := assessGroups(ctx, view, reports)
 	isMachineCritical := cluster.addGroups(view, healths)
 	probes.Wait()

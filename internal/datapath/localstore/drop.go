@@ -3,6 +3,7 @@ package localstore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -22,7 +23,7 @@ func (local *Store) ReleaseReplicas(lease uint64, verified []wire.VerifiedFragme
 	for index, item := range verified {
 		entries[index], errs[index] = local.getReplicaEntry(item.ID)
 	}
-	ids, dropErr := local.dropRecords("release", func(view peer.View) (keys []blobstore.Key, err error) {
+	ids, dropErr := local.dropRecords("release", lease, func(view peer.View) (keys []blobstore.Key, err error) {
 		for index, item := range verified {
 			if errs[index] = cmp.Or(errs[index], checkRelease(view, entries[index], item, epoch)); errs[index] == nil {
 				keys = append(keys, GetReplicaKey(item.ID))
@@ -67,7 +68,7 @@ func (local *Store) IsLeaseFresh(lease uint64) bool { return local.leases.isVali
 // node meanwhile, its other holder may be dropping the same records on this node's acknowledgement.
 // The acknowledgements must be newer than handoffLease, because their senders may lose their disks.
 func (local *Store) DropHandedOff(handoffLease uint64, group uint32, keys []blobstore.Key, epoch clustermap.Epoch) error {
-	_, err := local.dropRecords("handoff", func(view peer.View) ([]blobstore.Key, error) {
+	_, err := local.dropRecords("handoff", handoffLease, func(view peer.View) ([]blobstore.Key, error) {
 		if !view.IsUnchangedSince(group, epoch) {
 			return nil, wire.ErrStale
 		}
@@ -79,8 +80,22 @@ func (local *Store) DropHandedOff(handoffLease uint64, group uint32, keys []blob
 	return err
 }
 
+// ListOverdueDropGroups returns the groups in which a drop has outlasted its lease, as on a frozen machine or disk. Such a drop
+// cannot be canceled, so the store still lists records that it will lose whatever has happened to the other copies.
+func (local *Store) ListOverdueDropGroups() (groups []uint32) {
+	for keys, lease := range local.runningDrops.Range {
+		if !local.leases.isValid(lease.(uint64)) {
+			for _, key := range *keys.(*[]blobstore.Key) {
+				groups = append(groups, key.ID.GetGroup())
+			}
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
 // dropRecords drops the keys that guard returns, and returns their videos. guard holds the map lock, so it must do no I/O.
-func (local *Store) dropRecords(reason string, guard func(peer.View) ([]blobstore.Key, error)) (ids []videoid.ID, err error) {
+func (local *Store) dropRecords(reason string, lease uint64, guard func(peer.View) ([]blobstore.Key, error)) (ids []videoid.ID, err error) {
 	var keys []blobstore.Key
 	var endDrop func()
 	err = local.Network.WithView(func(view peer.View) (err error) {
@@ -92,6 +107,8 @@ func (local *Store) dropRecords(reason string, guard func(peer.View) ([]blobstor
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
+	local.runningDrops.Store(&keys, lease)
+	defer local.runningDrops.Delete(&keys)
 	err = translateError(local.Blobs.Drop(keys))
 	for _, key := range keys {
 		if ids = append(ids, key.ID); key.Kind != blobstore.KindFragment {

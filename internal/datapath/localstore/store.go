@@ -11,6 +11,7 @@ package localstore
 import (
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,7 @@ type Store struct {
 	drops    *dropFence
 
 	fragmentIndexes fragmentIndexTable
+	runningDrops    sync.Map // The lease of each drop in progress, by a pointer to its keys.
 	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
 	lostAt   atomic.Pointer[time.Time]
 	retryLog rate.Sometimes

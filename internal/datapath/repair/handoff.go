@@ -93,6 +93,9 @@ func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 // moveRecords reports whether nothing is left that belongs elsewhere.
 func (handoff *handoff) moveRecords(ctx context.Context) (isEmptied bool) {
 	handoff.moveReplicas(ctx)
+	if handoff.view.IsDemotionPaused {
+		handoff.movePromotedReplicas(ctx)
+	}
 	// The group table follows a map only after its installation, so state may still be that of a former slot.
 	state := handoff.Local.Groups.GetState(handoff.group)
 	return state.IsClean && state.Slot == handoff.ownSlot || handoff.moveOtherRecords(ctx)
@@ -147,14 +150,15 @@ func (handoff *handoff) moveMarkers(ctx context.Context, method wire.Method[wire
 			keys = append(keys, blobstore.Key{ID: id, Kind: kind})
 		}
 	}
-	return handoff.dropRecords(lease, keys) && len(keys) == len(ids)
+	return handoff.dropRecords(ctx, lease, keys) && len(keys) == len(ids)
 }
 
-func (handoff *handoff) dropRecords(lease uint64, keys []blobstore.Key) (isDropped bool) {
+func (handoff *handoff) dropRecords(ctx context.Context, lease uint64, keys []blobstore.Key) (isDropped bool) {
 	if len(keys) == 0 {
 		return true
 	}
-	if handoff.Local.DropHandedOff(lease, handoff.group, keys, handoff.view.Epoch) != nil {
+	// The new holder may have been replaced since the round began, and then knows no newer map than this node.
+	if !handoff.isNewHolderSynced(ctx) || handoff.Local.DropHandedOff(lease, handoff.group, keys, handoff.view.Epoch) != nil {
 		return false
 	}
 	handoff.handedOffCount.Add(float64(len(keys)))

@@ -53,11 +53,51 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 				keys, movedBytes = append(keys, localstore.GetReplicaKey(batch[index])), movedBytes+batch[index].GetSizeBytes()
 			}
 		}
-		handoff.dropRecords(lease, keys)
+		handoff.dropRecords(ctx, lease, keys)
 		handoff.waitForBudget(ctx, 0, movedBytes)
 		if !canDropReplica(view.Map, group, primaries&^handoff.failedSlots, required) {
 			return
 		}
+	}
+}
+
+// movePromotedReplicas does the part of a paused demotion that a move waits for. A node that is no candidate releases
+// its replicas of committed videos, but only once the primaries of its region have one, so no video leaves the fast tier.
+func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
+	view, group := handoff.view, handoff.group
+	if view.HoldsSlotIn(group, view.GetCandidateSlots()) {
+		return
+	}
+	var ids []videoid.ID
+	handoff.Local.VisitReplicas(group, func(replica localstore.Replica) {
+		if replica.IsCommitted {
+			ids = append(ids, replica.ID)
+		}
+	})
+	responsive := view.GetResponsiveSlots(group, view.GetAllSlots())
+	required := getRequiredPrimaries(view.Map, group, view.Self, responsive) & view.GetRegionSlots(view.Region)
+	isDurable := func(_ int, acknowledged, _ clustermap.SlotSet) bool { return view.IsStripeDurable(group, acknowledged) }
+	for len(ids) > 0 && ctx.Err() == nil && view.IsStripeDurable(group, responsive) {
+		var batch []videoid.ID
+		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
+		stored := make([]clustermap.SlotSet, len(batch))
+		request := wire.RestoreRequest{IDs: batch, Source: view.Self, IsPromotion: true}
+		for target, status := range peer.RestoreReplicas(ctx, view, required, request, replicate.GetBulkOptions()) {
+			if status == wire.StatusOK {
+				stored[target.Index] = stored[target.Index].With(target.Slot)
+			}
+		}
+		lease := handoff.Local.IssueLease()
+		var verified []wire.VerifiedFragments
+		var movedBytes int64
+		for index, locations := range peer.InspectRecordsUntilSufficient(ctx, view, batch, peer.SelectEach(responsive), isDurable, true, replicate.GetBulkOptions()) {
+			if stored[index] == required {
+				verified = append(verified, wire.VerifiedFragments{ID: batch[index], Slots: locations.Fragments})
+				movedBytes += batch[index].GetSizeBytes()
+			}
+		}
+		handoff.Local.ReleaseReplicas(lease, verified, view.Epoch) // The next round finds each replica that remains.
+		handoff.waitForBudget(ctx, 0, movedBytes)
 	}
 }
 

@@ -72,7 +72,7 @@ func listGuards() []guard {
 		},
 		{
 			"a handoff waits until the new holder serves the group", "internal/datapath/repair/handoff.go",
-			"handoff.isNewHolderSynced(ctx) && ", "",
+			"response.Summaries[0].IsSynced && ", "",
 			"TestHandoffWaitsUntilNewHolderServes",
 		},
 		{
@@ -91,8 +91,13 @@ func listGuards() []guard {
 			"TestHandoffWithOldAcknowledgementDropsNothing",
 		},
 		{
+			"a handoff drops a replica only when the primary that it stands for has one", "internal/datapath/repair/handoff_rules.go",
+			" && required&^stored == 0", "",
+			"TestReplicaStaysWhileItStandsInForPrimaryOfAnotherRegion",
+		},
+		{
 			"a handoff drops a replica only when the primaries are durable", "internal/datapath/repair/handoff_rules.go",
-			"clusterMap.AreReplicasDurable(group, stored) && ", "",
+			"clusterMap.AreReplicasDurable(group, stored) && required&^stored == 0", "stored != 0",
 			"TestThirdReplicasStayUntilPrimariesAreDurable",
 		},
 		{
