@@ -127,6 +127,7 @@ func TestDeletionOutlivesItsGatewayAndEveryHolder(t *testing.T) {
 		cluster.requireSuccess(cluster.deleteVideo(holders[0], subject))
 		cluster.powerOffNodes(holders...)
 		hasCrashed.Store(true)
+		time.Sleep(time.Second)
 		cluster.setInterceptor(nil)
 		time.Sleep(deletionDelay)
 		cluster.requireSuccess(cluster.checkNotCached(subject))

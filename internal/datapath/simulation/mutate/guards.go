@@ -151,8 +151,8 @@ func listGuards() []guard {
 			"TestLeaseExpiresDuringSuspend",
 		},
 		{
-			"a cache is emptied after too many senders lose their logs", "internal/datapath/deletion/senders.go",
-			"!durability.IsWithinFaultBudget(missing)", "len(missing) < 0",
+			"a cache is emptied after too many senders lose their logs", "internal/datapath/deletion/confirm.go",
+			"slices.ContainsFunc(reports, isTooShort)", "len(reports) < 0",
 			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
 		},
 		{
@@ -166,14 +166,19 @@ func listGuards() []guard {
 			"TestFetchThatSpansPurgeIsNotCached",
 		},
 		{
-			"a restarted node's cache gets the recent deletions", "internal/datapath/deletion/feed.go",
-			"target.needsReplay = true", "target.needsReplay = false",
-			"TestRestartedGatewayGetsRecentDeletions",
+			"a restarted node's cache gets the recent deletions", "internal/datapath/deletion/history.go",
+			"feed.historyTrigger.Fire()", "",
+			"TestRestartedGatewayGetsEveryLoggedDeletion",
 		},
 		{
-			"a removed node's cache is closed without a controller", "internal/datapath/deletion/probe.go",
-			"feed.pingNeighbor(feed.Network.GetView())", "",
+			"a removed node's cache is closed without a controller", "internal/datapath/deletion/confirm.go",
+			"state.confirmLog(ctx, view)", "_ = state",
 			"TestRemovedNodeStopsServing",
+		},
+		{
+			"a source that is behind confirms no cache", "internal/datapath/deletion/confirm.go",
+			"(!report.isBehind || hasCaughtUp)", "(true || hasCaughtUp)",
+			"TestPausedSenderConfirmsNothing",
 		},
 		{
 			"a wrong start shard costs no fragment", "internal/datapath/localstore/read.go",
