@@ -90,6 +90,20 @@ func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 	return true
 }
 
+// cutHandoffBatch returns a prefix of items, and the rest. A handoff is charged after its transfer, so the concurrent
+// batches together write at most one burst of the limiter, unless they are single records.
+func cutHandoffBatch[Item any](handoff *handoff, kind blobstore.Kind, items []Item, getID func(Item) videoid.ID) (batch, rest []Item) {
+	batch, rest = replicate.CutBatch(items, getID)
+	var writtenBytes int64
+	for index, item := range batch {
+		writtenBytes += getRecordBytes(handoff.Local.Codec, &task{id: getID(item), kind: kind})
+		if index > 0 && writtenBytes > int64(handoff.limiter.Burst()/maxConcurrentHandoffs) {
+			return items[:index], items[index:]
+		}
+	}
+	return batch, rest
+}
+
 // moveRecords reports whether nothing is left that belongs elsewhere.
 func (handoff *handoff) moveRecords(ctx context.Context) (isEmptied bool) {
 	handoff.moveReplicas(ctx)

@@ -36,7 +36,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 	}
 	for len(ids) > 0 && ctx.Err() == nil {
 		var batch []videoid.ID
-		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
+		batch, ids = cutHandoffBatch(handoff, blobstore.KindReplica, ids, func(id videoid.ID) videoid.ID { return id })
 		lease := handoff.Local.IssueLease()
 		var keys []blobstore.Key
 		var movedBytes int64
@@ -79,7 +79,7 @@ func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 	isDurable := func(_ int, acknowledged, _ clustermap.SlotSet) bool { return view.IsStripeDurable(group, acknowledged) }
 	for len(ids) > 0 && ctx.Err() == nil && view.IsStripeDurable(group, responsive) {
 		var batch []videoid.ID
-		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
+		batch, ids = cutHandoffBatch(handoff, blobstore.KindReplica, ids, func(id videoid.ID) videoid.ID { return id })
 		stored := make([]clustermap.SlotSet, len(batch))
 		request := wire.RestoreRequest{IDs: batch, Source: view.Self, IsPromotion: true}
 		for target, status := range peer.RestoreReplicas(ctx, view, required, request, replicate.GetBulkOptions()) {

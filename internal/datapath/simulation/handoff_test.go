@@ -1,11 +1,12 @@
 package simulation
 
 import (
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -99,16 +100,20 @@ func TestHandoffIgnoresCleanStateOfFormerSlot(t *testing.T) {
 // The new holder is replaced during the handoff, and loses the slot in a map that neither node gets.
 func TestReplacedNodeOnOldMapJustifiesNoDrop(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		subject, previous, resumes := cluster.createColdVideo(), cluster.getHolder(2), make(chan func(), 1)
-		pauseOnce := sync.OnceFunc(func() { resumes <- cluster.pauseNode(previous) })
+		const secondBatchCount = 10
+		ids := cluster.storeLibraries(nil, coldLibrary{videoCount: replicate.MaxBatchCount + secondBatchCount, sizeBytes: 30})[0]
+		cluster.startNodes(cluster.listNodes()...)
+		previous, firstBatchEnds := cluster.getHolder(2), make(chan struct{})
 		cluster.setInterceptor(func(current step) error {
-			if isResponse(current, wire.Inspect, previous) {
-				pauseOnce()
+			if isWrite(current, previous) && current.write.Keys[0].Kind == blobstore.KindCommitMarker {
+				close(firstBatchEnds)
+				time.Sleep(5 * time.Second)
 			}
 			return nil
 		})
 		cluster.drainNodes(previous)
-		resume, replaced, movingMap := <-resumes, cluster.getHolder(2), cluster.getMap()
+		<-firstBatchEnds
+		replaced, movingMap := cluster.getHolder(2), cluster.getMap()
 		cluster.failSteps(func(current step) bool {
 			return current.method == methodFetchMap && (current.process.node == previous || current.process.node == replaced)
 		})
@@ -116,11 +121,10 @@ func TestReplacedNodeOnOldMapJustifiesNoDrop(t *testing.T) {
 		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(replaced)}))
 		cluster.withLock(func() { replaced.storedMap = movingMap }) // As if it had fetched it from previous.
 		cluster.startNodes(replaced)
-		time.Sleep(time.Second)
-		resume()
-		time.Sleep(5 * time.Second)
-		cluster.requireRecords(previous, subject, markerRecord|1<<2)
-		cluster.finishScenario()
+		time.Sleep(15 * time.Second)
+		if fragmentCount := cluster.countFragments(previous, ids); fragmentCount != secondBatchCount {
+			t.Errorf("fragmentCount=%d on the previous holder, expected %d", fragmentCount, secondBatchCount)
+		}
 	})
 }
 
@@ -134,5 +138,20 @@ func TestStatusCountsNoRecordOfOverdueDrop(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		cluster.wipeNodes(cluster.getHolders(2, 5)...)
 		cluster.requireCounts(cluster.getSpareNode(2), 1, 1)
+	})
+}
+
+// At 4 MiB a second, the limiter's burst and the batch in flight are under half a second's bytes.
+func TestHandoffKeepsRateLimit(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const fragmentBytes = 64 << 10
+		ids := cluster.storeLibraries(nil, coldLibrary{videoCount: 200, sizeBytes: 3 * fragmentBytes})[0]
+		cluster.startNodes(cluster.listNodes()...)
+		cluster.drainNodes(cluster.getHolder(0))
+		cluster.waitForFragments(cluster.getHolder(0), ids, 1, time.Minute)
+		if receivedBytes := fragmentBytes * cluster.countFragments(cluster.getHolder(0), ids); receivedBytes > 4<<20 {
+			t.Errorf("receivedBytes=%d at once, expected at most a second's", receivedBytes)
+		}
+		cluster.waitForFragments(cluster.getHolder(0), ids, len(ids), 10*time.Second)
 	})
 }

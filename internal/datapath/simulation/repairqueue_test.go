@@ -17,6 +17,7 @@ func TestRepairQueueOmitsVideosDeletedAfterFailedAttempt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulateScenario(t, func(cluster *cluster) {
 				subject, holder := cluster.createHotVideo(), cluster.getHolder(0)
+				time.Sleep(90 * time.Second) // Until no peer requests a round because of the upload.
 				cluster.failSteps(func(current step) bool { return isFailing(current, holder) })
 				cluster.loseRecord(holder, subject, localstore.GetReplicaKey(subject.id))
 				time.Sleep(5 * time.Second)
