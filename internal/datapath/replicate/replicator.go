@@ -5,6 +5,7 @@ package replicate
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,9 +56,11 @@ type Options struct {
 // Replicator copies and encodes videos from verified bytes.
 type Replicator struct {
 	Options
-	encoding       *semaphore.Weighted
-	buffers        buffer.Reserve
-	restores       singleflight.Group
+	encoding *semaphore.Weighted
+	buffers  buffer.Reserve
+	restores singleflight.Group
+	// failingSince maps a first primary to the time since which all its restores have failed.
+	failingSince   sync.Map
 	promotionCount prometheus.Counter
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -19,6 +20,9 @@ const (
 	maxConcurrentRestores = 32
 	// firstPrimaryTimeout outlasts the transfer of a batch over a full link.
 	firstPrimaryTimeout = 20 * time.Second
+	// reconnectTimeout is how much later than this node another may reach the other regions after a cut.
+	reconnectTimeout    = 2 * time.Second
+	reconnectRetryDelay = 250 * time.Millisecond
 )
 
 func (replicator *Replicator) handleRestore(
@@ -60,7 +64,7 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 		return nil
 	}
 	if !request.IsPromotion {
-		restoreOnFirstPrimary(ctx, replicator.Network.GetView(), id, request.Source)
+		replicator.restoreOnFirstPrimary(ctx, replicator.Network.GetView(), id, request.Source)
 	}
 	fetch := func(chunkRange wire.ChunkRange) (localstore.Span, error) {
 		if request.IsPromotion {
@@ -107,7 +111,7 @@ func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRang
 
 // restoreOnFirstPrimary makes a region's second primary wait until the first has the video, so that it crosses
 // between regions once.
-func restoreOnFirstPrimary(ctx context.Context, view peer.View, id videoid.ID, source clustermap.NodeIndex) {
+func (replicator *Replicator) restoreOnFirstPrimary(ctx context.Context, view peer.View, id videoid.ID, source clustermap.NodeIndex) {
 	firstSlot := view.Region * view.Width
 	if !view.HoldsSlotIn(id.GetGroup(), clustermap.SlotSet(0).With(firstSlot+1)) {
 		return
@@ -115,7 +119,16 @@ func restoreOnFirstPrimary(ctx context.Context, view peer.View, id videoid.ID, s
 	if node := view.GetNode(id.GetGroup(), firstSlot); node != source && view.IsResponsive(node) && !view.IsStalled(node) {
 		ctx, cancel := context.WithTimeout(ctx, firstPrimaryTimeout)
 		defer cancel()
-		// After a failure, this node fetches from another region.
-		_, _ = peer.Call(ctx, view, node, wire.Restore, &wire.RestoreRequest{IDs: []videoid.ID{id}, Source: source}, GetBulkOptions())
+		for { // After a lasting failure, this node fetches from another region.
+			response, err := peer.Call(ctx, view, node, wire.Restore, &wire.RestoreRequest{IDs: []videoid.ID{id}, Source: source}, GetBulkOptions())
+			if err != nil || !slices.Contains(response.Statuses, wire.StatusFailed) {
+				replicator.failingSince.Delete(node)
+				return
+			}
+			since, _ := replicator.failingSince.LoadOrStore(node, time.Now())
+			if time.Since(since.(time.Time)) >= reconnectTimeout || !wait.Sleep(ctx, reconnectRetryDelay) {
+				return
+			}
+		}
 	}
 }
