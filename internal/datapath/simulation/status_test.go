@@ -96,3 +96,15 @@ func TestStatusCountsPreviousHolders(t *testing.T) {
 		cluster.finishScenario()
 	})
 }
+
+func TestStatusWaitsOnceForPausedNode(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		time.Sleep(5 * time.Second)
+		defer cluster.pauseNode(cluster.listRegionNodes(2)[0])()
+		startedAt := time.Now()
+		cluster.collectStatus(cluster.getSpareNode(0))
+		if duration := time.Since(startedAt); duration > downTimeout+time.Second {
+			t.Errorf("duration=%v, expected about downTimeout=%v", duration, downTimeout)
+		}
+	})
+}

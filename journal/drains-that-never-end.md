@@ -1,0 +1,17 @@
+# Drains that never ended
+
+An independent test of membership found three triggers.
+
+| Trigger | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| One slow disk | Verifying a replica outlasted the lease at every attempt | The holders then confirm, under a new lease, that they still list the verified records | `TestDrainEndsDespiteSlowHolder` |
+| Paused demotion | Only the demoter released the replicas of committed videos | The handoff gives them to the region's primaries, and releases its own under the usual guards | `TestDrainEndsWhileDemotionIsPaused` |
+| A full receiver | The planner ranked receivers by slot counts | A node with under a tenth of the emptiest one's free space gets a slot only if no other can. Every controller polls the free space | `TestFullNodeReceivesOnlySlotsThatNoOtherCan` |
+
+Letting the paused demoter release those replicas was rejected, because its batch also releases the other holders' replicas.
+
+## Open
+
+A receiver that becomes full during its move keeps the slot, and the move waits until it has space. A slot lists one previous holder. A third node would remove the receiver from
+the list while it has the only copy of the fragments handed off so far, which makes those videos less durable. A second previous holder needs a new format of the map.
+`TestMoveLeavesReceiverThatHasBecomeFull` is an expected failure.
