@@ -63,7 +63,14 @@ func (options Options) collectStatus(ctx context.Context) (result Status) {
 	var calls sync.WaitGroup
 	var controlPlane membership.ControllerStatus
 	calls.Go(func() { controlPlane = options.Membership.GetControllerStatus(ctx) })
-	result.Cluster = status.CollectStatus(ctx, options.Node.Network.GetView())
+	// A map that arrives during a collection leaves the groups that it changes unassessed.
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		result.Cluster = status.CollectStatus(ctx, options.Node.Network.GetView())
+		if result.UnassessedGroups == 0 || result.Epoch == uint64(options.Node.Network.GetView().Epoch) {
+			break
+		}
+	}
 	calls.Wait()
 	result.ControlPlane = controlPlane
 	result.Health = status.DiagnoseHealth(&result.Cluster)
@@ -109,7 +116,7 @@ func (server server) serveStatusMetrics(writer http.ResponseWriter, request *htt
 		{"upload_groups", "Groups that are assigned uploads.", float64(current.UploadGroups)},
 		{"unwritable_groups", "Upload groups with too few reachable candidates that have a working disk with free space.", float64(current.UnwritableGroups)},
 		{"healthy", "1 if the verdict of the status is healthy.", convertFlag[current.Health.Verdict == status.VerdictHealthy]},
-		{"unassessed_groups", "Groups with too few reachable candidates to count their videos.", float64(current.UnassessedGroups)},
+		{"unassessed_groups", "Groups with too few reachable candidates to count their videos, or with records that could not be compared.", float64(current.UnassessedGroups)},
 		{"unreachable_nodes", "Nodes of the map that did not answer.", float64(unreachableCount)},
 		{"moving_slots", "Slots with a move in progress.", float64(current.MovingSlots)},
 		{"storage_ratio", "Bytes allocated to records per byte of video.", current.StorageRatio},
