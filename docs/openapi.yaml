@@ -592,6 +592,7 @@ components:
               limit_bytes: *count
               available_bytes: *count
               read_latency_seconds: {type: number, description: The fastest of the last four direct reads}
+              write_latency_seconds: {type: number, description: The fastest of the last four synced writes of one page}
               sync_latency_seconds: {type: number, description: 'A recent median, or 0 if idle'}
         replicas: *count
         replica_bytes: *count
