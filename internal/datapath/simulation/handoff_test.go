@@ -120,6 +120,7 @@ func TestReplacedNodeOnOldMapJustifiesNoDrop(t *testing.T) {
 		cluster.wipeNodes(replaced)
 		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(replaced)}))
 		cluster.withLock(func() { replaced.storedMap = movingMap }) // As if it had fetched it from previous.
+		time.Sleep(3 * controllerInterval)                          // Every other node has the newer map.
 		cluster.startNodes(replaced)
 		time.Sleep(15 * time.Second)
 		if fragmentCount := cluster.countFragments(previous, ids); fragmentCount != secondBatchCount {
