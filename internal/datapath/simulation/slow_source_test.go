@@ -121,17 +121,15 @@ func TestChildDoesNotWaitForASilentOrSlowParent(t *testing.T) {
 
 func TestSilentHolderCostsALargeRangeOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	for _, slot := range []int{5, 10} {
-		simulateWideStripe(t, func(cluster *cluster) {
-			cold := cluster.createColdVideoOfSize(2 * wire.MaxRangeChunks * videoid.ChunkBytes)
-			silent := cluster.getHolder(slot)
-			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, silent) })
-			startedAt := time.Now()
-			_, err := cluster.readSlice(cluster.getSpareNode(0), cold, wire.MaxRangeChunks, 2*wire.MaxRangeChunks)
-			// A simulated round trip takes up to a quarter more than its nominal time, and the latency limit triples that excess.
-			if latency := time.Since(startedAt); err != nil || latency > 2*crossRegionRoundTrip+100*time.Millisecond {
-				t.Errorf("slot=%d latency=%v err=%v", slot, latency, err)
-			}
-		})
-	}
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold := cluster.createColdVideoOfSize(2 * wire.MaxRangeChunks * videoid.ChunkBytes)
+		silent := cluster.getHolders(6, 11) // The rebuild meets one of them, whichever region it chooses.
+		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, silent...) })
+		startedAt := time.Now()
+		_, err := cluster.readSlice(cluster.getSpareNode(0), cold, wire.MaxRangeChunks, 2*wire.MaxRangeChunks)
+		// A simulated round trip takes up to a quarter more than its nominal time, and the latency limit triples that excess.
+		if latency := time.Since(startedAt); err != nil || latency > 2*crossRegionRoundTrip+100*time.Millisecond {
+			t.Errorf("latency=%v err=%v", latency, err)
+		}
+	})
 }
