@@ -16,7 +16,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store verifies a duplicate on the disk, not in the page cache", storeDirectory + "pagecache.go",
-			"return evictPages(file.File)", "return nil",
+			"return file, evictPages(file)", "return file, nil",
 			"TestReconciliationKeepsIntactCopy",
 		},
 		{
@@ -41,7 +41,7 @@ func listStoreGuards() []guard {
 		},
 		{
 			"the store replays a link over another replica only after verifying its blob", storeDirectory + "recovery.go",
-			"|| !hasOlder ||", "|| hasOlder || !hasOlder ||",
+			"|| hasOlder &&", "|| false && hasOlder &&",
 			"TestReplayKeepsReplicaThatUnreadableBlobWouldReplace",
 		},
 		{
@@ -68,6 +68,16 @@ func listStoreGuards() []guard {
 			"the store returns an overflowed replica only while it is the live record", storeDirectory + "overflow.go",
 			"return errReplicaChanged", "return nil",
 			"TestReplicaDeletedDuringItsReturnStaysDeleted",
+		},
+		{
+			"the store opens a disk only once", storeDirectory + "host_linux.go",
+			"unix.F_OFD_SETLK", "unix.F_SETLK",
+			"TestDiskAtTwoPathsOpensOnce",
+		},
+		{
+			"the store trusts no copied index", storeDirectory + "recovery.go",
+			"indexErr = errVolumeCopied", "",
+			"TestRestoreOverFilesErasesAgain",
 		},
 	}
 }
