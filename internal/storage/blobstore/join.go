@@ -37,7 +37,10 @@ func (store *DiskStore) joinVolume(opened *opening) {
 		}
 	}
 	if !volume.isHealthy() { // Its placeholder reports the cause.
-		store.volumes.Load().volumes[opened.volumeIndex].failure.Store(volume.failure.Load())
+		placeholder := store.volumes.Load().volumes[opened.volumeIndex]
+		if placeholder.failure.Swap(volume.failure.Load()) == &errOpening {
+			placeholder.erasureDueSince.Store(volume.erasureDueSince.Load())
+		}
 	}
 	store.recoverVolume(opened.volumeIndex, volume)
 }
