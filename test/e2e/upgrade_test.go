@@ -14,12 +14,18 @@ import (
 	"github.com/coralreel/coralreel/internal/api/admin"
 )
 
-// previousReleaseCommit is release 0.2.0.
-const previousReleaseCommit = "84f4a814637d8f0310c73e23f9200ed244578d28"
-
-// TestRollingUpgradeAndRollback replaces the processes of the previous release one at a time, and then puts them
+// TestRollingUpgradeAndRollback replaces the processes of an earlier release one at a time, and then puts them
 // back. No request may fail meanwhile. It needs the repository's history.
 func TestRollingUpgradeAndRollback(t *testing.T) {
+	for release, commit := range map[string]string{
+		"0.2.0": "84f4a814637d8f0310c73e23f9200ed244578d28",
+		"0.3.0": "332be2e200abcbc390c2c166a8cac284b928ccde",
+	} {
+		t.Run(release, func(t *testing.T) { checkUpgradeAndRollback(t, commit) })
+	}
+}
+
+func checkUpgradeAndRollback(t *testing.T, previousReleaseCommit string) {
 	t.Parallel()
 	current := cluster{T: t, directory: t.TempDir()}
 	previous := cluster{T: t, directory: current.directory, executable: buildCommit(t, previousReleaseCommit)}
