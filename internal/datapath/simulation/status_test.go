@@ -98,11 +98,14 @@ func TestStatusCountsPreviousHolders(t *testing.T) {
 }
 
 func TestStatusWaitsOnceForPausedNode(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.machinesPerRegion = 3 // Every node is then in the sample of the link probes.
+	runSimulation(t, settings, func(cluster *cluster) {
 		time.Sleep(5 * time.Second)
 		defer cluster.pauseNode(cluster.listRegionNodes(2)[0])()
 		startedAt := time.Now()
-		cluster.collectStatus(cluster.getSpareNode(0))
+		cluster.collectStatus(cluster.getHolder(0))
 		if duration := time.Since(startedAt); duration > downTimeout+time.Second {
 			t.Errorf("duration=%v, expected about downTimeout=%v", duration, downTimeout)
 		}
