@@ -47,7 +47,15 @@ func listCredentialsDirectories(outputDirectory string) (processes []IssuedProce
 			return nil, err
 		}
 		for _, entry := range entries {
-			if entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			if strings.HasPrefix(entry.Name(), ".") {
+				continue
+			}
+			// Unlike entry.IsDir, Stat follows a symbolic link.
+			info, err := os.Stat(filepath.Join(parentDirectory, entry.Name()))
+			if err != nil {
+				return nil, fmt.Errorf("process=%q would keep its previous credentials: %w", entry.Name(), err)
+			}
+			if info.IsDir() {
 				directory := filepath.Join(parentDirectory, entry.Name(), credentialsDirectoryName)
 				processes = append(processes, IssuedProcess{Name: entry.Name(), Directory: directory})
 			}
