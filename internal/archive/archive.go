@@ -8,13 +8,15 @@
 //	DIRECTORY/tombstones/GROUP/BUCKET/ID  an empty file for each deleted video; it overrides videos/
 //	DIRECTORY/deleted/ID                  the bytes of videos deleted since an earlier export; never imported
 //	DIRECTORY/incomplete/                 downloads in progress
+//	DIRECTORY/incomplete/added/           like tombstones/, for each ID that a complete manifest does not count yet
 //
 // Version 1 has no tombstones/. The names in its deleted/ are the only deletions that it knows.
 //
 // An ID holds the size and the root digest of its video, so a file's name verifies its content.
 //
-// Invariants: a file gets its name only once it is verified and fsynced. The manifest is complete
-// only after an export has verified every listed video. No verified video is ever removed.
+// Invariants: a file gets its name only once it is verified and fsynced. No verified video and no tombstone is
+// ever removed. A complete manifest describes the last export that verified every listed video. A later export
+// that fails leaves it valid, because each ID that it counts keeps its file or has a tombstone.
 package archive
 
 import (
@@ -40,6 +42,7 @@ const (
 	tombstoneDirectoryName  = "tombstones"
 	deletedDirectoryName    = "deleted"
 	incompleteDirectoryName = "incomplete"
+	addedDirectoryName      = "added"
 	// directoryMode is private, because a file's name is the credential for reading its video.
 	directoryMode = 0o700
 	fileMode      = 0o600
@@ -53,9 +56,12 @@ type Manifest struct {
 	Videos     int64  `json:"videos"`
 	SizeBytes  int64  `json:"size_bytes"`
 	Tombstones int64  `json:"tombstones"`
+	// readErr is why the manifest had to be inferred.
+	readErr error
 }
 
 // ReadManifest reads the manifest of directory, and checks that this release knows its format.
+// If the manifest is missing or damaged, but directory has exported files, it describes an incomplete export.
 func ReadManifest(directory string) (manifest Manifest, err error) {
 	data, err := os.ReadFile(filepath.Join(directory, manifestFileName))
 	if err == nil {
@@ -65,13 +71,27 @@ func ReadManifest(directory string) (manifest Manifest, err error) {
 		err = fmt.Errorf("%s has format=%q, expected %q", manifestFileName, manifest.Format, formatName)
 	}
 	if err != nil {
-		return Manifest{}, fmt.Errorf("directory %q is not an export: %w", directory, err)
+		return inferManifest(directory, err)
 	}
 	if manifest.Version < 1 || manifest.Version > formatVersion {
 		return Manifest{}, fmt.Errorf("export %q has version=%d, and this release reads versions 1 to %d", directory, manifest.Version,
 			formatVersion)
 	}
 	return manifest, nil
+}
+
+func inferManifest(directory string, readErr error) (Manifest, error) {
+	hasEntry := func(name string) bool {
+		_, err := os.Stat(filepath.Join(directory, name))
+		return err == nil
+	}
+	switch {
+	case hasEntry(tombstoneDirectoryName) && hasEntry(videoDirectoryName):
+		return Manifest{Version: 2, readErr: readErr}, nil
+	case len(sampleIDs(filepath.Join(directory, videoDirectoryName))) > 0:
+		return Manifest{Version: 1, readErr: readErr}, nil
+	}
+	return Manifest{}, fmt.Errorf("directory %q is not an export: %w", directory, readErr)
 }
 
 func writeManifest(directory string, manifest Manifest) error {
@@ -88,6 +108,10 @@ func writeManifest(directory string, manifest Manifest) error {
 
 func getVideoPath(directory string, id videoid.ID) string {
 	return getTreePath(filepath.Join(directory, videoDirectoryName), id)
+}
+
+func getAddedPath(directory string, id videoid.ID) string {
+	return getTreePath(filepath.Join(directory, incompleteDirectoryName, addedDirectoryName), id)
 }
 
 func listVideos(directory string, order listOrder) iter.Seq2[videoid.ID, error] {

@@ -170,7 +170,7 @@ func TestDamagedAndMissingFiles(t *testing.T) {
 	h.checkExport(source, Summary{Copied: 3, Present: 7}, "")
 	h.checkImport(destination, Summary{Copied: 3, Present: 7}, "")
 	h.writeFile(filepath.Join(h.directory, videoDirectoryName, ids[0].String()), source.videos[ids[0]])
-	h.checkImport(destination, Summary{}, "is not videos/GROUP/BUCKET/ID")
+	h.checkImport(destination, Summary{Present: 10, Failed: 1}, "is not videos/GROUP/BUCKET/ID")
 }
 
 func TestOnlyTombstonesTakeVideosOutOfAnExport(t *testing.T) {

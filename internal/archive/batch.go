@@ -48,6 +48,27 @@ type copyFunction func(ctx context.Context, id videoid.ID) (isNew bool, err erro
 // fatalError is a failure that would repeat for every video.
 type fatalError struct{ error }
 
+// isolatedError is a failure that says nothing about the next file, and must not block it on every run.
+type isolatedError struct{ error }
+
+func isIsolated(err error) bool {
+	_, isMarked := errors.AsType[isolatedError](err)
+	return isMarked || errors.Is(err, videoid.ErrDigestMismatch)
+}
+
+// failureCountError is the result of a run that reached the end of its list, but failed for some files.
+type failureCountError int64
+
+func (count failureCountError) Error() string {
+	return fmt.Sprintf("failed videos: %d; the same command retries only those", int64(count))
+}
+
+// hasStoppedEarly reports whether err ended a run before the end of its list.
+func hasStoppedEarly(err error) bool {
+	_, hasReachedEnd := errors.AsType[failureCountError](err)
+	return err != nil && !hasReachedEnd
+}
+
 // batch copies videos in parallel, and counts the outcomes.
 type batch struct {
 	Options
@@ -74,11 +95,23 @@ func copyAll(ctx context.Context, options Options, ids iter.Seq2[videoid.ID, err
 		if err == nil {
 			err = batch.startCopy(id, copyVideo)
 		}
-		if err != nil {
+		if err = batch.skipStrayFile(err); err != nil {
 			return batch.waitForSummary(err)
 		}
 	}
 	return batch.waitForSummary(nil)
+}
+
+// skipStrayFile counts listErr as one failure and returns nil, unless it has ended the list.
+func (batch *batch) skipStrayFile(listErr error) error {
+	if !isIsolated(listErr) {
+		return listErr
+	}
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	batch.summary.Failed++
+	batch.OnFailure(listErr)
+	return nil
 }
 
 // startCopy waits for a free worker. It returns an error once the batch has ended.
@@ -123,8 +156,7 @@ func (batch *batch) recordFailure(id videoid.ID, cause error) {
 		return
 	}
 	batch.OnFailure(err)
-	// Damaged files say nothing about the next one, and must not block it on every run.
-	if errors.Is(cause, videoid.ErrDigestMismatch) {
+	if isIsolated(cause) {
 		return
 	}
 	if batch.consecutiveFailures++; batch.consecutiveFailures == maxConsecutiveFailures {
@@ -142,7 +174,7 @@ func (batch *batch) waitForSummary(listErr error) (Summary, error) {
 	case listErr != nil:
 		return batch.summary, listErr
 	case batch.summary.Failed > 0:
-		return batch.summary, fmt.Errorf("failed videos: %d; the same command retries only those", batch.summary.Failed)
+		return batch.summary, failureCountError(batch.summary.Failed)
 	}
 	return batch.summary, nil
 }

@@ -7,8 +7,10 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -30,8 +32,10 @@ type Source interface {
 }
 
 type exporter struct {
-	*batch
+	Options
 	source Source
+	// earlier is the manifest that stays in force unless this run completes.
+	earlier Manifest
 }
 
 // Export brings options.Directory up to date with source: it records the tombstones, downloads the missing
@@ -42,19 +46,31 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 		return Summary{}, err
 	}
 	defer lock.Close()
-	if err := prepareDirectory(ctx, options); err != nil {
+	exporter := exporter{Options: options, source: source}
+	if exporter.earlier, err = readEarlierManifest(options.Directory); err != nil {
+		return Summary{}, err
+	}
+	if err := exporter.checkSource(ctx); err != nil {
+		return Summary{}, err
+	}
+	if err := exporter.prepareDirectory(ctx); err != nil {
 		return Summary{}, err
 	}
 	// Tombstones come first, so that even an interrupted export restores no video that was deleted before it.
-	summary, err := exportTombstones(ctx, options, parseIDs(source.ListDeleted(ctx)))
+	summary, err := copyTombstones(ctx, options, parseIDs(source.ListDeleted(ctx)),
+		func(_ context.Context, id videoid.ID) error { return exporter.writeTombstone(id) })
 	if err != nil {
 		return summary, err
 	}
-	exporter := exporter{batch: newBatch(ctx, options), source: source}
-	if summary, err = exporter.waitForSummary(exporter.startCopies()); err != nil {
+	batch := newBatch(ctx, options)
+	if summary, err = batch.waitForSummary(exporter.startCopies(batch)); err != nil {
 		return summary, err
 	}
 	if summary.Tombstones, err = countTombstones(options.Directory); err != nil {
+		return summary, err
+	}
+	// In the other order, a crash would leave IDs marked as added that the manifest counts.
+	if err := clearIncomplete(options.Directory, ""); err != nil {
 		return summary, err
 	}
 	return summary, writeManifest(options.Directory, Manifest{
@@ -78,30 +94,51 @@ func lockDirectory(directory string) (io.Closer, error) {
 	return handle, nil
 }
 
-// prepareDirectory marks an empty directory, or an earlier export, as an incomplete export of formatVersion.
-func prepareDirectory(ctx context.Context, options Options) error {
-	directory := options.Directory
-	var earlier Manifest
+// readEarlierManifest returns a zero Manifest for an empty directory.
+func readEarlierManifest(directory string) (Manifest, error) {
 	entries, err := os.ReadDir(directory)
+	if err != nil || !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" && entry.Name()[0] != '.' }) {
+		return Manifest{}, err
+	}
+	manifest, err := ReadManifest(directory)
 	if err != nil {
-		return err
+		return Manifest{}, fmt.Errorf("an export needs an empty directory or an earlier export: %w", err)
 	}
-	for _, entry := range entries {
-		if name := entry.Name(); name != "lost+found" && name[0] != '.' {
-			if earlier, err = ReadManifest(directory); err != nil {
-				return fmt.Errorf("an export needs an empty directory or an earlier export: %w", err)
-			}
-		}
+	return manifest, nil
+}
+
+// checkSource fails unless the source has the cluster key of the earlier export.
+func (exporter exporter) checkSource(ctx context.Context) error {
+	ids := sampleIDs(filepath.Join(exporter.Directory, videoDirectoryName))
+	if len(ids) == 0 {
+		ids = sampleIDs(filepath.Join(exporter.Directory, tombstoneDirectoryName))
 	}
-	if earlier.Version == 1 {
-		if _, err := exportTombstones(ctx, options, listTombstones(directory, earlier.Version)); err != nil {
+	err := checkClusterKey(ctx, ids, exporter.checkReadable)
+	if errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("export %q belongs to a cluster with another cluster key: check --endpoint, or use an empty directory",
+			exporter.Directory)
+	}
+	// A node authenticates an ID before it answers that the video is unavailable, and lost videos must not stop the others.
+	if answer, isAnswered := errors.AsType[*client.StatusError](err); err == nil || isAnswered && answer.StatusCode == http.StatusServiceUnavailable {
+		return nil
+	}
+	return fmt.Errorf("compare the cluster key with that of export %q: %w", exporter.Directory, err)
+}
+
+// prepareDirectory turns an empty directory, or an earlier export, into an export of formatVersion.
+func (exporter exporter) prepareDirectory(ctx context.Context) error {
+	directory, manifest := exporter.Directory, exporter.earlier
+	if manifest.Version == 1 {
+		summary, err := copyTombstones(ctx, exporter.Options, listTombstones(directory, manifest.Version),
+			func(_ context.Context, id videoid.ID) error { return createEmptyFile(getTombstonePath(directory, id)) })
+		if err != nil {
 			return err
 		}
+		if manifest.IsComplete {
+			manifest.Tombstones = summary.Tombstones
+		}
 	}
-	if err := writeManifest(directory, Manifest{}); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(filepath.Join(directory, incompleteDirectoryName)); err != nil {
+	if err := writeManifest(directory, manifest); err != nil {
 		return err
 	}
 	for _, name := range []string{videoDirectoryName, tombstoneDirectoryName, deletedDirectoryName, incompleteDirectoryName} {
@@ -109,29 +146,50 @@ func prepareDirectory(ctx context.Context, options Options) error {
 			return err
 		}
 	}
-	return nil
+	if err := os.MkdirAll(filepath.Join(directory, incompleteDirectoryName, addedDirectoryName), directoryMode); err != nil {
+		return err
+	}
+	return errors.Join(clearIncomplete(directory, addedDirectoryName), fsutil.SyncDirectory(directory))
+}
+
+// clearIncomplete durably removes every entry of incomplete/ but keptName.
+func clearIncomplete(directory, keptName string) error {
+	path := filepath.Join(directory, incompleteDirectoryName)
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if entry.Name() != keptName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+		}
+	}
+	return errors.Join(err, fsutil.SyncDirectory(path))
 }
 
 // startCopies merges the cluster's list with the directory's. The latter stays ahead of every
 // started download, so it yields only the files of earlier runs.
-func (exporter exporter) startCopies() error {
+func (exporter exporter) startCopies(batch *batch) error {
 	nextStored, stop := iter.Pull2(listVideos(exporter.Directory, orderAscending))
 	defer stop()
 	stored, storedErr, hasStored := nextStored()
 	// skipStored passes the files up to listed, or all of them if it is nil.
 	skipStored := func(listed *videoid.ID) error {
-		for ; hasStored && storedErr == nil && (listed == nil || videoid.Compare(stored, *listed) <= 0); stored, storedErr,
-			hasStored = nextStored() {
-			if listed == nil || stored != *listed {
-				if err := exporter.startCopy(stored, exporter.checkUnlisted); err != nil {
-					return err
-				}
+		for ; hasStored; stored, storedErr, hasStored = nextStored() {
+			var err error
+			switch {
+			case storedErr != nil:
+				err = batch.skipStrayFile(storedErr)
+			case listed == nil || videoid.Compare(stored, *listed) < 0:
+				err = batch.startCopy(stored, exporter.checkUnlisted)
+			case stored != *listed:
+				return nil
+			}
+			if err != nil {
+				return err
 			}
 		}
-		return storedErr
+		return nil
 	}
 	var previous videoid.ID
-	for id, err := range parseIDs(exporter.source.List(exporter.ctx)) {
+	for id, err := range parseIDs(exporter.source.List(batch.ctx)) {
 		if err != nil {
 			return err
 		}
@@ -142,7 +200,7 @@ func (exporter exporter) startCopies() error {
 		if err := skipStored(&id); err != nil {
 			return err
 		}
-		if err := exporter.startCopy(id, exporter.exportVideo); err != nil {
+		if err := batch.startCopy(id, exporter.exportListed); err != nil {
 			return err
 		}
 	}
@@ -152,18 +210,75 @@ func (exporter exporter) startCopies() error {
 // checkUnlisted handles a file whose video the cluster did not list. Only a tombstone takes it out
 // of the export: for any other cause, the file may be the last copy.
 func (exporter exporter) checkUnlisted(ctx context.Context, id videoid.ID) (isNew bool, err error) {
-	switch _, err := exporter.source.Stat(ctx, id.String()); {
-	case errors.Is(err, client.ErrDeleted):
-		return false, exporter.moveToDeleted(id)
+	// No node is asked about a recorded deletion, because an isolated one may still serve the video.
+	switch isDeleted, err := hasFile(getTombstonePath(exporter.Directory, id)); {
 	case err != nil:
-		return false, fmt.Errorf("the cluster does not list it, so its file is kept: %w", err)
+		return false, err
+	case isDeleted:
+		return false, exporter.moveToDeleted(id)
 	}
 	return exporter.exportVideo(ctx, id)
 }
 
+// exportListed fails for a video that has a tombstone in the export, as in a cluster that was restored from an older one.
+func (exporter exporter) exportListed(ctx context.Context, id videoid.ID) (isNew bool, err error) {
+	switch isDeleted, err := hasFile(getTombstonePath(exporter.Directory, id)); {
+	case err != nil:
+		return false, err
+	case !isDeleted:
+		return exporter.exportVideo(ctx, id)
+	case errors.Is(exporter.checkReadable(ctx, id), client.ErrDeleted): // The listing overtook the deletion.
+		return false, exporter.moveToDeleted(id)
+	}
+	return false, isolatedError{errors.New("the export records its deletion, but the cluster lists it: " +
+		"import this export to delete it, or export to an empty directory to keep it")}
+}
+
+func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
+	path := getVideoPath(exporter.Directory, id)
+	if isNew = VerifyFile(path, id) != nil; isNew {
+		err = exporter.downloadFile(ctx, id, path)
+	} else if err = exporter.checkReadable(ctx, id); err != nil { // A lost video stays listed while any record of it is left.
+		err = fmt.Errorf("the cluster does not serve it, so its file is kept: %w", err)
+	}
+	switch {
+	case errors.Is(err, client.ErrDeleted):
+		return false, exporter.moveToDeleted(id)
+	case errors.Is(err, client.ErrNotFound):
+		return false, newForeignFileError(path)
+	}
+	return isNew, err
+}
+
+func (exporter exporter) checkReadable(ctx context.Context, id videoid.ID) error {
+	_, err := exporter.source.Stat(ctx, id.String())
+	return err
+}
+
+// markAdded precedes the first file of id, so that this file cannot make up for a missing one in the counts of the manifest.
+func (exporter exporter) markAdded(id videoid.ID) error {
+	if !exporter.earlier.IsComplete {
+		return nil
+	}
+	for _, path := range []string{getTombstonePath(exporter.Directory, id), getVideoPath(exporter.Directory, id)} {
+		if exists, err := hasFile(path); exists || err != nil {
+			return err
+		}
+	}
+	return createEmptyFile(getAddedPath(exporter.Directory, id))
+}
+
+// writeTombstone records durably that a video is deleted.
+func (exporter exporter) writeTombstone(id videoid.ID) error {
+	if err := exporter.markAdded(id); err != nil {
+		return err
+	}
+	return createEmptyFile(getTombstonePath(exporter.Directory, id))
+}
+
 // moveToDeleted returns client.ErrDeleted once the video has a tombstone, and no file under videos/.
 func (exporter exporter) moveToDeleted(id videoid.ID) error {
-	if err := writeTombstone(exporter.Directory, id); err != nil {
+	if err := exporter.writeTombstone(id); err != nil {
 		return err
 	}
 	path := getVideoPath(exporter.Directory, id)
@@ -177,20 +292,10 @@ func (exporter exporter) moveToDeleted(id videoid.ID) error {
 	return client.ErrDeleted
 }
 
-func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
-	path := getVideoPath(exporter.Directory, id)
-	if VerifyFile(path, id) == nil {
-		return false, removeTombstone(exporter.Directory, id)
-	}
-	if err := exporter.downloadFile(ctx, id, path); errors.Is(err, client.ErrDeleted) {
-		return false, exporter.moveToDeleted(id)
-	} else if err != nil {
-		return false, err
-	}
-	return true, errors.Join(syncTreePath(path), removeTombstone(exporter.Directory, id))
-}
-
 func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path string) error {
+	if err := exporter.markAdded(id); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
 		return err
 	}
@@ -199,7 +304,7 @@ func (exporter exporter) downloadFile(ctx context.Context, id videoid.ID, path s
 		return err
 	}
 	if _, err = exporter.source.Download(ctx, id.String(), pending); err == nil {
-		err = pending.CloseAtomicallyReplace()
+		err = errors.Join(pending.CloseAtomicallyReplace(), syncTreePath(path))
 	}
 	return errors.Join(err, pending.Cleanup())
 }

@@ -1,11 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -29,40 +33,101 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	if err != nil {
 		return Summary{}, err
 	}
-	deletions, err := copyTombstones(ctx, options, listTombstones(options.Directory, manifest.Version),
-		func(ctx context.Context, id videoid.ID) error {
-			return markFatal(destination.ImportTombstone(ctx, id))
-		})
-	if err != nil {
+	importer := &importer{directory: options.Directory, destination: destination}
+	importer.checkKey = sync.OnceValue(func() error { return importer.importSample(ctx) })
+	deletions, err := copyTombstones(ctx, options, listTombstones(options.Directory, manifest.Version), importer.importTombstone)
+	if hasStoppedEarly(err) {
 		return deletions, err
 	}
-	summary, err := copyAll(ctx, options, listVideos(options.Directory, orderDescending),
-		func(ctx context.Context, id videoid.ID) (bool, error) {
-			return importFile(ctx, destination, id, getVideoPath(options.Directory, id))
-		})
-	summary.Tombstones = deletions.Tombstones
-	switch fileCount := summary.Copied + summary.Present + summary.Deleted; {
-	case err != nil:
+	if manifest.Version == 1 { // It does not count its deletions.
+		manifest.Tombstones = deletions.Tombstones
+	}
+	summary, err := copyAll(ctx, options, listVideos(options.Directory, orderDescending), importer.importVideo)
+	summary.Tombstones, summary.Failed = deletions.Tombstones, summary.Failed+deletions.Failed
+	var problem string
+	switch videoCount := importer.manifestIDCount.Load() - manifest.Tombstones; {
+	case hasStoppedEarly(err):
 		return summary, err
+	case summary.Failed > 0:
+		return summary, failureCountError(summary.Failed)
+	case manifest.readErr != nil:
+		problem = fmt.Sprintf("has no valid manifest (%v), so it may lack videos", manifest.readErr)
 	case !manifest.IsComplete:
-		return summary, fmt.Errorf("export %q did not finish, so it may lack videos; those that it has are imported", options.Directory)
-	case fileCount != manifest.Videos:
-		return summary, fmt.Errorf("export %q has %d videos, but its manifest says %d; those that it has are imported", options.Directory,
-			fileCount, manifest.Videos)
+		problem = "did not finish, so it may lack videos"
 	case summary.Tombstones < manifest.Tombstones:
-		return summary, fmt.Errorf("export %q has %d tombstones, but its manifest says %d; those that it has are imported", options.Directory,
-			summary.Tombstones, manifest.Tombstones)
+		problem = fmt.Sprintf("has %d tombstones, but its manifest says %d", summary.Tombstones, manifest.Tombstones)
+	case videoCount < manifest.Videos:
+		problem = fmt.Sprintf("has %d videos, but its manifest says %d", videoCount, manifest.Videos)
 	default:
 		return summary, nil
 	}
+	return summary, fmt.Errorf("export %q %s; those that it has are imported", options.Directory, problem)
 }
 
-// markFatal ends the run after a wrong token or cluster key.
-func markFatal(err error) error {
-	if errors.Is(err, client.ErrUnauthorized) || errors.Is(err, client.ErrNotFound) {
+type importer struct {
+	directory   string
+	destination Destination
+	// checkKey is importSample, run at most once.
+	checkKey func() error
+	// manifestIDCount counts the distinct IDs, of videos and of tombstones, that were not added after the manifest.
+	manifestIDCount atomic.Int64
+}
+
+func (importer *importer) importTombstone(ctx context.Context, id videoid.ID) error {
+	if err := importer.countID(id); err != nil {
+		return err
+	}
+	return importer.classifyError(importer.destination.ImportTombstone(ctx, id), getTombstonePath(importer.directory, id))
+}
+
+func (importer *importer) importVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
+	// The import of the tombstone may have failed.
+	if isDeleted, err := hasFile(getTombstonePath(importer.directory, id)); isDeleted || err != nil {
+		return false, cmp.Or(err, client.ErrDeleted)
+	}
+	if err := importer.countID(id); err != nil {
+		return false, err
+	}
+	path := getVideoPath(importer.directory, id)
+	isNew, err = importFile(ctx, importer.destination, id, path)
+	return isNew, importer.classifyError(err, path)
+}
+
+func (importer *importer) countID(id videoid.ID) error {
+	isAdded, err := hasFile(getAddedPath(importer.directory, id))
+	if !isAdded {
+		importer.manifestIDCount.Add(1)
+	}
+	return err
+}
+
+// classifyError ends the run after a wrong token or cluster key, but not if only some files have another key.
+func (importer *importer) classifyError(err error, path string) error {
+	switch {
+	case errors.Is(err, client.ErrNotFound) && importer.checkKey() == nil:
+		return newForeignFileError(path)
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrUnauthorized):
 		return fatalError{err}
 	}
 	return err
+}
+
+// importSample returns nil if the destination accepts one of a few videos.
+func (importer *importer) importSample(ctx context.Context) error {
+	ids := sampleIDs(filepath.Join(importer.directory, videoDirectoryName))
+	if len(ids) == 0 {
+		return client.ErrNotFound
+	}
+	return checkClusterKey(ctx, ids, func(ctx context.Context, id videoid.ID) error {
+		isDeleted, err := hasFile(getTombstonePath(importer.directory, id))
+		if isDeleted {
+			return importer.destination.ImportTombstone(ctx, id)
+		}
+		if err == nil {
+			_, err = importFile(ctx, importer.destination, id, getVideoPath(importer.directory, id))
+		}
+		return err
+	})
 }
 
 func importFile(ctx context.Context, destination Destination, id videoid.ID, path string) (isNew bool, err error) {
@@ -78,5 +143,5 @@ func importFile(ctx context.Context, destination Destination, id videoid.ID, pat
 	if err != nil && !errors.Is(err, client.ErrDeleted) && errors.Is(VerifyFile(path, id), videoid.ErrDigestMismatch) {
 		return false, fmt.Errorf("file %q is damaged: %w", path, videoid.ErrDigestMismatch)
 	}
-	return isNew, markFatal(err)
+	return isNew, err
 }

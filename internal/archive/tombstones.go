@@ -16,32 +16,6 @@ func getTombstonePath(directory string, id videoid.ID) string {
 	return getTreePath(filepath.Join(directory, tombstoneDirectoryName), id)
 }
 
-// writeTombstone records durably that a video is deleted.
-func writeTombstone(directory string, id videoid.ID) error {
-	path := getTombstonePath(directory, id)
-	if _, err := os.Stat(path); err == nil {
-		return nil
-	}
-	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
-		return err
-	}
-	if err := os.WriteFile(path, nil, fileMode); err != nil {
-		return err
-	}
-	return syncTreePath(path)
-}
-
-// removeTombstone is for a video that the exported cluster serves, such as one restored from an older export.
-func removeTombstone(directory string, id videoid.ID) error {
-	path := getTombstonePath(directory, id)
-	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return syncTreePath(path)
-}
-
 // listTombstones yields the deleted videos of an export. Those of version 1 are the files that are in
 // deleted/ and not in videos/.
 func listTombstones(directory string, version int) iter.Seq2[videoid.ID, error] {
@@ -72,11 +46,6 @@ func copyTombstones(ctx context.Context, options Options, ids iter.Seq2[videoid.
 	options.OnProgress = func(int64) {} // Progress counts the bytes of videos.
 	summary, err := copyAll(ctx, options, ids, func(ctx context.Context, id videoid.ID) (bool, error) { return true, copyTombstone(ctx, id) })
 	return Summary{Tombstones: summary.Copied, Failed: summary.Failed}, err
-}
-
-// exportTombstones writes the tombstones of ids.
-func exportTombstones(ctx context.Context, options Options, ids iter.Seq2[videoid.ID, error]) (Summary, error) {
-	return copyTombstones(ctx, options, ids, func(_ context.Context, id videoid.ID) error { return writeTombstone(options.Directory, id) })
 }
 
 func countTombstones(directory string) (count int64, err error) {

@@ -35,7 +35,31 @@ func syncTreePath(path string) error {
 		fsutil.SyncDirectory(filepath.Dir(groupDirectory)))
 }
 
-// listTree yields the IDs under root, reading one directory at a time. An error is the last element.
+// hasFile reports whether path exists.
+func hasFile(path string) (bool, error) {
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// createEmptyFile creates path, a result of getTreePath, durably.
+func createEmptyFile(path string) error {
+	if exists, err := hasFile(path); exists || err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path, nil, fileMode); err != nil {
+		return err
+	}
+	return syncTreePath(path)
+}
+
+// listTree yields the IDs under root, reading one directory at a time. A file that does not belong
+// there yields an isolatedError. Any other error is the last element.
 func listTree(root string, order listOrder) iter.Seq2[videoid.ID, error] {
 	return func(yield func(videoid.ID, error) bool) { visitDirectory(root, root, order, yield) }
 }
@@ -59,9 +83,10 @@ func visitDirectory(root, path string, order listOrder, yield func(videoid.ID, e
 				return false
 			}
 		case err != nil || entryPath != getTreePath(root, id):
-			yield(videoid.ID{}, fmt.Errorf("file %q in %q is not %s/GROUP/BUCKET/ID: move it away", abbreviateName(entry.Name()), path,
-				filepath.Base(root)))
-			return false
+			if !yield(videoid.ID{}, isolatedError{fmt.Errorf("file %q in %q is not %s/GROUP/BUCKET/ID: move it away",
+				abbreviateName(entry.Name()), path, filepath.Base(root))}) {
+				return false
+			}
 		default:
 			ids = append(ids, id)
 		}
