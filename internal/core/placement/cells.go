@@ -50,10 +50,7 @@ func needsNewCells(m *clustermap.Map, added regionNodes, cellCount int, shouldGr
 			return false
 		}
 	}
-	if shouldGrow {
-		cellCount = 1
-	}
-	return countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.Width)
+	return shouldGrow || countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.Width)
 }
 
 func countStayingNodes(m *clustermap.Map) int {

@@ -14,7 +14,7 @@ const MaxImportedGroupCount = 1 << 16
 // nor how the cluster grows.
 func isImported(group clustermap.Group) bool { return group.UploadWeight == 0 }
 
-// addImportedGroups appends groups without holders until m has minGroupCount. The cells receive them in
+// addImportedGroups appends groups until m has minGroupCount. The cells receive them in
 // proportion to their capacity, and interleaved, because the lower groups of a grown cluster are fuller.
 func addImportedGroups(m *clustermap.Map, minGroupCount int) error {
 	if minGroupCount < 0 || minGroupCount > MaxImportedGroupCount {
@@ -23,6 +23,28 @@ func addImportedGroups(m *clustermap.Map, minGroupCount int) error {
 	if minGroupCount <= len(m.Groups) {
 		return nil
 	}
+	if appendImportedGroups(m, minGroupCount) == nil {
+		return nil
+	}
+	// No cell has enough active machines. Nodes that are down then receive slots, just as they keep those of existing groups.
+	allUp := m.Clone()
+	for index, node := range allUp.Nodes {
+		if isStaying(node) {
+			allUp.Nodes[index].State = clustermap.StateActive
+		}
+	}
+	if err := appendImportedGroups(allUp, minGroupCount); err != nil {
+		return err
+	}
+	for _, pool := range buildPools(allUp) {
+		pool.fillGroups(pool.unassignedGroups)
+	}
+	m.Groups = allUp.Groups
+	return nil
+}
+
+// appendImportedGroups changes nothing if it fails.
+func appendImportedGroups(m *clustermap.Map, minGroupCount int) error {
 	shares := computeGroupCounts(m)
 	addedCounts := map[int]int{} // Has a key for each cell that can take groups.
 	for _, group := range m.Groups {
