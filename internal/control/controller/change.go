@@ -6,8 +6,10 @@ import (
 	"fmt"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/controller/liveness"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 // maxChangeAttemptCount bounds the compare-and-swap attempts of a change that names no epoch.
@@ -15,6 +17,11 @@ const maxChangeAttemptCount = 5
 
 // handleChange plans an operator's change, and commits it if the request says so.
 func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
+	if len(request.Remove) > 0 || request.RebuildRegion != "" {
+		if err := c.waitForHeartbeats(ctx); err != nil {
+			return refuseChange(protocol.RefusalUnavailable, err)
+		}
+	}
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	reply := c.attemptChange(ctx, request)
@@ -22,6 +29,20 @@ func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRe
 		reply = c.attemptChange(ctx, request)
 	}
 	return reply
+}
+
+// waitForHeartbeats returns once no running node is silent merely because a controller has started or stopped.
+func (c *controller) waitForHeartbeats(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 6*liveness.GracePeriod)
+	defer cancel()
+	for {
+		if round := c.lastRound.Load(); round.isSettled || len(round.findSilentNodes(c.store.GetMap())) == 0 {
+			return nil
+		}
+		if !wait.Sleep(ctx, retryInterval) {
+			return errors.New("cannot tell which nodes are running, because a controller keeps restarting or losing its connection")
+		}
+	}
 }
 
 func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
@@ -36,7 +57,7 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	if request.Epoch != nil && *request.Epoch != current.Epoch {
 		return refuseChange(protocol.RefusalConflict, fmt.Errorf("the map is at epoch=%d, not at expectedEpoch=%d: plan the change again", current.Epoch, *request.Epoch))
 	}
-	next, plan, err := planChange(current, request, c.lastRound.Load().freeBytes)
+	next, plan, err := planChange(current, request, c.lastRound.Load())
 	if err != nil {
 		return refuseChange(protocol.RefusalInvalid, err)
 	}

@@ -107,11 +107,11 @@ func TestPlanChangeNamesInvalidInput(t *testing.T) {
 		"expected HOST:PORT": {Add: []protocol.NewNode{{Name: "east-9", Region: "east", Address: "host"}}},
 		`"north"`:            {Add: []protocol.NewNode{{Name: "east-9", Region: "north", Address: "host:1"}}},
 	} {
-		if _, _, err := planChange(current, request, nil); err == nil || !strings.Contains(err.Error(), expectedText) {
+		if _, _, err := planChange(current, request, &pollRound{}); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("request=%+v: err=%v, expectedText=%q", request, err, expectedText)
 		}
 	}
-	if next, _, err := planChange(current, protocol.ChangeRequest{IsDemotionPaused: new(false)}, nil); err != nil || next != current {
+	if next, _, err := planChange(current, protocol.ChangeRequest{IsDemotionPaused: new(false)}, &pollRound{}); err != nil || next != current {
 		t.Errorf("resuming unpaused demotion changed the map: err=%v", err)
 	}
 }

@@ -12,13 +12,12 @@ import (
 )
 
 // planChange returns the map that request leads to, and its summary. The map is current itself if nothing changes.
-func planChange(current *clustermap.Map, request protocol.ChangeRequest, freeBytes map[clustermap.NodeIndex]int64,
-) (*clustermap.Map, protocol.ChangePlan, error) {
+func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *pollRound) (*clustermap.Map, protocol.ChangePlan, error) {
 	change, err := convertChange(current, request)
 	if err != nil {
 		return nil, protocol.ChangePlan{}, err
 	}
-	change.FreeBytes = freeBytes
+	change.FreeBytes, change.IsSilent = round.freeBytes, round.findSilentNodes(current)
 	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
 	switch {

@@ -49,8 +49,25 @@ type pollRound struct {
 	replies            map[string]pollReply // of those that answered, this controller included
 	isSampleSufficient bool                 // see liveness.IsSampleSufficient; covers all rounds so far
 	verdict            liveness.Verdict     // empty unless this controller is the leader
+	responsive         liveness.NodeSet
+	// incarnations are those of the controllers that answered, and have been the same since stableSince.
+	incarnations []uint64
+	stableSince  time.Time
+	// isSettled is true once every running node has had the time to reach one of those controllers.
+	isSettled bool
 	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
 	freeBytes map[clustermap.NodeIndex]int64
+}
+
+// findSilentNodes returns the members of current from which no controller has a recent heartbeat.
+func (round *pollRound) findSilentNodes(current *clustermap.Map) map[clustermap.NodeIndex]bool {
+	isSilent := map[clustermap.NodeIndex]bool{}
+	for index, node := range current.Nodes {
+		if index := clustermap.NodeIndex(index); node.State != clustermap.StateRemoved && !round.responsive.Has(index) {
+			isSilent[index] = true
+		}
+	}
+	return isSilent
 }
 
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
@@ -125,6 +142,11 @@ func (p *poller) runRound(ctx context.Context) {
 	}
 	p.observedNodes.Merge(observation.Responsive)
 	previous := p.lastRound.Load()
+	round.responsive, round.incarnations, round.stableSince = observation.Responsive, observation.Incarnations, previous.stableSince
+	if !slices.Equal(round.incarnations, previous.incarnations) {
+		round.stableSince = startedAt
+	}
+	round.isSettled = startedAt.Sub(round.stableSince) >= liveness.GracePeriod
 	if round.freeBytes = previous.freeBytes; request.NeedsFreeBytes {
 		round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
 		for _, reply := range round.replies {

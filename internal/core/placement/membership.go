@@ -40,8 +40,13 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 			return noRegion, err
 		}
 	}
-	if len(change.Remove) > 0 {
-		if err := checkRemovalIsSafe(current, next); err != nil {
+	if len(change.Remove) > 0 || rebuiltRegion != noRegion {
+		if err := checkRemovalIsSafe(current, next, change.IsSilent); err != nil {
+			return noRegion, err
+		}
+	}
+	if len(change.Remove) > 0 { // Silent nodes may return, so their own removal must stay within the budget too.
+		if err := checkRemovalIsSafe(current, next, nil); err != nil {
 			return noRegion, err
 		}
 	}
@@ -148,26 +153,30 @@ func checkSpareMachines(m *clustermap.Map) error {
 	return nil
 }
 
-// checkRemovalIsSafe rejects the removal of a serving node if that leaves a
-// group without the data of more than one region plus two machines.
-func checkRemovalIsSafe(current, next *clustermap.Map) error {
-	for index, group := range next.Groups {
+// checkRemovalIsSafe rejects the removal of a running node, which is serving and not silent, if that
+// leaves a group without the data of more than one region plus two machines.
+func checkRemovalIsSafe(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool) error {
+	for index, group := range current.Groups {
 		var missing clustermap.SlotSet
-		removedName := ""
+		removedName, advice := "", "drain the node first"
 		for slotIndex, slot := range group.Slots {
 			for _, holder := range [...]clustermap.NodeIndex{slot.Node, slot.Previous} {
-				if holder == clustermap.NoNode || next.Nodes[holder].State.IsServing() {
+				if holder == clustermap.NoNode || next.Nodes[holder].State.IsServing() && !isSilent[holder] {
 					continue
 				}
 				missing = missing.With(slotIndex)
-				if next.Nodes[holder].State == clustermap.StateRemoved && current.Nodes[holder].State.IsServing() {
-					removedName = next.Nodes[holder].Name
+				node := current.Nodes[holder]
+				switch isRemoved := next.Nodes[holder].State == clustermap.StateRemoved; {
+				case isRemoved && node.State.IsServing() && !isSilent[holder]:
+					removedName = node.Name
+				case !isRemoved && isSilent[holder]:
+					advice = fmt.Sprintf("first bring back or replace the unreachable nodes, such as %q", node.Name)
 				}
 			}
 		}
 		if removedName != "" && !current.IsWithinFaultBudget(uint32(index), missing) {
 			return fmt.Errorf("removing node %q could lose videos: group %d would lack %d holders, "+
-				"more than one region plus two machines: drain the node first", removedName, index, missing.Count())
+				"more than one region plus two machines: %s", removedName, index, missing.Count(), advice)
 		}
 	}
 	return nil

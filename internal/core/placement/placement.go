@@ -2,7 +2,7 @@
 // input yields the same map, and the caller stores and distributes it.
 //
 // Beyond the invariants of package clustermap, every plan upholds these:
-//   - Only an active node receives a slot.
+//   - Only an active node receives a slot, unless an imported group needs one that is down.
 //   - A slot has one move at a time. Its new node is replaced only if that node
 //     is down or removed, and the node that held the data stays listed.
 //   - A move from a serving node starts on a replica candidate only while no
@@ -57,6 +57,8 @@ type Change struct {
 	// FreeBytes is the free capacity of the nodes that have reported it. A node that is far fuller than the others of its
 	// region and cell receives a slot only if no other can.
 	FreeBytes map[clustermap.NodeIndex]int64
+	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
+	IsSilent map[clustermap.NodeIndex]bool
 }
 
 // Move is the reassignment of one slot.

@@ -1,0 +1,38 @@
+package placement
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+func TestRemovalCountsSilentNodes(t *testing.T) {
+	f := fleet{3, 5, 1, false}
+	current := f.createMap(t)
+	removeFour := Change{Remove: []string{"east-0", "east-1", "central-0", "central-1"}}
+	rebuildEast := Change{RebuildRegion: "east", Add: f.buildNodes("east", 5, 3)}
+	for _, testCase := range []struct {
+		change        Change
+		silentPattern string
+		isSafe        bool
+	}{
+		{removeFour, "none", true},
+		{removeFour, "west", false},
+		{Change{Remove: []string{"east-0", "central-0"}}, "west", true},
+		{Change{Remove: []string{"east-0", "central-0"}}, "west|east-1|east-2", false},
+		{rebuildEast, "none", true},
+		{rebuildEast, "west", false},
+		{rebuildEast, "west|east-[1-4]", false},
+		{rebuildEast, "west|east", true}, // The third region's replicas can still be restored.
+	} {
+		testCase.change.IsSilent = map[clustermap.NodeIndex]bool{}
+		for index, node := range current.Nodes {
+			testCase.change.IsSilent[clustermap.NodeIndex(index)] = regexp.MustCompile(testCase.silentPattern).MatchString(node.Name)
+		}
+		if _, err := PlanChange(current, testCase.change); (err == nil) != testCase.isSafe || err != nil && !strings.Contains(err.Error(), "could lose videos") {
+			t.Errorf("remove=%v rebuildRegion=%q silentPattern=%q err=%v", testCase.change.Remove, testCase.change.RebuildRegion, testCase.silentPattern, err)
+		}
+	}
+}
