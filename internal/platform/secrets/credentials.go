@@ -46,18 +46,25 @@ func LoadCredentials(directory string) (*Credentials, error) {
 }
 
 // Reload rereads the credentials directory and each listener's key pair. Established connections are
-// unaffected. Each of them keeps its previous value after an error, which includes an expired certificate.
+// unaffected. After an error, which includes an expired certificate, nothing has changed.
 func (credentials *Credentials) Reload() error {
 	loaded, err := credentials.readReplacement()
 	if err != nil {
 		err = fmt.Errorf("reload credentials: directory=%q: %w", credentials.directory, err)
-	} else {
-		credentials.current.Store(loaded)
 	}
+	chains := map[*listenerKeyPair]*certificateChain{}
 	for _, listener := range credentials.getListeners() {
-		err = errors.Join(err, listener.reloadChain())
+		chain, chainErr := listener.readValidChain()
+		chains[listener], err = chain, errors.Join(err, chainErr)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	credentials.current.Store(loaded)
+	for listener, chain := range chains {
+		listener.current.Store(chain)
+	}
+	return nil
 }
 
 // readReplacement is readSnapshot, and fails if the name or the cluster key has changed.

@@ -75,14 +75,6 @@ func (listener *listenerKeyPair) readValidChain() (*certificateChain, error) {
 	return chain, nil
 }
 
-func (listener *listenerKeyPair) reloadChain() error {
-	chain, err := listener.readValidChain()
-	if err == nil {
-		listener.current.Store(chain)
-	}
-	return err
-}
-
 func (chain *certificateChain) getExpiry() time.Time {
 	return slices.MinFunc(chain.certificates, compareExpiry).NotAfter
 }
