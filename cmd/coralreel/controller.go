@@ -8,7 +8,7 @@ import (
 
 func newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "controller --config FILE [--initialize | --replace | --check]",
+		Use:   "controller --config FILE [--initialize | --replace] [--check]",
 		Short: "Run a controller, which stores and changes the cluster map",
 		Long: `Run a controller until SIGINT or SIGTERM. SIGHUP reloads its credentials.
 
@@ -29,7 +29,7 @@ failed nodes. Reads, uploads and deletes work without them.`,
 		}
 		defer flags.logOutput.Flush()
 		if flags.isCheck {
-			return flags.reportCheck(controller.CheckConfiguration(configuration, logger))
+			return flags.reportCheck(controller.CheckConfiguration(configuration, controller.RunOptions(flags.format), logger))
 		}
 		return controller.Run(command.Context(), configuration, controller.RunOptions(flags.format), logger)
 	}

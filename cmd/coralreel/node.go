@@ -8,7 +8,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "node --config FILE [--initialize | --replace | --check]",
+		Use:   "node --config FILE [--initialize | --replace] [--check]",
 		Short: "Run a storage node, which is also a gateway for every video",
 		Long: `Run a storage node until SIGINT or SIGTERM, after which it drains and stops.
 SIGHUP reloads its certificates and tokens.
@@ -30,7 +30,7 @@ one may be an unmounted disk.`,
 		}
 		defer flags.logOutput.Flush()
 		if flags.isCheck {
-			return flags.reportCheck(node.CheckConfiguration(configuration, logger))
+			return flags.reportCheck(node.CheckConfiguration(configuration, node.RunOptions(flags.format), logger))
 		}
 		return node.Run(command.Context(), configuration, node.RunOptions(flags.format), logger)
 	}

@@ -10,9 +10,9 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-// CheckConfiguration returns the error that the settings, the credentials, the certificates or the map file would
-// cause at a start. It writes, locks and binds nothing, so the node may be running.
-func CheckConfiguration(configuration config.Config, logger *slog.Logger) error {
+// CheckConfiguration returns the error that the configuration, or a file that it names, would cause at a start with options.
+// It writes, locks and binds nothing, so the node may be running.
+func CheckConfiguration(configuration config.Config, options RunOptions, logger *slog.Logger) error {
 	process := &process{configuration: configuration, logger: logger}
 	if err := process.loadCredentials(); err != nil {
 		return err
@@ -20,11 +20,22 @@ func CheckConfiguration(configuration config.Config, logger *slog.Logger) error 
 	loadTLSConfig := process.credentials.LoadListenerTLSConfig
 	_, publicErr := loadTLSConfig(secrets.UseHTTP, configuration.HTTP.TLSCertificateFile, configuration.HTTP.TLSKeyFile)
 	_, adminErr := loadTLSConfig(secrets.UseAdmin, configuration.Admin.TLSCertificateFile, configuration.Admin.TLSKeyFile)
-	_, mapErr := readMap(configuration.MapFile)
-	storageErr := blobstore.CheckDirectories(blobstore.Options{
+	return errors.Join(publicErr, adminErr, configuration.CheckNodeListeners(), checkStorage(configuration, options))
+}
+
+func checkStorage(configuration config.Config, options RunOptions) error {
+	bootstrapMap, err := readMap(configuration.MapFile)
+	if err != nil {
+		return err
+	}
+	storeOptions := blobstore.Options{
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
-	})
-	return errors.Join(publicErr, adminErr, mapErr, storageErr)
+		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name,
+	}
+	if err := blobstore.CheckDirectories(storeOptions); err != nil || options.Initialize || options.Replace {
+		return err
+	}
+	return blobstore.CheckIdentities(storeOptions)
 }
 
 // loadCredentials first checks that the required settings are present.

@@ -1,20 +1,22 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
-// CheckConfiguration returns the error that the configuration, or a file that it names, would cause at a start.
+// CheckConfiguration returns the error that the configuration, or a file that it names, would cause at a start with options.
 // It writes, locks and binds nothing, so the controller may be running.
-func CheckConfiguration(configuration config.Config, logger *slog.Logger) error {
-	_, err := loadController(configuration, logger)
-	return err
+func CheckConfiguration(configuration config.Config, options RunOptions, logger *slog.Logger) error {
+	_, err := openController(configuration, options, logger)
+	return errors.Join(err, configuration.CheckControllerListeners())
 }
 
 // loadController returns a controller that has only its credentials and its map.
@@ -31,8 +33,14 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q",
 			configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
 	}
-	store, err := mapstore.Open(mapstore.Options{
+	var store *mapstore.Store
+	store, err = mapstore.Open(mapstore.Options{
 		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
+		// etcd has made every map durable, so a full or stalled disk must not keep this controller on an old one.
+		// Only the generation must survive a restart, because it selects the etcd cluster.
+		IsPersistenceOptional: func(next *clustermap.Map) bool {
+			return next.Epoch.GetGeneration() == store.GetMap().Epoch.GetGeneration()
+		},
 	})
 	if err != nil {
 		return nil, err

@@ -64,6 +64,7 @@ type controller struct {
 	incarnation   uint64 // random and not 0; identifies this run of the process
 	startedAt     time.Time
 	credentials   *secrets.Credentials
+	etcdFiles     *secrets.MemoryFiles // the credentials, as etcd reads them
 	directory     *dataDirectory
 	store         *mapstore.Store
 	transport     *rpc.Transport
@@ -102,6 +103,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		return err
 	}
 	defer c.directory.close()
+	defer c.store.WaitForWrites(etcdTimeout)
 	listener, err := net.Listen("tcp", configuration.Network.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen: network.listen_address=%q: %w", configuration.Network.ListenAddress, err)
@@ -148,6 +150,9 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 	if c.directory, err = openDataDirectory(configuration.Controller.DataDirectory, owner, options); err != nil {
 		return nil, err
 	}
+	if c.etcdFiles, err = secrets.NewMemoryFiles(c.credentials); err != nil {
+		return nil, err
+	}
 	c.incarnation, c.recoveries, c.rounds = rand.Uint64()|1, make(chan recoveryRequest), make(chan leaderRound, 1)
 	c.startedAt, c.mapChanges, c.heartbeats.sources = time.Now(), wait.NewTrigger(), wait.NewTrigger()
 	c.store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
@@ -160,7 +165,11 @@ func (c *controller) reloadCredentialsOnSignal(ctx context.Context, signals <-ch
 	for {
 		select {
 		case <-signals:
-			if err := c.credentials.Reload(); err != nil {
+			err := c.credentials.Reload()
+			if err == nil {
+				err = c.etcdFiles.UpdateContents()
+			}
+			if err != nil {
 				c.logger.Error("cannot reload the credentials", "error", err)
 			} else {
 				c.logger.Info("reloaded certificates and tokens")
@@ -220,6 +229,8 @@ func (c *controller) getState() protocol.ControllerState {
 		state.Role, state.Leader, state.Problem = protocol.RoleLearner, "", "catching up"
 	}
 	switch {
+	case status.IsStalled:
+		state.Problem = protocol.ProblemStalled
 	case status.Leader == "":
 		state.Problem = "no quorum"
 	case state.NeedsRecovery:

@@ -23,6 +23,8 @@ var (
 
 type joinRequest struct {
 	Generation uint64 `json:"generation"`
+	// Incarnation is that of the requester. Releases up to 0.3.0 send none.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 // runMember keeps an etcd member of the newest generation running until ctx ends.
@@ -123,6 +125,9 @@ func (c *controller) resumeSession(generation uint64, replies map[string]pollRep
 	case actionJoin:
 		return errors.Join(fmt.Errorf("the log ends at index=%d and is outdated, so this controller will rejoin", lastIndex), c.directory.invalidateMember())
 	default:
+		if err := etcdmember.CheckDatabase(c.directory.getEtcdPath()); err != nil {
+			return errors.Join(fmt.Errorf("the database is damaged, so this controller will rejoin: %w", err), c.directory.invalidateMember())
+		}
 		member, err := etcdmember.Resume(c.newMemberOptions())
 		if err != nil {
 			return fmt.Errorf("%w (if the disk is damaged, empty it and start with --replace): %w", etcdmember.ErrUnusable, err)
@@ -142,7 +147,8 @@ func (c *controller) joinSession(ctx context.Context, generation uint64, replies
 	if admittingPeer == "" {
 		return errNoLeader
 	}
-	admission, err := protocol.Call[etcdmember.Admission](ctx, c.transport, admittingPeer, protocol.MethodJoin, etcdTimeout+time.Second, joinRequest{Generation: generation})
+	admission, err := protocol.Call[etcdmember.Admission](ctx, c.transport, admittingPeer, protocol.MethodJoin, etcdTimeout+time.Second,
+		joinRequest{Generation: generation, Incarnation: c.incarnation})
 	if err != nil {
 		return fmt.Errorf("join through controller=%s: %w", admittingPeer, err)
 	}
@@ -167,6 +173,15 @@ func (c *controller) handleJoin(ctx context.Context, peer string, request joinRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
+	// An admission removes the member of that name. A replaced machine still has its certificate, but no longer its address.
+	reply, err := protocol.Call[pollReply](ctx, c.transport, peer, protocol.MethodPoll, pollTimeout, pollRequest{Generation: request.Generation})
+	if err != nil {
+		return etcdmember.Admission{}, fmt.Errorf("the leader cannot reach controller=%s: %w", peer, err)
+	}
+	if reply.IsMember || request.Incarnation != 0 && request.Incarnation != reply.Incarnation {
+		return etcdmember.Admission{}, fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it was replaced",
+			peer, current.Controllers[index].Address)
+	}
 	c.logger.Info("admitting a controller as a learner", "controller", peer)
 	return active.Admit(ctx, current.Controllers[index])
 }
@@ -204,7 +219,7 @@ func (c *controller) newMemberOptions() etcdmember.Options {
 		ListenAddress: c.configuration.Controller.PeerListenAddress,
 		SourceAddress: c.configuration.Network.SourceAddress,
 		Controllers:   c.store.GetMap().Controllers,
-		Credentials:   c.credentials.GetPaths(),
+		Credentials:   c.etcdFiles.GetPaths(),
 		Logger:        c.logger,
 		OnMapChange:   c.mapChanges.Fire,
 		// etcd panics on a log that no witness knew to be outdated, and on a damaged database.

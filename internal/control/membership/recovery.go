@@ -82,15 +82,17 @@ func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller) (RecoveryPl
 	}
 	var founder *ControllerReport
 	for index := range status.Controllers {
-		if report := &status.Controllers[index]; report.IsReachable && (founder == nil || report.Epoch > founder.Epoch) {
+		if report := &status.Controllers[index]; report.IsReachable && (founder == nil || isBetterFounder(report, founder)) {
 			founder = report
 		}
 	}
 	if founder == nil {
 		return RecoveryPlan{}, errors.New("no controller is reachable: start at least one, with --replace if its disk is lost")
 	}
-	if err := a.CatchUp(ctx, founder.Name, founder.Epoch); err != nil {
-		return RecoveryPlan{}, err
+	for _, report := range status.Controllers {
+		if err := a.CatchUp(ctx, report.Name, report.Epoch); err != nil {
+			return RecoveryPlan{}, err
+		}
 	}
 	for range maxQueryRoundCount {
 		current := a.GetMap()
@@ -105,6 +107,14 @@ func (a *Agent) planRecovery(ctx context.Context, caller rpc.Caller) (RecoveryPl
 		}
 	}
 	return RecoveryPlan{}, fmt.Errorf("the map changed during each of roundCount=%d rounds of queries, so a controller quorum is still at work", maxQueryRoundCount)
+}
+
+// isBetterFounder prefers a working disk to a newer map, which the recovery request carries.
+func isBetterFounder(candidate, founder *ControllerReport) bool {
+	if isStalled := candidate.Problem == protocol.ProblemStalled; isStalled != (founder.Problem == protocol.ProblemStalled) {
+		return !isStalled
+	}
+	return candidate.Epoch > founder.Epoch
 }
 
 // waitForStableStatus returns the controllers' status once an election in progress has had time to end.

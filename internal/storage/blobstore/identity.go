@@ -165,6 +165,19 @@ func CountFormatted(options Options) (int, error) {
 	return formattedCount, err
 }
 
+// CheckIdentities fails unless some directory is a volume of this node and cluster. It writes and locks nothing.
+func CheckIdentities(options Options) error {
+	specs, err := options.listVolumeSpecs()
+	for _, spec := range specs {
+		_, identityErr := spec.readCodec()
+		if identityErr == nil {
+			return nil
+		}
+		err = errors.Join(err, fmt.Errorf("directory=%q: %w", spec.path, identityErr))
+	}
+	return err
+}
+
 // readCodec verifies the volume's identity.
 func (spec *volumeSpec) readCodec() (*codec, error) {
 	var document identity

@@ -10,6 +10,7 @@
 package etcdmember
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -82,6 +84,9 @@ type Member struct {
 	hasJoined  bool // started as a learner
 	// reconfigurationMutex serializes member changes: Raft drops a second one silently.
 	reconfigurationMutex sync.Mutex
+	// probeStartedAt is the start of the first probe since the last successful one, or nil.
+	probeStartedAt atomic.Pointer[time.Time]
+	probes         sync.WaitGroup
 }
 
 // Bootstrap starts a member of a new etcd cluster whose voters are founders. token identifies that cluster.
@@ -168,6 +173,7 @@ func newTLSInfo(options Options) transport.TLSInfo {
 		KeyFile:        options.Credentials.Key,
 		TrustedCAFile:  options.Credentials.CACertificate,
 		ClientCertAuth: true,
+		MinVersion:     tls.VersionTLS13,
 		ServerName:     secrets.ClusterServerName,
 		// Certificates name processes, not hosts: AllowedCNs replaces the check of the client's address.
 		SkipClientSANVerify: true,
@@ -220,6 +226,7 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 			options.OnMapChange()
 		}
 	}()
+	member.probes.Go(member.runProbes)
 	return member, nil
 }
 
@@ -227,7 +234,10 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 func (m *Member) Stop() error {
 	_ = m.peerServer.Close() // It only reports a listener that is closed already.
 	_ = m.client.Close()     // It always returns context.Canceled.
-	go m.server.HardStop()
+	go func() {
+		m.probes.Wait() // A read must not meet a closed database.
+		m.server.HardStop()
+	}()
 	select {
 	case <-m.server.StopNotify():
 		return nil
@@ -247,6 +257,8 @@ type Status struct {
 	Term                uint64
 	CommittedIndex      uint64
 	AppliedIndex        uint64
+	// IsStalled is true if etcd names a leader, but answers no read. Leader is then empty, and IsLeader false.
+	IsStalled bool
 }
 
 // GetStatus uses no network.
@@ -260,6 +272,9 @@ func (m *Member) GetStatus() Status {
 		if member.ID == m.server.MemberID() {
 			status.IsLeader, status.IsLearner = member.ID == leaderID, member.IsLearner
 		}
+	}
+	if status.Leader != "" && m.isProbeOverdue() {
+		status.Leader, status.IsLeader, status.IsStalled = "", false, true
 	}
 	select {
 	case <-m.server.ReadyNotify():

@@ -41,3 +41,15 @@ func (s *Store) checkPersistable() error {
 	}
 	return nil
 }
+
+// WaitForWrites waits up to timeout for the writes that Install has left in progress.
+func (s *Store) WaitForWrites(timeout time.Duration) {
+	expiry := time.After(timeout)
+	for _, done := range s.lastWrites.Range {
+		select {
+		case <-done.(<-chan struct{}):
+		case <-expiry:
+			return
+		}
+	}
+}

@@ -85,13 +85,13 @@ func (s *Store) persistMap(encodedMap []byte, isOptional bool) error {
 	s.addNewDirectories()
 	results := make(chan error, len(s.writers))
 	for directory, writer := range s.writers {
-		writer.Submit(func() {
+		s.lastWrites.Store(directory, writer.Submit(func() {
 			err := writeFile(s.options.FileSystem, directory, FileName, encodedMap)
 			if err != nil {
 				s.options.Logger.Warn("cannot persist the cluster map in one directory", "error", err)
 			}
 			results <- err
-		})
+		}))
 	}
 	var failures []error
 	var timeout <-chan time.Time

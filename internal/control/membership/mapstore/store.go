@@ -43,6 +43,7 @@ type Store struct {
 	writers map[string]*workers.Latest // by directory; guarded by installMutex
 	// lastPersist is the write of a map that is in progress or has failed. It is nil after a successful one.
 	lastPersist atomic.Pointer[persistAttempt]
+	lastWrites  sync.Map // by directory, the channel that is closed when its latest write has ended
 
 	installMutex sync.Mutex   // serializes Install; guards subscribers
 	useMutex     sync.RWMutex // held for reading by WithMap, for writing while current is replaced

@@ -81,6 +81,9 @@ const (
 	RoleLeader   Role = "leader"
 )
 
+// ProblemStalled is the problem of a controller whose etcd names a leader, but answers no read.
+const ProblemStalled = "no quorum confirms its reads; its disk may be stalled"
+
 // ControllerState is what one controller reports about itself.
 type ControllerState struct {
 	Role   Role             `json:"role,omitempty"`
