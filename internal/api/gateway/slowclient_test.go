@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
@@ -137,4 +139,28 @@ func TestRefusedUploadThatPausesGetsItsStatus(t *testing.T) {
 		testsupport.RequireSuccess(t, err)
 		expectStatus(t, readStreamReply(t, stream), http.StatusUnauthorized)
 	})
+}
+
+func TestPagesInASendBufferCountUntilTheClientTakesThem(t *testing.T) {
+	t.Parallel()
+	fixture := startFixture(t, Options{})
+	path, _ := fixture.addVideo(12 << 20)
+	chunks := fixture.backend.chunks
+	waitUntilUnshared := func() {
+		t.Helper()
+		testsupport.WaitUntil(t, testTimeout, "no page is shared", func() bool { return chunks.GetSharedBytes() == 0 })
+	}
+	for range 6 { // Later reads use sendfile.
+		expectStatus(t, fixture.sendRequest("GET", path, nil), http.StatusOK)
+	}
+	waitUntilUnshared()
+	stallCount := testutil.ToFloat64(fixture.server.metrics.stalls)
+	resuming, leaving := fixture.dialStream(formatRequest("GET", path)), fixture.dialStream(formatRequest("GET", path))
+	testsupport.WaitUntil(t, testTimeout, "both reads have stalled", func() bool { return testutil.ToFloat64(fixture.server.metrics.stalls) >= stallCount+2 })
+	if time.Sleep(1200 * time.Millisecond); chunks.GetSharedBytes() == 0 { // A scan must not release them.
+		t.Error("the pages of the paused clients do not count")
+	}
+	leaving.Close()
+	readStreamReply(t, resuming)
+	waitUntilUnshared()
 }

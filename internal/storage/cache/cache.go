@@ -39,6 +39,7 @@ type Cache struct {
 	limitBytes         int64 // bounds usedBytes after Add
 	reserveLimitBytes  int64 // bounds usedBytes during a relocation, together with the arena's spare extents
 	usedBytes          atomic.Int64
+	sharedBytes        atomic.Int64
 	expiryCursor       atomic.Uint64
 
 	mutex     sync.Mutex // serializes every change; ordered before the shards' locks

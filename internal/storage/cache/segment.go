@@ -11,6 +11,7 @@ import (
 type segment struct {
 	referenceCount atomic.Int32 // pins, plus one until the segment is retired
 	sendCount      atomic.Int32 // calls of ShareFile, counted until isShared
+	socketCount    atomic.Int32 // its PageReservations
 	isPacked       bool
 	cache          *Cache
 	extent         extent

@@ -28,7 +28,7 @@ const (
 	stateClosed // by the server, from stateIdle
 )
 
-// connection is one client connection. Only its own goroutine uses it, except for the first group of fields.
+// connection is one client connection. Only its own goroutine uses it, except for the first group of fields and socket.pages.
 type connection struct {
 	server       *Server
 	accepted     net.Conn
@@ -84,6 +84,7 @@ func (connection *connection) run() {
 func (connection *connection) releaseResources() {
 	_ = connection.accepted.Close()
 	connection.cancelReads(nil)
+	connection.socket.pages.releaseAcknowledged(connection.accepted)
 	if sender, isTLS := connection.writer.sender.(*tlsSender); isTLS {
 		sender.releaseBudget()
 	}

@@ -4,13 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// disconnectScanInterval is the period of cancelAbandonedReads. A scan costs a request neither a goroutine nor a timer.
-const disconnectScanInterval = time.Second
 
 var errInputEnded = fmt.Errorf("the client closed its side of the connection while the read waited: %w", context.Canceled)
 
@@ -32,21 +28,12 @@ func (connection *connection) endWrite(isInRead bool) {
 	}
 }
 
-// cancelAbandonedReads ends the context of each ServeRead that has written nothing since the last scan, and whose client
+// cancelAbandonedRead ends the context of a ServeRead that has written nothing since the last scan, and whose client
 // has ended its stream. TCP does not tell that from a half-close, which so is honored only while the response advances.
-func (server *Server) cancelAbandonedReads() {
-	var waiting []*connection
-	server.mutex.Lock()
-	for open := range server.connections {
-		if !open.readPhase.CompareAndSwap(phaseFetching, phaseWaiting) && open.readPhase.Load() == phaseWaiting {
-			waiting = append(waiting, open)
-		}
-	}
-	server.mutex.Unlock()
-	for _, open := range waiting {
-		if hasInputEnded(open.accepted) {
-			open.cancelReads(errInputEnded)
-		}
+func (connection *connection) cancelAbandonedRead() {
+	phase := &connection.readPhase
+	if !phase.CompareAndSwap(phaseFetching, phaseWaiting) && phase.Load() == phaseWaiting && hasInputEnded(connection.accepted) {
+		connection.cancelReads(errInputEnded)
 	}
 }
 

@@ -18,8 +18,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,7 @@ const (
 	// shutdownInterval is the time for which Shutdown still serves a request that was already in
 	// flight on an idle connection.
 	shutdownInterval = 100 * time.Millisecond
+	scanInterval     = time.Second
 )
 
 // Timeouts bound the time for which a client can hold a resource without progress.
@@ -119,7 +122,7 @@ func (server *Server) Serve(listener net.Listener) error {
 	if !server.addListener(listener) {
 		return nil
 	}
-	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, disconnectScanInterval, server.cancelAbandonedReads) })
+	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, scanInterval, server.scanConnections) })
 	listener = congestion.WrapListener(listener)
 	for isFailing := false; ; {
 		accepted, err := listener.Accept()
@@ -137,6 +140,17 @@ func (server *Server) Serve(listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 		}
 		isFailing = err != nil
+	}
+}
+
+// scanConnections follows what the clients have done meanwhile. A scan costs a request neither a goroutine nor a timer.
+func (server *Server) scanConnections() {
+	server.mutex.Lock()
+	connections := slices.Collect(maps.Keys(server.connections))
+	server.mutex.Unlock()
+	for _, open := range connections {
+		open.cancelAbandonedRead()
+		open.socket.pages.releaseAcknowledged(open.accepted)
 	}
 }
 

@@ -27,6 +27,7 @@ type tcpSocket struct {
 	rawCallCount      int   // since the goroutine last parked
 	bytesSinceStall   int64 // sent since the last stall
 	canCork, isCorked bool
+	pages             sharedPages
 
 	// The callbacks of rawConnection are bound once, and their state is here, to avoid allocations.
 	readHandler, writeHandler func(descriptor uintptr) bool
@@ -76,6 +77,10 @@ func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (t
 		pending.fileDescriptor, pending.fileOffset, pending.isFile = chunk.ShareFile()
 		pending.fileOffset += int64(start)
 	}
+	var reservation cache.PageReservation
+	if pending.isFile {
+		reservation, pending.isFile = chunk.TryReservePages()
+	}
 	err = socket.rawConnection.Write(socket.writeHandler)
 	if pending.hasDeadline {
 		_ = socket.connection.SetWriteDeadline(time.Time{})
@@ -87,6 +92,9 @@ func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (t
 		err = pending.errno
 	}
 	textBytes, chunkBytes = len(text)-len(pending.text), end-start-len(pending.data)
+	if socket.pages.sentBytes.Add(int64(textBytes + chunkBytes)); pending.isFile {
+		socket.pages.addSend(reservation)
+	}
 	socket.transfer, socket.vectors = transfer{}, [2]unix.Iovec{} // drops every reference to the chunk
 	socket.countSentBytes(chunkBytes)
 	return textBytes, chunkBytes, err
