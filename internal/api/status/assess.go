@@ -11,6 +11,8 @@ import (
 type groupHealth struct {
 	hotCount, committedCount, deletedCount      int
 	degradedCount, atRiskCount, unreadableCount int
+	// possiblyAtRiskCount is the part of atRiskCount that is only an upper bound.
+	possiblyAtRiskCount int
 	// criticalMachines are those without which a video would fail the durability rule.
 	criticalMachines []int
 	// silentCandidates may have videos that the counts omit.
@@ -29,6 +31,7 @@ func (health *groupHealth) add(other groupHealth, count int) {
 	health.committedCount += count * other.committedCount
 	health.degradedCount += count * other.degradedCount
 	health.atRiskCount += count * other.atRiskCount
+	health.possiblyAtRiskCount += count * other.possiblyAtRiskCount
 	health.unreadableCount += count * other.unreadableCount
 	health.silentCandidates |= other.silentCandidates
 	health.isUnproved = health.isUnproved || other.isUnproved
@@ -36,6 +39,19 @@ func (health *groupHealth) add(other groupHealth, count int) {
 		if !slices.Contains(health.criticalMachines, machine) {
 			health.criticalMachines = append(health.criticalMachines, machine)
 		}
+	}
+}
+
+// resolveUpperBounds keeps the upper bounds of healths if some video is proved to be at risk. Otherwise they would
+// decide the verdict, so their groups are unproved instead.
+func resolveUpperBounds(healths []groupHealth) {
+	isRiskProved := slices.ContainsFunc(healths, func(health groupHealth) bool { return health.atRiskCount > health.possiblyAtRiskCount })
+	for group := range healths {
+		health := &healths[group]
+		if !isRiskProved && health.atRiskCount > 0 {
+			health.atRiskCount, health.isUnproved = 0, true
+		}
+		health.degradedCount = max(health.degradedCount, health.atRiskCount)
 	}
 }
 

@@ -168,3 +168,13 @@ func TestCountUnreadable(t *testing.T) {
 		}
 	}
 }
+
+func TestUpperBoundAloneIsUnprovedAndNotAtRisk(t *testing.T) {
+	bounded, proved := groupHealth{atRiskCount: 100, possiblyAtRiskCount: 100}, groupHealth{atRiskCount: 1}
+	alone, together := []groupHealth{bounded}, []groupHealth{bounded, proved}
+	resolveUpperBounds(alone)
+	resolveUpperBounds(together)
+	if !alone[0].isUnproved || alone[0].atRiskCount != 0 || together[0].isUnproved || together[0].atRiskCount != 100 {
+		t.Errorf("alone=%+v together=%+v", alone[0], together[0])
+	}
+}

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	// maxDigestRoundCount bounds the rounds that wait for an instant at which no write is in progress in a bucket.
 	maxDigestRoundCount = 4
 	maxConcurrentGroups = 256
+	// comparisonTimeout bounds the status of an overloaded cluster. What it has not proved by then is unassessed.
+	comparisonTimeout = 10 * time.Second
 	// A video that lacks a record for no visible cause is inspected again after delays that double up to
 	// maxReinspectionDelay, because its upload or demotion may be waiting for its last holder.
 	minReinspectionDelay = 75 * time.Millisecond
@@ -41,25 +44,28 @@ type assessment struct {
 	runningGroups              *semaphore.Weighted
 }
 
-// assessGroups returns the health of each group. If a holder fails a call, a second attempt takes it for silent.
+// assessGroups returns the health of each group. After a failed call, a second attempt finds out which holder has gone silent.
 func assessGroups(ctx context.Context, view peer.View, reports nodeReports) []groupHealth {
 	shared := &assessment{reports: reports, runningGroups: semaphore.NewWeighted(maxConcurrentGroups)}
-	healths, errs, failedNodes := make([]groupHealth, len(view.Groups)), make([]error, len(view.Groups)), make([]sync.Map, len(view.Groups))
+	healths, errs := make([]groupHealth, len(view.Groups)), make([]error, len(view.Groups))
 	groups := make([]uint32, len(view.Groups))
 	for group := range groups {
 		groups[group] = uint32(group)
 	}
-	for range 2 {
+	comparisonCtx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	for attemptCount := 0; attemptCount == 0 || attemptCount == 1 && comparisonCtx.Err() == nil; attemptCount++ {
 		shared.verdictBudget.Store(maxVerdictVideos)
 		shared.countBudget.Store(maxCountedVideos)
 		var comparisons sync.WaitGroup
 		for group, holders := range collectHolders(ctx, view, groups, reports) {
-			current := &comparison{assessment: shared, inventoryReader: inventoryReader{holders, view, &failedNodes[group]}}
-			comparisons.Go(func() { healths[group], errs[group] = current.assessGroup(ctx) })
+			current := &comparison{assessment: shared, inventoryReader: inventoryReader{holders, view}}
+			comparisons.Go(func() { healths[group], errs[group] = current.assessGroup(comparisonCtx) })
 		}
 		comparisons.Wait()
 		groups = slices.DeleteFunc(groups, func(group uint32) bool { return errs[group] == nil })
 	}
+	resolveUpperBounds(healths)
 	return healths
 }
 
@@ -77,12 +83,6 @@ type comparison struct {
 
 // assessGroup returns a health that is no safer than the truth, even with an error.
 func (comparison *comparison) assessGroup(ctx context.Context) (health groupHealth, err error) {
-	isStale := comparison.hasStaleSlotList()
-	for index, member := range comparison.holders {
-		if _, hasFailed := comparison.failedNodes.Load(member.node); hasFailed && !isStale {
-			comparison.holders[index].summary = nil
-		}
-	}
 	health = comparison.markFaults(comparison.reports)
 	digests := comparison.getSummaryDigests()
 	overall := comparison.assessDigests(digests)
@@ -93,7 +93,7 @@ func (comparison *comparison) assessGroup(ctx context.Context) (health groupHeal
 	switch {
 	case health.silentCandidates == comparison.clusterMap.GetCandidateSlots() && overall.hotCount+overall.committedCount == 0:
 		comparison.estimates[0] = comparison.assessTier(digests, fragmentRecord)
-	case isStale:
+	case comparison.hasStaleSlotList():
 		health.isUnproved, err = true, wire.ErrStale
 	case comparison.needsRecords(overall):
 		err = comparison.compareBuckets(ctx)
@@ -103,8 +103,9 @@ func (comparison *comparison) assessGroup(ctx context.Context) (health groupHeal
 	}
 	// No digest covers the replicas of committed videos, so any of the others may have one.
 	health.unreadableCount = max(0, health.unreadableCount-comparison.countUninspectedPromoted())
-	health.add(comparison.assessInspectedVideos(ctx), 1)
-	return health, err
+	inspected, inspectionErr := comparison.assessInspectedVideos(ctx)
+	health.add(inspected, 1)
+	return health, errors.Join(err, inspectionErr)
 }
 
 func (comparison *comparison) needsRecords(part estimate) bool {
@@ -257,8 +258,8 @@ func (comparison *comparison) compareCommittedVideos(ctx context.Context, bucket
 	return nil
 }
 
-// assessInspectedVideos returns the sum of their healths. After an error, a video's latest inspection counts.
-func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health groupHealth) {
+// assessInspectedVideos returns the sum of their healths. After an error, those that may be in progress are unproved.
+func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health groupHealth, err error) {
 	videos := comparison.inspected
 	for delay := minReinspectionDelay; ; delay *= 2 {
 		var unsettled groupHealth
@@ -267,22 +268,20 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 			layout := comparison.getLayout(video)
 			switch {
 			case layout == nil:
-			case comparison.mayBeInProgress(layout, delay == minReinspectionDelay):
+			case delay <= maxReinspectionDelay && comparison.mayBeInProgress(layout, delay == minReinspectionDelay):
 				unsettled.add(comparison.assessVideo(layout), 1)
 				unsettledIDs = append(unsettledIDs, video.id)
 			default:
 				health.add(comparison.assessVideo(layout), 1)
 			}
 		}
-		isRepeated := len(unsettledIDs) > 0 && delay <= maxReinspectionDelay && wait.Sleep(ctx, delay)
-		if isRepeated {
-			var err error
-			videos, err = comparison.inspectVideos(ctx, unsettledIDs)
-			isRepeated = err == nil
+		if len(unsettledIDs) == 0 {
+			return health, nil
 		}
-		if !isRepeated {
-			health.add(unsettled, 1)
-			return health
+		wait.Sleep(ctx, delay)
+		if videos, err = comparison.inspectVideos(ctx, unsettledIDs); err != nil {
+			health.add(groupHealth{hotCount: unsettled.hotCount, committedCount: unsettled.committedCount, isUnproved: true}, 1)
+			return health, err
 		}
 	}
 }

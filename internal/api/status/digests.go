@@ -129,12 +129,13 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 	}
 	worst, best := group.assessVideo(assumed), group.assessVideo(possible)
 	worst.hotCount, worst.committedCount, worst.unreadableCount = best.hotCount, best.committedCount, best.unreadableCount
+	worst.possiblyAtRiskCount = worst.atRiskCount - best.atRiskCount
 	result.add(worst, int(expected.Count))
-	if worst.atRiskCount > best.atRiskCount || worst.degradedCount > best.degradedCount && missingCount == 0 {
+	if worst.possiblyAtRiskCount > 0 || worst.degradedCount > best.degradedCount && missingCount == 0 {
 		result.precision = precisionNone
 	}
 	if best.degradedCount == 0 {
-		result.degradedCount = min(result.degradedCount, max(1, missingCount, result.atRiskCount))
+		result.degradedCount = min(result.degradedCount, max(1, missingCount))
 	}
 	return result
 }

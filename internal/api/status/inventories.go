@@ -28,22 +28,17 @@ type bucketDigests [videoid.BucketCount][]holderDigests
 type inventoryReader struct {
 	*groupHolders
 	view peer.View
-	// failedNodes has a key for each node that has failed a call.
-	failedNodes *sync.Map
 }
 
 // callHolders runs call for each holder that gave a summary, concurrently.
-func (reader *inventoryReader) callHolders(call func(index int, member holder) error) error {
+func (reader *inventoryReader) callHolders(ctx context.Context, call func(index int, member holder) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	var calls errgroup.Group
 	for index, member := range reader.holders {
 		if member.summary != nil {
-			calls.Go(func() error {
-				err := call(index, member)
-				if err != nil {
-					reader.failedNodes.Store(member.node, err)
-				}
-				return err
-			})
+			calls.Go(func() error { return call(index, member) })
 		}
 	}
 	return calls.Wait()
@@ -57,7 +52,7 @@ func (reader *inventoryReader) fetchBucketDigests(ctx context.Context, records r
 	inventories := map[recordSet]wire.Inventory{
 		replicaRecord: wire.InventoryHot, markerRecord: wire.InventoryCommitMarkers, fragmentRecord: wire.InventoryFragments,
 	}
-	return digests, reader.callHolders(func(index int, member holder) error {
+	return digests, reader.callHolders(ctx, func(index int, member holder) error {
 		var unreliable recordSet
 		if member.hasStalledDisk { // Unlike a summary, these digests include the records of that disk.
 			unreliable = records
@@ -107,7 +102,7 @@ func (reader *inventoryReader) listVideos(ctx context.Context, request wire.List
 			isListed[id] = true
 		}
 	}
-	err := reader.callHolders(func(_ int, member holder) error {
+	err := reader.callHolders(ctx, func(_ int, member holder) error {
 		// Only replicas are listed from memory.
 		if !reader.canListVideos(member) || member.hasStalledDisk && request.Inventory != wire.InventoryHot {
 			return nil
@@ -141,7 +136,7 @@ func (reader *inventoryReader) inspectVideos(ctx context.Context, ids []videoid.
 	for position, id := range ids {
 		videos[position] = inspectedVideo{id: id, holdings: make([]wire.Holding, len(reader.holders))}
 	}
-	return videos, reader.callHolders(func(index int, member holder) error {
+	return videos, reader.callHolders(ctx, func(index int, member holder) error {
 		position := 0
 		for batch := range slices.Chunk(ids, maxInspectedPerCall) {
 			response, err := peer.Call(ctx, reader.view, member.node, wire.Inspect, &wire.InspectRequest{IDs: batch}, getCollectOptions())
