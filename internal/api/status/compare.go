@@ -268,7 +268,7 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 			layout := comparison.getLayout(video)
 			switch {
 			case layout == nil:
-			case delay <= maxReinspectionDelay && comparison.mayBeInProgress(layout, delay == minReinspectionDelay):
+			case delay <= maxReinspectionDelay && comparison.mayBeInProgress(layout):
 				unsettled.add(comparison.assessVideo(layout), 1)
 				unsettledIDs = append(unsettledIDs, video.id)
 			default:
@@ -287,9 +287,9 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 }
 
 // mayBeInProgress reports whether a write in progress may explain what a video lacks. Holders with a visible fault take
-// writes too, so a video with a replica gets a second inspection before it counts as at risk.
-func (group *groupHolders) mayBeInProgress(layout videoLayout, isFirstInspection bool) bool {
-	needsConfirmation := isFirstInspection && layout.hasRecord(replicaRecord) && group.assessVideo(layout).atRiskCount > 0
+// writes too, so a video with a replica gets every inspection before it counts as at risk.
+func (group *groupHolders) mayBeInProgress(layout videoLayout) bool {
+	needsConfirmation := layout.hasRecord(replicaRecord) && group.assessVideo(layout).atRiskCount > 0
 	return slices.ContainsFunc(group.findIncompleteHolders(layout), func(member holder) bool {
 		return !member.hasVisibleFault || needsConfirmation && member.served != 0
 	})

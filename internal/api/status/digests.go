@@ -103,7 +103,7 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 		for _, record := range records {
 			digest, isTarget := *digests[index].getDigest(record), (member.hotTarget|member.committedTarget)&record != 0
 			isEmpty := digest == wire.Digest{}
-			if !isEmpty {
+			if !isEmpty || isTarget && expected.Count <= maxCheapVideos { // One write in progress may bring that few.
 				possible[index] |= record
 			}
 			switch {
