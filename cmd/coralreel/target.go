@@ -105,7 +105,7 @@ func (flags *targetFlags) resolve() (target, error) {
 	}
 	local.Token = cmp.Or(strings.TrimSpace(flags.token), local.Token)
 	if len(resolved.Endpoints) > 0 {
-		local.Endpoints = resolved.Endpoints
+		local.Endpoints, local.AdminEndpoints = resolved.Endpoints, orderAdminURLs(local.Nodes, resolved.Endpoints)
 	}
 	if len(resolved.AdminEndpoints) > 0 {
 		local.AdminEndpoints = resolved.AdminEndpoints
@@ -161,12 +161,28 @@ func readLocalTarget(directory string) (target, error) {
 
 // withNodes returns t with its endpoints replaced by those of nodes.
 func (t target) withNodes(nodes []targetNode) target {
-	t.Nodes, t.Endpoints, t.AdminEndpoints = nodes, nil, nil
+	t.Nodes, t.Endpoints, t.AdminEndpoints = nodes, nil, orderAdminURLs(nodes, t.Endpoints)
 	for _, node := range nodes {
 		t.Endpoints = append(t.Endpoints, node.URL)
-		t.AdminEndpoints = append(t.AdminEndpoints, node.AdminURL)
 	}
 	return t
+}
+
+// orderAdminURLs returns the admin URLs of nodes: first of those at endpoints, then of their regions, then of the
+// other regions, which may be isolated.
+func orderAdminURLs(nodes []targetNode, endpoints []string) (adminURLs []string) {
+	urlRanks, regionRanks := map[string]int{}, map[string]int{} // Negative for the preferred ones.
+	for _, node := range nodes {
+		if index := slices.Index(endpoints, node.URL); index >= 0 {
+			urlRanks[node.URL], regionRanks[node.Region] = index-len(endpoints), -1
+		}
+	}
+	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(left, right targetNode) int {
+		return cmp.Or(urlRanks[left.URL]-urlRanks[right.URL], regionRanks[left.Region]-regionRanks[right.Region])
+	}) {
+		adminURLs = append(adminURLs, node.AdminURL)
+	}
+	return adminURLs
 }
 
 // discoverNodes returns t with every node of the cluster, as reported by the

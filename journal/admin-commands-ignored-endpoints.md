@@ -1,0 +1,9 @@
+# Admin commands asked an isolated node instead of the given ones
+
+An independent test of the clients isolated the first region, and passed only nodes of another in `--endpoint`. `promote` failed, `explain` called a readable video unreadable, and `status` said `UNKNOWN`.
+
+**Cause.** Discovery replaced the given endpoints by all nodes in the map's order, and the first that answered was used.
+
+**Fix.** The given nodes come first, then the rest of their regions. It costs nothing. An endpoint that is no node's URL, such as a load balancer's, still gets the map's order.
+
+**Test.** `TestAdminCommandsPreferTheGivenNodes`.
