@@ -35,6 +35,10 @@ func ParseID(text string) (Video, error) {
 
 func parseID(text string) (videoid.ID, error) {
 	text = trimInput(text)
+	// The rest of this function would discard all but one of them, as a directory, an extension or a query.
+	if hasSeveralIDs(text) {
+		return videoid.ID{}, fmt.Errorf("%w %.20q: it has several IDs; pass each separately", ErrInvalidID, text)
+	}
 	if strings.Contains(text, "/") {
 		if !strings.Contains(text, "://") {
 			text = "//" + text
@@ -50,6 +54,20 @@ func parseID(text string) (videoid.ID, error) {
 		return videoid.ID{}, fmt.Errorf("%w %.20q: %s", ErrInvalidID, text, reason)
 	}
 	return id, nil
+}
+
+// hasSeveralIDs finds the IDs in text whatever separates them.
+func hasSeveralIDs(text string) bool {
+	idCount := 0
+	for start := 0; start+(2-idCount)*videoid.TextLength <= len(text); start++ {
+		if _, err := videoid.Parse(text[start : start+videoid.TextLength]); err == nil {
+			if idCount++; idCount == 2 {
+				return true
+			}
+			start += videoid.TextLength - 1
+		}
+	}
+	return false
 }
 
 func describeVideo(id videoid.ID) Video {
