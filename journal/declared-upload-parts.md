@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A chunked upload with `Content-Range: bytes 0-999/1000` got `400` | An unknown length matched no declared size | The size is compared at the end of the body |
-| A part with `X-Chunk-Number` or `?chunkIndex=2` got `201` | Only seven exact query names counted | One pattern covers the names that number or count chunks or parts, in the query, the header and the trailer. `Range` and `X-Goog-Upload-Offset` count too |
+| A part with `X-Chunk-Number` or `?chunkIndex=2` got `201` | Only seven exact query names counted | One pattern covers the names that number or count chunks or parts, in the query, the header and the trailer. `Range`, `X-Goog-Upload-Offset`, `uploadType=resumable` and the `comp` operations of Azure count too |
 
 No server can recognize every private declaration. To refuse all unknown fields would refuse the uploads of browsers and proxies.
 

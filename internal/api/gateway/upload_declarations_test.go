@@ -41,6 +41,9 @@ func TestNumberedPartIsRefusedInAnySpelling(t *testing.T) {
 		expectProblem(t, fixture.sendRequest("POST", videosPath+"?"+name+"=2", strings.NewReader("abc"), uploadAuthorization), 400, "part number")
 		expectProblem(t, fixture.sendRequest("POST", videosPath, strings.NewReader("abc"), uploadAuthorization, name+": 2"), 400, "part number")
 	}
+	for _, parameter := range []string{"uploadType=resumable", "comp=appendblock"} {
+		expectProblem(t, fixture.sendRequest("POST", videosPath+"?"+parameter, strings.NewReader("abc"), uploadAuthorization), 400, parameter)
+	}
 	for _, field := range []string{"Range: bytes=3-5", "X-Goog-Upload-Offset: 3"} {
 		expectProblem(t, fixture.sendRequest("POST", videosPath, strings.NewReader("abc"), uploadAuthorization, field), 400, "partial")
 	}

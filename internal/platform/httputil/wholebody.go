@@ -27,7 +27,7 @@ func FindBodyProblem(request *http.Request, sizeBytes int64) *Problem {
 	if cause := findViolation(request, listPartialBodyRules(sizeBytes)); cause != "" {
 		return newProblem(http.StatusBadRequest, fmt.Sprintf(partialDetail, cause))
 	}
-	if cause := findPartNumber(request); cause != "" {
+	if cause := findPartDeclaration(request); cause != "" {
 		return newProblem(http.StatusBadRequest, fmt.Sprintf(partialDetail, cause))
 	}
 	if cause := findViolation(request, listEncodedBodyRules()); cause != "" {
@@ -109,9 +109,16 @@ func findViolation(request *http.Request, rules []bodyRule) string {
 // of S3, Azure, Resumable.js, Flow.js, Dropzone, Fine Uploader and Plupload.
 var partNamePattern = regexp.MustCompile(`(?i)((chunk|part)s?[-_]?(number|num|index|offset|count|total)|total[-_]?(chunk|part)s|^chunks?|^blockid)$`)
 
-// findPartNumber returns the first query parameter or field whose name matches partNamePattern.
-func findPartNumber(request *http.Request) string {
-	for _, fields := range []map[string][]string{request.URL.Query(), request.Header, request.Trailer} {
+// findPartDeclaration returns the query parameter that selects an upload in parts at Google Cloud or Azure,
+// or else the first query parameter or field whose name matches partNamePattern.
+func findPartDeclaration(request *http.Request) string {
+	query := request.URL.Query()
+	for _, parameter := range []string{"uploadType=resumable", "comp=block", "comp=blocklist", "comp=appendblock", "comp=page", "comp=range"} {
+		if name, value, _ := strings.Cut(parameter, "="); strings.EqualFold(query.Get(name), value) {
+			return parameter
+		}
+	}
+	for _, fields := range []map[string][]string{query, request.Header, request.Trailer} {
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
 			if partNamePattern.MatchString(name) {
 				return fmt.Sprintf("the part number %.100q", name)
