@@ -23,7 +23,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -34,8 +33,11 @@ const (
 	// defaultHedgeDelay is the latency target of a cold read. A shorter delay
 	// would duplicate cold reads that are making normal progress.
 	defaultHedgeDelay = 200 * time.Millisecond
-	// defaultStallTimeout is twice the time within which a node answers.
+	// defaultStallTimeout is twice the time within which a node answers the start of a view.
 	defaultStallTimeout = 10 * time.Second
+	// fullLinkTimeout bounds the silence of a transfer that waits for a full link between regions.
+	// The shipped proxies have the same limit.
+	fullLinkTimeout = 10 * time.Minute
 
 	maxIdleConnectionsPerEndpoint = 128
 )
@@ -57,16 +59,19 @@ type Options struct {
 	// MaxAttempts limits consecutive failed attempts of an operation. Default 8.
 	MaxAttempts int
 	// HedgeDelay is how long a read waits for response headers before it also
-	// asks a second endpoint. Default 200 ms.
+	// asks a second endpoint. By default that is 200 ms, or about 20 ms if the
+	// endpoint does not answer a health check either.
 	HedgeDelay time.Duration
-	// StallTimeout fails an attempt that transfers no byte for this long. Time
-	// spent waiting for the caller does not count. Default 10 s.
+	// StallTimeout starts another attempt if one transfers no byte for this long.
+	// Time spent waiting for the caller does not count, nor does the time in which
+	// a node confirms that it is storing an upload. Default 10 s.
 	StallTimeout time.Duration
 	// RootCAs verify the certificates of https endpoints. For nodes under the
 	// cluster's CA, fill it from authority/ca.crt. By default the system's apply.
 	RootCAs *x509.CertPool
 	// Transport sends the requests, and excludes RootCAs. By default the client
-	// has a connection pool of its own.
+	// has a connection pool of its own. Use HTTP/1.1: over HTTP/2, one blocked
+	// request can block all others.
 	Transport http.RoundTripper
 }
 
@@ -76,9 +81,10 @@ type Client struct {
 	options        Options
 	endpoints      *endpointSet
 	routes         videoRoutes
-	adminEndpoints atomic.Pointer[endpointSet] // nil until discovered
-	ownedTransport *http.Transport             // nil if Options.Transport was set
-	chunkBuffers   sync.Pool                   // of *chunkBuffer
+	roundTrip      *roundTripEstimate // nil if Options.HedgeDelay was set
+	adminEndpoints *endpointSet       // nil unless configured
+	ownedTransport *http.Transport    // nil if Options.Transport was set
+	chunkBuffers   sync.Pool          // of *chunkBuffer
 }
 
 type chunkBuffer [videoid.ChunkBytes]byte
@@ -96,11 +102,15 @@ func New(options Options) (*Client, error) {
 	if strings.ContainsFunc(options.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("create client: the token contains a space or a character that is not printable ASCII")
 	}
+	var roundTrip *roundTripEstimate
+	if options.HedgeDelay == 0 {
+		roundTrip = new(roundTripEstimate)
+	}
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, defaultMaxAttempts)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 
-	c := &Client{options: options, chunkBuffers: sync.Pool{New: func() any { return new(chunkBuffer) }}}
+	c := &Client{options: options, roundTrip: roundTrip, chunkBuffers: sync.Pool{New: func() any { return new(chunkBuffer) }}}
 	if err := c.configureEndpoints(); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
@@ -116,8 +126,7 @@ func (c *Client) configureEndpoints() (err error) {
 		return err
 	}
 	if len(c.options.AdminEndpoints) > 0 {
-		adminEndpoints, err := c.newEndpointSet(c.options.AdminEndpoints)
-		c.adminEndpoints.Store(adminEndpoints)
+		c.adminEndpoints, err = c.newEndpointSet(c.options.AdminEndpoints)
 		return err
 	}
 	if len(c.options.Endpoints) == 0 {
@@ -126,11 +135,14 @@ func (c *Client) configureEndpoints() (err error) {
 	return nil
 }
 
+// newTransport gives each request a connection of its own, which ends with a canceled request.
 func newTransport(rootCAs *x509.CertPool) *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	return &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		TLSClientConfig:       &tls.Config{RootCAs: rootCAs},
-		ForceAttemptHTTP2:     true,
+		Protocols:             &protocols,
 		DisableCompression:    true,
 		MaxIdleConnsPerHost:   maxIdleConnectionsPerEndpoint,
 		IdleConnTimeout:       time.Minute,

@@ -14,6 +14,7 @@ const avoidancePeriod = 5 * time.Second
 type endpoint struct {
 	baseURL  string
 	failedAt atomic.Pointer[time.Time] // nil if it never failed
+	health   endpointHealth
 }
 
 func (e *endpoint) recordFailure() { e.failedAt.Store(new(time.Now())) }

@@ -168,10 +168,8 @@ func (f *failover) openHedgedResponse(ctx context.Context, r request) (*attempt,
 		return started
 	}
 	first := startAttempt(f.index)
-	select {
-	case result := <-results:
+	if result, hasEnded := f.client.waitUntilHedge(first.endpoint, results); hasEnded {
 		return result.attempt, result.err
-	case <-time.After(f.client.options.HedgeDelay):
 	}
 	hedgeIndex := f.selectNext()
 	if hedgeIndex == f.index {

@@ -25,7 +25,7 @@ type requestLog struct {
 func newSimulatedClient(t *testing.T, endpointCount int, handle func(index int, writer http.ResponseWriter, request *http.Request)) (*Client, *requestLog) {
 	log, start := &requestLog{}, time.Now()
 	transport := handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == routing.Path {
+		if request.URL.Path == routing.Path || request.URL.Path == httputil.UploadHealthPath {
 			writer.WriteHeader(http.StatusNotFound)
 			return
 		}

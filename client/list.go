@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 )
 
 // List iterates over all durable videos, fetching a page at a time. An error is
@@ -22,8 +23,13 @@ func (c *Client) ListDeleted(ctx context.Context) iter.Seq2[Video, error] {
 
 func (c *Client) listPages(ctx context.Context, path string) iter.Seq2[Video, error] {
 	return func(yield func(Video, error) bool) {
+		adminEndpoints, err := c.findAdminEndpoints(ctx)
+		if err != nil {
+			yield(Video{}, fmt.Errorf("list videos: discover admin endpoints: %w", err))
+			return
+		}
 		for cursor := ""; ; {
-			page, err := c.fetchPage(ctx, path, cursor)
+			page, err := c.fetchPage(ctx, adminEndpoints, path, cursor)
 			if err != nil {
 				yield(Video{}, fmt.Errorf("list videos: %w", err))
 				return
@@ -45,11 +51,7 @@ type listPage struct {
 	nextCursor string
 }
 
-func (c *Client) fetchPage(ctx context.Context, path, cursor string) (page listPage, err error) {
-	adminEndpoints, err := c.getAdminEndpoints(ctx)
-	if err != nil {
-		return listPage{}, err
-	}
+func (c *Client) fetchPage(ctx context.Context, adminEndpoints *endpointSet, path, cursor string) (page listPage, err error) {
 	listing := request{method: http.MethodGet, path: path + "?cursor=" + url.QueryEscape(cursor), header: c.newAuthorizedHeader()}
 	err = c.executeRequest(ctx, adminEndpoints, listing, func(a *attempt) (err error) {
 		if page, err = readPage(a); err == nil && cursor != "" && page.nextCursor == cursor {
@@ -78,39 +80,43 @@ func readPage(a *attempt) (listPage, error) {
 	return page, nil
 }
 
-// getAdminEndpoints discovers the admin endpoints on first use, unless they are
-// configured.
-func (c *Client) getAdminEndpoints(ctx context.Context) (*endpointSet, error) {
-	if known := c.adminEndpoints.Load(); known != nil {
-		return known, nil
+// findAdminEndpoints returns the configured admin endpoints. Otherwise it discovers
+// them for each listing, because a Client may outlive every node.
+func (c *Client) findAdminEndpoints(ctx context.Context) (discovered *endpointSet, err error) {
+	if c.adminEndpoints != nil {
+		return c.adminEndpoints, nil
 	}
-	var discovered *endpointSet
 	discovery := request{method: http.MethodGet, path: "/v1/discovery", header: c.newAuthorizedHeader(), isHedged: true}
-	err := c.executeRequest(ctx, c.endpoints, discovery, func(a *attempt) (err error) {
+	err = c.executeRequest(ctx, c.endpoints, discovery, func(a *attempt) (err error) {
 		discovered, err = readAdminEndpoints(a)
 		return err
 	})
-	if err != nil {
-		return nil, fmt.Errorf("discover admin endpoints: %w", err)
-	}
-	c.adminEndpoints.Store(discovered)
-	return discovered, nil
+	return discovered, err
 }
 
+// readAdminEndpoints returns the admin URLs of the nodes that are endpoints. If none is,
+// the endpoints are load balancers, which stand for every node.
 func readAdminEndpoints(a *attempt) (*endpointSet, error) {
 	var document struct {
 		Nodes []struct {
+			URL      string `json:"url"`
 			AdminURL string `json:"admin_url"`
 		} `json:"nodes"`
 	}
 	if err := a.decodeJSON(&document); err != nil {
 		return nil, err
 	}
-	var addresses []string
+	var addresses, endpointAddresses []string
 	for _, node := range document.Nodes {
 		if node.AdminURL != "" {
 			addresses = append(addresses, node.AdminURL)
+			if slices.ContainsFunc(a.client.endpoints.endpoints, func(e *endpoint) bool { return e.baseURL == node.URL }) {
+				endpointAddresses = append(endpointAddresses, node.AdminURL)
+			}
 		}
+	}
+	if len(endpointAddresses) > 0 {
+		addresses = endpointAddresses
 	}
 	if len(addresses) == 0 {
 		return nil, a.wrapError(errors.New("response lists no admin_url"))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,8 @@ type Reader struct {
 
 	// The range [offset, end) of the video has not been loaded yet.
 	offset, end int64
-	transfer    *transfer    // nil between attempts; else its next chunk contains offset
+	transfers   transferSet // the next chunk of each contains offset
+	hasStalled  bool
 	buffer      *chunkBuffer // backs unread
 	unread      []byte       // verified, and not yet returned
 	err         error        // returned once unread is empty
@@ -140,7 +142,7 @@ func (r *Reader) WriteTo(destination io.Writer) (totalBytes int64, err error) {
 
 // Close stops the transfer. It is idempotent and always returns nil.
 func (r *Reader) Close() error {
-	r.stopTransfer()
+	r.transfers.stopAll()
 	r.cancel()
 	r.releaseBuffer()
 	r.err = r.wrapError(fs.ErrClosed)
@@ -158,8 +160,8 @@ func (r *Reader) fillBuffer() error {
 			return io.EOF
 		}
 		if err := r.loadChunk(); err != nil {
-			r.stopTransfer()
-			if err = r.failover.prepareRetry(r.ctx, err); err != nil {
+			if err = r.prepareRetry(err); err != nil {
+				r.transfers.stopAll()
 				r.err = r.wrapError(err)
 			}
 		}
@@ -167,36 +169,42 @@ func (r *Reader) fillBuffer() error {
 	return nil
 }
 
+// prepareRetry returns an error if the read must end. A read that has used all its attempts
+// goes on if one of its stalled transfers was only waiting for a full link.
+func (r *Reader) prepareRetry(failure error) error {
+	r.hasStalled = r.hasStalled || errors.Is(failure, errStalled)
+	err := r.failover.prepareRetry(r.ctx, failure)
+	if err != nil && isRetryable(failure) && r.transfers.waitForStalled(r.ctx, r.client) {
+		return nil
+	}
+	return cmp.Or(r.ctx.Err(), err)
+}
+
 // loadChunk receives and verifies the chunk that contains offset.
 func (r *Reader) loadChunk() (err error) {
-	index := int(r.offset / videoid.ChunkBytes)
-	if r.transfer == nil {
-		if r.transfer, err = startTransfer(r.ctx, r.failover, r.id, index, int((r.end-1)/videoid.ChunkBytes)); err != nil {
+	index, lastIndex := int(r.offset/videoid.ChunkBytes), int((r.end-1)/videoid.ChunkBytes)
+	if r.transfers.current == nil {
+		if r.transfers.current, err = startTransfer(r.ctx, r.failover, r.id, index, lastIndex, r.hasStalled && index > 0); err != nil {
 			return err
 		}
 	}
-	if r.buffer, err = r.transfer.receiveChunk(); err != nil {
+	if r.buffer, err = r.transfers.receiveChunk(r.client.options.StallTimeout); err != nil {
 		return err
 	}
+	r.failover.index = r.transfers.current.endpointIndex
 	manifest, err := r.getManifest()
 	if err != nil {
 		return permanentError{fmt.Errorf("fetch manifest: %w", err)}
 	}
 	chunk, start := r.buffer[:r.id.GetChunkBytes(index)], int64(index)*videoid.ChunkBytes
 	if err := r.id.VerifyChunk(manifest, index, chunk); err != nil {
-		return wrapMismatch(r.transfer.attempt, err)
+		defer r.transfers.stopAll()
+		return wrapMismatch(r.transfers.current.attempt, err)
 	}
 	r.unread = chunk[r.offset-start : min(int64(len(chunk)), r.end-start)]
 	r.offset += int64(len(r.unread))
 	r.failover.recordProgress()
 	return nil
-}
-
-func (r *Reader) stopTransfer() {
-	if r.transfer != nil {
-		r.transfer.stop()
-		r.transfer = nil
-	}
 }
 
 func (r *Reader) releaseBuffer() {

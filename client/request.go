@@ -44,30 +44,57 @@ type attempt struct {
 	ctx              context.Context
 	cancel           context.CancelCauseFunc
 	stallTimer       *time.Timer
-	uploadConnection atomic.Pointer[net.Conn] // nil unless the request has a body
-	response         *http.Response           // set by sendRequest
+	stallTimeout     time.Duration
+	progressedAt     atomic.Pointer[time.Time] // of the last byte, or the last confirmation of an upload
+	uploadConnection atomic.Pointer[net.Conn]  // nil unless the request has a body, and the connection to itself
+	response         *http.Response            // set by sendRequest
 }
 
 func (c *Client) newAttempt(ctx context.Context, endpoint *endpoint) *attempt {
-	a := &attempt{client: c, endpoint: endpoint}
+	a := &attempt{client: c, endpoint: endpoint, stallTimeout: c.options.StallTimeout}
+	a.recordProgress()
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	a.stallTimer = time.AfterFunc(c.options.StallTimeout, a.cancelIfStalled)
 	return a
 }
 
-// cancelIfStalled spares an upload whose socket is still draining. On a slow link that takes
-// minutes, in which the transport reads nothing from the body.
+// cancelIfStalled spares an upload that its node has confirmed, or whose socket is still draining.
+// On a slow link that takes minutes, in which the transport reads nothing from the body.
 func (a *attempt) cancelIfStalled() {
-	if connection := a.uploadConnection.Load(); connection != nil && a.ctx.Err() == nil {
-		if idleTime, isKnown := getSendIdleTime(*connection); isKnown && idleTime < a.client.options.StallTimeout {
-			a.stallTimer.Reset(a.client.options.StallTimeout - idleTime)
-			return
+	idleTime := a.getIdleTime()
+	if connection := a.uploadConnection.Load(); connection != nil {
+		if sendIdleTime, isKnown := getSendIdleTime(*connection); isKnown {
+			idleTime = min(idleTime, sendIdleTime)
 		}
+	}
+	if remaining := a.client.options.StallTimeout - idleTime; remaining > 0 && a.ctx.Err() == nil {
+		a.stallTimer.Reset(remaining)
+		return
 	}
 	a.cancel(errStalled)
 }
 
-func (a *attempt) restartStallTimer() { a.stallTimer.Reset(a.client.options.StallTimeout) }
+// storeUploadConnection ignores a connection of HTTP/2, whose socket also shows the progress of other requests.
+func (a *attempt) storeUploadConnection(info httptrace.GotConnInfo) {
+	if connection, isTLS := info.Conn.(*tls.Conn); !isTLS || connection.ConnectionState().NegotiatedProtocol != "h2" {
+		a.uploadConnection.Store(&info.Conn)
+	}
+}
+
+func (a *attempt) recordProgress() { a.progressedAt.Store(new(time.Now())) }
+
+func (a *attempt) getIdleTime() time.Duration { return time.Since(*a.progressedAt.Load()) }
+
+func (a *attempt) restartStallTimer() {
+	a.recordProgress()
+	a.stallTimer.Reset(a.stallTimeout)
+}
+
+// extendStallTimeout lets the attempt wait for a full link. No other goroutine may use the attempt yet.
+func (a *attempt) extendStallTimeout() {
+	a.stallTimeout = max(a.stallTimeout, fullLinkTimeout)
+	a.restartStallTimer()
+}
 
 // sendRequest returns once the headers of a 2xx response have arrived. It uses
 // the transport directly: http.Client would follow redirects with the token, and
@@ -75,8 +102,7 @@ func (a *attempt) restartStallTimer() { a.stallTimer.Reset(a.client.options.Stal
 func (a *attempt) sendRequest(r request) error {
 	ctx := a.ctx
 	if r.body != nil {
-		storeConnection := func(info httptrace.GotConnInfo) { a.uploadConnection.Store(&info.Conn) }
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: storeConnection})
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: a.storeUploadConnection})
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, a.endpoint.baseURL+r.path, r.body)
 	if err != nil {
@@ -86,6 +112,7 @@ func (a *attempt) sendRequest(r request) error {
 	if r.header != nil {
 		httpRequest.Header = r.header
 	}
+	startTime := time.Now()
 	a.response, err = a.client.options.Transport.RoundTrip(httpRequest) //nolint:bodyclose // attempt.Close closes it.
 	a.stallTimer.Stop()
 	if _, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain {
@@ -94,6 +121,8 @@ func (a *attempt) sendRequest(r request) error {
 	if err != nil {
 		return a.wrapError(err)
 	}
+	a.endpoint.health.respondedAt.Store(new(time.Now()))
+	a.client.roundTrip.addSample(time.Since(startTime))
 	if a.response.StatusCode/100 != 2 {
 		return readStatusError(a.endpoint.baseURL, a.response, a)
 	}

@@ -15,32 +15,45 @@ const pipelineDepth = 4
 
 // transfer reads consecutive chunks from one response, ahead of their verification.
 type transfer struct {
-	attempt *attempt
-	chunks  chan *chunkBuffer
-	err     error // set before chunks is closed early
+	attempt       *attempt
+	endpointIndex int
+	chunks        chan *chunkBuffer
+	err           error // set before chunks is closed early
 }
 
-// startTransfer requests the chunks from firstIndex to lastIndex, inclusive.
-func startTransfer(ctx context.Context, f *failover, id videoid.ID, firstIndex, lastIndex int) (*transfer, error) {
+// startTransfer requests the chunks from firstIndex to lastIndex, inclusive. It returns once the
+// response has begun, unless isAfterStall says that its header too may wait for a full link.
+func startTransfer(ctx context.Context, f *failover, id videoid.ID, firstIndex, lastIndex int, isAfterStall bool) (*transfer, error) {
 	get := request{method: http.MethodGet, path: getVideoPath(id), isHedged: true}
 	start := int64(firstIndex) * videoid.ChunkBytes
 	end := min(int64(lastIndex+1)*videoid.ChunkBytes, id.GetSizeBytes())
 	if end-start < id.GetSizeBytes() {
 		get.header = http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", start, end-1)}}
 	}
-	a, err := f.openResponse(ctx, get)
-	if err != nil {
+	var a *attempt
+	var err error
+	if isAfterStall {
+		a = f.client.newAttempt(ctx, f.getEndpoint())
+	} else if a, err = f.openResponse(ctx, get); err != nil {
 		return nil, err
 	}
-	t := &transfer{attempt: a, chunks: make(chan *chunkBuffer, pipelineDepth)}
+	t := &transfer{attempt: a, endpointIndex: f.index, chunks: make(chan *chunkBuffer, pipelineDepth)}
 	readResponse := func() {
 		defer close(t.chunks)
 		defer a.Close()
-		t.err = t.readChunks(start, end)
+		if isAfterStall {
+			t.err = a.sendRequest(get)
+		}
+		if t.err == nil {
+			if err := t.readChunks(start, end); err != nil {
+				t.err = a.wrapError(err)
+			}
+		}
 	}
-	if firstIndex == lastIndex {
-		readResponse() // One chunk leaves nothing to overlap.
+	if lastIndex == 0 {
+		readResponse() // The first chunk alone leaves nothing to overlap, and follows its header at once.
 	} else {
+		a.extendStallTimeout()
 		go readResponse()
 	}
 	return t, nil
@@ -67,14 +80,6 @@ func (t *transfer) readChunks(start, end int64) error {
 		}
 	}
 	return nil
-}
-
-// receiveChunk returns the next chunk, unverified. The caller owns its buffer.
-func (t *transfer) receiveChunk() (*chunkBuffer, error) {
-	if buffer, ok := <-t.chunks; ok {
-		return buffer, nil
-	}
-	return nil, t.attempt.wrapError(t.err)
 }
 
 // stop returns once the response is closed.

@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 // expectContinueBytes is the size above which an upload spends a round trip on
@@ -108,6 +111,9 @@ func (c *Client) sendUpload(stream *uploadStream, options UploadOptions) (videoi
 	if sizeBytes < 0 || sizeBytes > expectContinueBytes {
 		post.header.Set("Expect", "100-continue")
 	}
+	attemptKey := rand.Text()
+	post.header.Set(httputil.UploadAttemptField, attemptKey)
+	go a.confirmUpload(attemptKey)
 	var document struct {
 		ID string `json:"id"`
 	}
@@ -129,4 +135,15 @@ func (c *Client) sendUpload(stream *uploadStream, options UploadOptions) (videoi
 			id.GetLabel(), id.GetSizeBytes(), id.GetRootDigest(), summary.sizeBytes, summary.rootDigest)
 	}
 	return id, wrapMismatch(a, err)
+}
+
+// confirmUpload asks the node, until the attempt ends, whether it is still storing the upload. A node that
+// waits for a full link is as silent as a hung one, and to repeat its upload would store the video twice.
+func (a *attempt) confirmUpload(attemptKey string) {
+	header := http.Header{httputil.UploadAttemptField: {attemptKey}}
+	for wait.Sleep(a.ctx, a.client.options.StallTimeout/3) {
+		if a.client.sendProbe(a.ctx, a.endpoint, httputil.UploadHealthPath, header) == http.StatusNoContent {
+			a.recordProgress()
+		}
+	}
 }

@@ -23,6 +23,7 @@ paths:
       security: [{uploadToken: []}, {adminToken: []}, {signedURL: []}]
       parameters:
         - {name: Content-Digest, in: header, description: "RFC 9530, with sha-256 or sha-512", schema: {type: string}}
+        - &uploadAttempt {name: Upload-Attempt, in: header, description: A random key of the upload, schema: {type: string}}
         - {name: expires, in: query, description: Part of a signed URL, schema: {type: integer, format: int64}}
         - {name: max_bytes, in: query, description: Part of a signed URL, schema: {type: integer, format: int64}}
       requestBody: {$ref: "#/components/requestBodies/Video"}
@@ -80,11 +81,11 @@ paths:
             ETag: &etag {required: true, description: Strong and equal on every node, schema: {type: string, pattern: '^"'}}
             Cache-Control: &immutable {required: true, schema: {type: string, pattern: '^public, max-age=\d+, immutable$'}}
             Accept-Ranges: {required: true, schema: {type: string, enum: [bytes]}}
-          content: {video/*: &binary {schema: {type: string, format: binary}}, audio/*: *binary, application/octet-stream: *binary}
+          content: {video/*: &binary {schema: {type: string, format: binary}}, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}
         "206":
           description: One range, or 2 to 16 as multipart/byteranges
           headers: {ETag: *etag, Cache-Control: *immutable, Content-Range: {description: For one range, schema: {type: string}}}
-          content: {video/*: *binary, audio/*: *binary, application/octet-stream: *binary, multipart/byteranges: {}}
+          content: {video/*: *binary, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary, multipart/byteranges: {}}
         "304": {description: If-None-Match lists the ETag, headers: {ETag: *etag}}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}
@@ -211,6 +212,17 @@ paths:
       responses:
         "200": {description: It does, content: {application/json: {schema: {type: object, properties: {status: {type: string, enum: [connected]}}}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
+
+  /healthz/upload:
+    get:
+      operationId: checkUpload
+      tags: [video]
+      summary: Tell a client whether its silent upload is waiting for the cluster
+      security: []
+      parameters: [*uploadAttempt]
+      responses:
+        "204": {description: It is}
+        "404": {description: "This node has no such upload, or is waiting for its bytes", content: *problem}
 
   /v1/routes:
     get:
@@ -484,7 +496,7 @@ components:
     Video:
       required: true
       description: The raw bytes. An upload without a known video, audio, raster image, playlist or subtitle type gets the one that its first bytes show.
-      content: {video/*: *binary, audio/*: *binary, application/octet-stream: *binary}
+      content: {video/*: *binary, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}
 
   responses:
     BadRequest: {description: The request or its body is invalid, headers: {Cache-Control: &noStore {required: true, schema: {type: string, enum: [no-store]}}}, content: *problem}

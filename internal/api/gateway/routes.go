@@ -53,6 +53,8 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{readMethods, kindOther, server.handleRouteTable}, true
 	case path == healthPath+"/regions" && server.options.CheckRegions != nil:
 		return route{readMethods, kindOther, server.handleRegionHealth}, true
+	case path == httputil.UploadHealthPath:
+		return route{readMethods, kindOther, server.handleUploadHealth}, true
 	case path == healthPath:
 		return route{methods: readMethods}, true
 	}

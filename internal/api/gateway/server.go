@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,8 @@ type Server struct {
 	metrics      *metrics
 	connections  *httpserver.Server
 	routeTable   routeTableCache
+	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
+	uploadAttempts sync.Map
 }
 
 // NewServer returns a Server that is ready to Serve.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -23,6 +24,10 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 	body, err := newUploadBody(request, maxBytes)
 	if err != nil {
 		return response{}, err
+	}
+	if attemptKey := request.Header.Get(httputil.UploadAttemptField); attemptKey != "" {
+		server.uploadAttempts.Store(attemptKey, body)
+		defer server.uploadAttempts.CompareAndDelete(attemptKey, body)
 	}
 	buffered := bufio.NewReaderSize(body, detectionBytes)
 	mediaType, err := chooseMediaType(getContentType(request), buffered)
@@ -41,6 +46,15 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 		result.header.Set("Location", videoPathPrefix+id.String())
 	}
 	return result, err
+}
+
+// handleUploadHealth lets a client tell an upload that waits for the cluster from a hung node or a lost connection.
+func (server *Server) handleUploadHealth(request *http.Request) (response, error) {
+	body, isInProgress := server.uploadAttempts.Load(request.Header.Get(httputil.UploadAttemptField))
+	if !isInProgress || body.(*uploadBody).isWaitingForClient.Load() {
+		return response{}, newRequestError(http.StatusNotFound, "no upload with this %s is waiting for the cluster", httputil.UploadAttemptField)
+	}
+	return response{status: http.StatusNoContent}, nil
 }
 
 // authorizeUpload returns the size limit of an upload that has a token or a signed URL.
@@ -66,6 +80,8 @@ type uploadBody struct {
 	maxBytes  int64
 	readBytes int64
 	err       error
+
+	isWaitingForClient atomic.Bool
 }
 
 func newUploadBody(request *http.Request, maxBytes int64) (*uploadBody, error) {
@@ -91,6 +107,8 @@ func (body *uploadBody) Read(buffer []byte) (int, error) {
 	if body.err != nil {
 		return 0, body.err
 	}
+	body.isWaitingForClient.Store(true)
+	defer body.isWaitingForClient.Store(false)
 	// A chunked body blocks until it has filled the buffer, which would delay the refusal of an oversized one.
 	byteCount, err := body.request.Body.Read(buffer[:min(int64(len(buffer)), body.maxBytes-body.readBytes+1)])
 	body.readBytes += int64(byteCount)

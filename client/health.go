@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	healthPath = "/healthz"
+	// silenceTimeout, plus the network's round trips, is both the silence after which a read checks
+	// the health of its endpoint, and the time in which the endpoint must then answer.
+	silenceTimeout = 10 * time.Millisecond
+	// connectionRoundTrips are those of a request on a new TLS connection.
+	connectionRoundTrips = 3
+)
+
+// endpointHealth tells a hung endpoint from one that is slow to answer a cold read.
+type endpointHealth struct {
+	respondedAt atomic.Pointer[time.Time] // nil if it never responded
+	isProbing   atomic.Bool
+}
+
+func (health *endpointHealth) hasRespondedSince(startTime time.Time) bool {
+	respondedAt := health.respondedAt.Load()
+	return respondedAt != nil && respondedAt.After(startTime)
+}
+
+// roundTripEstimate follows the shortest response times of a client. A nil *roundTripEstimate has none.
+type roundTripEstimate struct{ duration atomic.Pointer[time.Duration] }
+
+// addSample lowers the estimate at once, and raises it slowly. A concurrent sample may be lost.
+func (estimate *roundTripEstimate) addSample(sample time.Duration) {
+	if estimate == nil {
+		return
+	}
+	if previous := estimate.duration.Load(); previous != nil {
+		sample = min(sample, *previous+*previous/256)
+	}
+	estimate.duration.Store(&sample)
+}
+
+// getSilenceTimeout returns the time in which a working endpoint answers a request that needs no other node.
+func (estimate *roundTripEstimate) getSilenceTimeout() (timeout time.Duration, isKnown bool) {
+	if estimate == nil || estimate.duration.Load() == nil {
+		return 0, false
+	}
+	return silenceTimeout + *estimate.duration.Load()*connectionRoundTrips, true
+}
+
+// waitUntilHedge returns the result of a request to e, unless a hedge is due first. That is after
+// HedgeDelay, or once e has answered nothing, not even a health check, for two silence timeouts.
+func (c *Client) waitUntilHedge(e *endpoint, results <-chan attemptResult) (result attemptResult, hasEnded bool) {
+	deadline := time.After(c.options.HedgeDelay)
+	for silentCount := 0; silentCount < 2; {
+		var checks <-chan time.Time
+		if timeout, isKnown := c.roundTrip.getSilenceTimeout(); isKnown {
+			checks = time.After(timeout)
+		}
+		startTime := time.Now()
+		if silentCount > 0 {
+			c.startHealthProbe(e)
+		}
+		select {
+		case result = <-results:
+			return result, true
+		case <-deadline:
+			return result, false
+		case <-checks:
+		}
+		if silentCount++; e.health.hasRespondedSince(startTime) {
+			silentCount = 0
+		}
+	}
+	return result, false
+}
+
+// startHealthProbe makes e respond if it can. One probe at a time serves all reads.
+func (c *Client) startHealthProbe(e *endpoint) {
+	if !e.health.isProbing.Swap(true) {
+		go func() {
+			defer e.health.isProbing.Store(false)
+			ctx, cancel := context.WithTimeout(context.Background(), c.options.HedgeDelay)
+			defer cancel()
+			c.sendProbe(ctx, e, healthPath, nil) // Any response is recorded in e.health.
+		}()
+	}
+}
+
+// sendProbe makes one attempt at a GET, and returns its 2xx status, or 0.
+func (c *Client) sendProbe(ctx context.Context, e *endpoint, path string, header http.Header) (status int) {
+	a, err := c.newAttempt(ctx, e).openResponse(request{method: http.MethodGet, path: path, header: header})
+	if err != nil {
+		return 0
+	}
+	defer a.Close()
+	_, _ = io.Copy(io.Discard, io.LimitReader(a, maxProblemBytes)) // This only keeps the connection reusable.
+	return a.response.StatusCode
+}
