@@ -52,15 +52,16 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 
 // startPlainProxies returns the URLs of both proxies, by name.
 func (site proxySite) startPlainProxies(haproxyRoutesPath, nginxRoutesPath string) map[string]string {
-	return map[string]string{
-		"haproxy": "http://" + site.startHAProxy(os.DevNull, haproxyRoutesPath, " ssl crt", " #", "default-server ssl", "#"),
-		"nginx":   site.startPlainNginx(nginxRoutesPath),
-	}
+	return map[string]string{"haproxy": site.startPlainHAProxy(haproxyRoutesPath), "nginx": site.startPlainNginx(nginxRoutesPath)}
 }
 
-func (site proxySite) startPlainNginx(routesPath string) (url string) {
-	return "http://" + site.startNginx("/etc/nginx/coralreel-route[s].conf", routesPath, "https://", "http://",
-		" ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#")
+func (site proxySite) startPlainHAProxy(routesPath string, replacements ...string) (url string) {
+	return "http://" + site.startHAProxy(append(replacements, os.DevNull, routesPath, " ssl crt", " #", "default-server ssl", "#")...)
+}
+
+func (site proxySite) startPlainNginx(routesPath string, replacements ...string) (url string) {
+	return "http://" + site.startNginx(append(replacements, "/etc/nginx/coralreel-route[s].conf", routesPath, "https://", "http://",
+		" ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#")...)
 }
 
 func (cluster *routedCluster) runCommand(arguments ...string) []byte {

@@ -1,0 +1,196 @@
+//go:build external
+
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// findAnsweringNode sends a request to mock nodes that answer with their name and the request's body.
+func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
+	body := map[string]string{http.MethodPost: "video"}[method]
+	request, err := http.NewRequest(method, url, strings.NewReader(body))
+	testcluster.Require(t, err)
+	if attemptKey != "" {
+		request.Header.Set(httputil.UploadAttemptField, attemptKey)
+	}
+	response, err := (&http.Client{Timeout: 30 * time.Second}).Do(request)
+	testcluster.Require(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	nodeName, hasBody := strings.CutSuffix(string(content), body)
+	if err != nil || !hasBody || response.StatusCode != http.StatusOK {
+		t.Fatalf("method=%s url=%s: status=%d content=%q err=%v", method, url, response.StatusCode, content, err)
+	}
+	return nodeName
+}
+
+// newNamingSite returns a site for findAnsweringNode. The nodes whose names have failedPrefix fail the check at failedPath.
+func newNamingSite(t *testing.T, failedPrefix, failedPath string) proxySite {
+	return newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if strings.HasPrefix(nodeName, failedPrefix) && request.URL.Path == failedPath {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(writer, nodeName+string(body))
+	})
+}
+
+// waitUntilAvoided waits until 40 consecutive requests reach no node whose name has avoidedPrefix.
+func waitUntilAvoided(t *testing.T, method, url, avoidedPrefix string) {
+	testcluster.WaitUntil(t, method+" avoids "+avoidedPrefix, func() error {
+		for index := range 40 {
+			if nodeName := findAnsweringNode(t, method, fmt.Sprint(url, index), ""); strings.HasPrefix(nodeName, avoidedPrefix) {
+				return fmt.Errorf("url=%s nodeName=%s", url, nodeName)
+			}
+		}
+		return nil
+	})
+}
+
+func TestProxiesSendNoUploadToADrainingNode(t *testing.T) {
+	t.Parallel()
+	for _, drainingPrefix := range []string{"east-1", "east"} {
+		for _, proxyURL := range newNamingSite(t, drainingPrefix, "/healthz").startPlainProxies(os.DevNull, os.DevNull) {
+			waitUntilAvoided(t, http.MethodPost, proxyURL+"/v1/videos?", drainingPrefix)
+		}
+	}
+}
+
+func TestHAProxyAvoidsAnIsolatedNode(t *testing.T) {
+	t.Parallel()
+	proxyURL := newNamingSite(t, "east-1", "/healthz/regions").startPlainProxies(os.DevNull, os.DevNull)["haproxy"]
+	waitUntilAvoided(t, http.MethodDelete, proxyURL+"/v1/videos/", "east-1")
+}
+
+func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
+	t.Parallel()
+	for name, proxyURL := range newNamingSite(t, "", "").startPlainProxies(os.DevNull, os.DevNull) {
+		// On a busy machine a health check may time out, which rightly moves a request.
+		testcluster.WaitUntil(t, name+" keeps 20 attempts on their nodes", func() error {
+			for index := range 20 {
+				uploadNode := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", fmt.Sprint("key", index))
+				if checkedNode := findAnsweringNode(t, http.MethodGet, proxyURL+httputil.UploadHealthPath, fmt.Sprint("key", index)); checkedNode != uploadNode {
+					return fmt.Errorf("uploadNode=%s checkedNode=%s", uploadNode, checkedNode)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// checkNewReads reads 30 videos at once through each proxy, from mock nodes that answer with no bytes.
+func checkNewReads(t *testing.T, proxyURLs map[string]string) {
+	var reads errgroup.Group
+	for _, proxyURL := range proxyURLs {
+		for index := range 30 {
+			reads.Go(func() error { return checkVideo(proxyURL, testcluster.Video{ID: fmt.Sprintf("%02d%0102d", index, 0)}) })
+		}
+	}
+	testcluster.Require(t, reads.Wait())
+}
+
+func TestProxiesMoveNewReadsOffAHungRegion(t *testing.T) {
+	t.Parallel()
+	var isHung atomic.Bool
+	var checkCount atomic.Int64
+	proxyURLs := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		if checkCount.Add(1); isHung.Load() && strings.HasPrefix(nodeName, "east") {
+			<-request.Context().Done()
+		}
+	}).startPlainProxies(os.DevNull, os.DevNull)
+	waitUntilAtLeast(t, &checkCount, 30)
+	isHung.Store(true)
+	checkNewReads(t, proxyURLs)
+}
+
+func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
+	t.Parallel()
+	var isHung atomic.Bool
+	var checkCount atomic.Int64
+	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		if checkCount.Add(1); strings.HasPrefix(nodeName, "east") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else if isHung.Load() && nodeName == "central-0" {
+			<-request.Context().Done()
+		}
+	})
+	const firstServer = "central-0.example.com:7000"
+	first, second := site.nodeAddresses["central-0"], site.nodeAddresses["central-1"]
+	proxyURLs := map[string]string{
+		"haproxy": site.startPlainHAProxy(os.DevNull, firstServer, first+" backup\n    server central-1 "+second),
+		"nginx":   site.startPlainNginx(os.DevNull, firstServer, first+"; server "+second),
+	}
+	waitUntilAtLeast(t, &checkCount, 30)
+	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURLs["haproxy"], testcluster.Video{ID: "A"}) })
+	isHung.Store(true)
+	checkNewReads(t, proxyURLs)
+}
+
+// waitUntilAtLeast waits for health checks, because HAProxy removes a server at its first failure until it has passed some.
+func waitUntilAtLeast(t *testing.T, checkCount *atomic.Int64, expectedCount int64) {
+	testcluster.WaitUntil(t, "HAProxy has checked its servers", func() error {
+		if checkCount.Load() < expectedCount {
+			return fmt.Errorf("checkCount=%d", checkCount.Load())
+		}
+		return nil
+	})
+}
+
+func TestDrainedNodeFailsItsHealthCheck(t *testing.T) {
+	cluster := testcluster.New(t, testcluster.Options{})
+	node := cluster.AppendNode("east-3", "east")
+	cluster.WriteTopology()
+	cluster.Run("init", "topology.toml")
+	for _, process := range cluster.GetProcesses() {
+		process.Format("--initialize")
+	}
+	cluster.Start(cluster.GetProcesses()...)
+	cluster.WaitUntilHealthy()
+	video := cluster.Upload([]byte("video"))
+	cluster.Run("cluster", "drain", node.Name, "--yes")
+	testcluster.WaitUntil(t, node.Name+" fails its health check, and still serves", func() error {
+		_, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: node.URL + "/healthz"}, http.StatusServiceUnavailable)
+		return errors.Join(err, cluster.CheckVideo(node.URL, video))
+	})
+}
+
+// TestHAProxyHotReadsStayFastWithAHungNode shows an open bug: see journal/haproxy-hot-latency.md.
+func TestHAProxyHotReadsStayFastWithAHungNode(t *testing.T) {
+	t.Parallel()
+	var isHung atomic.Bool
+	var hungNode atomic.Value
+	proxyURL := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		if isHung.Load() && request.URL.Path == mockVideoPath {
+			hungNode.CompareAndSwap(nil, nodeName)
+		}
+		if hungNode.Load() == nodeName {
+			<-request.Context().Done()
+		}
+	}).startPlainHAProxy(os.DevNull)
+	var violation error
+	for index := range 40 {
+		isHung.Store(index >= 30)
+		startTime := time.Now()
+		_, err := fetchBody(proxyURL + mockVideoPath)
+		testcluster.Require(t, err)
+		if duration := time.Since(startTime); isHung.Load() && duration > 50*time.Millisecond {
+			violation = fmt.Errorf("a hot read took duration=%s", duration)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
