@@ -110,6 +110,9 @@ func (server server) describeSelf() DiscoveredNode {
 func (server server) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !server.IsAdminToken(httputil.GetBearerToken(request.Header.Get("Authorization"))) {
+			if request.ContentLength != 0 {
+				writer.Header().Set("Connection", "close") // Otherwise net/http first waits for the body, beyond the write deadline.
+			}
 			httputil.WriteProblem(writer, http.StatusUnauthorized,
 				"missing or wrong token: the admin API needs the header 'Authorization: Bearer ADMIN_TOKEN'")
 			return
