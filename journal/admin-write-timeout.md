@@ -13,4 +13,4 @@ The deadline alone lost the `401` of a request whose body never came, so that re
 The listener still processes a request with both `Content-Length` and `Transfer-Encoding`, and then closes the connection.
 RFC 9112 permits that, no second request can follow, and net/http does not show a handler the discarded field.
 
-**Tests.** `TestServerWaitsOnlyForAReaderWithTheToken`, `TestServerRefusesAMissingTokenBeforeTheBody` and `TestServerLimitsTheHeaderTo16KiB`.
+**Tests.** `TestServerWaitsOnlyForAReaderWithTheToken`, `TestLimitsRefuseClearly` and `TestServerLimitsTheHeaderTo16KiB`.

@@ -57,12 +57,6 @@ func TestServerWaitsOnlyForAReaderWithTheToken(t *testing.T) {
 	}
 }
 
-func TestServerRefusesAMissingTokenBeforeTheBody(t *testing.T) {
-	if response := exchangeWithServer(t, "POST /v1/promotions HTTP/1.1\r\nHost: a\r\nContent-Length: 10\r\n\r\n", 0); !strings.HasPrefix(response, "HTTP/1.1 401") {
-		t.Errorf("response=%q", response)
-	}
-}
-
 func TestServerLimitsTheHeaderTo16KiB(t *testing.T) {
 	const start, end = "GET /metrics HTTP/1.1\r\nHost: a\r\nCookie: ", "\r\n\r\n"
 	for sizeBytes, expectedStatus := range map[int]string{16384: "200", 16385: "431", 20000: "431"} {
