@@ -57,14 +57,21 @@ func (c cluster) waitForControllers() {
 // map. The command itself returns when one node has it, and selects that node by response time.
 func (c cluster) changeCluster(targets []string, arguments ...string) protocol.ChangePlan {
 	c.Helper()
-	var result struct{ Plan protocol.ChangePlan }
-	c.requireSuccess(json.Unmarshal([]byte(c.runCommand(slices.Concat([]string{"cluster"}, arguments, []string{"--yes", "--json"})...)), &result))
+	plan := c.applyChange(arguments...)
 	for _, node := range c.getNodes(targets...) {
 		c.waitUntil(func() error {
 			epoch := c.sumMetric(epochMetric, node.Name)
-			return checkCondition(epoch >= float64(result.Plan.NextEpoch), "node=%s has epoch=%v, expected %d", node.Name, epoch, result.Plan.NextEpoch)
+			return checkCondition(epoch >= float64(plan.NextEpoch), "node=%s has epoch=%v, expected %d", node.Name, epoch, plan.NextEpoch)
 		})
 	}
+	return plan
+}
+
+// applyChange is changeCluster without the wait.
+func (c cluster) applyChange(arguments ...string) protocol.ChangePlan {
+	c.Helper()
+	var result struct{ Plan protocol.ChangePlan }
+	c.requireSuccess(json.Unmarshal([]byte(c.runCommand(slices.Concat([]string{"cluster"}, arguments, []string{"--yes", "--json"})...)), &result))
 	return result.Plan
 }
 
@@ -161,7 +168,7 @@ func TestListDuringMovesWithRegionDown(t *testing.T) {
 	videos := c.uploadBothTiers()
 	c.waitUntil(func() error { return checkCondition(c.getStatus().ControlPlane.HasQuorum, "no quorum") })
 	c.runDev("pause", "east-3", "east-4", "east-5")
-	plan := c.changeCluster([]string{"east-0"}, "drain", "east-0", "east-1", "east-2")
+	plan := c.applyChange("drain", "east-0", "east-1", "east-2")
 	c.runDev("kill", "west", "central-0", "central-1", "east-controller-0")
 	c.runDev("resume", "east")
 	moveCount := c.getOverview().MoveCount

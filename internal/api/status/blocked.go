@@ -5,21 +5,22 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // findBlockedSlots returns the slots whose holders answer, but serve the group only after a tombstone quorum
 // that the reachable candidates cannot form.
 func (group *groupHolders) findBlockedSlots(reports nodeReports) (blocked clustermap.SlotSet) {
-	isSynced := map[clustermap.NodeIndex]bool{}
+	summaries := map[clustermap.NodeIndex]wire.Summary{}
 	for _, member := range group.holders {
 		if member.summary != nil {
-			isSynced[member.node] = member.summary.IsSynced
+			summaries[member.node] = *member.summary
 		}
 		if !member.isPrevious && reports[member.node].UnreadyGroups > 0 {
 			blocked = blocked.With(member.slot)
 		}
 	}
-	if repair.HasTombstoneQuorum(group.clusterMap, group.number, isSynced) {
+	if repair.HasTombstoneQuorum(group.clusterMap, group.number, summaries) {
 		return 0
 	}
 	return blocked

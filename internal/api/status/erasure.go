@@ -32,6 +32,7 @@ type DiskLocation struct {
 
 // FindErasure asks every member, because any of them may have held one of the video's slots.
 func FindErasure(ctx context.Context, view peer.View, id videoid.ID) Erasure {
+	view = view.TrackEpochs()
 	erasure := Erasure{NodesWithBytes: []Location{}, UnknownNodes: []Location{}, RemovedNodes: []Location{}}
 	requests := map[clustermap.NodeIndex]*wire.IDList{}
 	for index, node := range view.Nodes {
@@ -55,6 +56,11 @@ func FindErasure(ctx context.Context, view peer.View, id videoid.ID) Erasure {
 		} else if answer != wire.StatusMissing {
 			erasure.UnknownNodes = append(erasure.UnknownNodes, locateNode(view.Map, reply.Node))
 		}
+	}
+	if newest, err := view.FetchNewestView(ctx); err != nil { // This node stands for those that only the newer map has.
+		erasure.UnknownNodes = append(erasure.UnknownNodes, locateNode(view.Map, view.Self))
+	} else if len(newest.Nodes) > len(view.Nodes) {
+		return FindErasure(ctx, newest, id)
 	}
 	for _, locations := range [][]Location{erasure.NodesWithBytes, erasure.UnknownNodes} {
 		slices.SortFunc(locations, func(left, right Location) int { return cmp.Compare(left.Node, right.Node) })

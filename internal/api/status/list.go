@@ -37,6 +37,7 @@ func ListTombstones(ctx context.Context, view peer.View, after videoid.ID, limit
 
 func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, listsDeleted bool) (Page, error) {
 	var page Page
+	view = view.TrackEpochs()
 	firstGroup := int(after.GetGroup())
 	endGroup := min(firstGroup+maxGroupsPerPage, len(view.Groups))
 	// The groups are listed in batches of growing batchCount, so a dense library reads one group and a sparse one
@@ -62,8 +63,17 @@ func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, 
 			}
 		}
 	}
-	if endGroup < len(view.Groups) {
-		page.Next = new(videoid.GetBucketStart(uint32(endGroup), 0))
+	nextGroup := max(firstGroup, endGroup)
+	if nextGroup >= len(view.Groups) {
+		// New groups change no other group, and may be in any cell. The holders of their videos have a map with them.
+		view.PingMembers(ctx, callTimeout)
+		var err error
+		if view, err = view.FetchNewestView(ctx); err != nil {
+			return Page{}, fmt.Errorf("list the groups of a newer map: %w", err)
+		}
+	}
+	if nextGroup < len(view.Groups) {
+		page.Next = new(slices.MaxFunc([]videoid.ID{after, videoid.GetBucketStart(uint32(nextGroup), 0)}, videoid.Compare))
 	}
 	return page, nil
 }
@@ -75,12 +85,12 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 	if after.GetGroup() == group {
 		request.After = after
 	}
-	isDeleted, answers := map[videoid.ID]bool{}, map[clustermap.NodeIndex]bool{}
+	isDeleted, answers := map[videoid.ID]bool{}, map[clustermap.NodeIndex]*wire.ListVideosResponse{}
 	for _, reply := range queryCandidates(ctx, view, request) {
 		if reply.Err != nil {
 			continue
 		}
-		answers[reply.Node] = reply.Response.IsSynced
+		answers[reply.Node] = reply.Response
 		videos := reply.Response.Videos
 		for _, video := range videos {
 			isDeleted[video.ID] = isDeleted[video.ID] || video.IsDeleted
@@ -114,14 +124,15 @@ func queryCandidates(ctx context.Context, view peer.View, request *wire.ListVide
 	return replies
 }
 
-// findMissingSlots takes, for each node that answered, whether it was synced. During a move, the slot's
-// two holders together have its videos, unless the previous one was given up as down.
-func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clustermap.NodeIndex]bool) (missing clustermap.SlotSet) {
+// findMissingSlots returns the slots of which answers may lack a video. During a move, the slot's two holders together
+// have its videos, unless either has lost records, or the previous one was given up as down.
+func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clustermap.NodeIndex]*wire.ListVideosResponse) (missing clustermap.SlotSet) {
 	for slot := range clusterMap.GetCandidateSlots().All() {
 		holders := clusterMap.Groups[group].Slots[slot]
-		isSynced, hasAnswered := answers[holders.Node]
-		_, hasPreviousAnswered := answers[holders.Previous]
-		if !hasAnswered || !isSynced && (!hasPreviousAnswered || clusterMap.Nodes[holders.Previous].State == clustermap.StateDown) {
+		switch current, previous := answers[holders.Node], answers[holders.Previous]; {
+		case current != nil && current.IsSynced:
+		case current != nil && current.IsIntact && previous != nil && previous.IsIntact && clusterMap.Nodes[holders.Previous].State != clustermap.StateDown:
+		default:
 			missing = missing.With(slot)
 		}
 	}

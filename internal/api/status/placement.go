@@ -48,9 +48,20 @@ type FragmentLocation struct {
 	Index int `json:"index"`
 }
 
-// FindPlacement asks the current and previous holders of the video's slots.
+// FindPlacement asks the current and previous holders of the video's slots, under the newest slot list that one of them knows.
 func FindPlacement(ctx context.Context, view peer.View, id videoid.ID) (Placement, error) {
+	view = view.TrackEpochs()
+	placement, err := inspectPlacement(ctx, view, id)
+	newest, mapErr := view.FetchNewestView(ctx)
+	if newest.HasGroup(id.GetGroup()) && !newest.IsUnchangedSince(id.GetGroup(), view.Epoch) {
+		return FindPlacement(ctx, newest, id)
+	}
+	return placement, cmp.Or(err, mapErr)
+}
+
+func inspectPlacement(ctx context.Context, view peer.View, id videoid.ID) (Placement, error) {
 	if !view.HasGroup(id.GetGroup()) {
+		view.PingMembers(ctx, callTimeout)
 		return Placement{}, wire.ErrStale
 	}
 	placement := Placement{

@@ -68,6 +68,7 @@ type nodeReport struct {
 	Report
 	Version           string `json:"version"`
 	IsUnconfirmedCopy bool   `json:"unconfirmed_copy,omitempty"`
+	IncompleteSlots   int    `json:"incomplete_slots,omitempty"` // They do not count toward a listing yet.
 	// PromotedCounts has the number of replicas of committed videos, by group.
 	PromotedCounts map[uint32]int         `json:"promoted_counts"`
 	SlowNeighbors  []clustermap.NodeIndex `json:"slow_neighbors,omitempty"`
@@ -172,6 +173,7 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 	usage := node.Local.Blobs.GetUsage()
 	report := nodeReport{PromotedCounts: map[uint32]int{}}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
+	report.IncompleteSlots = node.Local.Groups.CountIncompleteSlots()
 	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()
 	report.Report = Report{
 		FastAvailableBytes: usage.Fast.AvailableBytes, CapacityAvailableBytes: usage.Capacity.AvailableBytes,

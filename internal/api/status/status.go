@@ -88,22 +88,23 @@ type Region struct {
 }
 
 // CollectStatus asks every node for its report and its inventories.
-func CollectStatus(ctx context.Context, view peer.View) Cluster {
+func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
+	initialView = initialView.TrackEpochs()
+	collected := make(chan nodeReports, 1)
+	var probes sync.WaitGroup
+	var links []Link
+	probes.Go(func() { links = probeLinks(ctx, initialView, initialView.ListMembers(), collected) })
+	reports := collectReports(ctx, initialView, initialView.ListMembers())
+	collected <- reports
+	view, reports, mapErr := extendToNewestMap(ctx, initialView, reports)
+	members := view.ListMembers()
 	cluster := Cluster{
 		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
 		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused,
 	}
-	var members []clustermap.NodeIndex
-	for index, node := range view.Nodes {
-		if node.State != clustermap.StateRemoved {
-			members = append(members, clustermap.NodeIndex(index))
-		}
+	if mapErr != nil {
+		cluster.UnassessedGroups = 1 // An earlier release reports no GroupCount.
 	}
-	collected := make(chan nodeReports, 1)
-	var probes sync.WaitGroup
-	probes.Go(func() { cluster.Links = probeLinks(ctx, view, members, collected) })
-	reports := collectReports(ctx, view, members)
-	collected <- reports
 	cluster.CollectedAt = time.Now()
 	for _, report := range reports { // A newer map may have more groups.
 		cluster.UnassessedGroups = max(cluster.UnassessedGroups, report.GroupCount-len(view.Groups))
@@ -111,6 +112,7 @@ func CollectStatus(ctx context.Context, view peer.View) Cluster {
 	healths := assessGroups(ctx, view, reports)
 	isMachineCritical := cluster.addGroups(view, healths)
 	probes.Wait()
+	cluster.Links = links
 	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
 	cluster.markUnrestartableNodes()
@@ -142,6 +144,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 	for _, member := range members {
 		node := clusterMap.Nodes[member]
 		report, isReachable := reports[member]
+		report.UnreadyGroups = max(report.UnreadyGroups, int64(report.IncompleteSlots))
 		region := &cluster.Regions[node.Region]
 		region.Nodes++
 		if isReachable {

@@ -56,7 +56,13 @@ func (a *Agent) NewAdminHandler() http.Handler {
 	})
 }
 
+// serveMap first fetches the map of the reachable controllers, because the last change may have gone through another node.
 func (a *Agent) serveMap(w http.ResponseWriter, request *http.Request) {
+	for _, report := range a.GetControllerStatus(request.Context()).Controllers {
+		if err := a.CatchUp(request.Context(), report.Name, report.Epoch); err != nil {
+			a.logger.Warn("cannot update the cluster map", "error", err)
+		}
+	}
 	switch format := request.URL.Query().Get("format"); strings.ToLower(format) {
 	case "", "json":
 		writeJSON(w, DescribeMap(a.GetMap()))

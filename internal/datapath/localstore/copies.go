@@ -25,7 +25,7 @@ const (
 func (local *Store) WaitUntilServing(ctx context.Context, ids ...videoid.ID) error {
 	var waited time.Duration
 	for _, id := range ids {
-		for ; !local.Groups.IsReady(id.GetGroup()); waited += servingPollInterval {
+		for ; !local.Groups.IsServing(id.GetGroup()); waited += servingPollInterval {
 			if waited >= servingTimeout || !wait.Sleep(ctx, servingPollInterval) {
 				return fmt.Errorf("group=%d: %w", id.GetGroup(), wire.ErrNotReady)
 			}

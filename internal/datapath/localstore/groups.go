@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -28,6 +29,8 @@ type SlotState struct {
 	IsSynced bool `json:"is_synced"`
 	// WasSyncedWhenCopied is the IsSynced of the disks that this node's are a copy of, until it has caught up.
 	WasSyncedWhenCopied bool `json:"was_synced_when_copied,omitempty"`
+	// LacksVideos means that the node has become synced, and has not compared its videos with the other candidates' since.
+	LacksVideos bool `json:"lacks_videos,omitempty"`
 	// IsClean means that the node has no record left from another slot of the group.
 	IsClean bool `json:"is_clean"`
 	// MoveVersion is the group's version while the slot is moving to this node, and otherwise zero.
@@ -37,11 +40,15 @@ type SlotState struct {
 // storedGroups is the JSON value that the store keeps under groupStateName.
 type storedGroups struct {
 	Version int `json:"version"`
-	// IsOriginal means that the disks have lost nothing since the node first joined the cluster.
+	// IsOriginal means that the disks have lost nothing since the node first joined the cluster. Releases up to 0.3.0 read it.
 	IsOriginal bool                 `json:"is_original"`
 	Slots      map[uint32]SlotState `json:"slots"`
 	// SyncedFormerGroups lists the groups whose slot is moving away from this node, and was synced here.
 	SyncedFormerGroups []uint32 `json:"synced_former_groups,omitempty"`
+	// LossGroups lists, ascending, the groups of which the node may have lost records that it has not yet accounted for.
+	LossGroups []uint32 `json:"loss_groups,omitempty"`
+	// IsReplaced means that the node may also have lost records of groups that only a newer map than its own assigns to it.
+	IsReplaced bool `json:"is_replaced,omitempty"`
 }
 
 // GroupTable holds the persistent SlotState of each slot, and which groups this process may serve.
@@ -49,13 +56,20 @@ type GroupTable struct {
 	store blobstore.Store
 	drops *dropFence
 	ready atomic.Pointer[map[uint32]struct{}] // Replaced, never modified.
+	// continued has the groups that the node served under the previous map too, whether or not they are still ready.
+	continued atomic.Pointer[map[uint32]struct{}]
+	// onIncomplete fires when ListIncompleteGroups may have gained a group.
+	onIncomplete wait.Trigger
 
 	mutex        sync.Mutex
 	stored       storedGroups
-	saveErr      error  // Of the last save. Unless it is nil, the store has an earlier value of stored.
-	isRemoved    bool   // The node is no longer told of deletions, so no group is ready again.
-	generation   uint64 // Counts resets, to reject conclusions drawn before one.
-	uncleanCount uint64 // Counts calls of markUnclean, to reject scans that started before one.
+	epoch        clustermap.Epoch // Of the last call of FollowMap.
+	groups       []uint32         // Those in which the node is a current or a previous holder, ascending.
+	lossCount    uint64           // Counts calls of recordLossLocked, to reject comparisons that started before one.
+	saveErr      error            // Of the last save. Unless it is nil, the store has an earlier value of stored.
+	isRemoved    bool             // The node is no longer told of deletions, so no group is ready again.
+	generation   uint64           // Counts resets, to reject conclusions drawn before one.
+	uncleanCount uint64           // Counts calls of markUnclean, to reject scans that started before one.
 }
 
 // MarkNew records that store belongs to a node that has never held a record, so that a new cluster
@@ -80,14 +94,15 @@ func MarkUnsynced(store blobstore.Store) error {
 // an operator has confirmed that the copy is current.
 func MarkCopied(store blobstore.Store) error {
 	stored, err := loadGroups(store)
-	if err != nil || !stored.IsOriginal && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 {
+	if err != nil || stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 {
 		return err
 	}
 	for group, state := range stored.Slots {
 		wasSynced := state.IsSynced || state.WasSyncedWhenCopied
-		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, MoveVersion: state.MoveVersion}
+		lacksVideos := state.LacksVideos || state.IsSynced && stored.hasLoss(group)
+		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, LacksVideos: lacksVideos, MoveVersion: state.MoveVersion}
 	}
-	return clearValuesIfFull(store, saveGroups(store, storedGroups{Version: groupStateVersion, Slots: stored.Slots}))
+	return clearValuesIfFull(store, saveGroups(store, storedGroups{Version: groupStateVersion, Slots: stored.Slots, IsReplaced: true}))
 }
 
 // clearValuesIfFull withdraws every claim of store if saveErr shows that there is no space to withdraw only some.
@@ -99,8 +114,8 @@ func clearValuesIfFull(store blobstore.Store, saveErr error) error {
 }
 
 func loadGroups(store blobstore.Store) (storedGroups, error) {
-	stored := storedGroups{Version: groupStateVersion}
 	value, err := store.GetValue(groupStateName)
+	stored := storedGroups{Version: groupStateVersion, IsReplaced: value == nil}
 	if err == nil && value != nil {
 		err = json.Unmarshal(value, &stored)
 	}
@@ -129,9 +144,10 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 	if err != nil {
 		return nil, err
 	}
-	table := &GroupTable{store: store, drops: drops, stored: stored}
-	table.ready.Store(&map[uint32]struct{}{})
+	table := &GroupTable{store: store, drops: drops, stored: stored, onIncomplete: wait.NewTrigger()}
+	table.stopServing()
 	table.FollowMap(view)
+	table.recordLostVolume()
 	return table, nil
 }
 
@@ -141,8 +157,13 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	defer table.mutex.Unlock()
 	slots := map[uint32]SlotState{}
 	var syncedFormerGroups []uint32
-	ready := maps.Clone(*table.ready.Load())
-	for _, group := range view.GetNodeGroups(view.Self) {
+	ready, continued := maps.Clone(*table.ready.Load()), map[uint32]struct{}{}
+	groups := slices.Compact(slices.Sorted(slices.Values(view.GetNodeGroups(view.Self))))
+	for _, group := range groups {
+		// A node that stays a holder has followed the group's deletions throughout, so it goes on serving its records.
+		if _, wasHolder := slices.BinarySearch(table.groups, group); wasHolder && table.IsServing(group) {
+			continued[group] = struct{}{}
+		}
 		slot, isHolder := view.FindSlot(group, view.Self)
 		if !isHolder {
 			if table.isSyncedLocked(group) {
@@ -152,7 +173,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 		}
 		state, isKnown := table.stored.Slots[group]
 		if !isKnown || state.Slot != slot {
-			isFirstHolder := table.stored.IsOriginal && view.Groups[group].Version == view.Groups[group].Created
+			isFirstHolder := !table.stored.IsReplaced && view.Groups[group].Version == view.Groups[group].Created
 			state = SlotState{Slot: slot, IsSynced: isFirstHolder, IsClean: isFirstHolder}
 			delete(ready, group)
 		}
@@ -168,10 +189,16 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	}
 	if table.isRemoved = view.Nodes[view.Self].State == clustermap.StateRemoved; table.isRemoved {
 		clear(ready)
+		clear(continued)
 	}
+	table.continued.Store(&continued)
 	table.ready.Store(&ready)
-	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) {
-		table.stored.Slots, table.stored.SyncedFormerGroups = slots, syncedFormerGroups
+	table.epoch, table.groups = view.Epoch, groups
+	lossGroups := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return !table.stored.IsReplaced && !table.stored.hasLoss(group) })
+	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) ||
+		!slices.Equal(lossGroups, table.stored.LossGroups) {
+		table.stored.Slots, table.stored.SyncedFormerGroups, table.stored.LossGroups = slots, syncedFormerGroups, lossGroups
+		table.onIncomplete.Fire()
 		table.saveLocked()
 	}
 }
@@ -203,6 +230,7 @@ func (table *GroupTable) retrySave() error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.saveErr != nil && table.saveLocked() {
+		table.recordLostVolumeLocked()
 		table.releaseLateVolumes()
 	}
 	return table.saveErr
@@ -216,17 +244,19 @@ func (table *GroupTable) replaceSlots(slots map[uint32]SlotState) {
 	}
 }
 
-// reset makes every group unsynced.
-func (table *GroupTable) reset() (isSaved bool) {
+// reset makes every group unsynced. isReplaced tells that the node's map may be as old as its disks.
+func (table *GroupTable) reset(isReplaced bool) (isSaved bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.generation++
 	table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil
+	table.stored.IsReplaced = table.stored.IsReplaced || isReplaced
 	slots := map[uint32]SlotState{}
 	for group, state := range table.stored.Slots {
-		slots[group] = SlotState{Slot: state.Slot}
+		slots[group] = SlotState{Slot: state.Slot, MoveVersion: state.MoveVersion}
 	}
-	table.ready.Store(&map[uint32]struct{}{})
+	table.stopServing()
+	table.recordLossLocked()
 	table.stored.Slots = slots
 	return table.saveLocked()
 }
@@ -248,6 +278,8 @@ func (table *GroupTable) confirmCopy() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	slots := maps.Clone(table.stored.Slots)
+	table.stored.IsReplaced = false
+	table.stored.LossGroups = slices.DeleteFunc(table.stored.LossGroups, func(group uint32) bool { return slots[group].WasSyncedWhenCopied })
 	for group, state := range slots {
 		state.IsSynced, state.WasSyncedWhenCopied = state.IsSynced || state.WasSyncedWhenCopied, false
 		slots[group] = state
@@ -274,6 +306,21 @@ func (table *GroupTable) IsReady(group uint32) bool {
 	return isReady
 }
 
+// IsServing reports whether the node may serve the records that it has of a group. Unless the group is also ready, it may
+// lack the tombstones of other videos.
+func (table *GroupTable) IsServing(group uint32) bool {
+	if table.IsReady(group) {
+		return true
+	}
+	_, isContinued := (*table.continued.Load())[group]
+	return isContinued
+}
+
+func (table *GroupTable) stopServing() {
+	table.ready.Store(&map[uint32]struct{}{})
+	table.continued.Store(&map[uint32]struct{}{})
+}
+
 // GetState returns the state of this node's slot in a group. Without a slot, its flags are false.
 func (table *GroupTable) GetState(group uint32) SlotState {
 	table.mutex.Lock()
@@ -287,6 +334,7 @@ type Observation struct {
 	view         peer.View
 	generation   uint64
 	uncleanCount uint64
+	lossCount    uint64
 	fencedGroups []uint32
 }
 
@@ -294,29 +342,35 @@ type Observation struct {
 func (table *GroupTable) StartObservation(view peer.View) Observation {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	return Observation{table: table, view: view, generation: table.generation, uncleanCount: table.uncleanCount, fencedGroups: table.drops.listGroups(view)}
+	return Observation{
+		table: table, view: view, generation: table.generation, uncleanCount: table.uncleanCount, lossCount: table.lossCount,
+		fencedGroups: table.drops.listGroups(view),
+	}
 }
 
 // MarkReady records that this node has pulled the groups' tombstones from a quorum of candidates.
 func (observation Observation) MarkReady(groups []uint32) {
-	observation.updateGroups(groups, true, func(state *SlotState) { state.IsSynced, state.WasSyncedWhenCopied = true, false })
+	observation.updateGroups(groups, true, func(_ uint32, state *SlotState) {
+		state.IsSynced, state.WasSyncedWhenCopied, state.LacksVideos = true, false, state.LacksVideos || !state.IsSynced
+	})
+	observation.table.onIncomplete.Fire()
 }
 
 // MarkClean records that this node has no record left from other slots of the groups.
 func (observation Observation) MarkClean(groups []uint32) {
-	observation.updateGroups(groups, false, func(state *SlotState) {
+	observation.updateGroups(groups, false, func(_ uint32, state *SlotState) {
 		state.IsClean = state.IsClean || observation.uncleanCount == observation.table.uncleanCount
 	})
 }
 
-func (observation Observation) updateGroups(groups []uint32, isReady bool, change func(*SlotState)) {
+func (observation Observation) updateGroups(groups []uint32, isReady bool, change func(group uint32, state *SlotState)) {
 	table := observation.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if len(groups) == 0 || table.isRemoved || table.generation != observation.generation {
 		return
 	}
-	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
+	slots, ready, lossGroupCount := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load()), len(table.stored.LossGroups)
 	for _, group := range groups {
 		if slices.Contains(observation.fencedGroups, group) {
 			continue
@@ -325,7 +379,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 			if observation.view.GetNode(group, state.Slot) != observation.view.Self || observation.view.Epoch < state.MoveVersion {
 				continue
 			}
-			change(&state)
+			change(group, &state)
 			slots[group] = state
 		}
 		if isReady {
@@ -333,6 +387,9 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		}
 	}
 	table.ready.Store(&ready)
-	table.replaceSlots(slots)
+	if !maps.Equal(slots, table.stored.Slots) || len(table.stored.LossGroups) != lossGroupCount {
+		table.stored.Slots = slots
+		table.saveLocked()
+	}
 	table.releaseLateVolumes()
 }

@@ -111,11 +111,14 @@ func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
 }
 
 func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, request *wire.SummarizeRequest) (*wire.SummarizeResponse, error) {
-	summaries := make([]wire.Summary, len(request.Groups))
+	summaries, hasFailedVolume := make([]wire.Summary, len(request.Groups)), local.hasFailedVolume()
 	for index, group := range request.Groups {
+		wasComplete := local.Groups.isComplete(group)
 		isFenced := local.checkDropFence(group) != nil
 		summaries[index] = local.SummarizeGroup(group, time.UnixMilli(request.UnixMillis))
 		local.excludeStalledRecords(&summaries[index], group, time.UnixMilli(request.UnixMillis))
+		summaries[index].HasAllVolumes = !hasFailedVolume || local.Groups.IsIntact(group)
+		summaries[index].LacksVideos = !wasComplete || !local.Groups.isComplete(group) || local.Blobs.GetResponsiveInventory() != nil
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{Summaries: summaries}, nil
@@ -159,26 +162,4 @@ func (local *Store) handleListRecords(_ context.Context, origin peer.Origin, req
 	}
 	// Under a newer slot list, this node may have handed off what the caller expects it to hold.
 	return response, local.checkGroupVersion(request.Group, origin.Epoch)
-}
-
-func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, request *wire.ListVideosRequest) (*wire.ListVideosResponse, error) {
-	if err := local.checkDropFence(request.Group); err != nil {
-		return nil, err
-	}
-	state, isReady := local.Groups.GetState(request.Group), local.Groups.IsReady(request.Group)
-	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
-	if err != nil {
-		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
-	}
-	// Under a newer slot list, the records may have gone to a node that the caller does not ask.
-	if !local.Network.GetView().IsUnchangedSince(request.Group, origin.Epoch) {
-		return nil, wire.ErrStale
-	}
-	// Until a move ends, some of the slot's videos may be on its previous holder only.
-	// Until the group is ready, state may come from an old copy of the disks.
-	response := &wire.ListVideosResponse{IsSynced: isReady && state.IsSynced && state.MoveVersion == 0, Videos: make([]wire.ListedVideo, len(entries))}
-	for index, entry := range entries {
-		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}
-	}
-	return response, nil
 }

@@ -125,7 +125,7 @@ func (local *Store) MergeSequences(sequences []wire.DiskSequence) {
 		table.ObserveSequence(observed.Node, observed.Sequence)
 		if own := table.GetOwn(); observed.Node == self && observed.Sequence > own {
 			local.Logger.Warn("the disks are empty or an old copy, so this node catches up before it counts", "diskSequence", own, "observedSequence", observed.Sequence)
-			if local.Groups.reset() {
+			if local.Groups.reset(true) {
 				local.AdvanceSequence()
 			}
 		}

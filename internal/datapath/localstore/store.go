@@ -101,9 +101,13 @@ func (local *Store) HandleLoss(keys []blobstore.Key) {
 		local.Logger.Warn("record is corrupt and counts as missing", "video", key.ID.GetLabel(), "kind", key.Kind)
 		local.replicas.refreshVideo(key.ID)
 		requiresFullSync = requiresFullSync || key.Kind == blobstore.KindTombstone
+		if key.Kind != blobstore.KindFragment {
+			local.Groups.recordLoss(key.ID.GetGroup())
+		}
 	}
 	if requiresFullSync {
-		local.Groups.reset()
+		local.Groups.reset(false)
+		local.Groups.recordLostVolume()
 		local.reloadReplicas()
 	}
 }

@@ -16,6 +16,7 @@ func (local *Store) HasReturnedVolume() bool {
 // HandleVolumeChange takes note of a change of the volumes that has cost no tombstone, so the node stays synced.
 func (local *Store) HandleVolumeChange() {
 	local.lostAt.Store(new(time.Now()))
+	local.Groups.recordLostVolume()
 	if local.HasReturnedVolume() {
 		local.Groups.recheckAll()
 	}
@@ -33,7 +34,7 @@ func (table *GroupTable) recheckAll() {
 		state.IsClean = false
 		slots[group] = state
 	}
-	table.ready.Store(&map[uint32]struct{}{})
+	table.stopServing()
 	table.stored.Slots = slots
 	table.saveAndRemoveValue(blobstore.ReturnedValueName)
 }
@@ -63,6 +64,7 @@ func (table *GroupTable) releaseLateVolumes() {
 		}
 	}
 	table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil
+	table.recordLossLocked()
 	table.saveAndRemoveValue(blobstore.IncompleteValueName)
 }
 

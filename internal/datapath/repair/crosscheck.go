@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/durability"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -19,6 +20,7 @@ type crossCheck struct {
 // into the local table.
 func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) crossCheck {
 	result := crossCheck{isSilent: map[clustermap.NodeIndex]bool{}, isStale: map[uint32]bool{}}
+	view = view.TrackEpochs()
 	request := &wire.CrossCheckRequest{Groups: repairer.listGroups(view), DiskSequence: repairer.Local.Sequences.GetOwn()}
 	for reply := range peer.Broadcast(ctx, view, wire.CrossCheck, peer.BuildRequests(listCellMembers(view), request), peer.Options{Timeout: callTimeout}) {
 		if reply.Err != nil {
@@ -30,7 +32,25 @@ func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) cr
 			result.isStale[group] = true
 		}
 	}
+	// A replaced node has forgotten its map, so it counts as silent itself.
+	if !view.HasSeenNewerMap() && isSilenceWithinBudget(view, func(node clustermap.NodeIndex) bool { return node == view.Self || result.isSilent[node] }) {
+		repairer.Local.Groups.ConfirmMap(view)
+	}
 	return result
+}
+
+// isSilenceWithinBudget reports whether a region plus two machines cover the silent nodes of the cell that are not marked down.
+// Those nodes alone then cannot have acknowledged a write under a newer map.
+func isSilenceWithinBudget(view peer.View, isSilent func(clustermap.NodeIndex) bool) bool {
+	var silent []durability.Holder
+	for region := range clustermap.RegionCount {
+		for _, node := range view.GetCellNodes(view.Nodes[view.Self].Cell, region) {
+			if isSilent(node) {
+				silent = append(silent, durability.Holder{Region: region, Machine: view.Nodes[node].Machine})
+			}
+		}
+	}
+	return durability.IsWithinFaultBudget(silent)
 }
 
 // publishSequence has the cell persist this node's disk sequence now, instead of in its next rounds.

@@ -96,7 +96,7 @@ func NewRepairer(options Options) *Repairer {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_repair_queue_records", Help: "Replicas and fragments that this node lacks, including those that it cannot repair at present."},
 		func() float64 { return float64(repairer.backlog.countMissingRecords(repairer.newOwnCounter())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_unready_groups", Help: "Groups that this node does not serve until it has their tombstones."},
-		func() float64 { return float64(repairer.countUnreadyGroups()) })
+		func() float64 { return float64(repairer.countGroupsExcept(options.Local.Groups.IsServing)) })
 	peer.Handle(options.Network, wire.ConfirmCopy, options.Local.HandleConfirmCopy)
 	return repairer
 }
@@ -106,7 +106,7 @@ func (repairer *Repairer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, runLoop := range []func(context.Context){
 		repairer.runSync, repairer.runScan, repairer.runBackfill, repairer.runHandoff, repairer.runScrub, repairer.runStartShardCopying,
-		repairer.runTombstoneExpiry,
+		repairer.runTombstoneExpiry, repairer.runCompletenessCheck,
 	} {
 		loops.Go(func() { runLoop(ctx) })
 	}

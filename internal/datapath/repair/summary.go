@@ -32,8 +32,8 @@ type answer struct {
 }
 
 // collectSummaries collects summaries with one call per peer.
-func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View) *summaryRound {
-	result := &summaryRound{view: view, takenAt: time.Now(), groups: repairer.listGroups(view), answers: map[uint32][]answer{}, isStale: map[uint32]bool{}}
+func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View, groups []uint32) *summaryRound {
+	result := &summaryRound{view: view, takenAt: time.Now(), groups: groups, answers: map[uint32][]answer{}, isStale: map[uint32]bool{}}
 	groupsByNode := map[clustermap.NodeIndex][]uint32{}
 	for _, group := range result.groups {
 		slots := repairer.chooseSlotsToAsk(view, group)

@@ -14,11 +14,15 @@ import (
 )
 
 func (repairer *Repairer) countUnreadyGroups() int {
+	return repairer.countGroupsExcept(repairer.Local.Groups.IsReady)
+}
+
+func (repairer *Repairer) countGroupsExcept(isExcluded func(group uint32) bool) int {
 	view := repairer.Network.GetView()
 	if view.Nodes[view.Self].State == clustermap.StateRemoved {
 		return 0 // A removed node serves no group, and waits for none.
 	}
-	return len(slices.DeleteFunc(repairer.listGroups(view), repairer.Local.Groups.IsReady))
+	return len(slices.DeleteFunc(repairer.listGroups(view), isExcluded))
 }
 
 // syncTombstones runs one round, and returns the number of groups that this node may still not serve.
@@ -29,17 +33,19 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		if repairer.Local.HasReturnedVolume() { // It may have returned before the store had anyone to report to.
 			repairer.Local.HandleVolumeChange()
 		}
+	}
+	if !repairer.hasCaughtUp || repairer.Local.Groups.IsReplaced() {
 		checked = repairer.crossCheckCell(ctx, view)
 	}
 	observation := repairer.Local.Groups.StartObservation(view)
-	current := repairer.collectSummaries(ctx, view)
+	current := repairer.collectSummaries(ctx, view, repairer.listGroups(view))
 	hasQuorum := make([]bool, len(current.groups))
 	var pulls errgroup.Group
 	pulls.SetLimit(maxConcurrentGroups)
 	for index, group := range current.groups {
 		pulls.Go(func() error {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
-			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ bool) bool { return checked.isSilent[node] })
+			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ wire.Summary) bool { return checked.isSilent[node] })
 			hasQuorum[index] = HasTombstoneQuorum(view.Map, group, pulled)
 			return nil
 		})
@@ -66,13 +72,13 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	return unreadyCount
 }
 
-// pullTombstones returns the nodes whose tombstones this node now has, and whether each was synced.
-func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, group uint32, answers []answer) map[clustermap.NodeIndex]bool {
+// pullTombstones returns the summaries of the nodes whose tombstones this node now has.
+func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, group uint32, answers []answer) map[clustermap.NodeIndex]wire.Summary {
 	pull := repairer.pullTombstonesOfLiveRecords
 	if view.HoldsSlotIn(group, view.GetCandidateSlots()) {
 		pull = repairer.pullAllTombstones
 	}
-	pulled := map[clustermap.NodeIndex]bool{}
+	pulled := map[clustermap.NodeIndex]wire.Summary{}
 	pulledDigests := []wire.Digest{repairer.Local.GetDigest(group, blobstore.KindTombstone), {}}
 	for _, answer := range answers {
 		if !slices.Contains(pulledDigests, answer.summary.Tombstones) {
@@ -84,29 +90,43 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 			}
 			pulledDigests = append(pulledDigests, compared)
 		}
-		hasOldDisk := repairer.Local.Sequences.ObserveSequence(answer.node, answer.summary.DiskSequence)
-		pulled[answer.node] = answer.summary.IsSynced && !hasOldDisk
+		pulled[answer.node] = repairer.discountOldDisk(answer)
 	}
 	return pulled
 }
 
-// HasTombstoneQuorum reports whether the nodes in pulled, each with whether it was synced, must
-// include a holder of every acknowledged tombstone. A tombstone survives the loss of any region plus
-// two machines, so it is enough that no more than those are missing.
-func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]bool) bool {
-	var missing, silent clustermap.SlotSet
+// discountOldDisk returns the summary of an answer, which is unsynced if the node's disks are known to be an old copy.
+func (repairer *Repairer) discountOldDisk(source answer) wire.Summary {
+	hasOldDisk := repairer.Local.Sequences.ObserveSequence(source.node, source.summary.DiskSequence)
+	source.summary.IsSynced = source.summary.IsSynced && !hasOldDisk
+	return source.summary
+}
+
+// HasTombstoneQuorum reports whether the nodes in pulled must include a holder of every acknowledged tombstone that still exists.
+func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) bool {
+	return hasRecordQuorum(clusterMap, group, pulled, func(summary wire.Summary) bool { return summary.IsSynced })
+}
+
+// hasRecordQuorum reports whether the nodes in summaries must include a holder of every acknowledged record that still exists. isComplete
+// tells whether a node has all that its slot acknowledged. A record survives the loss of any region plus two machines, so it is
+// enough that no more than those are missing.
+func hasRecordQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary, isComplete func(wire.Summary) bool) bool {
+	var missing, hidden clustermap.SlotSet
 	for slot := range clusterMap.GetCandidateSlots().All() {
 		holders := clusterMap.Groups[group].Slots[slot]
-		isSynced, hasAnswered := pulled[holders.Node]
-		if !hasAnswered {
-			silent = silent.With(slot)
+		current, hasAnswered := summaries[holders.Node]
+		// During a move, the slot's two holders together have its records, unless the previous one has lost some.
+		previous := summaries[holders.Previous]
+		if hasAnswered && (isComplete(current) || isComplete(previous)) {
+			continue
 		}
-		// During a move, the slot's two holders together have its tombstones, unless the previous one has lost some.
-		if !hasAnswered || !isSynced && !pulled[holders.Previous] {
-			missing = missing.With(slot)
+		missing = missing.With(slot)
+		hasPrevious := holders.Previous != clustermap.NoNode && clusterMap.Nodes[holders.Previous].State != clustermap.StateRemoved
+		if !current.HasAllVolumes || hasPrevious && !previous.HasAllVolumes {
+			hidden = hidden.With(slot)
 		}
 	}
-	// If silent is empty, every tombstone that still exists has been pulled, so the quorum holds even if missing
+	// A silent node or an absent volume may hide records. Without either, none exists elsewhere, even if missing
 	// exceeds the fault budget.
-	return silent == 0 || clusterMap.IsWithinFaultBudget(group, missing)
+	return hidden == 0 || clusterMap.IsWithinFaultBudget(group, missing)
 }

@@ -45,6 +45,7 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 			done(nil, fmt.Errorf("call node=%s: %w", name, response.Err))
 			return
 		}
+		view.recordEpoch(name, clustermap.Epoch(response.Epoch))
 		if epoch := clustermap.Epoch(response.Epoch); epoch > network.maps.GetMap().Epoch {
 			// A failure is harmless: the next response triggers another attempt.
 			go func() { _ = network.maps.CatchUp(network.ctx, name, epoch) }()

@@ -67,6 +67,7 @@ type View struct {
 	Self    clustermap.NodeIndex
 	Region  int
 	network *Network
+	epochs  *epochTracker // Nil unless TrackEpochs returned the view.
 }
 
 // GetView returns a view of the current map.

@@ -318,6 +318,8 @@ type Summary struct {
 	HasRecentLoss                        bool   // A replica of an upload that may be in flight can be lost, and not merely late.
 	// FragmentIndexes is a superset of the indexes of the node's fragments, or empty if they are unknown, as up to release 0.3.0.
 	FragmentIndexes clustermap.SlotSet
+	HasAllVolumes   bool // No volume that has failed or is still opening may hold a record of the group.
+	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
 }
 
 // SummarizeRequest asks for summaries.
@@ -365,8 +367,9 @@ type ListedVideo struct {
 
 // ListVideosResponse answers a ListVideosRequest.
 type ListVideosResponse struct {
-	IsSynced bool // As in Summary.
+	IsSynced bool // The node alone has a record of every video that was acknowledged from its slot.
 	Videos   []ListedVideo
+	IsIntact bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
 }
 
 // Announcement spreads deletions to every cache.

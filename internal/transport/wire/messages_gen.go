@@ -1879,8 +1879,8 @@ func (z *ListVideosRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IsSynced)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Videos)))
 	for za0001 := range z.Videos {
@@ -1889,6 +1889,7 @@ func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (z.Videos[za0001].ID)[:])
 		o = msgp.AppendBool(o, z.Videos[za0001].IsDeleted)
 	}
+	o = msgp.AppendBool(o, z.IsIntact)
 	return
 }
 
@@ -1960,6 +1961,14 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIntact, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIntact")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1974,7 +1983,7 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVideosResponse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize))
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize
 	return
 }
 
@@ -3744,8 +3753,8 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBool(o, z.IsSynced)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -3768,6 +3777,8 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DiskSequence)
 	o = msgp.AppendBool(o, z.HasRecentLoss)
 	o = msgp.AppendUint64(o, uint64(z.FragmentIndexes))
+	o = msgp.AppendBool(o, z.HasAllVolumes)
+	o = msgp.AppendBool(o, z.LacksVideos)
 	return
 }
 
@@ -3968,6 +3979,22 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasAllVolumes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAllVolumes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LacksVideos, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksVideos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3982,7 +4009,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

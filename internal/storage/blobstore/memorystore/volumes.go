@@ -63,11 +63,13 @@ func (store *Store) listVolumeStates() []volumeState {
 	return slices.Clone(store.volumes[:])
 }
 
-// ListDisks implements blobstore.Store. It lists only the stalled volumes.
+// ListDisks implements blobstore.Store. It lists only the stalled and the failed volumes.
 func (store *Store) ListDisks() (disks []blobstore.Disk) {
 	for volumeIndex, state := range store.listVolumeStates() {
 		if state == volumeStalled {
 			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), IsStalled: true})
+		} else if state == volumeFailed {
+			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), Failure: blobstore.ErrUnavailable})
 		}
 	}
 	return disks
