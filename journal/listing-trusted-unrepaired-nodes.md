@@ -7,7 +7,7 @@
 **Cause.** A candidate counted once it had the group's tombstones, long before it had its videos. It also kept counting after the loss of a fast disk or a corrupt replica, and the previous holder of a moving slot counted merely by answering.
 
 **Fix.** A node persists which slots have moved to it or have lost records. The store marks a lost volume in the write that drops it, so a crash cannot lose that fact.
-Such a slot counts again once each video of a quorum of complete candidates has a record on the node, or is durable on the other candidates. `fault_budget_whole` waits for that too.
+Such a slot counts again once each video of a quorum of complete candidates has a record on the node, or is durable on the other candidates. Until then the status counts it in `unready_groups`, so `fault_budget_whole` waits for it.
 
 **Rejected.** Waiting for an empty repair queue. A third candidate may have acknowledged a replica that repair never gives back to it.
 

@@ -52,6 +52,10 @@ type Options struct {
 	Signer         *videoid.Signer
 	ReportMoveEnds func(ends []placement.MoveEnd)
 	Clock          clock.Clock
+	// GetDurableEpoch is as in localstore.Options.
+	GetDurableEpoch func() clustermap.Epoch
+	// GetConfirmedEpoch is as in repair.Options.
+	GetConfirmedEpoch func() clustermap.Epoch
 	// GetSchedulingDelay returns how long runnable work waits for a core.
 	GetSchedulingDelay func() time.Duration
 
@@ -100,8 +104,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
 		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
-		OnDeletion: func(ids []videoid.ID) { node.feed.Publish(ids) },
-		OnRelease:  node.dropRebuilt,
+		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
+		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
 	}); err != nil {
 		return nil, err
 	}
@@ -143,7 +147,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
 		Network: network, Local: node.Local, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
-		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval,
+		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	peer.Handle(network, wire.Ping, node.handlePing)

@@ -95,7 +95,8 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	if process.agent, err = membership.Open(membership.Options{
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, ListDirectories: listMapDirectories,
 		CanStore: store.CanStoreFragments, FileSystem: store.GetFileSystem(), Logger: process.logger, Registerer: process.metrics,
-		MeasureFreeBytes: func() int64 { return store.GetUsage().Capacity.AvailableBytes },
+		MeasureStoredBytes: func() int64 { return store.GetUsage().Capacity.LiveBytes },
+		MeasureFreeBytes:   func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {
 		return err
 	}
@@ -116,6 +117,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}()
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
+		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
 		ReportMoveEnds: process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
 		GetSchedulingDelay: process.scheduling.GetDelay,

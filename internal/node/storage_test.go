@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
 // storageFixture is a stopped node whose volumes are under directory/data.
@@ -93,6 +94,9 @@ func TestCopiedDirectoriesAreDetected(t *testing.T) {
 		"copy":                               {[]string{backUp, moveBack}, true},
 		"copy of the previous release":       {[]string{rollBack, "cp -r data backup", moveBack}, true},
 		"restore in place":                   {[]string{backUp, "write", "cp -a backup/. data"}, true},
+		"restore in place after a delete":    {[]string{backUp, "delete", "cp -a backup/. data"}, true},
+		"restore in place between deletes":   {[]string{"delete", backUp, "delete", "cp -a backup/. data"}, true},
+		"restart after a delete":             {[]string{"delete"}, false},
 		"restore in place without times":     {[]string{backUp, "write", "cp -r backup/. data"}, true},
 		"restore in place of a prior backup": {[]string{rollBack, backUp, run, "cp -a backup/. data"}, true},
 	} {
@@ -108,6 +112,10 @@ func TestCopiedDirectoriesAreDetected(t *testing.T) {
 					fixture.runPreviousRelease()
 				case "write":
 					fixture.withStore(func(store *blobstore.DiskStore) { fixture.requireSuccess(store.SetValue("sequences", []byte("{}"))) })
+				case "delete":
+					fixture.withStore(func(store *blobstore.DiskStore) {
+						storetest.PutRecords(t, store, storetest.NewRecord(int(store.GetUsage().TombstoneCount), blobstore.KindTombstone, 0))
+					})
 				default:
 					command := exec.Command("sh", "-c", step)
 					command.Dir = fixture.directory

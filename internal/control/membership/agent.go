@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A node needs no controller to start: it uses the newest persisted map.
-//   - The map's epoch never decreases, and a map is persisted before it is installed.
+//   - The map's epoch never decreases. A map is persisted before it is installed, unless no disk takes it: see GetDurableEpoch.
 //   - Every installed map lists this node, at the same index.
 package membership
 
@@ -40,12 +40,13 @@ type Options struct {
 	BootstrapMapPath string
 	// ListDirectories returns the directories that each receive a copy of the map, and may return more later. The newest
 	// valid copy is used at startup. A missing directory is created if its parent exists. It may be nil.
-	ListDirectories  func() []string
-	MeasureFreeBytes func() int64          // of the capacity tier; may be nil
-	CanStore         func() bool           // whether the node has a working capacity volume; nil: it has
-	FileSystem       vfs.FS                // holds the directories; nil: the operating system's
-	Logger           *slog.Logger          // nil discards
-	Registerer       prometheus.Registerer // may be nil
+	ListDirectories    func() []string
+	MeasureFreeBytes   func() int64          // of the capacity tier; may be nil
+	CanStore           func() bool           // whether the node has a working capacity volume; nil: it has
+	MeasureStoredBytes func() int64          // as in mapstore.Options
+	FileSystem         vfs.FS                // holds the directories; nil: the operating system's
+	Logger             *slog.Logger          // nil discards
+	Registerer         prometheus.Registerer // may be nil
 }
 
 // Agent is safe for concurrent use.
@@ -58,11 +59,12 @@ type Agent struct {
 	canStore         func() bool
 	measureFreeBytes func() int64
 
-	caller      atomic.Pointer[rpc.Caller] // nil before Run
-	moveEnds    atomic.Pointer[[]placement.MoveEnd]
-	freeBytes   atomic.Pointer[int64]
-	isMeasuring atomic.Bool
-	isRelayed   prometheus.Gauge
+	caller         atomic.Pointer[rpc.Caller] // nil before Run
+	moveEnds       atomic.Pointer[[]placement.MoveEnd]
+	freeBytes      atomic.Pointer[int64]
+	isMeasuring    atomic.Bool
+	confirmedEpoch atomic.Uint64
+	isRelayed      prometheus.Gauge
 }
 
 // Open loads the newest valid map from disk. It uses no network and writes nothing.
@@ -80,7 +82,8 @@ func Open(options Options) (*Agent, error) {
 		Directories:           directories,
 		ListDirectories:       options.ListDirectories,
 		FileSystem:            options.FileSystem,
-		IsPersistenceOptional: agent.isPersistenceOptional,
+		IsPersistenceOptional: func(*clustermap.Map) bool { return true },
+		MeasureStoredBytes:    options.MeasureStoredBytes,
 		CheckMap:              agent.checkMap,
 		Logger:                agent.logger,
 	})
@@ -115,17 +118,13 @@ func (a *Agent) checkMap(next *clustermap.Map) error {
 	return nil
 }
 
-// isPersistenceOptional reports whether next ends the node's service as a holder, which must not depend on a disk. A
-// node that is marked down because it cannot store needs the map to remain a gateway.
-func (a *Agent) isPersistenceOptional(next *clustermap.Map) bool {
-	state := next.Nodes[a.index].State
-	return state == clustermap.StateRemoved || state == clustermap.StateDown && a.cannotStore()
-}
-
 func (a *Agent) cannotStore() bool { return a.canStore != nil && !a.canStore() }
 
 // GetMap returns the installed map.
 func (a *Agent) GetMap() *clustermap.Map { return a.store.GetMap() }
+
+// GetDurableEpoch returns the epoch of the map that a restart would load.
+func (a *Agent) GetDurableEpoch() clustermap.Epoch { return a.store.GetDurableEpoch() }
 
 // WithMap runs action on the installed map; no newer map is installed until it returns.
 // The action must not call WithMap or CatchUp.

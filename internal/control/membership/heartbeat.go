@@ -32,6 +32,7 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 			measuredAt = time.Now()
 			go func() { a.freeBytes.Store(new(a.measureFreeBytes())); a.isMeasuring.Store(false) }()
 		}
+		a.store.RepeatFailedWrites()
 		a.sendHeartbeat(ctx, caller, announcements)
 	}
 }
@@ -68,11 +69,17 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 			}
 		}
 		if reply.IsRelayed {
+			a.confirmedEpoch.Store(uint64(reply.Epoch))
 			a.isRelayed.Set(1)
 			return
 		}
 	}
 	a.isRelayed.Set(0)
+}
+
+// GetConfirmedEpoch returns the epoch that a controller which reaches the leader has last named to this process, or 0.
+func (a *Agent) GetConfirmedEpoch() clustermap.Epoch {
+	return clustermap.Epoch(a.confirmedEpoch.Load())
 }
 
 // selectMoveEnds returns the reported move ends that a controller would accept under current.

@@ -2,6 +2,7 @@ package localstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -100,6 +101,9 @@ func (local *Store) dropRecords(reason string, lease uint64, guard func(peer.Vie
 	var endDrop func()
 	err = local.Network.WithView(func(view peer.View) (err error) {
 		keys, err = guard(view)
+		for _, key := range keys {
+			err = cmp.Or(err, local.checkSlotListDurable(view, key.ID.GetGroup()))
+		}
 		endDrop = local.drops.beginDrop(view, keys)
 		return err
 	})
@@ -109,7 +113,9 @@ func (local *Store) dropRecords(reason string, lease uint64, guard func(peer.Vie
 	}
 	local.runningDrops.Store(&keys, lease)
 	defer local.runningDrops.Delete(&keys)
-	err = translateError(local.Blobs.Drop(keys))
+	if err = translateError(local.Blobs.Drop(keys)); errors.Is(err, wire.ErrDiskFull) {
+		err = translateError(local.Blobs.Evict(keys)) // Otherwise nothing would free space.
+	}
 	for _, key := range keys {
 		if ids = append(ids, key.ID); key.Kind != blobstore.KindFragment {
 			local.replicas.refreshVideo(key.ID)

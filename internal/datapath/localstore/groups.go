@@ -316,6 +316,20 @@ func (table *GroupTable) IsServing(group uint32) bool {
 	return isContinued
 }
 
+// withdrawGroups stops serving groups until their next synchronization.
+func (table *GroupTable) withdrawGroups(groups []uint32) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.generation++
+	ready, continued := maps.Clone(*table.ready.Load()), maps.Clone(*table.continued.Load())
+	for _, group := range groups {
+		delete(ready, group)
+		delete(continued, group)
+	}
+	table.ready.Store(&ready)
+	table.continued.Store(&continued)
+}
+
 func (table *GroupTable) stopServing() {
 	table.ready.Store(&map[uint32]struct{}{})
 	table.continued.Store(&map[uint32]struct{}{})

@@ -28,7 +28,7 @@ func (local *Store) handleInspect(_ context.Context, origin peer.Origin, request
 	}
 	for index, id := range request.IDs {
 		if holdings[index].Status == wire.StatusOK {
-			holdings[index].Status = wire.GetStatus(local.CheckVersion(id, origin.Epoch))
+			holdings[index].Status = wire.GetStatus(local.checkGroupVersion(id.GetGroup(), origin.Epoch))
 		}
 	}
 	return &wire.InspectResponse{Holdings: holdings}, nil

@@ -34,6 +34,8 @@ type Options struct {
 	Codec   *erasure.Codec
 	Clock   clock.Clock
 	Logger  *slog.Logger
+	// GetDurableEpoch returns the epoch of the map that a restart would load. If it is nil, that is the installed map.
+	GetDurableEpoch func() clustermap.Epoch
 	// OnDeletion runs for videos whose tombstones this node has just learned of.
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.
@@ -58,6 +60,7 @@ type Store struct {
 	runningDrops    sync.Map // The lease of each drop in progress, by a pointer to its keys.
 	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
 	lostAt   atomic.Pointer[time.Time]
+	hidden   hiddenSet
 	retryLog rate.Sometimes
 }
 
@@ -123,6 +126,7 @@ func (local *Store) RetryFailedUpdates() {
 	if err := local.Groups.retrySave(); err != nil {
 		local.retryLog.Do(func() { local.Logger.Warn("cannot save the state of the slots yet", "error", err) })
 	}
+	local.evictVideos(local.hidden.sampleIDs(maxEvictionRetryCount))
 	if local.replicas.isStale.Load() {
 		local.reloadReplicas()
 	}
@@ -131,7 +135,19 @@ func (local *Store) RetryFailedUpdates() {
 // CheckVersion returns wire.ErrStale if the slot list of the video's group has changed since epoch.
 // A write calls it after its fsync.
 func (local *Store) CheckVersion(id videoid.ID, epoch clustermap.Epoch) error {
+	if err := local.checkSlotListDurable(local.Network.GetView(), id.GetGroup()); err != nil {
+		return err
+	}
 	return local.checkGroupVersion(id.GetGroup(), epoch)
+}
+
+// checkSlotListDurable precedes each acknowledgement and each drop. After a restart with an older slot list, this node
+// would let others form a quorum that misses the write, or would count for records that it has dropped.
+func (local *Store) checkSlotListDurable(view peer.View, group uint32) error {
+	if local.GetDurableEpoch != nil && view.HasGroup(group) && !view.IsUnchangedSince(group, local.GetDurableEpoch()) {
+		return fmt.Errorf("no disk has the map yet: group=%d version=%d: %w", group, view.Groups[group].Version, wire.ErrNotReady)
+	}
+	return nil
 }
 
 func (local *Store) checkGroupVersion(group uint32, epoch clustermap.Epoch) error {
@@ -145,6 +161,9 @@ func (local *Store) checkGroupVersion(group uint32, epoch clustermap.Epoch) erro
 func (local *Store) GetEntry(id videoid.ID) (blobstore.Entry, error) {
 	if err := local.checkDropFence(id.GetGroup()); err != nil {
 		return blobstore.Entry{ID: id}, err
+	}
+	if local.hidden.hasID(id) {
+		return blobstore.Entry{ID: id}, wire.ErrNotReady // videoid.ErrDeleted would count as a stored tombstone.
 	}
 	return translateEntry(local.Blobs.GetEntry(id))
 }

@@ -47,8 +47,8 @@ func (local *Store) DetectMisplacedRecords(entry blobstore.Entry) {
 	}
 }
 
-// PutTombstones stores tombstones, which delete the videos' other records.
-func (local *Store) PutTombstones(ids []videoid.ID) []error {
+// writeTombstones stores tombstones, which delete the videos' other records.
+func (local *Store) writeTombstones(ids []videoid.ID) []error {
 	wasLive := make([]bool, len(ids))
 	for index, id := range ids {
 		entry, err := local.Blobs.GetEntry(id)
@@ -83,10 +83,20 @@ func (local *Store) putMarkers(ids []videoid.ID, kind blobstore.Kind) []error {
 		return nil
 	}
 	var errs []error
-	ownIDs, done, startedAt := slices.Clone(ids), make(chan struct{}), time.Now()
+	ownIDs := slices.Clone(ids)
+	if err := local.runUnlessStalled(func() error { errs = local.writeFlags(ownIDs, kind); return nil }); err != nil {
+		return slices.Repeat([]error{err}, len(ids))
+	}
+	return errs
+}
+
+// runUnlessStalled returns the error of write, or wire.ErrDiskStalled if write must end in the background.
+func (local *Store) runUnlessStalled(write func() error) error {
+	var writeErr error
+	done, startedAt := make(chan struct{}), time.Now()
 	go func() {
 		defer close(done)
-		errs = local.writeFlags(ownIDs, kind)
+		writeErr = write()
 	}()
 	if err := diskmonitor.WaitUnlessStalled(done, func() error {
 		if time.Since(startedAt) >= diskmonitor.StallTimeout &&
@@ -95,9 +105,9 @@ func (local *Store) putMarkers(ids []videoid.ID, kind blobstore.Kind) []error {
 		}
 		return nil
 	}); err != nil {
-		return slices.Repeat([]error{err}, len(ids))
+		return err
 	}
-	return errs
+	return writeErr
 }
 
 func (local *Store) writeFlags(ids []videoid.ID, kind blobstore.Kind) []error {
@@ -132,7 +142,7 @@ func (local *Store) handlePutCommitMarkers(_ context.Context, origin peer.Origin
 }
 
 func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
-	errs := local.PutTombstones(request.IDs)
+	errs := local.writeTombstones(request.IDs) // If no node can write it, the delete is refused and must remove nothing.
 	return local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }
 

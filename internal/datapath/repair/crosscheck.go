@@ -14,6 +14,8 @@ import (
 type crossCheck struct {
 	isSilent map[clustermap.NodeIndex]bool // The nodes that did not answer.
 	isStale  map[uint32]bool               // The groups whose slot list has changed since the view.
+	// isInconclusive means that silent nodes alone may have acknowledged tombstones under a newer map.
+	isInconclusive bool
 }
 
 // crossCheckCell asks every node of the cell for stale groups and disk sequences, and merges the sequences
@@ -32,11 +34,22 @@ func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) cr
 			result.isStale[group] = true
 		}
 	}
+	isConfirmed := repairer.isMapConfirmed(view)
+	result.isInconclusive = !isConfirmed && !isSilenceWithinBudget(view, func(node clustermap.NodeIndex) bool { return result.isSilent[node] })
 	// A replaced node has forgotten its map, so it counts as silent itself.
-	if !view.HasSeenNewerMap() && isSilenceWithinBudget(view, func(node clustermap.NodeIndex) bool { return node == view.Self || result.isSilent[node] }) {
+	isUninformed := func(node clustermap.NodeIndex) bool { return node == view.Self || result.isSilent[node] }
+	if !view.HasSeenNewerMap() && (isConfirmed || isSilenceWithinBudget(view, isUninformed)) {
 		repairer.Local.Groups.ConfirmMap(view)
 	}
 	return result
+}
+
+func (repairer *Repairer) isMapConfirmed(view peer.View) bool {
+	if repairer.GetConfirmedEpoch == nil {
+		return false
+	}
+	epoch := repairer.GetConfirmedEpoch()
+	return epoch != 0 && epoch <= view.Epoch
 }
 
 // isSilenceWithinBudget reports whether a region plus two machines cover the silent nodes of the cell that are not marked down.

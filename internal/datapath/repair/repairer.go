@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -49,6 +50,8 @@ type Options struct {
 	// BytesPerSecond limits the bytes of the records that this node's repair and handoff write.
 	BytesPerSecond int64
 	ScrubInterval  time.Duration
+	// GetConfirmedEpoch returns the epoch that the controllers' leader had at some time since this process started, or 0. It may be nil.
+	GetConfirmedEpoch func() clustermap.Epoch
 	// ReportMoveEnds replaces the set of slot moves whose work this node has finished.
 	ReportMoveEnds func(ends []placement.MoveEnd)
 	Logger         *slog.Logger

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -35,11 +34,7 @@ func (repairer *Repairer) pullAllTombstones(ctx context.Context, view peer.View,
 		group: group, node: source.node, inventory: wire.InventoryTombstones, own: wire.InventoryTombstones,
 		isMissing: func(blobstore.Entry) bool { return true },
 	}
-	return repairer.compareInventories(ctx, view, tombstones, repairer.storeTombstones)
-}
-
-func (repairer *Repairer) storeTombstones(ids []videoid.ID) error {
-	return errors.Join(repairer.Local.PutTombstones(ids)...)
+	return repairer.compareInventories(ctx, view, tombstones, repairer.Local.ApplyPulledTombstones)
 }
 
 // pullTombstonesOfLiveRecords is pullAllTombstones for the videos of which this node has a live record. A video
@@ -77,7 +72,7 @@ func (repairer *Repairer) pullTombstonesOfLiveRecords(ctx context.Context, view 
 			buckets, expected = buckets|1<<index, wire.Digest{Count: expected.Count + digest.Count, Sum: expected.Sum + digest.Sum}
 		}
 	}
-	listed, err := repairer.listMissing(ctx, view, tombstones, buckets, repairer.storeTombstones)
+	listed, err := repairer.listMissing(ctx, view, tombstones, buckets, repairer.Local.ApplyPulledTombstones)
 	for index, fragments := range local.DigestBuckets(group, wire.InventoryFragments) {
 		if listed != expected || fragments != current[index].ownFragments {
 			current[index] = bucketComparison{}

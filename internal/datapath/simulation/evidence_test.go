@@ -190,3 +190,17 @@ func TestHolderKeepsServingWhenItsSlotMovesBack(t *testing.T) {
 		cluster.requireSuccess(cluster.readVideo(originals[0], subject))
 	})
 }
+
+func TestDeleteThatNoNodeCanWriteKeepsVideoReadable(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject := cluster.createHotVideo()
+		cluster.failSteps(func(current step) bool {
+			return current.write != nil && current.write.Operation == memorystore.OperationPut
+		})
+		if cluster.deleteVideo(cluster.getHolder(0), subject) == nil {
+			t.Fatal("the delete was acknowledged")
+		}
+		time.Sleep(deletionDelay)
+		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(0), subject))
+	})
+}

@@ -15,6 +15,8 @@ const (
 	ballastProbeName = "ballast-probe" + temporarySuffix
 	// allocatedBytesPerBallastByte makes the ballast cost at most 0.1% of the volume's records.
 	allocatedBytesPerBallastByte = 1024
+	// tombstoneOnlyBytes is the last free space of a disk. Values and drops can wait, so they leave it to tombstones.
+	tombstoneOnlyBytes = 64 << 10
 )
 
 // ballast is a preallocated file. Other programs and quotas ignore the reserve, but cannot take this
@@ -70,9 +72,22 @@ func (volume *volume) restoreBallast() error {
 	return nil
 }
 
+// hasSpaceOnlyForTombstones reports false after an error, which the write that follows meets too.
+func (volume *volume) hasSpaceOnlyForTombstones() bool {
+	usage, err := volume.fileSystem.GetDiskUsage(volume.path)
+	return err == nil && usage.AvailBytes < tombstoneOnlyBytes
+}
+
 // commitWithBallast commits operations. Those that lacked space have released the ballast, and get a
 // second attempt unless they have a payload.
 func (volume *volume) commitWithBallast(operations []*operation) {
+	if volume.space.ballast.isReleased.Load() && !slices.ContainsFunc(operations, func(op *operation) bool { return op.action != actionDrop }) &&
+		volume.hasSpaceOnlyForTombstones() {
+		for _, op := range operations {
+			op.err = ErrFull
+		}
+		return
+	}
 	volume.log.commitOperations(operations)
 	first := slices.IndexFunc(operations, func(op *operation) bool { return errors.Is(op.err, ErrFull) })
 	if first < 0 || slices.ContainsFunc(operations[first:], func(op *operation) bool { return op.getInlineBytes() > 0 }) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
@@ -238,6 +239,10 @@ func (state *nodeState) setStoredState(volume *volume, document *stateDocument) 
 // writeCopy returns nil if the volume fails.
 func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error {
 	err := volume.runInterruptibly(func() error {
+		// Values can wait, so they leave the last space of a disk to deletes. A new token precedes every delete.
+		if !state.isTokenUnsaved.Load() && volume.hasSpaceOnlyForTombstones() {
+			return syscall.ENOSPC
+		}
 		err := volume.writeDocument(stateFileName, document)
 		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
 			err = errors.Join(err, volume.removeFile(stateFileName+temporarySuffix))

@@ -206,6 +206,9 @@ type Store interface {
 	Discard(key Key) error
 	// Drop durably removes records. Missing records are ignored. One that only a failed volume has is ErrUnavailable.
 	Drop(keys []Key) error
+	// Evict removes records even if no drop can be logged, as on a full disk. Such a record may return, perhaps corrupt,
+	// after a crash before the next checkpoint.
+	Evict(keys []Key) error
 	// HasBytes reports whether any file holds payload bytes of a video, in a live record or an unerased
 	// dead one. It returns ErrUnavailable if it finds none but cannot rule them out. It ignores a Staged.
 	HasBytes(id videoid.ID) (bool, error)

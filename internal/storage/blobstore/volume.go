@@ -51,6 +51,7 @@ type volume struct {
 
 	unauditedSegments []uint32 // owned by reclaimSpace
 
+	stamp           stampCounter
 	stateWriter     workers.Latest
 	checkpointMutex sync.Mutex
 	maintenance     maintenanceTimer

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -77,6 +78,13 @@ func (batch *putBatch) commitPlanned() {
 		if put.err != nil {
 			batch.errs[put.recordIndex], batch.refusals[put.volumeIndex] = put.err, put.err
 			batch.failed = append(batch.failed, put.recordIndex)
+		}
+	}
+	for volumeIndex, volume := range batch.volumes {
+		if slices.ContainsFunc(batch.planned, func(put plannedPut) bool {
+			return put.Kind == KindTombstone && put.volumeIndex == volumeIndex && put.err == nil
+		}) {
+			batch.store.state.renewStamp(volume)
 		}
 	}
 	batch.planned = batch.planned[:0]

@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
-// A node whose disks have all failed or stalled installs no map, so every request with a newer epoch
-// calls CatchUp. Those requests must fail at once, so that their callers turn to other holders.
+// Unless persistence is optional, a process whose disks have all failed or stalled installs no map, so every
+// request with a newer epoch calls CatchUp. Those calls must fail at once.
 
 // persistAttempt is one call of persistMap.
 type persistAttempt struct {
@@ -17,9 +18,9 @@ type persistAttempt struct {
 }
 
 // attemptPersist is persistMap, and records its progress for checkPersistable. The caller holds installMutex.
-func (s *Store) attemptPersist(encodedMap []byte, isOptional bool) error {
+func (s *Store) attemptPersist(epoch clustermap.Epoch, encodedMap []byte, isOptional bool) error {
 	s.lastPersist.Store(&persistAttempt{changedAt: time.Now()})
-	if err := s.persistMap(encodedMap, isOptional); err != nil {
+	if err := s.persistMap(epoch, encodedMap, isOptional); err != nil {
 		s.lastPersist.Store(&persistAttempt{changedAt: time.Now(), err: err})
 		return err
 	}

@@ -7,26 +7,19 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // FileName is the name of the persisted map in each directory. Its content is clustermap.Map.Encode.
 const FileName = "cluster.map"
 
-const (
-	temporarySuffix = ".tmp"
-	// gracePeriod is what a stalled disk adds to the installation of a map.
-	gracePeriod = 250 * time.Millisecond
-)
+const temporarySuffix = ".tmp"
 
 // loadNewestMap returns the newest valid map, and the directories that do not belong to another cluster.
-func loadNewestMap(options Options) (*clustermap.Map, []string, error) {
-	newest, bootstrapErr := ReadMapFile(options.BootstrapMapPath)
+func loadNewestMap(options Options, newest *clustermap.Map, bootstrapErr error) (*clustermap.Map, []string, error) {
 	var directories []string
 	for _, directory := range options.Directories {
 		persisted, err := readDurableMap(options.FileSystem, directory)
@@ -57,7 +50,11 @@ func readDurableMap(fileSystem vfs.FS, directory string) (*clustermap.Map, error
 	if err := syncDirectoryAndParent(fileSystem, directory); err != nil {
 		return nil, fmt.Errorf("read cluster map: %w", err)
 	}
-	return readMapFile(fileSystem, filepath.Join(directory, FileName))
+	persisted, err := readMapFile(fileSystem, filepath.Join(directory, FileName))
+	if reserved, _ := readReserve(fileSystem, directory); reserved != nil && (err != nil || reserved.Epoch > persisted.Epoch) {
+		return reserved, nil
+	}
+	return persisted, err
 }
 
 // ReadMapFile reads and decodes the map at path.
@@ -79,62 +76,22 @@ func readMapFile(fileSystem vfs.FS, path string) (*clustermap.Map, error) {
 	return decoded, nil
 }
 
-// persistMap writes encodedMap to all directories at once, and fails only if no write succeeds. It waits
-// gracePeriod for the others after the first success, or from the start if the map isOptional. They go on afterwards.
-func (s *Store) persistMap(encodedMap []byte, isOptional bool) error {
-	s.addNewDirectories()
-	results := make(chan error, len(s.writers))
-	for directory, writer := range s.writers {
-		s.lastWrites.Store(directory, writer.Submit(func() {
-			err := writeFile(s.options.FileSystem, directory, FileName, encodedMap)
-			if err != nil {
-				s.options.Logger.Warn("cannot persist the cluster map in one directory", "error", err)
-			}
-			results <- err
-		}))
-	}
-	var failures []error
-	var timeout <-chan time.Time
-	for range s.writers {
-		if isOptional && timeout == nil {
-			timeout = time.After(gracePeriod)
-		}
-		select {
-		case <-timeout:
-			return nil
-		case err := <-results:
-			failures, isOptional = append(failures, err), isOptional || err == nil
-		}
-	}
-	if isOptional {
-		return nil
-	}
-	return errors.Join(failures...)
-}
-
-// addNewDirectories skips those of Options.Directories, some of which may belong to another cluster.
-func (s *Store) addNewDirectories() {
-	if s.options.ListDirectories == nil {
-		return
-	}
-	for _, directory := range s.options.ListDirectories() {
-		if s.writers[directory] == nil && !slices.Contains(s.options.Directories, directory) {
-			s.writers[directory] = &workers.Latest{}
-		}
-	}
-}
-
 // WriteFile atomically and durably replaces the file name in directory.
 // It creates directory if the parent of directory exists.
 func WriteFile(directory, name string, data []byte) error {
 	return writeFile(vfs.Default, directory, name, data)
 }
 
-func writeFile(fileSystem vfs.FS, directory, name string, data []byte) error {
+// createDirectory fails unless the parent of directory exists.
+func createDirectory(fileSystem vfs.FS, directory string) error {
 	if _, err := fileSystem.Stat(filepath.Dir(directory)); err != nil {
 		return err
 	}
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+	return fileSystem.MkdirAll(directory, 0o700)
+}
+
+func writeFile(fileSystem vfs.FS, directory, name string, data []byte) error {
+	if err := createDirectory(fileSystem, directory); err != nil {
 		return err
 	}
 	path := filepath.Join(directory, name)

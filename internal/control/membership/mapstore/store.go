@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - The epoch of the installed map never decreases, and its cluster ID never changes.
-//   - A map is fsynced before it is installed, unless Options.IsPersistenceOptional accepts it.
+//   - A map is fsynced before it is installed, unless Options.IsPersistenceOptional accepts it. GetDurableEpoch then tells.
 //   - No map is installed while an action passed to WithMap runs.
 package mapstore
 
@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // Options configures Open.
@@ -31,16 +30,20 @@ type Options struct {
 	CheckMap func(*clustermap.Map) error
 	// IsPersistenceOptional, if set, reports whether a map is installed even if no directory is writable.
 	IsPersistenceOptional func(*clustermap.Map) bool
-	Logger                *slog.Logger
+	// MeasureStoredBytes, if set, returns the size of the node's records, which bounds that space.
+	MeasureStoredBytes func() int64
+	Logger             *slog.Logger
 	// FileSystem holds Directories. It is the operating system's if nil.
 	FileSystem vfs.FS
 }
 
 // Store is safe for concurrent use.
 type Store struct {
-	options Options
-	current atomic.Pointer[clustermap.Map]
-	writers map[string]*workers.Latest // by directory; guarded by installMutex
+	options        Options
+	current        atomic.Pointer[clustermap.Map]
+	writers        map[string]*directoryWriter // by directory; guarded by installMutex
+	bootstrapEpoch clustermap.Epoch            // Of Options.BootstrapMapPath, or 0.
+	durableEpoch   atomic.Uint64               // See GetDurableEpoch.
 	// lastPersist is the write of a map that is in progress or has failed. It is nil after a successful one.
 	lastPersist atomic.Pointer[persistAttempt]
 	lastWrites  sync.Map // by directory, the channel that is closed when its latest write has ended
@@ -59,21 +62,35 @@ type Store struct {
 // Open loads the newest valid map among the bootstrap file and the directories. It writes nothing.
 func Open(options Options) (*Store, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
-	newest, directories, err := loadNewestMap(options)
+	bootstrap, bootstrapErr := ReadMapFile(options.BootstrapMapPath)
+	newest, directories, err := loadNewestMap(options, bootstrap, bootstrapErr)
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{options: options, writers: map[string]*workers.Latest{}, fetches: map[string]*fetch{}}
+	store := &Store{options: options, writers: map[string]*directoryWriter{}, fetches: map[string]*fetch{}}
 	for _, directory := range directories {
-		store.writers[directory] = &workers.Latest{}
+		store.writers[directory] = &directoryWriter{}
 	}
 	store.history = history{epoch: newest.Epoch, encodedMap: newest.Encode()}
+	if bootstrap != nil {
+		store.bootstrapEpoch = bootstrap.Epoch
+	}
 	store.current.Store(newest)
+	store.raiseDurableEpoch(newest.Epoch)
 	return store, nil
 }
 
 // GetMap returns the installed map.
 func (s *Store) GetMap() *clustermap.Map { return s.current.Load() }
+
+// GetDurableEpoch returns the epoch of the map that a restart would load.
+func (s *Store) GetDurableEpoch() clustermap.Epoch { return clustermap.Epoch(s.durableEpoch.Load()) }
+
+func (s *Store) raiseDurableEpoch(epoch clustermap.Epoch) {
+	for known := s.durableEpoch.Load(); known < uint64(epoch) && !s.durableEpoch.CompareAndSwap(known, uint64(epoch)); {
+		known = s.durableEpoch.Load()
+	}
+}
 
 // WithMap runs action on the installed map, and delays any installation until it returns.
 // The action must not call WithMap, Install or CatchUp.
@@ -108,7 +125,7 @@ func (s *Store) Install(next *clustermap.Map) error {
 		}
 	}
 	encodedMap := next.Encode()
-	if err := s.attemptPersist(encodedMap, s.options.IsPersistenceOptional != nil && s.options.IsPersistenceOptional(next)); err != nil {
+	if err := s.attemptPersist(next.Epoch, encodedMap, s.options.IsPersistenceOptional != nil && s.options.IsPersistenceOptional(next)); err != nil {
 		return fmt.Errorf("install map: epoch=%d: %w", next.Epoch, err)
 	}
 	// The history advances first, so a peer that has seen the new epoch can always fetch it.

@@ -122,13 +122,28 @@ func listGuards() []guard {
 		},
 		{
 			"only a synced candidate counts toward that quorum", "internal/datapath/repair/sync.go",
-			"pulled[answer.node] = answer.summary.IsSynced", "pulled[answer.node] = true",
+			"return summary.IsSynced", "return summary != wire.Summary{}",
 			"TestReplacedNodesDoNotCountTowardTombstoneQuorum",
 		},
 		{
 			"a replaced previous holder does not count toward that quorum", "internal/datapath/repair/sync.go",
-			"!pulled[holders.Previous]", "holders.Previous == clustermap.NoNode",
+			"isComplete(previous)", "holders.Previous != clustermap.NoNode",
 			"TestReplacedPreviousHolderDoesNotCountTowardQuorum",
+		},
+		{
+			"an absent volume may hide a tombstone from that quorum", "internal/datapath/localstore/inventory.go",
+			"!hasFailedVolume || ", "!hasFailedVolume || true || ",
+			"TestNodesWithAbsentVolumesFormNoQuorum",
+		},
+		{
+			"a starting node needs its cell or a controller to confirm its map", "internal/datapath/repair/sync.go",
+			"!checked.isInconclusive && ", "",
+			"TestNodesOnOldMapWaitWhileMoreThanTheBudgetIsSilent",
+		},
+		{
+			"a delete that no node can write evicts nothing", "internal/datapath/localstore/write.go",
+			"local.writeTombstones(request.IDs)", "local.PutTombstones(request.IDs)",
+			"TestDeleteThatNoNodeCanWriteKeepsVideoReadable",
 		},
 		{
 			"a quorum under a slot list known to be outdated does not count", "internal/datapath/repair/sync.go",

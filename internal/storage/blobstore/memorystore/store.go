@@ -7,6 +7,7 @@ package memorystore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -256,6 +257,19 @@ func (store *Store) GetReplicaEntry(id videoid.ID) (blobstore.Entry, error) {
 	entry, err := store.GetEntry(id)
 	entry.Fragments = 0
 	return entry, err
+}
+
+// Evict implements blobstore.Store. It ignores an ErrFull of Options.OnWrite.
+func (store *Store) Evict(keys []blobstore.Key) error {
+	if err := store.Drop(keys); !errors.Is(err, blobstore.ErrFull) {
+		return err
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for _, key := range keys {
+		store.removeRecord(key)
+	}
+	return nil
 }
 
 // GetValue implements blobstore.Store.

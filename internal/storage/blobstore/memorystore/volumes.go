@@ -66,9 +66,11 @@ func (store *Store) listVolumeStates() []volumeState {
 // ListDisks implements blobstore.Store. It lists only the stalled and the failed volumes.
 func (store *Store) ListDisks() (disks []blobstore.Disk) {
 	for volumeIndex, state := range store.listVolumeStates() {
-		if state == volumeStalled {
+		switch state {
+		case volumeHealthy:
+		case volumeStalled:
 			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), IsStalled: true})
-		} else if state == volumeFailed {
+		case volumeFailed:
 			disks = append(disks, blobstore.Disk{Directory: strconv.Itoa(volumeIndex), Failure: blobstore.ErrUnavailable})
 		}
 	}

@@ -1,0 +1,22 @@
+package blobstore
+
+import "github.com/coralreel/coralreel/internal/core/videoid"
+
+// Evict implements Store.
+func (store *DiskStore) Evict(keys []Key) error {
+	ids := make([]videoid.ID, len(keys))
+	for index, key := range keys {
+		ids[index] = key.ID
+	}
+	return store.mutateVideos(ids, func(mutation *mutation) error {
+		for index, key := range keys {
+			for volumeIndex, entry := range mutation.videos[index].entries {
+				if record, isFound := entry.findRecord(key.Kind, key.Fragment); isFound {
+					mutation.queueDrop(mutation.videos[index], volumeIndex, record)
+				}
+			}
+		}
+		mutation.commitForcedDrops()
+		return nil
+	})
+}
