@@ -32,7 +32,7 @@ func TestRepairedDiskFaultsLeaveWholeBudget(t *testing.T) {
 		c.deleteVideos(videos[:12], "west-0") // Their tombstones meet the stall, and block.
 		videos = videos[12:]
 		c.waitUntil(func() error {
-			lacksFragment := func(checked video) bool { return len(c.getPlacement(checked).MissingFragments) > 0 }
+			lacksFragment := func(checked video) bool { return len(c.getPlacement(checked).UnreachableFragments) > 0 }
 			return checkCondition(slices.ContainsFunc(videos, lacksFragment) && c.getStatus().DegradedVideos > 0, "nothing is missing")
 		})
 		c.expect(c.sumMetric("coralreel_storage_failed_volumes") == 0, "the records counted as present until repair.delay")

@@ -78,7 +78,7 @@ func listGuards() []guard {
 		{
 			"a handoff drops only under the acknowledgement's slot version", "internal/datapath/localstore/drop.go",
 			"if !view.IsUnchangedSince(group, epoch) {", "if false {",
-			"TestFragmentSurvivesSlotMovingBack",
+			"TestFragmentSurvivesSlotMovingBackJustBeforeDrop",
 		},
 		{
 			"a node acknowledges nothing that a drop in progress removes", "internal/datapath/localstore/drop.go",
@@ -88,7 +88,7 @@ func listGuards() []guard {
 		{
 			"a handoff needs a fresh lease", "internal/datapath/localstore/drop.go",
 			"if !local.leases.isValid(handoffLease) {", "if false {",
-			"TestHandoffWithOldAcknowledgementDropsNothing",
+			"TestHandoffSuspendedJustBeforeDropDropsNothing",
 		},
 		{
 			"a handoff drops a replica only when the primary that it stands for has one", "internal/datapath/repair/handoff_rules.go",
