@@ -133,7 +133,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Shedder: node.Shedder, ShedCount: shedCount,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.uploader = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures, Abort: node.feed.Abort})
+	if node.uploader, err = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures}); err != nil {
+		return nil, err
+	}
 	pacer := admission.NewPacer(options.GetSchedulingDelay)
 	replicator := replicate.NewReplicator(replicate.Options{
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
@@ -159,6 +161,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 func (node *Node) Run() {
 	var loops sync.WaitGroup
 	loops.Go(func() { node.resolver.Run(node.ctx) })
+	loops.Go(func() { node.uploader.RetryAborts(node.ctx) })
 	loops.Go(node.Demoter.Run)
 	loops.Go(node.Promoter.Run)
 	loops.Go(func() { node.Heat.Run(node.ctx) })

@@ -68,13 +68,10 @@ func (cluster *loopbackCluster) prepareRound(t testing.TB, class readClass) (run
 			return !slices.ContainsFunc(ids, func(id videoid.ID) bool { return !cluster.getHolder(slot).Local.HasReplica(id) })
 		})
 	}
+	if class.isCold {
+		forEachVideo(func(index int) error { return gateway.Demoter.Demote(t.Context(), ids[index]) })
+	}
 	readVideo := func(index int) error {
-		// A late write of the upload can follow the first demotion.
-		if class.isCold && (cluster.getHolder(0).Local.HasReplica(ids[index]) || cluster.getHolder(1).Local.HasReplica(ids[index])) {
-			if err := gateway.Demoter.Demote(t.Context(), ids[index]); err != nil {
-				return err
-			}
-		}
 		stream := gateway.OpenStream(ids[index], ids[index].GetChunkCount()-1, false)
 		defer stream.Close()
 		for chunkIndex := range ids[index].GetChunkCount() {

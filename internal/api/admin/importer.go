@@ -19,10 +19,11 @@ import (
 const (
 	maxImportAttempts = 5
 	importRetryDelay  = 200 * time.Millisecond
-	// An attempt may take importTimeout, plus the transfer at minImportBytesPerSecond.
-	importTimeout           = 15 * time.Second
-	minImportBytesPerSecond = 256 << 10
-	maxIdleClients          = 1024
+	// importTimeout is how long a node may give no answer.
+	importTimeout = 15 * time.Second
+	// maxTransferDuration is only a last bound: a node ends an import that makes no progress.
+	maxTransferDuration = 24 * time.Hour
+	maxIdleClients      = 1024
 )
 
 // Importer spreads imports over admin endpoints, and fails over. It is safe for concurrent use.
@@ -102,11 +103,19 @@ func (importer *Importer) takeClient(ctx context.Context) (*Client, error) {
 	return Connect(ctx, endpoints, importer.token)
 }
 
+// putVideo waits for as long as the node answers other requests, because a full link only slows an import.
 func (c *Client) putVideo(ctx context.Context, id videoid.ID, content io.ReaderAt) error {
-	sizeBytes := id.GetSizeBytes()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for wait.Sleep(ctx, probeTimeout) {
+			if err := c.callJSON(ctx, importTimeout-probeTimeout, http.MethodGet, "/v1/node", nil, nil); err != nil {
+				cancel(err)
+			}
+		}
+	}()
 	return c.sendRequest(ctx, httputil.Request{
 		Method: http.MethodPut, Path: "/v1/videos/" + id.String(), Header: http.Header{"Expect": {"100-continue"}},
-		Body:    io.NewSectionReader(content, 0, sizeBytes),
-		Timeout: importTimeout + time.Duration(sizeBytes/minImportBytesPerSecond)*time.Second,
+		Body: io.NewSectionReader(content, 0, id.GetSizeBytes()), Timeout: maxTransferDuration,
 	}, nil, &ImportResponse{})
 }

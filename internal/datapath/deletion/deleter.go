@@ -51,14 +51,6 @@ func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 	return failures.WrapError(view.Map, ErrNotDurable)
 }
 
-// Abort deletes a video whose upload was refused, without waiting. Its ID was never revealed.
-func (feed *Feed) Abort(id videoid.ID) {
-	view := feed.Network.GetView()
-	for _, node := range view.GetHolders(id.GetGroup(), view.GetCandidateSlots()) {
-		peer.Notify(view, node, wire.PutTombstones, &wire.IDList{IDs: []videoid.ID{id}}, peer.Options{Timeout: deleteTimeout})
-	}
-}
-
 // storeTombstone writes to every candidate, and reports whether the acknowledgements are durable. It then waits
 // for this node's neighbors, so that the announcement outlives a crash of this node and of every holder.
 func (feed *Feed) storeTombstone(ctx context.Context, id videoid.ID, failures *peer.Failures) bool {

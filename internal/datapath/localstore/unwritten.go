@@ -122,7 +122,7 @@ func (local *Store) evictVideos(ids []videoid.ID) {
 	if len(ids) == 0 {
 		return
 	}
-	if err := local.runUnlessStalled(func() error {
+	if err := local.RunUnlessStalled(func() error {
 		if err := local.Blobs.Evict(keys); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package localstore
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -34,8 +35,9 @@ type uploadTable struct {
 
 type stagedUpload struct {
 	// getReplica creates the staged replica on its first call.
-	getReplica func() (*StagedReplica, error)
-	expiresAt  time.Time
+	getReplica    func() (*StagedReplica, error)
+	expiresAt     time.Time
+	hasFirstChunk atomic.Bool
 }
 
 func newUploadTable() *uploadTable {
@@ -61,12 +63,14 @@ func (table *uploadTable) openUpload(
 	return table.active[key], nil
 }
 
-func (table *uploadTable) renewUpload(key UploadKey, expiresAt time.Time) {
+func (table *uploadTable) renewUpload(key UploadKey, expiresAt time.Time) (hasFirstChunk bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if upload := table.active[key]; upload != nil {
+	upload := table.active[key]
+	if upload != nil {
 		upload.expiresAt = expiresAt
 	}
+	return upload != nil && upload.hasFirstChunk.Load()
 }
 
 // endUpload returns the upload, or nil if it is not active. Either way later appends are refused.
@@ -114,12 +118,31 @@ func (local *Store) AppendUpload(key UploadKey, chunkIndex int, chunk []byte) er
 	if err != nil {
 		return err
 	}
+	if chunkIndex == 0 {
+		upload.hasFirstChunk.Store(true)
+	}
 	return replica.WriteChunk(chunkIndex, chunk)
 }
 
-// RenewUpload keeps the chunks of an upload for another UploadLeaseDuration.
-func (local *Store) RenewUpload(key UploadKey) {
-	local.uploads.renewUpload(key, time.Now().Add(UploadLeaseDuration))
+// ReadStagedChunk returns a copy of a staged chunk of videoid.ChunkBytes.
+func (local *Store) ReadStagedChunk(key UploadKey, chunkIndex int) ([]byte, error) {
+	local.uploads.mutex.Lock()
+	upload := local.uploads.active[key]
+	local.uploads.mutex.Unlock()
+	if upload == nil {
+		return nil, errUploadEnded
+	}
+	replica, err := upload.getReplica()
+	if err != nil {
+		return nil, err
+	}
+	return replica.staged.ReadChunk(int64(chunkIndex) * videoid.ChunkBytes)
+}
+
+// RenewUpload keeps the chunks of an upload for another UploadLeaseDuration. An upload that began before a restart
+// of this node lacks its first chunk.
+func (local *Store) RenewUpload(key UploadKey) (hasFirstChunk bool) {
+	return local.uploads.renewUpload(key, time.Now().Add(UploadLeaseDuration))
 }
 
 // SealUpload ends an upload, and stores its chunks as the replica of id.

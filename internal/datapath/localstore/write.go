@@ -5,12 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -62,9 +60,6 @@ func (local *Store) writeTombstones(ids []videoid.ID) []error {
 		if wasLive[index] && errs[index] == nil {
 			affectedIDs = append(affectedIDs, id)
 		}
-		if local.hasStagedChunks(id) {
-			local.CancelUpload(id.GetKey())
-		}
 	}
 	local.logDeletion("tombstone", affectedIDs)
 	local.OnDeletion(affectedIDs)
@@ -84,30 +79,18 @@ func (local *Store) putMarkers(ids []videoid.ID, kind blobstore.Kind) []error {
 	}
 	var errs []error
 	ownIDs := slices.Clone(ids)
-	if err := local.runUnlessStalled(func() error { errs = local.writeFlags(ownIDs, kind); return nil }); err != nil {
-		return slices.Repeat([]error{err}, len(ids))
-	}
-	return errs
-}
-
-// runUnlessStalled returns the error of write, or wire.ErrDiskStalled if write must end in the background.
-func (local *Store) runUnlessStalled(write func() error) error {
-	var writeErr error
-	done, startedAt := make(chan struct{}), time.Now()
-	go func() {
-		defer close(done)
-		writeErr = write()
-	}()
-	if err := diskmonitor.WaitUnlessStalled(done, func() error {
-		if time.Since(startedAt) >= diskmonitor.StallTimeout &&
-			slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.IsStalled }) {
-			return wire.ErrDiskStalled
+	if err := local.RunUnlessStalled(func() error {
+		errs = local.writeFlags(ownIDs, kind)
+		for _, id := range ownIDs { // The replica of a late target would arrive after the deletion or demotion.
+			if local.hasStagedChunks(id) {
+				local.CancelUpload(id.GetKey())
+			}
 		}
 		return nil
 	}); err != nil {
-		return err
+		return slices.Repeat([]error{err}, len(ids))
 	}
-	return writeErr
+	return errs
 }
 
 func (local *Store) writeFlags(ids []videoid.ID, kind blobstore.Kind) []error {

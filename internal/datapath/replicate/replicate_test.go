@@ -88,8 +88,10 @@ func (environment *testEnvironment) GetPeer(name string) rpc.Peer {
 // testPeer acknowledges one fragment after its delay.
 type testPeer time.Duration
 
-func (testPeer) GetHealth() health.State           { return health.Responsive }
-func (testPeer) GetRoundTrip() time.Duration       { return 0 }
+func (testPeer) GetHealth() health.State            { return health.Responsive }
+func (testPeer) GetRoundTrip() time.Duration        { return 0 }
+func (testPeer) GetSendIdleDuration() time.Duration { return 0 }
+
 func (testPeer) GetSilenceDuration() time.Duration { return 0 }
 func (testPeer) GetVersion() rpc.Version           { return rpc.CurrentVersion }
 

@@ -28,10 +28,17 @@ const (
 func (replicator *Replicator) handleRestore(
 	ctx context.Context, origin peer.Origin, request *wire.RestoreRequest,
 ) (*wire.StatusList, error) {
-	if err := replicator.Local.WaitUntilServing(ctx, request.IDs...); err != nil {
+	var errs []error
+	if err := replicator.Local.RunUnlessStalled(func() error {
+		err := replicator.Local.WaitUntilServing(ctx, request.IDs...)
+		if err == nil {
+			errs = replicator.RestoreReplicas(ctx, request)
+		}
+		return err
+	}); err != nil {
 		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
-	return replicator.Local.AcknowledgeWrites(request.IDs, replicator.RestoreReplicas(ctx, request), origin.Epoch), nil
+	return replicator.Local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
 }
 
 // RestoreReplicas makes this node hold a verified replica of each video, and returns one error per video.
@@ -54,11 +61,12 @@ func (replicator *Replicator) RestoreReplicas(ctx context.Context, request *wire
 }
 
 func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, request *wire.RestoreRequest) error {
+	isRefused := func(isCommitted bool) bool { return isCommitted && !request.IsPromotion }
 	entry, err := replicator.Local.GetEntry(id)
 	switch {
 	case err != nil:
 		return err
-	case entry.IsCommitted && !request.IsPromotion:
+	case isRefused(entry.IsCommitted):
 		return wire.ErrCommitted
 	case entry.HasReplica && (request.IsPromotion || replicator.Local.VerifyReplica(id) == nil):
 		return nil
@@ -71,7 +79,12 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 			// Through the resolver, so that the promotion shares the readers' rebuild.
 			return replicator.Reader.FetchSharedRange(ctx, chunkRange)
 		}
-		return replicator.Resolver.FetchInBackground(ctx, chunkRange, request.Source)
+		span, err := replicator.Resolver.FetchInBackground(ctx, chunkRange, request.Source)
+		if current, _ := replicator.Local.GetEntry(id); isRefused(current.IsCommitted) { // A demotion has overtaken the copy.
+			span.Release()
+			return localstore.Span{}, wire.ErrCommitted
+		}
+		return span, err
 	}
 	if err := replicator.copyVideo(id, fetch); err != nil {
 		return err

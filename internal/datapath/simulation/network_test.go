@@ -72,10 +72,11 @@ type peerState struct {
 
 // connection measures the time during which a large message is under way on a limited link.
 type connection struct {
-	transferCount int
-	transferTime  time.Duration
-	measuredAt    time.Time
-	progressAt    time.Time // The latest response, or end of a transfer.
+	transferCount   int
+	transferTime    time.Duration
+	measuredAt      time.Time
+	transferEndedAt time.Time
+	progressAt      time.Time // The latest response, or end of a transfer.
 }
 
 func (connection *connection) getTransferTimeLocked() time.Duration {
@@ -89,7 +90,7 @@ func (connection *connection) getTransferTimeLocked() time.Duration {
 func (connection *connection) addTransfersLocked(count int) {
 	connection.getTransferTimeLocked()
 	if connection.transferCount += count; count < 0 {
-		connection.progressAt = time.Now()
+		connection.progressAt, connection.transferEndedAt = time.Now(), time.Now()
 	}
 }
 
@@ -214,6 +215,15 @@ func (state *peerState) GetSilenceDuration() time.Duration {
 		return 0
 	}
 	return min(time.Since(interactive.progressAt), time.Since(bulk.progressAt))
+}
+
+func (state *peerState) GetSendIdleDuration() time.Duration {
+	state.process.cluster.mutex.Lock()
+	defer state.process.cluster.mutex.Unlock()
+	if bulk := &state.connections[rpc.ClassBulk]; bulk.transferCount == 0 {
+		return time.Since(bulk.transferEndedAt)
+	}
+	return 0
 }
 
 func (state *peerState) GetVersion() rpc.Version { return rpc.CurrentVersion }

@@ -13,7 +13,8 @@ const (
 	// maxRetainedChunks leaves 64 MiB for the chunks that only a late target still lacks.
 	maxRetainedChunks = 3 * maxInFlightChunks
 	// maxReplayChunks holds four videos of the mean size. Slow clients can occupy all of it.
-	maxReplayChunks = 32 << 20 / videoid.ChunkBytes
+	maxReplayChunks  = 32 << 20 / videoid.ChunkBytes
+	maxDetachedBytes = 64 << 20
 )
 
 // chunkBudget bounds the chunks that a gateway's uploads hold together. A video of less than a chunk counts as
@@ -23,6 +24,9 @@ type chunkBudget struct {
 	inFlight *semaphore.Weighted // Held until the chunk has a quorum.
 	retained *semaphore.Weighted // Held until every target has the chunk or is dropped.
 	replay   *semaphore.Weighted // Held while a chunkSource can return the chunk again. No upload waits for it.
+	// detached counts the bytes that outlive their transfer: an acknowledged video on its way to the remaining targets, and
+	// the chunks that a suspended transfer keeps for its successor. No upload waits for it.
+	detached *semaphore.Weighted
 }
 
 func newChunkBudget() chunkBudget {
@@ -30,6 +34,7 @@ func newChunkBudget() chunkBudget {
 		inFlight: semaphore.NewWeighted(maxInFlightChunks),
 		retained: semaphore.NewWeighted(maxRetainedChunks),
 		replay:   semaphore.NewWeighted(maxReplayChunks),
+		detached: semaphore.NewWeighted(maxDetachedBytes),
 	}
 }
 

@@ -1,6 +1,9 @@
 package upload
 
 import (
+	"context"
+	"time"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -13,8 +16,14 @@ type destination struct {
 	targets clustermap.SlotSet // Empty if the group is not usable.
 }
 
-// selectDestination chooses among the responsive ones of candidates, without the stalled ones if the others suffice.
-func selectDestination(view peer.View, group uint32, candidates clustermap.SlotSet) destination {
+// selectDestination chooses among the responsive candidates that are not avoided, without the stalled ones if the others suffice.
+func selectDestination(view peer.View, group uint32, isAvoided func(clustermap.NodeIndex) bool) destination {
+	candidates := view.GetCandidateSlots()
+	for slot := range candidates.All() {
+		if isAvoided(view.GetNode(group, slot)) {
+			candidates = candidates.Without(slot)
+		}
+	}
 	isDurable := func(slots clustermap.SlotSet) bool { return view.AreReplicasDurable(group, slots) }
 	usable := view.SkipStalled(group, view.GetResponsiveSlots(group, candidates), isDurable)
 	return destination{view, group, chooseTargets(view.Map, group, usable)}
@@ -35,6 +44,51 @@ func (chosen destination) getNode(slot int) clustermap.NodeIndex {
 
 func (chosen destination) isDurable(slots clustermap.SlotSet) bool {
 	return chosen.view.AreReplicasDurable(chosen.group, slots)
+}
+
+// extendGracePeriod keeps the time on a link from making a step late. A region that has not acknowledged the step
+// gets its grace period after the latest large request that one of its pending targets has been receiving.
+func (chosen destination) extendGracePeriod(progress *stepProgress) {
+	view := chosen.view
+	for slot := range (progress.getLateSlots() &^ view.GetRegionSlots(view.Region)).All() {
+		idleDuration := view.GetSendIdleDuration(chosen.getNode(slot))
+		linkDuration := time.Since(progress.startedAt) - idleDuration
+		if linkDuration > 0 && progress.acknowledged&view.GetRegionSlots(slot/view.Width) == 0 {
+			if lateAt := time.Now().Add(max(peer.LagTimeout, linkDuration) - idleDuration); lateAt.After(progress.lateAt) {
+				progress.lateAt = lateAt
+			}
+		}
+	}
+}
+
+// pingTargets returns those of slots whose holders do not answer, or none if the other targets suffice.
+func (chosen destination) pingTargets(ctx context.Context, slots clustermap.SlotSet) (failures peer.Failures) {
+	answered := chosen.targets &^ slots
+	if chosen.isDurable(answered) {
+		return nil
+	}
+	requests := map[clustermap.NodeIndex]*wire.PingRequest{}
+	for slot := range slots.All() {
+		requests[chosen.getNode(slot)] = &wire.PingRequest{}
+	}
+	for reply := range peer.Broadcast(ctx, chosen.view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout}) {
+		if slot, _ := chosen.view.FindSlot(chosen.group, reply.Node); reply.Err != nil {
+			failures.SetStatus(reply.Node, peer.GetCallStatus(reply.Err))
+		} else if answered = answered.With(slot); chosen.isDurable(answered) {
+			return nil
+		}
+	}
+	return failures
+}
+
+// getUnconnectedTargets returns the targets that count as responsive only because this node has no connection to them.
+func (chosen destination) getUnconnectedTargets() (unconnected clustermap.SlotSet) {
+	for slot := range chosen.targets.All() {
+		if chosen.view.GetVersion(chosen.getNode(slot)) == 0 {
+			unconnected = unconnected.With(slot)
+		}
+	}
+	return unconnected
 }
 
 // recordStalls makes later operations avoid the holders of slots, for which an upload has stopped waiting.

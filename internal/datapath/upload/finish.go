@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -10,68 +11,76 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// blockedTimeout is how long an upload waits for enough holders to become usable. It outlasts a
-// reconnection, and with the 3 s after which a silent peer is down it keeps a refusal within 5 s.
-const blockedTimeout = time.Second
-
 // completion is the last phase of an upload: it collects fsynced replicas until they are durable.
 type completion struct {
 	// step stores the video. It reports to outcomes, as the replacements do.
 	*step
 	outcomes chan outcome
 	routes   []route
+	skipped  clustermap.SlotSet // The targets that were already late for a chunk.
 	progress *replicaProgress
 	failures peer.Failures
 	// sources holds the nodes that have stored the video, under any version of the group.
 	sources []clustermap.NodeIndex
 }
 
-func newCompletion(chosen destination, request wire.WriteReplicaRequest) *completion {
+func newCompletion(chosen destination, request wire.WriteReplicaRequest, calls *callSet) *completion {
 	// A slot has at most one call outstanding, so a callback never blocks.
 	outcomes := make(chan outcome, chosen.view.GetCandidateSlots().Count())
 	return &completion{
-		step:     &step{destination: chosen, request: request, handleOutcome: func(received outcome) { outcomes <- received }},
+		step:     &step{destination: chosen, request: request, calls: calls, handleOutcome: func(received outcome) { outcomes <- received }},
 		outcomes: outcomes, progress: newReplicaProgress(chosen.view.Map, chosen.group, chosen.targets),
 	}
 }
 
 // makeDurable sends the last step, and returns as soon as the video is durable. The remaining targets finish
-// in the background.
-func (transfer *transfer) makeDurable(request wire.WriteReplicaRequest) error {
-	completion := newCompletion(transfer.destination, request)
+// in the background, if the budget has room for their payload. Otherwise repair gives them the video.
+func (transfer *transfer) makeDurable(ctx context.Context, request wire.WriteReplicaRequest) error {
+	completion := newCompletion(transfer.destination, request, &callSet{})
 	if request.Step == wire.WriteStepWhole {
 		completion.routes = completion.sendToRegions(transfer.targets)
 	} else {
-		transfer.startSeal(*completion.step)
+		completion.skipped = transfer.startSeal(*completion.step)
 	}
-	err := completion.awaitDurability(transfer.uploader.Network)
+	err := completion.awaitDurability(ctx, transfer.uploader.Network)
 	transfer.updateState(func() {
 		for node, status := range completion.failures {
 			transfer.failures.SetStatus(node, status)
 		}
 	})
-	if err == nil && completion.progress.pending != 0 {
-		go completion.watchPendingSlots()
+	detached, payloadBytes := transfer.uploader.budget.detached, int64(0)
+	if len(request.Data) > maxInteractiveBytes { // The transport copies a shorter payload, and bounds such copies itself.
+		payloadBytes = videoid.ChunkBytes
+	}
+	if err == nil && completion.progress.pending != 0 && detached.TryAcquire(payloadBytes) {
+		go func() {
+			defer detached.Release(payloadBytes)
+			completion.watchPendingSlots()
+		}()
+	} else {
+		completion.calls.cancelSlots(transfer.view.GetCandidateSlots())
 	}
 	return err
 }
 
-// awaitDurability receives the outcomes, and replaces the targets that fail or are late.
-func (completion *completion) awaitDurability(network *peer.Network) error {
+// awaitDurability receives the outcomes, and replaces the targets that fail or are late. The end of ctx stops only
+// a wait beyond peer.LagTimeout, because a timely write costs less than its abort.
+func (completion *completion) awaitDurability(ctx context.Context, network *peer.Network) error {
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	for unblockedAt := time.Now(); !completion.isDurable(completion.progress.acknowledged); {
+	for !completion.isDurable(completion.progress.acknowledged) {
 		select {
 		case received := <-completion.outcomes:
 			completion.recordOutcome(received)
-		case now := <-poll.C:
+		case <-poll.C:
+			if ctx.Err() != nil && time.Since(completion.progress.startedAt) >= peer.LagTimeout {
+				return ctx.Err()
+			}
 			completion.followMap(network.GetView())
 			responsive := completion.view.GetResponsiveSlots(completion.group, completion.view.GetCandidateSlots())
+			completion.extendGracePeriod(&completion.progress.stepProgress)
 			completion.startReplacements(responsive)
-			if !completion.progress.isBlocked(responsive) {
-				unblockedAt = now
-			}
-			if completion.progress.isExhausted() || now.Sub(unblockedAt) >= blockedTimeout {
+			if !completion.progress.canSucceed(responsive) {
 				return completion.describeRefusal()
 			}
 		}
@@ -91,7 +100,7 @@ func (completion *completion) recordOutcome(received outcome) {
 // followMap starts over if the group has changed: acknowledgements under two versions could count one copy twice.
 func (completion *completion) followMap(view peer.View) {
 	if sources := completion.sources; !view.IsUnchangedSince(completion.group, completion.view.Epoch) {
-		*completion = *newCompletion(destination{view: view, group: completion.group}, completion.request)
+		*completion = *newCompletion(destination{view: view, group: completion.group}, completion.request, completion.calls)
 		completion.sources = sources
 	}
 }
@@ -100,10 +109,12 @@ func (completion *completion) followMap(view peer.View) {
 func (completion *completion) startReplacements(responsive clustermap.SlotSet) {
 	step, progress := completion.step, completion.progress
 	isWhole := step.request.Step == wire.WriteStepWhole
-	if !isWhole && len(completion.sources) == 0 && progress.pending != 0 {
+	slow := step.view.GetStalledSlots(step.group, responsive&^progress.pending) | completion.skipped&progress.original
+	// A timely target is about to become a source, which spares a replacement in its region a copy across regions.
+	timely := progress.original & responsive &^ slow &^ progress.getLateSlots()
+	if !isWhole && (timely != 0 || len(completion.sources) == 0 && progress.pending != 0) {
 		return
 	}
-	slow := step.view.GetStalledSlots(step.group, responsive&^progress.pending)
 	for _, planned := range completion.routes {
 		if !responsive.Has(planned.slot) {
 			slow |= planned.forwarded
@@ -122,8 +133,9 @@ func (completion *completion) startReplacements(responsive clustermap.SlotSet) {
 
 // resendVideo has the longest timeout, because the upload needs the holder of slot.
 func (step *step) resendVideo(slot int) {
-	report := func(status wire.Status) { step.reportOutcome(slot, status) }
-	startWrite(step.view, step.getNode(slot), &step.request, peer.Options{Timeout: maxWriteTimeout}, report)
+	options := getWriteOptions(&step.request)
+	options.Timeout = maxWriteTimeout
+	step.sendWithOptions(slot, options)
 }
 
 // restoreReplica has the holder of slot fetch the video from source.
@@ -146,7 +158,7 @@ func (completion *completion) describeRefusal() error {
 	return completion.failures.WrapError(view.Map, ErrNotDurable)
 }
 
-// watchPendingSlots records the targets of a durable video as stalled if they exceed the grace period.
+// watchPendingSlots waits for the remaining targets of a durable video, and records those that exceed the grace period as stalled.
 func (completion *completion) watchPendingSlots() {
 	progress := completion.progress
 	graceEnded := time.NewTimer(time.Until(progress.lateAt))
@@ -156,8 +168,11 @@ func (completion *completion) watchPendingSlots() {
 		case received := <-completion.outcomes:
 			progress.recordOutcome(received)
 		case <-graceEnded.C:
-			completion.recordStalls(progress.pending)
-			return
+			if completion.extendGracePeriod(&progress.stepProgress); progress.getLateSlots() == 0 {
+				graceEnded.Reset(time.Until(progress.lateAt))
+			} else {
+				completion.recordStalls(progress.pending)
+			}
 		}
 	}
 }

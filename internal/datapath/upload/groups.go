@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -39,19 +40,47 @@ func newGroupSampler(network *peer.Network) *groupSampler {
 // group is usable without the nodes that were full, it includes them: they may have room by now.
 func (sampler *groupSampler) drawGroup(ctx context.Context) (destination, error) {
 	for startedAt := time.Now(); ; {
-		drawn := sampler.sampleGroup(fullNodeRetention)
+		drawn := sampler.sampleGroup(fullNodeRetention, nil)
 		if drawn.targets == 0 {
-			drawn = sampler.sampleGroup(0)
+			drawn = sampler.sampleGroup(0, nil)
 		}
-		if drawn.targets != 0 || time.Since(startedAt) >= blockedTimeout || !wait.Sleep(ctx, pollInterval) {
+		if drawn.targets != 0 || time.Since(startedAt) >= reconnectionTimeout || !wait.Sleep(ctx, pollInterval) {
 			return drawn, drawn.checkUsable()
 		}
 	}
 }
 
-// sampleGroup returns a group that is usable without the nodes that were full within maxFullAge, or else the
-// last group sampled.
-func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration) (sampled destination) {
+// drawConnectedGroup is drawGroup, but prefers another group if targets of unknown health, such as the nodes of a new
+// cell, do not answer.
+func (sampler *groupSampler) drawConnectedGroup(ctx context.Context) (destination, error) {
+	drawn, err := sampler.drawGroup(ctx)
+	if err != nil {
+		return drawn, err
+	}
+	if failures := drawn.pingTargets(ctx, drawn.getUnconnectedTargets()); failures != nil {
+		if other := sampler.drawOtherGroup(ctx, failures); other.targets != 0 {
+			return other, nil
+		}
+	}
+	return drawn, nil
+}
+
+// drawOtherGroup is a restartDrawer. It returns only targets that have just answered.
+func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.Failures) destination {
+	avoided := peer.Failures{}
+	for startedAt := time.Now(); time.Since(startedAt) < reconnectionTimeout; {
+		maps.Copy(avoided, failures)
+		drawn := sampler.sampleGroup(fullNodeRetention, avoided)
+		if failures = drawn.pingTargets(ctx, drawn.targets); failures == nil {
+			return drawn
+		}
+	}
+	return destination{}
+}
+
+// sampleGroup returns a group that is usable without the nodes of avoided and those that were full within maxFullAge,
+// or else the last group sampled.
+func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.Failures) (sampled destination) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
 	view := sampler.network.GetView()
@@ -60,13 +89,11 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration) (sampled dest
 		if sampleCount == cellSampleCount {
 			gateway = clustermap.NoNode
 		}
-		group, candidates := view.SampleUploadGroup(gateway, sampler.random), view.GetCandidateSlots()
-		for slot := range candidates.All() {
-			if fullAt, wasFull := sampler.fullAt[view.GetNode(group, slot)]; wasFull && time.Since(fullAt) < maxFullAge {
-				candidates = candidates.Without(slot)
-			}
-		}
-		sampled = selectDestination(view, group, candidates)
+		sampled = selectDestination(view, view.SampleUploadGroup(gateway, sampler.random), func(node clustermap.NodeIndex) bool {
+			fullAt, wasFull := sampler.fullAt[node]
+			_, isAvoided := avoided[node]
+			return isAvoided || wasFull && time.Since(fullAt) < maxFullAge
+		})
 	}
 	return sampled
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -34,7 +35,13 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 	if err := checkAbsent(ctx, view, id); err != nil {
 		return err
 	}
-	chosen := selectDestination(view, group, view.GetCandidateSlots())
+	selectTargets := func(_ context.Context, avoided peer.Failures) destination {
+		return selectDestination(uploader.Network.GetView(), group, func(node clustermap.NodeIndex) bool {
+			_, isAvoided := avoided[node]
+			return isAvoided
+		})
+	}
+	chosen := selectTargets(ctx, nil)
 	if err := chosen.checkUsable(); err != nil {
 		return err
 	}
@@ -48,7 +55,7 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 		return id, nil
 	}
 	// The transfer has a key of its own, which keeps the staged chunks of concurrent imports of an ID apart.
-	err := uploader.newTransfer(chosen, source).storeVideo(ctx, verifyBody)
+	err := uploader.runTransfers(ctx, chosen, source, selectTargets, func(current *transfer) error { return current.storeVideo(ctx, verifyBody) })
 	if errors.Is(err, errEmptyBody) {
 		_, err = verifyBody()
 	}

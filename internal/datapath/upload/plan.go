@@ -12,9 +12,11 @@ import (
 
 const (
 	// maxAttemptCount bounds the attempts to store one video on one slot.
-	maxAttemptCount = 3
-	// lastNotReadyRetryTime lies between the ends of a first and a second wait of localstore.Store.WaitUntilServing.
-	lastNotReadyRetryTime = 2800 * time.Millisecond
+	maxAttemptCount = 2
+	// refusalDeadline is the time from which an upload that only one region has acknowledged starts no further attempt.
+	refusalDeadline = minWriteTimeout
+	// reconnectionTimeout is how long an upload waits for an unresponsive candidate that it needs.
+	reconnectionTimeout = time.Second
 )
 
 // chooseTargets returns the slots to write among the usable candidates: two per region if that is
@@ -109,6 +111,7 @@ type replicaProgress struct {
 	stepProgress
 	original      clustermap.SlotSet // The pending slots that are not replacements.
 	attemptCounts [clustermap.RegionCount * clustermap.MaxWidth]uint8
+	responsiveAt  [clustermap.RegionCount * clustermap.MaxWidth]time.Duration // Since startedAt.
 }
 
 func newReplicaProgress(clusterMap *clustermap.Map, group uint32, original clustermap.SlotSet) *replicaProgress {
@@ -129,30 +132,9 @@ func (progress *replicaProgress) recordAttempts(slots clustermap.SlotSet) {
 func (progress *replicaProgress) recordOutcome(received outcome) {
 	progress.stepProgress.recordOutcome(received)
 	progress.original = progress.original.Without(received.slot)
-	// A holder answers StatusNotReady only after it has waited for seconds, so another round would delay the refusal beyond 5 s.
-	// While two regions work, the other candidates may still replace it.
-	if received.status == wire.StatusNotReady && time.Since(progress.startedAt) >= lastNotReadyRetryTime {
-		for slot := range progress.attemptCounts {
-			if slot == received.slot || progress.countAcknowledgedRegions() < 2 {
-				progress.attemptCounts[slot] = maxAttemptCount
-			}
-		}
-	}
-	// A holder that times out while two regions work may only have a queue, and gets another attempt. With fewer,
-	// durability is out of reach, and the refusal must come within 5 s.
-	hasTimedOut := received.status == wire.StatusStalled && time.Since(progress.startedAt) >= minWriteTimeout
-	if isPermanent(received.status) || hasTimedOut && progress.countAcknowledgedRegions() < 2 {
+	if isPermanent(received.status) {
 		progress.attemptCounts[received.slot] = maxAttemptCount
 	}
-}
-
-func (progress *replicaProgress) countAcknowledgedRegions() (regionCount int) {
-	for region := range clustermap.RegionCount {
-		if progress.acknowledged&progress.clusterMap.GetRegionSlots(region) != 0 {
-			regionCount++
-		}
-	}
-	return regionCount
 }
 
 func (progress *replicaProgress) isDurable(slots clustermap.SlotSet) bool {
@@ -169,21 +151,38 @@ func (progress *replicaProgress) getIdleSlots(attemptLimit uint8) (idle clusterm
 	return idle
 }
 
-// isExhausted reports whether the video cannot become durable even if every remaining attempt succeeds.
-func (progress *replicaProgress) isExhausted() bool {
-	return !progress.isDurable(progress.acknowledged | progress.pending | progress.getIdleSlots(maxAttemptCount))
+// isOverdue reports whether refusalDeadline has passed, and slots are all in one region.
+func (progress *replicaProgress) isOverdue(slots clustermap.SlotSet) bool {
+	for region := range clustermap.RegionCount {
+		if slots&^progress.clusterMap.GetRegionSlots(region) == 0 {
+			return time.Since(progress.startedAt) >= refusalDeadline
+		}
+	}
+	return false
 }
 
-// isBlocked reports whether the slots that are worth waiting for are too few to make the video durable.
-// An original target is worth it until its call fails, and a replacement while it is responsive.
-func (progress *replicaProgress) isBlocked(responsive clustermap.SlotSet) bool {
-	return !progress.isDurable(progress.acknowledged | progress.original | progress.pending&responsive)
+// canSucceed reports whether the remaining attempts can make the video durable. It must be called regularly. An original
+// target counts until its call fails, and any other candidate until it has been unresponsive for reconnectionTimeout.
+func (progress *replicaProgress) canSucceed(responsive clustermap.SlotSet) bool {
+	elapsed, expected := time.Since(progress.startedAt), progress.acknowledged|progress.original
+	for slot := range (progress.pending | progress.getIdleSlots(maxAttemptCount)).All() {
+		if responsive.Has(slot) {
+			progress.responsiveAt[slot] = elapsed
+		}
+		if elapsed-progress.responsiveAt[slot] < reconnectionTimeout {
+			expected = expected.With(slot)
+		}
+	}
+	return progress.isDurable(expected) && !progress.isOverdue(progress.acknowledged|progress.pending)
 }
 
 // chooseReplacements returns the further slots to write, if the pending ones cannot make the video durable. It
 // does without these slots, as far as the others suffice: the slow ones, the late ones, and the other candidates of a
 // region whose targets are all slow or late, because they share its link.
 func (progress *replicaProgress) chooseReplacements(responsive, slow clustermap.SlotSet) clustermap.SlotSet {
+	if progress.isOverdue(progress.acknowledged) {
+		return 0
+	}
 	late := progress.getLateSlots()
 	var lateRegions clustermap.SlotSet
 	for region := range clustermap.RegionCount {

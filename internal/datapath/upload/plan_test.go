@@ -62,7 +62,7 @@ func TestReplicaProgress(t *testing.T) {
 		stored, unreachable, full, silent, slow clustermap.SlotSet
 		elapsed                                 time.Duration
 		expected                                clustermap.SlotSet // The replacements.
-		isBlocked, isExhausted                  bool
+		isRefused                               bool
 	}{
 		"both links are full":  {stored: 0b000_000_011, elapsed: time.Hour},
 		"one target is late":   {stored: 0b011_001_011, elapsed: time.Hour},
@@ -73,17 +73,24 @@ func TestReplicaProgress(t *testing.T) {
 		"silent region":        {stored: 0b000_011_011, silent: 0b111_000_000, expected: 0b000_100_100},
 		"two silent regions":   {stored: 0b000_000_011, silent: 0b111_111_000},
 		"silent forwarder":     {stored: 0b000_011_011, silent: 0b001_000_000, slow: 0b010_000_000, expected: 0b100_000_000},
-		"untried slot first":   {stored: 0b000_011_011, unreachable: 0b011_000_000, expected: 0b100_000_000, isBlocked: true},
+		"untried slot first":   {stored: 0b000_011_011, unreachable: 0b011_000_000, expected: 0b100_000_000},
 		"slow replacement needed": {
 			stored: 0b000_011_011, silent: 0b011_000_100, slow: 0b100_000_000, expected: 0b100_000_000,
 		},
 		"dropped region": {
-			stored: 0b000_011_011, unreachable: 0b011_000_000, slow: 0b011_000_000, expected: 0b000_100_100, isBlocked: true,
+			stored: 0b000_011_011, unreachable: 0b011_000_000, slow: 0b011_000_000, expected: 0b000_100_100,
 		},
 		"second attempt": {
-			stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expected: 0b010_010_000, isBlocked: true,
+			stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expected: 0b010_010_000,
 		},
-		"full disks": {stored: 0b000_000_011, full: 0b011_011_000, isBlocked: true, isExhausted: true},
+		"candidates may reconnect": {
+			stored: 0b000_011_011, unreachable: 0b011_000_000, silent: 0b111_100_000, elapsed: reconnectionTimeout - 1,
+		},
+		"candidates stay silent": {
+			stored: 0b000_011_011, unreachable: 0b011_000_000, silent: 0b111_100_000, elapsed: reconnectionTimeout, isRefused: true,
+		},
+		"one region at the deadline": {stored: 0b000_000_011, unreachable: 0b011_011_000, elapsed: refusalDeadline, isRefused: true},
+		"full disks":                 {stored: 0b000_000_011, full: 0b011_011_000, isRefused: true},
 	}
 	for name, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
@@ -97,9 +104,9 @@ func TestReplicaProgress(t *testing.T) {
 			}
 			time.Sleep(testCase.elapsed)
 			responsive := allCandidates &^ testCase.silent
-			actual, isBlocked := progress.chooseReplacements(responsive, testCase.slow), progress.isBlocked(responsive)
-			if actual != testCase.expected || isBlocked != testCase.isBlocked || progress.isExhausted() != testCase.isExhausted {
-				t.Errorf("%s: replacements=%09b isBlocked=%t isExhausted=%t, expected %+v", name, actual, isBlocked, progress.isExhausted(), testCase)
+			actual, isRefused := progress.chooseReplacements(responsive, testCase.slow), !progress.canSucceed(responsive)
+			if actual != testCase.expected || isRefused != testCase.isRefused {
+				t.Errorf("%s: replacements=%09b isRefused=%t, expected %+v", name, actual, isRefused, testCase)
 			}
 		})
 	}
@@ -125,15 +132,15 @@ func TestChooseSource(t *testing.T) {
 func TestUnreadyTargetsOfSlowUploadAreReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		progress := newReplicaProgress(placementtest.CreateMap(t, 3, 3), 0, primaries)
-		time.Sleep(lastNotReadyRetryTime)
+		time.Sleep(refusalDeadline)
 		for _, slot := range []int{0, 1, 3, 6} {
 			progress.recordOutcome(outcome{slot, wire.StatusOK})
 		}
 		for _, slot := range []int{4, 7} {
 			progress.recordOutcome(outcome{slot, wire.StatusNotReady})
 		}
-		if replacements := progress.chooseReplacements(allCandidates, 0); replacements != 0b100_100_000 || progress.isExhausted() {
-			t.Errorf("replacements=%09b isExhausted=%t, expected two third candidates", replacements, progress.isExhausted())
+		if replacements := progress.chooseReplacements(allCandidates, 0); replacements != 0b100_100_000 || !progress.canSucceed(allCandidates) {
+			t.Errorf("replacements=%09b canSucceed=%t, expected two third candidates", replacements, progress.canSucceed(allCandidates))
 		}
 	})
 }

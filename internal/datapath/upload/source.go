@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,7 +26,11 @@ type chunkSource struct {
 	body         io.Reader
 	buffers      *buffer.Pool
 	replayBudget *semaphore.Weighted
+	// beforeRead, if set, can interrupt getChunk with an error. A later call continues.
+	beforeRead func() error
 
+	readAt    time.Time // The end of the latest read of body.
+	partial   chunk     // The chunk that is being read.
 	digests   []videoid.Digest
 	sizeBytes int64
 	hasEnded  bool
@@ -35,7 +40,7 @@ type chunkSource struct {
 }
 
 // getChunk returns a chunk that is valid until the next call, or no data after the last chunk. index must
-// follow that of the previous call, unless canReplay holds.
+// not be released, and at most that of the next unread chunk.
 func (source *chunkSource) getChunk(index int) (chunk, error) {
 	if index == len(source.digests) && !source.hasEnded {
 		if err := source.readChunk(); err != nil {
@@ -52,32 +57,40 @@ func (source *chunkSource) getChunk(index int) (chunk, error) {
 }
 
 func (source *chunkSource) readChunk() error {
-	// The read may block for minutes, so the previous chunk is first released or charged to the budget.
-	if len(source.chunks) > 0 && source.canReplay() && source.replayBudget.TryAcquire(1) {
-		source.chargedCount++
-	} else {
-		source.releaseChunks()
+	partial := &source.partial
+	if partial.owner == nil {
+		// The read may block for minutes, so the previous chunk is first released or charged to the budget.
+		if len(source.chunks) > 0 && source.canReplay() && source.replayBudget.TryAcquire(1) {
+			source.chargedCount++
+		} else {
+			source.releaseChunks()
+		}
+		partial.owner = source.buffers.Get(videoid.ChunkBytes)
 	}
-	owner, length := source.buffers.Get(videoid.ChunkBytes), 0
-	// io.ReadFull would report a truncated body and a short last chunk with the same error.
-	for length < videoid.ChunkBytes && !source.hasEnded {
-		byteCount, err := source.body.Read(owner.Bytes()[length:])
-		length += byteCount
+	for len(partial.data) < videoid.ChunkBytes && !source.hasEnded {
+		if source.beforeRead != nil {
+			if err := source.beforeRead(); err != nil {
+				return err
+			}
+		}
+		byteCount, err := source.body.Read(partial.owner.Bytes()[len(partial.data):])
+		partial.data, source.readAt = partial.owner.Bytes()[:len(partial.data)+byteCount], time.Now()
 		// An error that wraps io.EOF is not a complete body.
 		if source.hasEnded = err == io.EOF; err != nil && !source.hasEnded {
-			owner.Release()
 			return fmt.Errorf("read the body: %w", err)
 		}
 	}
-	if length == 0 {
-		owner.Release()
-		return nil
+	if len(partial.data) > 0 {
+		source.chunks = append(source.chunks, *partial)
+		source.digests = append(source.digests, videoid.ComputeDigest(partial.data))
+		source.sizeBytes += int64(len(partial.data))
+		*partial = chunk{}
 	}
-	data := owner.Bytes()[:length]
-	source.chunks = append(source.chunks, chunk{data, owner})
-	source.digests = append(source.digests, videoid.ComputeDigest(data))
-	source.sizeBytes += int64(length)
 	return nil
+}
+
+func (source *chunkSource) isReleased(index int) bool {
+	return index < len(source.digests)-len(source.chunks)
 }
 
 func (source *chunkSource) canReplay() bool { return len(source.chunks) == len(source.digests) }
@@ -92,5 +105,6 @@ func (source *chunkSource) releaseChunks() {
 		kept.owner.Release()
 	}
 	source.replayBudget.Release(source.chargedCount)
-	source.chunks, source.chargedCount = nil, 0
+	source.partial.owner.Release()
+	source.chunks, source.chargedCount, source.partial = nil, 0, chunk{}
 }

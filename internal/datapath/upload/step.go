@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	forwardingMargin = 500 * time.Millisecond
 	// pollInterval is how often a waiting upload looks at its targets' health and at the map.
 	pollInterval = 100 * time.Millisecond
+	// A video above maxInteractiveBytes uses the bulk connection, so that no renewal, seal or read waits behind it.
+	maxInteractiveBytes = 16 << 10
 )
 
 // outcome is the result of one step on one slot.
@@ -33,6 +36,7 @@ type outcome struct {
 type step struct {
 	destination
 	request wire.WriteReplicaRequest
+	calls   *callSet
 	// handleOutcome runs exactly once each time that the step is sent to a slot. It must not block.
 	handleOutcome func(outcome)
 }
@@ -52,9 +56,26 @@ func (step *step) sendToRegions(slots clustermap.SlotSet) []route {
 	return routes
 }
 
-func (step *step) sendToSlot(slot int) {
-	report := func(status wire.Status) { step.reportOutcome(slot, status) }
-	startWrite(step.view, step.getNode(slot), &step.request, getWriteOptions(&step.request), report)
+// startCall calls the holder of slot on behalf of slots. done gets context.Canceled once all of those are canceled.
+func startCall[Request, Response any](step *step, slot int, slots clustermap.SlotSet,
+	method wire.Method[Request, Response], request *Request, options peer.Options, done func(*Response, error),
+) {
+	if !step.calls.trackCall(slots, func(onEnd func()) context.CancelFunc {
+		return peer.Start(step.view, step.getNode(slot), method, request, options, func(response *Response, err error) {
+			onEnd()
+			done(response, err)
+		})
+	}) {
+		done(nil, context.Canceled)
+	}
+}
+
+func (step *step) sendToSlot(slot int) { step.sendWithOptions(slot, getWriteOptions(&step.request)) }
+
+func (step *step) sendWithOptions(slot int, options peer.Options) {
+	startCall(step, slot, clustermap.SlotSet(0).With(slot), wire.WriteReplica, &step.request, options, func(response *wire.WriteResponse, err error) {
+		step.reportOutcome(slot, getWriteStatus(step.getNode(slot), response, err))
+	})
 }
 
 func (step *step) sendThroughForwarder(planned route) {
@@ -64,8 +85,8 @@ func (step *step) sendThroughForwarder(planned route) {
 	}
 	options := getWriteOptions(&request)
 	options.Timeout += forwardingMargin
-	handleReply := step.newReplyHandler(planned.slot, planned.forwarded.With(planned.slot))
-	peer.Start(step.view, step.getNode(planned.slot), wire.WriteReplica, &request, options, handleReply)
+	slots := planned.forwarded.With(planned.slot)
+	startCall(step, planned.slot, slots, wire.WriteReplica, &request, options, step.newReplyHandler(planned.slot, slots))
 }
 
 // newReplyHandler returns the callback of a call in which a forwarder reports on slots. Until it has run, it has a
@@ -91,8 +112,8 @@ func (step *step) newReplyHandler(forwarderSlot int, slots clustermap.SlotSet) f
 func (step *step) requestOutcome(forwarderSlot, slot int) {
 	request := &wire.AwaitWriteRequest{UploadKey: step.request.UploadKey, ChunkIndex: step.request.ChunkIndex, Node: step.getNode(slot)}
 	options := peer.Options{Timeout: getWriteOptions(&step.request).Timeout + forwardingMargin}
-	handleReply := step.newReplyHandler(forwarderSlot, clustermap.SlotSet(0).With(slot))
-	peer.Start(step.view, step.getNode(forwarderSlot), wire.AwaitWrite, request, options, handleReply)
+	slots := clustermap.SlotSet(0).With(slot)
+	startCall(step, forwarderSlot, slots, wire.AwaitWrite, request, options, step.newReplyHandler(forwarderSlot, slots))
 }
 
 func (step *step) reportOutcome(slot int, status wire.Status) {
@@ -124,6 +145,8 @@ func getWriteOptions(request *wire.WriteReplicaRequest) (options peer.Options) {
 	earlierCount := request.ID.GetChunkCount() - 1
 	if request.Step == wire.WriteStepAppend {
 		options.Class, earlierCount = rpc.ClassBulk, request.ChunkIndex
+	} else if len(request.Data) > maxInteractiveBytes {
+		options.Class = rpc.ClassBulk
 	}
 	options.Timeout = min(minWriteTimeout+time.Duration(max(earlierCount, 0))*writeTimePerChunk, maxWriteTimeout)
 	return options

@@ -36,6 +36,7 @@ func registerTarget(network *peer.Network, local *localstore.Store) {
 	peer.Handle(network, wire.WriteReplica, target.handleWriteReplica)
 	peer.Handle(network, wire.AwaitWrite, target.handleAwaitWrite)
 	peer.Handle(network, wire.RenewUpload, target.handleRenewUpload)
+	peer.Handle(network, wire.ReadStagedChunk, target.handleReadStagedChunk)
 }
 
 func (target *target) handleWriteReplica(
@@ -52,7 +53,11 @@ func (target *target) handleWriteReplica(
 	if len(request.Forward) > 0 {
 		return target.forwardStep(view, origin, request), nil
 	}
-	err := target.performStep(request)
+	request.Retain()
+	err := target.local.RunUnlessStalled(func() error {
+		defer request.Release()
+		return target.performStep(request)
+	})
 	if err == nil && storesReplica(request) {
 		err = target.local.WaitUntilServing(ctx, request.ID)
 	}
@@ -155,7 +160,12 @@ func (target *target) handleAwaitWrite(_ context.Context, _ peer.Origin, request
 	return response, nil
 }
 
-func (target *target) handleRenewUpload(_ context.Context, _ peer.Origin, request *wire.RenewUploadRequest) (*wire.Empty, error) {
-	target.local.RenewUpload(request.UploadKey)
-	return &wire.Empty{}, nil
+func (target *target) handleRenewUpload(_ context.Context, _ peer.Origin, request *wire.RenewUploadRequest) (*wire.RenewUploadResponse, error) {
+	hasFirstChunk := target.local.RenewUpload(request.UploadKey)
+	return &wire.RenewUploadResponse{HasLostChunks: request.HasFirstChunk && !hasFirstChunk}, nil
+}
+
+func (target *target) handleReadStagedChunk(_ context.Context, _ peer.Origin, request *wire.ReadStagedChunkRequest) (*wire.StagedChunk, error) {
+	data, err := target.local.ReadStagedChunk(request.UploadKey, request.ChunkIndex)
+	return &wire.StagedChunk{Data: data}, err
 }

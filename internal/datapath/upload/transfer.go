@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -36,46 +38,61 @@ type transfer struct {
 	source   *chunkSource
 	key      localstore.UploadKey
 	inFlight *semaphore.Weighted // One unit per chunk that lacks a quorum.
+	calls    callSet             // The appends.
+
+	// Only the request's goroutine uses these.
+	draw        restartDrawer
+	drawnAt     time.Time
+	successor   destination
+	predecessor *transfer
 
 	mutex sync.Mutex
 	// active holds the targets that have failed no step, and have neither sealed nor been canceled.
-	active   clustermap.SlotSet
-	failures peer.Failures
-	appends  []*chunkProgress // The chunks that an active target lacks.
+	active clustermap.SlotSet
+	// skipped holds the active targets that no chunk waits for. They are dropped if they still lack one when the next starts.
+	skipped       clustermap.SlotSet
+	failures      peer.Failures
+	appends       []*chunkProgress   // The chunks that an active target lacks.
+	hasFirstChunk clustermap.SlotSet // The targets that have acknowledged chunk 0.
 	// seal is sent to each slot of unsealed once that has every chunk.
 	seal     *step
 	unsealed clustermap.SlotSet
+	// A transfer can be suspended while isStreaming. Its holders then have every chunk that keptChunks lacks.
+	isStreaming bool
+	holders     clustermap.SlotSet
+	keptChunks  map[int]chunk
 }
 
 type chunkProgress struct {
 	stepProgress
+	index     int
+	sent      chunk
 	hasQuorum bool
 }
 
-func (uploader *Uploader) newTransfer(drawn destination, source *chunkSource) *transfer {
-	created := &transfer{uploader: uploader, destination: drawn, source: source}
+func (uploader *Uploader) newTransfer(drawn destination, source *chunkSource, draw restartDrawer) *transfer {
+	created := &transfer{uploader: uploader, destination: drawn, source: source, draw: draw}
 	_, _ = cryptorand.Read(created.key[:]) // It never fails.
 	return created
 }
 
 // storeVideo sends the body, and makes it durable under the ID that getID then returns. A body of less than
-// a chunk travels with that ID, which saves a round trip.
-func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.ID, error)) (err error) {
-	defer func() {
-		if err != nil {
-			transfer.cancelTargets()
-		}
-	}()
-	first, err := transfer.source.getChunk(0)
+// a chunk travels with that ID, which saves a round trip. After an error, the caller calls cancelTargets.
+func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.ID, error)) error {
+	var err error
+	if transfer.source.sizeBytes == 0 {
+		_, err = transfer.source.getChunk(0)
+	}
 	if err != nil {
 		return err
 	}
 	request, budget := wire.WriteReplicaRequest{Step: wire.WriteStepSeal, UploadKey: transfer.key}, transfer.uploader.budget
-	if len(first.data) == videoid.ChunkBytes {
+	if transfer.source.sizeBytes >= videoid.ChunkBytes {
 		err = transfer.streamChunks(ctx)
 	} else if err = budget.acquireChunk(ctx); err == nil {
 		defer budget.retained.Release(1)
 		defer budget.inFlight.Release(1)
+		first := transfer.source.chunks[0]
 		request.Step, request.Data, request.Owner = wire.WriteStepWhole, first.data, first.owner
 	}
 	if err != nil {
@@ -84,40 +101,36 @@ func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.
 	if request.ID, err = getID(); err != nil {
 		return err
 	}
-	// makeDurable takes no context: its outcome must not depend on whether the client is still connected.
-	return transfer.makeDurable(request)
+	return transfer.makeDurable(ctx, request)
 }
 
 // streamChunks stages the body on the targets, and returns once each chunk has a quorum.
 func (transfer *transfer) streamChunks(ctx context.Context) error {
 	transfer.active, transfer.inFlight = transfer.targets, semaphore.NewWeighted(maxUploadChunks)
+	transfer.isStreaming, transfer.keptChunks = true, map[int]chunk{}
+	transfer.source.beforeRead = func() error { return transfer.checkTargets(ctx) }
 	transfer.watchTargets(time.Now())
 	for index := 0; ; index++ {
-		next, err := transfer.source.getChunk(index)
+		next, err := transfer.loadChunk(ctx, index)
 		if err != nil {
 			return err
 		}
 		if next.data == nil {
 			break
 		}
-		if err := transfer.startChunk(ctx, index, next); err != nil {
+		err = transfer.startChunk(ctx, index, next)
+		if next.owner.Release(); err != nil {
 			return err
 		}
 	}
-	if err := transfer.inFlight.Acquire(ctx, maxUploadChunks); err != nil {
-		return err
+	err := transfer.inFlight.Acquire(ctx, maxUploadChunks)
+	if err == nil {
+		err = transfer.checkTargets(ctx)
 	}
-	return transfer.checkFeasible()
-}
-
-// checkFeasible fails once no target is left, or too many candidates have disks that refuse writes.
-func (transfer *transfer) checkFeasible() error {
 	transfer.mutex.Lock()
 	defer transfer.mutex.Unlock()
-	if len(transfer.failures) > 0 && (transfer.active == 0 || !transfer.isDurable(transfer.getWritableSlotsLocked())) {
-		return transfer.failures.WrapError(transfer.view.Map, ErrNotDurable)
-	}
-	return nil
+	transfer.isStreaming = false
+	return cmp.Or(err, transfer.checkSuspendedLocked())
 }
 
 // getWritableSlotsLocked returns the candidates that have not refused the upload permanently.
@@ -133,27 +146,34 @@ func (transfer *transfer) getWritableSlotsLocked() clustermap.SlotSet {
 
 // startChunk sends one chunk once the upload's limit and the gateway's budget have room for it.
 func (transfer *transfer) startChunk(ctx context.Context, index int, sent chunk) error {
-	if err := transfer.checkFeasible(); err != nil {
+	if err := transfer.checkTargets(ctx); err != nil {
 		return err
 	}
 	if err := transfer.inFlight.Acquire(ctx, 1); err != nil {
 		return err
 	}
+	transfer.updateState(func() {
+		for slot := range transfer.skipped.All() {
+			transfer.endTargetLocked(outcome{slot, wire.StatusStalled})
+		}
+	})
 	if err := transfer.uploader.budget.acquireChunk(ctx); err != nil {
 		return err
 	}
 	var slots clustermap.SlotSet
-	progress := &chunkProgress{stepProgress: stepProgress{startedAt: time.Now()}}
+	progress := &chunkProgress{stepProgress: stepProgress{startedAt: time.Now()}, index: index, sent: chunk{sent.data, sent.owner.Retain()}}
 	transfer.updateState(func() {
 		slots, progress.pending, transfer.appends = transfer.active, transfer.active, append(transfer.appends, progress)
 	})
-	appendStep := &step{destination: transfer.destination, request: wire.WriteReplicaRequest{
+	appendStep := &step{destination: transfer.destination, calls: &transfer.calls, request: wire.WriteReplicaRequest{
 		Step: wire.WriteStepAppend, UploadKey: transfer.key, ChunkIndex: index, Data: sent.data, Owner: sent.owner,
 	}}
 	appendStep.handleOutcome = func(received outcome) {
 		transfer.updateState(func() {
 			if progress.recordOutcome(received); received.status != wire.StatusOK {
 				transfer.endTargetLocked(received)
+			} else if index == 0 {
+				transfer.hasFirstChunk = progress.acknowledged
 			}
 		})
 	}
@@ -162,17 +182,19 @@ func (transfer *transfer) startChunk(ctx context.Context, index int, sent chunk)
 }
 
 // startSeal sends seal to each target once that has every chunk. A dropped target reports its failure instead.
-func (transfer *transfer) startSeal(seal step) {
+// It returns the skipped targets.
+func (transfer *transfer) startSeal(seal step) (skipped clustermap.SlotSet) {
 	report := seal.handleOutcome
 	seal.handleOutcome = func(received outcome) {
 		transfer.updateState(func() { transfer.endTargetLocked(received) })
 		report(received)
 	}
-	transfer.updateState(func() { transfer.seal, transfer.unsealed = &seal, transfer.targets })
+	transfer.updateState(func() { transfer.seal, transfer.unsealed, skipped = &seal, transfer.targets, transfer.skipped })
+	return skipped
 }
 
-// updateState runs change under the mutex. It then returns the budget of the chunks that have advanced, and seals
-// the targets that lack no chunk. It does not block.
+// updateState runs change under the mutex. It then returns the budget of the chunks that have advanced, cancels
+// the calls that no active target needs, and seals the targets that lack no chunk. It does not block.
 func (transfer *transfer) updateState(change func()) {
 	budget := transfer.uploader.budget
 	transfer.mutex.Lock()
@@ -180,19 +202,21 @@ func (transfer *transfer) updateState(change func()) {
 	var incomplete clustermap.SlotSet
 	transfer.appends = slices.DeleteFunc(transfer.appends, func(progress *chunkProgress) bool {
 		progress.pending &= transfer.active
-		if !progress.hasQuorum && (progress.pending == 0 || transfer.isDurable(progress.acknowledged)) {
+		if !progress.hasQuorum && (progress.pending&^transfer.skipped == 0 || transfer.isDurable(progress.acknowledged)) {
 			progress.hasQuorum = true
 			budget.inFlight.Release(1)
 			transfer.inFlight.Release(1)
 		}
 		if incomplete |= progress.pending; progress.pending == 0 {
-			budget.retained.Release(1)
+			transfer.releaseChunkLocked(progress)
 		}
 		return progress.pending == 0
 	})
 	seal, sealable, active := transfer.seal, transfer.unsealed&^incomplete, transfer.active
 	transfer.unsealed &= incomplete
+	transfer.skipped &= incomplete
 	transfer.mutex.Unlock()
+	transfer.calls.cancelSlots(transfer.targets &^ active)
 	for slot := range sealable.All() {
 		if active.Has(slot) {
 			seal.sendToSlot(slot)
@@ -202,12 +226,30 @@ func (transfer *transfer) updateState(change func()) {
 	}
 }
 
-// endTargetLocked ends the upload on one target. Unless the target has sealed, it is told to free its chunks.
+// releaseChunkLocked returns the budget of a chunk. A suspended transfer keeps one that its holders may lack.
+func (transfer *transfer) releaseChunkLocked(progress *chunkProgress) {
+	budget := transfer.uploader.budget
+	if transfer.holders != 0 && !transfer.isDurable(progress.acknowledged) && budget.detached.TryAcquire(videoid.ChunkBytes) {
+		transfer.keptChunks[progress.index] = progress.sent
+	} else {
+		progress.sent.owner.Release()
+	}
+	budget.retained.Release(1)
+}
+
+// endTargetLocked ends the upload on one target. Unless the target has sealed, it is told to free its chunks. If it was
+// the last one, or too many candidates have disks that refuse writes, the transfer is suspended instead.
 func (transfer *transfer) endTargetLocked(last outcome) {
 	if node := transfer.getNode(last.slot); transfer.active.Has(last.slot) && last.status != wire.StatusOK {
 		transfer.failures.SetStatus(node, last.status)
+		isSuspended := transfer.isStreaming && (transfer.active.Count() == 1 || !transfer.isDurable(transfer.getWritableSlotsLocked()))
+		if isSuspended {
+			transfer.suspendLocked()
+		}
 		go func() { // Logging may block.
-			transfer.sendCancel(node)
+			if !isSuspended {
+				transfer.sendCancel(node)
+			}
 			err := peer.Failures{node: last.status}.WrapError(transfer.view.Map, errTargetDropped)
 			transfer.uploader.Failures.RecordFailure(failurelog.UploadTarget, err)
 		}()
@@ -215,18 +257,17 @@ func (transfer *transfer) endTargetLocked(last outcome) {
 	transfer.active = transfer.active.Without(last.slot)
 }
 
-// watchTargets runs every pollInterval while a target is active. It drops the late ones, and renews the leases
-// of the others, however slowly the client sends.
+// watchTargets runs every pollInterval while a target has chunks. It skips the late ones, and renews the leases,
+// however slowly the client sends.
 func (transfer *transfer) watchTargets(renewedAt time.Time) {
 	var active clustermap.SlotSet
 	transfer.updateState(func() {
-		transfer.dropLateTargetsLocked()
-		active = transfer.active
+		transfer.skipLateTargetsLocked()
+		active = transfer.active | transfer.holders
 	})
 	if time.Since(renewedAt) >= renewalInterval {
-		request := &wire.RenewUploadRequest{UploadKey: transfer.key}
 		for slot := range active.All() {
-			peer.Notify(transfer.view, transfer.getNode(slot), wire.RenewUpload, request, peer.Options{Timeout: maxWriteTimeout})
+			transfer.renewLease(slot)
 		}
 		renewedAt = time.Now()
 	}
@@ -235,37 +276,61 @@ func (transfer *transfer) watchTargets(renewedAt time.Time) {
 	}
 }
 
-// dropLateTargetsLocked drops the targets that are late for a chunk, if the upload can succeed without them: with the
+// renewLease drops a target that answers that it has lost the chunks that it acknowledged, as after a restart.
+func (transfer *transfer) renewLease(slot int) {
+	transfer.mutex.Lock()
+	request := &wire.RenewUploadRequest{UploadKey: transfer.key, HasFirstChunk: transfer.hasFirstChunk.Has(slot)}
+	transfer.mutex.Unlock()
+	options := peer.Options{Timeout: maxWriteTimeout, HandlerTime: rpc.BackgroundHandlerTime}
+	peer.Start(transfer.view, transfer.getNode(slot), wire.RenewUpload, request, options, func(response *wire.RenewUploadResponse, err error) {
+		if err == nil && response.HasLostChunks {
+			transfer.updateState(func() {
+				if transfer.isStreaming {
+					transfer.endTargetLocked(outcome{slot, wire.StatusLeaseExpired})
+				}
+			})
+		}
+	})
+}
+
+// skipLateTargetsLocked skips the targets that are late for a chunk, if the upload can succeed without them: with the
 // unused candidates if no other target is late, and otherwise only if the chunk has its quorum. So links that are all
-// full drop no target.
-func (transfer *transfer) dropLateTargetsLocked() {
+// full skip no target.
+func (transfer *transfer) skipLateTargetsLocked() {
 	var late, lateAfterQuorum clustermap.SlotSet
 	for _, progress := range transfer.appends {
+		transfer.extendGracePeriod(&progress.stepProgress)
 		if late |= progress.getLateSlots(); progress.hasQuorum {
 			lateAfterQuorum |= progress.getLateSlots()
 		}
 	}
-	if late == 0 {
+	if late&^transfer.skipped == 0 {
 		return
 	}
 	view, group := transfer.view, transfer.group
 	unused := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^transfer.targets)
 	usable := transfer.active | unused&^view.GetStalledSlots(group, unused)
-	for _, dropped := range []clustermap.SlotSet{late, lateAfterQuorum} {
-		if transfer.isDurable(usable &^ dropped) {
-			transfer.recordStalls(dropped)
-			for slot := range dropped.All() {
-				transfer.endTargetLocked(outcome{slot, wire.StatusStalled})
-			}
+	for _, skipped := range []clustermap.SlotSet{late, lateAfterQuorum} {
+		if transfer.isDurable(usable &^ skipped &^ transfer.skipped) {
+			transfer.recordStalls(skipped &^ transfer.skipped)
+			transfer.skipped |= skipped
 			return
 		}
 	}
 }
 
-// cancelTargets frees the chunks on all active targets.
+// cancelTargets frees the chunks of the transfer and its predecessors, here and on the targets.
 func (transfer *transfer) cancelTargets() {
+	transfer.releasePredecessor()
 	var canceled clustermap.SlotSet
-	transfer.updateState(func() { canceled, transfer.active, transfer.unsealed = transfer.active, 0, 0 })
+	transfer.updateState(func() {
+		canceled, transfer.active, transfer.holders, transfer.unsealed = transfer.active|transfer.holders, 0, 0, 0
+		for _, kept := range transfer.keptChunks {
+			kept.owner.Release()
+			transfer.uploader.budget.detached.Release(videoid.ChunkBytes)
+		}
+		clear(transfer.keptChunks)
+	})
 	for slot := range canceled.All() {
 		transfer.sendCancel(transfer.getNode(slot))
 	}

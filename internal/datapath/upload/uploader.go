@@ -6,7 +6,8 @@
 // failed and skipped targets.
 //
 // The gateway's side is source.go (the body), groups.go (the group), transfer.go (chunks) and finish.go
-// (durability), which send through step.go and decide by plan.go. target.go is the receiving side.
+// (durability), which send through step.go and decide by plan.go. restart.go moves an upload to other targets, and
+// abort.go deletes a refused one. target.go is the receiving side.
 //
 // Invariant: an ID is revealed only after fsynced replicas, acknowledged under one version of the
 // group's slot list, satisfy the durability rule.
@@ -28,12 +29,8 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const (
-	// maxUploadCount bounds the uploads in progress, each of which buffers one chunk outside the chunkBudget.
-	maxUploadCount = 512
-	// maxDrawCount bounds the full groups that one upload tries. Each takes a round trip and a pollInterval.
-	maxDrawCount = 16
-)
+// maxUploadCount bounds the uploads in progress, each of which buffers one chunk outside the chunkBudget, or two while it restarts.
+const maxUploadCount = 512
 
 // ErrNotDurable reports an upload that was refused because too few holders stored it.
 var ErrNotDurable = errors.New("too few holders can store the video to survive the loss of a region plus two machines")
@@ -44,24 +41,30 @@ type Options struct {
 	Local    *localstore.Store
 	Signer   *videoid.Signer
 	Failures *failurelog.Log
-	// Abort removes, as far as it can, a video whose upload this gateway has refused.
-	Abort func(id videoid.ID)
 }
 
 // Uploader takes uploads as a gateway, and stores them as a target. It is safe for concurrent use.
 type Uploader struct {
 	Options
 	groups      *groupSampler
+	aborts      *abortQueue
 	budget      chunkBudget
 	buffers     buffer.Pool
 	uploadCount atomic.Int32
 }
 
 // NewUploader returns an Uploader, and registers its handlers.
-func NewUploader(options Options) *Uploader {
+func NewUploader(options Options) (*Uploader, error) {
+	aborts, err := openAbortQueue(options.Network, options.Local.Blobs)
+	if err != nil {
+		return nil, err
+	}
 	registerTarget(options.Network, options.Local)
-	return &Uploader{Options: options, groups: newGroupSampler(options.Network), budget: newChunkBudget()}
+	return &Uploader{Options: options, groups: newGroupSampler(options.Network), aborts: aborts, budget: newChunkBudget()}, nil
 }
+
+// RetryAborts deletes the videos of refused uploads until ctx ends.
+func (uploader *Uploader) RetryAborts(ctx context.Context) { uploader.aborts.runLoops(ctx) }
 
 // Upload stores body, and returns its ID once it is durable. An error from body publishes nothing.
 func (uploader *Uploader) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
@@ -77,6 +80,9 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	if uploader.uploadCount.Add(1) > maxUploadCount {
 		return videoid.ID{}, fmt.Errorf("%w: maxUploadCount=%d", wire.ErrOverloaded, maxUploadCount)
 	}
+	if uploader.aborts.countPending() >= maxPendingAborts {
+		return videoid.ID{}, fmt.Errorf("%w: maxPendingAborts=%d refused uploads are not deleted yet", wire.ErrOverloaded, maxPendingAborts)
+	}
 	// This call refuses an upload before its body is read. The group is drawn again afterwards, because the
 	// first chunk may take minutes.
 	if _, err := uploader.groups.drawGroup(ctx); err != nil {
@@ -87,18 +93,16 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	if _, err := source.getChunk(0); err != nil {
 		return videoid.ID{}, err
 	}
-	drawn, err := uploader.groups.drawGroup(ctx)
-	for drawCount := 1; drawn.targets != 0; drawCount++ {
-		var id videoid.ID
-		transfer := uploader.newTransfer(drawn, source)
-		id, err = transfer.publishVideo(ctx, mediaType)
-		hasFullNode := uploader.groups.recordFullNodes(transfer.getFailures())
-		if !errors.Is(err, ErrNotDurable) || !hasFullNode || !source.canReplay() || drawCount == maxDrawCount {
-			return id, err
-		}
-		drawn = uploader.groups.sampleGroup(fullNodeRetention)
+	drawn, err := uploader.groups.drawConnectedGroup(ctx)
+	if err != nil {
+		return videoid.ID{}, err
 	}
-	return videoid.ID{}, err
+	var id videoid.ID
+	err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
+		id, err = current.publishVideo(ctx, mediaType)
+		return err
+	})
+	return id, err
 }
 
 func (uploader *Uploader) openSource(body io.Reader) *chunkSource {
@@ -116,7 +120,9 @@ func (transfer *transfer) publishVideo(ctx context.Context, mediaType videoid.Me
 		return id, nil
 	})
 	if err != nil && id != (videoid.ID{}) {
-		transfer.uploader.Abort(id)
+		if !transfer.uploader.aborts.abortUpload(id) {
+			err = fmt.Errorf("%w; this node deletes any stored copy once it reaches its holder", err)
+		}
 		return videoid.ID{}, err
 	}
 	return id, err

@@ -178,6 +178,19 @@ func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
 	return nil
 }
 
+// ReadChunk implements Staged.
+func (staged *stagedReplica) ReadChunk(offset int64) ([]byte, error) {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
+	if staged.blob == nil || staged.pieceBytes[offset] < videoid.ChunkBytes {
+		return nil, fmt.Errorf("read staged replica: offset=%d: %w", offset, ErrNotFound)
+	}
+	source := extent{payloadBytes: MaxPayloadBytes, seed: staged.blob.seed}
+	data, owner, err := source.readRange(staged.blob.file, staged.blob.volume.buffers, offset, videoid.ChunkBytes)
+	defer owner.Release()
+	return slices.Clone(data), err
+}
+
 // writeWithOverflow moves the replica to another volume if its own fills up. Only then is it copied.
 func (staged *stagedReplica) writeWithOverflow(data []byte, offset int64) error {
 	err := staged.blob.writeBlocks(data, offset)

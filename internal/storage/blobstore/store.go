@@ -239,6 +239,8 @@ type Store interface {
 type Staged interface {
 	// WriteAt stores data at a multiple of videoid.ChunkBytes. Calls may be concurrent and in any order.
 	WriteAt(data []byte, offset int64) error
+	// ReadChunk returns a copy of the videoid.ChunkBytes that one WriteAt has stored at offset, or ErrNotFound.
+	ReadChunk(offset int64) ([]byte, error)
 	// Commit fsyncs and publishes the replica with profile 0. Its payload is the id.GetSizeBytes()
 	// written bytes, then trailer. The Staged is unusable afterwards, whatever the result.
 	Commit(id videoid.ID, trailer []byte) error

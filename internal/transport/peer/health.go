@@ -45,6 +45,11 @@ func (view View) GetSilenceDuration(node clustermap.NodeIndex) time.Duration {
 	return view.getPeer(node).GetSilenceDuration()
 }
 
+// GetSendIdleDuration returns the time since another node last reported that a large request of this one is arriving.
+func (view View) GetSendIdleDuration(node clustermap.NodeIndex) time.Duration {
+	return view.getPeer(node).GetSendIdleDuration()
+}
+
 // GetVersion returns the protocol version that a node understands, or 0 while it is not connected.
 func (view View) GetVersion(node clustermap.NodeIndex) rpc.Version {
 	if node == view.Self {

@@ -157,8 +157,9 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error
 		queueDelay := peer.getQueueDelayLocked()
 		queueDelay.Store(int64(health.QueueDelay(queueDelay.Load()).AddSample(now - pingSentAt - peer.GetRoundTrip())))
 		peer.roundTrip.Store(int64(health.UpdateRoundTrip(peer.GetRoundTrip(), now-pingSentAt)))
-	} else {
+	} else if pingSentAt < 0 {
 		target.transferTime -= pingSentAt
+		peer.sendProgressAt.Store(int64(now))
 	}
 	if peer.incarnation != 0 && peer.incarnation != incarnation {
 		peer.isRecoveryDue = true

@@ -25,6 +25,8 @@ type peer struct {
 	isRefused atomic.Bool // the process that answered last is of release 0.1.0
 	// calledAt is the instant of the latest request from the peer.
 	calledAt atomic.Int64
+	// sendProgressAt is the instant of the latest report that a large request is arriving at the peer.
+	sendProgressAt atomic.Int64
 	// neededAt is the instant of the latest call or health query while the peer was down.
 	neededAt atomic.Int64
 	// answerDueAt is the instant until which probes wait for a handshake in progress or for the timed-out
@@ -80,6 +82,11 @@ func (peer *peer) GetSilenceDuration() time.Duration {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	return peer.transport.readClock() - peer.lastReceivedAt
+}
+
+// GetSendIdleDuration implements Peer.
+func (peer *peer) GetSendIdleDuration() time.Duration {
+	return peer.transport.readClock() - instant(peer.sendProgressAt.Load())
 }
 
 // GetRoundTrip implements Peer.

@@ -153,6 +153,8 @@ type Peer interface {
 	GetRoundTrip() time.Duration
 	// GetSilenceDuration returns the time since any bytes of an answer last arrived from the peer.
 	GetSilenceDuration() time.Duration
+	// GetSendIdleDuration returns the time since the peer last reported that a large request is arriving.
+	GetSendIdleDuration() time.Duration
 	// GetVersion returns 0 unless the peer has answered on a connection that is still open.
 	GetVersion() Version
 }

@@ -17,6 +17,7 @@ import (
 //msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
 //msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse BadShardReport
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
+//msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
 //msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
@@ -181,7 +182,27 @@ type AwaitWriteRequest struct {
 }
 
 // RenewUploadRequest extends the lease of an upload's staged chunks.
-type RenewUploadRequest struct{ UploadKey [16]byte }
+type RenewUploadRequest struct {
+	UploadKey     [16]byte
+	HasFirstChunk bool // The receiver has acknowledged chunk 0.
+}
+
+// RenewUploadResponse extends Empty, with which release 0.3.0 answers.
+type RenewUploadResponse struct {
+	Reserved      uint8
+	HasLostChunks bool
+}
+
+// ReadStagedChunkRequest asks a target for a chunk of an unfinished upload.
+type ReadStagedChunkRequest struct {
+	UploadKey  [16]byte
+	ChunkIndex int
+}
+
+// StagedChunk is a chunk that the receiver must verify.
+type StagedChunk struct {
+	Data []byte `msg:",limit=262144"`
+}
 
 // RestoreRequest asks a node to hold verified replicas, fetching those that it lacks.
 type RestoreRequest struct {

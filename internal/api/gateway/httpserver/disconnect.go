@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var errInputEnded = fmt.Errorf("the client closed its side of the connection while the read waited: %w", context.Canceled)
+var errInputEnded = fmt.Errorf("the client closed its side of the connection while the request waited: %w", context.Canceled)
 
 // The values of connection.readPhase.
 const (

@@ -44,7 +44,13 @@ func (connection *connection) serveGeneralRequest() {
 		if len(request.TransferEncoding) > 0 {
 			body.source = newChunkedBody(connection.reader, request.Trailer)
 		}
-		request = request.WithContext(connection.server.ctx)
+		ctx := connection.server.ctx
+		if !body.isComplete {
+			var stop func()
+			ctx, stop = connection.watchDisconnect()
+			defer stop()
+		}
+		request = request.WithContext(ctx)
 		request.Body, request.RemoteAddr = body, connection.accepted.RemoteAddr().String()
 		response := &bufferedResponse{header: http.Header{}}
 		connection.server.options.Handler.ServeHTTP(response, request)

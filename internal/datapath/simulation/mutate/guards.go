@@ -16,8 +16,8 @@ func listGuards() []guard {
 			"TestUploadOnFourReplicasIsRefused",
 		},
 		{
-			"an upload is aborted only after a refusal, not after a disconnect", "internal/datapath/upload/transfer.go",
-			"return transfer.makeDurable(request)", "return errors.Join(transfer.makeDurable(request), ctx.Err())",
+			"a timely upload is not aborted after a disconnect", "internal/datapath/upload/transfer.go",
+			"return transfer.makeDurable(ctx, request)", "return errors.Join(transfer.makeDurable(ctx, request), ctx.Err())",
 			"TestUploadOfDisconnectedClientIsKept",
 		},
 		{
@@ -207,7 +207,7 @@ func listGuards() []guard {
 		},
 		{
 			"repair refuses to restore a replica of a committed video", "internal/datapath/replicate/restore.go",
-			"case entry.IsCommitted && !request.IsPromotion:", "case false:",
+			"return isCommitted && !request.IsPromotion", "return false",
 			"TestReleasedReplicaIsNotRestored",
 		},
 	}

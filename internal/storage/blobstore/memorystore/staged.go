@@ -30,16 +30,31 @@ func (store *Store) StageReplica(bool) (blobstore.Staged, error) {
 func (staged *stagedReplica) WriteAt(data []byte, offset int64) error {
 	staged.mutex.Lock()
 	defer staged.mutex.Unlock()
-	switch {
+	switch maxBytes := staged.store.maxStagedBytes.Load(); {
 	case staged.pieces == nil:
 		return errStagingEnded
 	case offset < 0 || offset%videoid.ChunkBytes != 0 || offset > blobstore.MaxPayloadBytes-int64(len(data)):
 		return fmt.Errorf("write staged replica: %w: offset=%d length=%d", blobstore.ErrInvalid, offset, len(data))
+	case maxBytes > 0 && offset+int64(len(data)) > maxBytes:
+		return blobstore.ErrFull
 	case len(data) > 0:
 		staged.pieces[offset] = slices.Clone(data)
 	}
 	return staged.store.checkRunning()
 }
+
+// ReadChunk implements blobstore.Staged.
+func (staged *stagedReplica) ReadChunk(offset int64) ([]byte, error) {
+	staged.mutex.Lock()
+	defer staged.mutex.Unlock()
+	if len(staged.pieces[offset]) < videoid.ChunkBytes {
+		return nil, fmt.Errorf("read staged replica: offset=%d: %w", offset, blobstore.ErrNotFound)
+	}
+	return slices.Clone(staged.pieces[offset][:videoid.ChunkBytes]), staged.store.checkRunning()
+}
+
+// LimitStagedBytes makes each write beyond maxBytes of a staged replica fail with blobstore.ErrFull. 0 removes the limit.
+func (store *Store) LimitStagedBytes(maxBytes int64) { store.maxStagedBytes.Store(maxBytes) }
 
 // Commit implements blobstore.Staged.
 func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -36,6 +37,8 @@ type Options struct {
 
 // Store implements blobstore.Store.
 type Store struct {
+	maxStagedBytes atomic.Int64
+
 	options Options
 	buffers buffer.Pool
 

@@ -263,6 +263,11 @@ func checkInvalidStaging(suite *suiteCase) {
 		ExpectError(suite, err, nil)
 		ExpectError(suite, staged.WriteAt([]byte{1}, 4096), blobstore.ErrInvalid)
 		ExpectError(suite, staged.WriteAt(record.Payload[:videoid.ChunkBytes], offset), nil)
+		if chunk, err := staged.ReadChunk(offset); !slices.Equal(chunk, record.Payload[:videoid.ChunkBytes]) {
+			suite.Fatalf("the staged chunk at offset=%d differs: err=%v", offset, err)
+		}
+		_, err = staged.ReadChunk(videoid.ChunkBytes - offset)
+		ExpectError(suite, err, blobstore.ErrNotFound)
 		ExpectError(suite, staged.Commit(record.ID, nil), blobstore.ErrInvalid)
 		ExpectError(suite, staged.WriteAt([]byte{1}, 0), blobstore.ErrInvalid)
 	}

@@ -1,0 +1,31 @@
+package localstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const stallPollInterval = 50 * time.Millisecond
+
+// RunUnlessStalled returns the error of write, or wire.ErrDiskStalled if write has taken diskmonitor.StallTimeout and a
+// disk is stalled. write then ends in the background, so it must use no memory that the caller uses after an error.
+func (local *Store) RunUnlessStalled(write func() error) error {
+	outcome, poll := make(chan error, 1), time.NewTimer(diskmonitor.StallTimeout)
+	defer poll.Stop()
+	go func() { outcome <- write() }()
+	for {
+		select {
+		case err := <-outcome:
+			return err
+		case <-poll.C:
+			if slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.IsStalled }) {
+				return wire.ErrDiskStalled
+			}
+			poll.Reset(stallPollInterval)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// refuseUpload leaves four replicas of a refused upload, two of them in region 1. No tombstone arrives until the next
+// interceptor is set.
+func (cluster *cluster) refuseUpload(gateway *node) {
+	cluster.t.Helper()
+	failing := cluster.getHolders(2, 5, 6, 7, 8)
+	cluster.failSteps(func(current step) bool {
+		return isRequest(current, wire.WriteReplica, failing...) || isRequest(current, wire.PutTombstones)
+	})
+	if _, err := cluster.uploadVideo(gateway, 1, smallVideoBytes); !errors.Is(err, upload.ErrNotDurable) {
+		cluster.t.Fatalf("err=%v, expected a refusal", err)
+	}
+}
+
+func (cluster *cluster) checkNoVideoIsListed() error {
+	cluster.t.Helper()
+	cluster.setInterceptor(nil)
+	cluster.restoreNodes()
+	time.Sleep(deletionDelay)
+	cluster.finishScenario()
+	ids, err := cluster.listVideos(cluster.getSpareNode(1), 10)
+	if cluster.requireSuccess(err); len(ids) > 0 {
+		return fmt.Errorf("videoCount=%d are listed, although no upload was acknowledged", len(ids))
+	}
+	return nil
+}
+
+func TestRefusedUploadIsDeletedOnceHoldersAnswer(t *testing.T) {
+	for _, restartsGateway := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restartsGateway=%t", restartsGateway), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				gateway := cluster.getSpareNode(0)
+				cluster.refuseUpload(gateway)
+				if time.Sleep(10 * time.Second); restartsGateway {
+					cluster.powerOffNodes(gateway)
+				}
+				cluster.requireSuccess(cluster.checkNoVideoIsListed())
+			})
+		})
+	}
+}
+
+func TestRefusedUploadIsDeletedAfterLossOfGateway(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.refuseUpload(cluster.getSpareNode(0))
+		cluster.wipeNodes(cluster.getSpareNode(0))
+		knownbug.ExpectFailure(cluster.t, cluster.checkNoVideoIsListed())
+	})
+}
+
+func TestRefusedUploadIsNoDeletedVideo(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.refuseUpload(cluster.getSpareNode(0))
+		cluster.requireSuccess(cluster.checkNoVideoIsListed())
+		var violation error
+		if deletedCount := cluster.collectStatus(cluster.getSpareNode(0)).DeletedVideos; deletedCount > 0 {
+			violation = fmt.Errorf("deletedCount=%d, although no client has deleted a video", deletedCount)
+		}
+		knownbug.ExpectFailure(cluster.t, violation)
+	})
+}
+
+func TestAbandonedUploadOnFullLinkIsNotPublished(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.limitLinks(20 << 10)
+		ctx, cancel := context.WithTimeout(cluster.ctx, 2*time.Second)
+		defer cancel()
+		_, err := cluster.getProcess(cluster.getSpareNode(0)).dataPath.Upload(ctx, bytes.NewReader(make([]byte, 200_000)), 0)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			cluster.t.Fatalf("err=%v, expected the error of the context", err)
+		}
+		cluster.limitLinks(0)
+		time.Sleep(deletionDelay)
+		cluster.requireSuccess(cluster.checkNoVideoIsListed())
+	})
+}
+
+func TestCanceledUploadsLeaveSendQueues(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const uploadCount = 20
+		cluster.limitLinks(1 << 20)
+		for range uploadCount {
+			if err := cluster.uploadChunksThen(cluster.getSpareNode(0), iotest.ErrReader(errInjected)); !errors.Is(err, errInjected) {
+				cluster.t.Fatalf("err=%v, expected the error of the body", err)
+			}
+		}
+		time.Sleep(30 * time.Second)
+		// Each upload has four calls between regions, and each of those may have started one of its five frames.
+		if actualBytes, maxBytes := cluster.getCrossRegionBytes(), int64(uploadCount*4*2*frameBytes); actualBytes > maxBytes {
+			cluster.t.Errorf("crossRegionBytes=%d, maxBytes=%d", actualBytes, maxBytes)
+		}
+		cluster.requireStagedCount(0)
+	})
+}

@@ -1,0 +1,161 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// maxRestartCount bounds the restarts of an upload between two chunks of its body.
+	maxRestartCount = 16
+	// A transfer with fewer than minActiveCount targets is restarted, because a slow client may outlast the others too.
+	minActiveCount = 4
+	// restartTimeout is how long after the last read of the body a failed transfer is restarted, unless it met a full
+	// disk. It keeps a refusal within 5 s.
+	restartTimeout = 2 * time.Second
+)
+
+var errTooFewTargets = errors.New("the transfer has too few targets left, and has a successor")
+
+// restartDrawer returns a destination without the nodes of avoided, or one without targets.
+type restartDrawer func(ctx context.Context, avoided peer.Failures) destination
+
+// runTransfers calls store for a transfer to first, and then for its successors while the cluster may still store the
+// body. A successor gets the chunks that source no longer has from its predecessors.
+func (uploader *Uploader) runTransfers(
+	ctx context.Context, first destination, source *chunkSource, draw restartDrawer, store func(*transfer) error,
+) error {
+	current, avoided := uploader.newTransfer(first, source, draw), peer.Failures{}
+	for restartCount := 0; ; restartCount++ {
+		previousBytes := source.sizeBytes
+		err := store(current)
+		failures := current.getFailures()
+		hasFullNode := uploader.groups.recordFullNodes(failures)
+		if err == nil {
+			return nil
+		}
+		if source.sizeBytes > previousBytes {
+			restartCount, avoided = 0, peer.Failures{}
+		}
+		next := current.successor
+		if maps.Copy(avoided, failures); errors.Is(err, ErrNotDurable) && (source.canReplay() || current.getHolders() != 0) &&
+			(time.Since(source.readAt) < restartTimeout || hasFullNode && !hasSeveralStalls(avoided)) {
+			next = draw(ctx, avoided)
+		}
+		if next.targets == 0 || restartCount == maxRestartCount {
+			current.cancelTargets()
+			if errors.Is(err, errTooFewTargets) {
+				return failures.WrapError(current.view.Map, ErrNotDurable)
+			}
+			return err
+		}
+		predecessor := current
+		current = uploader.newTransfer(next, source, draw)
+		current.predecessor = predecessor
+	}
+}
+
+// hasSeveralStalls reports whether another group would probably delay a refusal by a further timeout.
+func hasSeveralStalls(failures peer.Failures) bool {
+	stallCount := 0
+	for _, status := range failures {
+		if status == wire.StatusStalled || status == wire.StatusDiskStalled {
+			stallCount++
+		}
+	}
+	return stallCount > 1
+}
+
+// checkTargets fails if the transfer is suspended. It suspends one that has too few targets, if it finds a successor.
+func (transfer *transfer) checkTargets(ctx context.Context) error {
+	transfer.mutex.Lock()
+	active, err := transfer.active, transfer.checkSuspendedLocked()
+	transfer.mutex.Unlock()
+	if err != nil || active.Count() >= minActiveCount || time.Since(transfer.drawnAt) < renewalInterval {
+		return err
+	}
+	defer func() { transfer.drawnAt = time.Now() }()
+	failures := transfer.getFailures()
+	// A target of release 0.3.0 or earlier returns no chunk.
+	if hasSeveralStalls(failures) || !transfer.source.canReplay() && transfer.fetchStagedChunk(ctx, active, 0) == nil {
+		return nil
+	}
+	maps.DeleteFunc(failures, func(_ clustermap.NodeIndex, status wire.Status) bool { return !isPermanent(status) })
+	if transfer.successor = transfer.draw(ctx, failures); transfer.successor.targets == 0 {
+		return nil
+	}
+	transfer.updateState(transfer.suspendLocked)
+	return errTooFewTargets
+}
+
+// suspendLocked ends the appends. The active targets keep their chunks until cancelTargets.
+func (transfer *transfer) suspendLocked() {
+	transfer.holders, transfer.active = transfer.holders|transfer.active, 0
+}
+
+func (transfer *transfer) checkSuspendedLocked() error {
+	if transfer.holders != 0 {
+		return transfer.failures.WrapError(transfer.view.Map, ErrNotDurable)
+	}
+	return nil
+}
+
+func (transfer *transfer) getHolders() clustermap.SlotSet {
+	transfer.mutex.Lock()
+	defer transfer.mutex.Unlock()
+	return transfer.holders
+}
+
+// loadChunk returns a chunk of the body with a reference to its buffer, or no data after the last chunk.
+func (transfer *transfer) loadChunk(ctx context.Context, index int) (chunk, error) {
+	if index == len(transfer.source.digests) {
+		transfer.releasePredecessor()
+	}
+	if !transfer.source.isReleased(index) {
+		loaded, err := transfer.source.getChunk(index)
+		return chunk{loaded.data, loaded.owner.Retain()}, err
+	}
+	for previous := transfer.predecessor; previous != nil; previous = previous.predecessor {
+		previous.mutex.Lock()
+		kept, holders := previous.keptChunks[index], previous.holders
+		previous.mutex.Unlock()
+		if kept.data == nil {
+			kept.data = previous.fetchStagedChunk(ctx, holders, index)
+		}
+		if kept.data != nil {
+			return chunk{kept.data, kept.owner.Retain()}, nil
+		}
+	}
+	return chunk{}, transfer.predecessor.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
+}
+
+func (transfer *transfer) releasePredecessor() {
+	if transfer.predecessor != nil {
+		transfer.predecessor.cancelTargets()
+		transfer.predecessor = nil
+	}
+}
+
+// fetchStagedChunk returns a verified chunk from one of slots, or nil. It asks the gateway's region first.
+func (transfer *transfer) fetchStagedChunk(ctx context.Context, slots clustermap.SlotSet, index int) []byte {
+	view, request := transfer.view, &wire.ReadStagedChunkRequest{UploadKey: transfer.key, ChunkIndex: index}
+	healthy := view.GetResponsiveSlots(transfer.group, slots) &^ view.GetStalledSlots(transfer.group, slots)
+	local, options := view.GetRegionSlots(view.Region), peer.Options{Class: rpc.ClassBulk, Timeout: minWriteTimeout}
+	for _, selected := range []clustermap.SlotSet{healthy & local, healthy &^ local, slots &^ healthy} {
+		for slot := range selected.All() {
+			response, err := peer.Call(ctx, view, transfer.getNode(slot), wire.ReadStagedChunk, request, options)
+			if err == nil && videoid.ComputeDigest(response.Data) == transfer.source.digests[index] {
+				return response.Data
+			}
+		}
+	}
+	return nil
+}

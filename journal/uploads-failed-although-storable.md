@@ -1,0 +1,19 @@
+# Uploads failed although the cluster could store them
+
+**Found by** independent tests of membership, histories, stress and operations. The manual had the limit of 32 MiB. The results are single runs on local processes.
+
+| Trigger | Cause | Fix | Failed before | After | Test |
+| --- | --- | --- | --- | --- | --- |
+| A new cell whose nodes have not started | A node without a connection counts as responsive, and only a full disk caused another draw | Ping such targets first, and draw again after any quick failure | 97 and 103 of 468 | 0 | `TestUploadLeavesGroupWhoseNodesFail` |
+| A rolling restart during a slow upload | A restart loses staged chunks, and targets were replaced only at the end | Start again on new targets once fewer than four remain | 5 to 8 of 12 | 0 | `TestSlowUploadOutlastsRollingRestart` |
+| A group that fills after 32 MiB | Only the gateway's memory could repeat a chunk | Read staged chunks back from the former targets | Not run | Not run | `TestLargeUploadLeavesGroupThatBecomesFull` |
+| Short uploads fill a link | They shared the interactive connection with the renewals of leases | Videos above 16 KiB use the bulk connection | 10 of 10 | 0 | `TestShortVideoLeavesInteractiveConnectionFree` |
+| An import on a slow link | Its deadline ignored progress | Wait while the node answers probes | 18 to 48 of 64 | 0 | `TestImportWaitsOnlyWhileItsNodeAnswers` |
+
+**Wrong guess: that a failed append reveals each restart.** The first version still lost 6 of 12 slow uploads. A node that restarts between two chunks accepts the later ones, and fails only at the seal.
+The answer to a renewal now says whether the target still has chunk 0.
+
+Reserving the declared size would cover a full group, but no restart. Spilling each body to the gateway's disk would cost every upload a write.
+
+**Cost.** A restarted upload crosses regions again. The first upload to unconnected targets takes another round trip. Targets of earlier releases return no chunks and report no loss,
+so the rolling restart that upgrades them can still fail a slow upload. A video above 32 MiB also still fails if its disks fill exactly at the seal.
