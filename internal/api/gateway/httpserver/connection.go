@@ -20,6 +20,8 @@ const (
 	// idleDeadlineSlack is the fraction of Timeouts.Idle by which the read deadline may be stale.
 	// A busy connection therefore changes its timer every few seconds, not for every request.
 	idleDeadlineSlack = 16
+	// refusalDelay is how long the 503 of a new connection waits for its request. net/http's client discards an earlier response.
+	refusalDelay = 2 * time.Second
 )
 
 const (
@@ -72,6 +74,8 @@ func (connection *connection) run() {
 		return
 	}
 	if connection.isRefused {
+		_ = connection.stream.SetReadDeadline(time.Now().Add(refusalDelay))
+		_, _ = connection.reader.Peek(1) // The refusal follows in any case.
 		connection.refuseRequest(http.StatusServiceUnavailable,
 			fmt.Sprintf("too many connections: http.max_connections=%d", connection.server.options.MaxConnections))
 	}

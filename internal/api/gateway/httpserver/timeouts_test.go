@@ -70,3 +70,18 @@ func TestBusyConnectionOutlivesIdleTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusalOfAConnectionFollowsItsRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, accepted := net.Pipe()
+		defer client.Close()
+		New(Options{OnRefusal: func(int) {}}).startConnection(accepted)
+		startedAt := time.Now()
+		time.AfterFunc(time.Second, func() { _, _ = io.WriteString(client, commonRequests[0]) })
+		response := make([]byte, 1024)
+		_, _ = client.Read(response)
+		if !strings.HasPrefix(string(response), "HTTP/1.1 503") || time.Since(startedAt) != time.Second {
+			t.Errorf("elapsed=%v response=%.20q", time.Since(startedAt), response)
+		}
+	})
+}
