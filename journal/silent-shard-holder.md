@@ -11,6 +11,8 @@ is late 45 ms after that round trip, or later if the first reply was slow. The b
 
 Dropping the allowance was considered. It would hedge every idle connection beside a busy one, at up to half more bytes between regions.
 
+Those reads now take 215 to 250 ms after a pause, and 365 to 520 ms after a cut. That is still up to one round trip more than the manual states.
+
 **Cost.** A holder whose disk is that much slower than its region's fastest costs one more shard.
 
 **Tests.** `chunkfetch.TestPlanHedgesASilentHolderButNoneInSlowStart` and `simulation.TestSilentHolderCostsALargeRangeOneRoundTrip`.
