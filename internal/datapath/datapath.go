@@ -141,11 +141,11 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
+	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator, Failures: node.failures})
 	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
 		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.resolver.DropRebuilt, Failures: node.failures,
-		Logger: options.Logger, Registerer: options.Registerer,
+		HandOffReplicas: node.Promoter.HandOffReplicas, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator, Failures: node.failures})
 	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
 		Network: network, Local: node.Local, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
@@ -187,6 +187,7 @@ func (node *Node) HandleMapChange(previous *clustermap.Map) {
 			!slices.Equal(view.Groups[group].Slots, previous.Groups[group].Slots)
 	}) || len(view.GetNodeGroups(view.Self)) != len(previous.GetNodeGroups(view.Self)) {
 		node.repairer.RequestSync()
+		node.Promoter.RequestSync()
 	}
 }
 
@@ -195,6 +196,7 @@ func (node *Node) HandleRecovery(name string) {
 	view := node.Network.GetView()
 	if other, isNode := view.FindNode(name); isNode && view.Nodes[other].Cell == view.Nodes[view.Self].Cell {
 		node.repairer.RequestSync()
+		node.Promoter.RequestSync()
 	}
 	node.Network.RequestSync(name)
 	node.feed.HandleRecovery()

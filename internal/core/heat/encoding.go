@@ -17,21 +17,34 @@ const recordBytes = 8 + 4 + 4*ScaleCount
 // AppendEntries appends the entries that have not expired at now to data.
 func (t *Table) AppendEntries(data []byte, now Time) []byte {
 	for _, stored := range t.entries {
-		if stored.isExpired(now) {
-			continue
-		}
-		idleTime := max(0, now-stored.updatedAt)
-		data = binary.LittleEndian.AppendUint64(data, stored.key)
-		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(idleTime)))
-		for _, count := range stored.counts {
-			data = binary.LittleEndian.AppendUint32(data, math.Float32bits(count))
-		}
+		data = stored.appendRecord(data, now)
+	}
+	return data
+}
+
+// AppendEntry is AppendEntries for one key.
+func (t *Table) AppendEntry(data []byte, key uint64, now Time) []byte {
+	if index, ok := t.indexes[key]; ok {
+		return t.entries[index].appendRecord(data, now)
+	}
+	return data
+}
+
+func (e *entry) appendRecord(data []byte, now Time) []byte {
+	if e.isExpired(now) {
+		return data
+	}
+	idleTime := max(0, now-e.updatedAt)
+	data = binary.LittleEndian.AppendUint64(data, e.key)
+	data = binary.LittleEndian.AppendUint32(data, math.Float32bits(float32(idleTime)))
+	for _, count := range e.counts {
+		data = binary.LittleEndian.AppendUint32(data, math.Float32bits(count))
 	}
 	return data
 }
 
 // RestoreEntries inserts the entries that AppendEntries encoded at encodedAt.
-// Keys that the table already has keep their heat. On error the table is unchanged.
+// A key that the table already has gets the hotter of its two entries. On error the table is unchanged.
 func (t *Table) RestoreEntries(data []byte, encodedAt Time) error {
 	if len(data)%recordBytes != 0 {
 		return fmt.Errorf("decode heat entries: length=%d is not a multiple of %d", len(data), recordBytes)
@@ -54,8 +67,10 @@ func (t *Table) RestoreEntries(data []byte, encodedAt Time) error {
 		}
 	}
 	for _, restored := range decoded {
-		if _, ok := t.indexes[restored.key]; !ok {
+		if index, ok := t.indexes[restored.key]; !ok {
 			t.insertEntry(restored, encodedAt)
+		} else if restored.getEvictionScore(encodedAt) > t.entries[index].getEvictionScore(encodedAt) {
+			t.replaceEntry(index, restored)
 		}
 	}
 	return nil

@@ -67,12 +67,16 @@ func (e *Engine) decideRelease(video Video, replica Replica, now time.Time) deci
 	case e.countHalfLives(replica.StoredAt, now) < max(minResidenceTime, maxResidenceTime/e.pressure.priceFactor):
 		return decisionNewReplica
 	}
+	return e.decideByHeat(video, replica.IsCommitted, now)
+}
+
+func (e *Engine) decideByHeat(video Video, isCommitted bool, now time.Time) decision {
 	videoHeat := e.getHeat(video, now)
 	views := videoHeat.Counts[heat.ScaleLong]
 	switch {
 	case views == 0 || videoHeat.IdleTime >= maxResidenceTime+idleTimePerView*views:
 		return decisionIdle
-	case e.predictRate(video, videoHeat, now) < e.getReleaseThreshold(video, replica.IsCommitted):
+	case e.predictRate(video, videoHeat, now) < e.getReleaseThreshold(video, isCommitted):
 		return decisionLowRate
 	default:
 		return decisionHighRate

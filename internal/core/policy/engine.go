@@ -26,8 +26,8 @@ import (
 const (
 	// DefaultHalfLife is the default of Config.HalfLife.
 	DefaultHalfLife = 2 * time.Hour
-	// MaxPinCount is the number of videos that an engine can have pinned at once.
-	MaxPinCount = 1 << 16
+	// MaxPinCount is the number of videos that an engine can have pinned at once: 65,536 as a primary, and half as many as a third candidate.
+	MaxPinCount = 3 << 15
 
 	maxHeatEntryCount = 1 << 18
 )
@@ -115,6 +115,14 @@ func (e *Engine) ObservePressure(usedBytes, budgetBytes int64, now time.Time) {
 // Reset discards the heat and the pin of video.
 func (e *Engine) Reset(video Video) {
 	e.table.RemoveKey(video.Key)
+	e.Unpin(video)
+}
+
+// GetPinEnd returns the end of the pin of video, or the zero time.
+func (e *Engine) GetPinEnd(video Video) time.Time { return e.pins[video.Key] }
+
+// Unpin discards the pin of video.
+func (e *Engine) Unpin(video Video) {
 	delete(e.pins, video.Key)
 	e.revision++
 }

@@ -21,6 +21,9 @@ import (
 //	checksum        uint32, CRC-32C of everything before it
 const snapshotVersion = 1
 
+// maxSnapshotPinCount is the most that releases up to 0.3.0 accept. They read no other pins after a rollback.
+const maxSnapshotPinCount = 1 << 16
+
 type snapshotHeader struct {
 	Version         uint8
 	UnixMillis      int64 // time of the latest reads or pressure
@@ -44,7 +47,7 @@ var ErrInvalidSnapshot = errors.New("invalid heat snapshot")
 func (e *Engine) EncodeSnapshot() []byte {
 	now := e.convertTime(e.latestTime)
 	pins := make([]snapshotPin, 0, len(e.pins))
-	for _, key := range slices.Sorted(maps.Keys(e.pins)) {
+	for _, key := range slices.Sorted(maps.Keys(e.pins))[:min(len(e.pins), maxSnapshotPinCount)] {
 		pins = append(pins, snapshotPin{Key: key, UntilUnixMillis: e.pins[key].UnixMilli()})
 	}
 	data := appendFixedSize(nil, snapshotHeader{
@@ -117,7 +120,7 @@ func (h snapshotHeader) validateFields() error {
 	isValid := h.ObservedTime >= 0 && h.ObservedTime <= math.MaxFloat64 &&
 		h.PriceFactor >= 1 && h.PriceFactor <= maxPriceFactor &&
 		h.MeanSizeBytes >= 0 && h.MeanSizeBytes <= math.MaxInt64 &&
-		h.SizeSampleCount <= meanSizeSampleCount && h.PinCount <= MaxPinCount
+		h.SizeSampleCount <= meanSizeSampleCount && h.PinCount <= maxSnapshotPinCount
 	if !isValid {
 		return fmt.Errorf("a header field is out of range: %+v", h)
 	}

@@ -20,6 +20,7 @@ var (
 	ErrHoldersUnreachable = errors.New("too few fragment holders are reachable for a durable stripe")
 	ErrEncodingsDiffer    = errors.New("the regions' encodings differ")
 	ErrMarkerNotDurable   = errors.New("too few replica candidates stored the commit marker")
+	ErrPinMayRemain       = errors.New("too few replica candidates of a region confirmed the end of the pin")
 	ErrReplicasRemain     = errors.New("some replicas could not be released")
 )
 
@@ -27,6 +28,7 @@ var (
 type demotion struct {
 	id          videoid.ID
 	isCommitted bool
+	isHandedOff bool // This node's replica is misplaced, and the acting primaries have taken it over.
 	err         error
 	failures    peer.Failures // The holders that failed a step.
 
@@ -38,6 +40,7 @@ type demotion struct {
 	markers     clustermap.SlotSet // Candidates that acknowledged the commit marker.
 	replicas    clustermap.SlotSet // Candidates that had a replica then.
 	neededSlots clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
+	resetSlots  clustermap.SlotSet // Candidates that have ended the pin and reset the heat, in any attempt.
 }
 
 // coordinator runs one batch under one view.
@@ -164,10 +167,13 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 	response := &wire.CommitResponse{Votes: make([]wire.Vote, len(request.IDs)), Lease: demoter.Local.IssueLease()}
 	for index, id := range request.IDs {
 		replica, hasReplica := demoter.Local.FindReplica(id)
-		response.Votes[index] = wire.Vote{
-			Status: statuses[index], HasReplica: hasReplica,
-			KeepsReplica: hasReplica && view.IsActingPrimary(id.GetGroup()) && !demoter.Heat.ShouldRelease(replica, now),
+		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica}
+		if hasReplica && view.IsActingPrimary(id.GetGroup()) {
+			vote.KeepsReplica = !demoter.Heat.ShouldRelease(replica, now)
+		} else if hasReplica {
+			vote.KeepsReplica = demoter.Heat.IsInDemand(id) // This node releases it itself, after its handoff.
 		}
+		response.Votes[index] = vote
 	}
 	return response, nil
 }

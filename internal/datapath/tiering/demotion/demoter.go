@@ -32,9 +32,11 @@ type Options struct {
 	Pacer   *admission.Pacer
 	// DropRebuilt forgets a video's rebuilt chunks, so that its next read is cold.
 	DropRebuilt func(videoid.ID)
-	Failures    *failurelog.Log
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// HandOffReplicas is promotion.Promoter.HandOffReplicas.
+	HandOffReplicas func([]videoid.ID) []videoid.ID
+	Failures        *failurelog.Log
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Demoter demotes the replicas that the policy no longer needs, and takes part in other nodes' demotions.

@@ -165,19 +165,33 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 		if locations.Replicas &^= video.diskStalled; isLastAttempt {
 			locations.Replicas &^= video.stalled
 		}
+		isCold := attemptCount > 0 && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy
 		switch {
 		case locations.IsDeleted:
 			video.err = videoid.ErrDeleted
-		case attemptCount > 0 && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy:
+		case isCold && hasMajorityInEachRegion(view, video.resetSlots):
 			video.err = nil
+		case isCold && isLastAttempt:
+			video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrPinMayRemain))
 		case isLastAttempt:
 			video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrReplicasRemain))
 		default:
-			*video = demotion{id: video.id, isCommitted: locations.CommitMarkers != 0}
+			*video = demotion{id: video.id, isCommitted: locations.CommitMarkers != 0, resetSlots: video.resetSlots}
 			retried = append(retried, video)
 		}
 	}
 	return retried
+}
+
+// hasMajorityInEachRegion reports whether slots has two of each region's three candidates. A pin is on two of them as well, so
+// one of slots has then ended it, and tells the candidate that is absent.
+func hasMajorityInEachRegion(view peer.View, slots clustermap.SlotSet) bool {
+	for region := range clustermap.RegionCount {
+		if (slots & view.GetRegionCandidates(region)).Count() <= clustermap.CandidateCount/2 {
+			return false
+		}
+	}
+	return true
 }
 
 // isBusy reports whether node has been stalled, but for less than stalledDuration.

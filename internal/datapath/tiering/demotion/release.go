@@ -49,6 +49,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 		}
 		if status == wire.StatusOK || status == wire.StatusMissing {
 			remaining[target.Index] = remaining[target.Index].Without(target.Slot)
+			videos[target.Index].resetSlots = videos[target.Index].resetSlots.With(target.Slot)
 		} else {
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
 		}
@@ -70,7 +71,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 		} else if len(video.failures) > 0 {
 			coordinator.failVideo(video, 0, ErrReplicasRemain)
 		}
-		if coordinator.Local.HasReplica(video.id) && !view.IsActingPrimary(video.id.GetGroup()) {
+		if (video.isHandedOff || coordinator.isForced) && coordinator.Local.HasReplica(video.id) && !view.IsActingPrimary(video.id.GetGroup()) {
 			misplaced = append(misplaced, wire.VerifiedFragments{ID: video.id, Slots: locationsByVideo[index].Fragments})
 		}
 	}
@@ -128,17 +129,43 @@ func hasRegionalPair(view peer.View, replicas, answered clustermap.SlotSet) bool
 	return false
 }
 
-func (demoter *Demoter) handleRelease(_ context.Context, origin peer.Origin, request *wire.ReleaseRequest) (*wire.StatusList, error) {
-	if request.ResetsHeat {
-		for _, verified := range request.Verified {
-			demoter.Heat.ResetHeat(verified.ID)
+func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, request *wire.ReleaseRequest) (*wire.StatusList, error) {
+	ids, needsSave := make([]videoid.ID, len(request.Verified)), false
+	for index, verified := range request.Verified {
+		if ids[index] = verified.ID; request.ResetsHeat {
+			needsSave = demoter.Heat.ResetHeat(verified.ID) || needsSave
 			demoter.DropRebuilt(verified.ID)
 		}
 	}
-	errs := demoter.releaseOwnReplicas(request.Lease, request.Verified, origin.Epoch)
-	response := &wire.StatusList{Statuses: make([]wire.Status, len(errs))}
-	for index, err := range errs {
-		response.Statuses[index] = wire.GetStatus(err)
+	statuses, err := demoter.releaseUnpinned(ctx, ids, request, origin.Epoch)
+	// The save follows the release, which may free the space for it.
+	if err == nil && needsSave {
+		err = demoter.Heat.SavePins(ctx)
 	}
-	return response, nil
+	if err != nil {
+		return nil, err
+	}
+	return &wire.StatusList{Statuses: statuses}, nil
+}
+
+// releaseUnpinned keeps each replica that was pinned after this node's vote, which voids the lease of that vote.
+func (demoter *Demoter) releaseUnpinned(ctx context.Context, ids []videoid.ID, request *wire.ReleaseRequest, epoch clustermap.Epoch) ([]wire.Status, error) {
+	unlock, err := demoter.Heat.LockVideos(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	statuses := make([]wire.Status, len(ids))
+	unpinned, indexes := make([]wire.VerifiedFragments, 0, len(ids)), make([]int, 0, len(ids))
+	for index, verified := range request.Verified {
+		if demoter.Heat.IsPinned(verified.ID) {
+			statuses[index] = wire.StatusLeaseExpired
+		} else {
+			unpinned, indexes = append(unpinned, verified), append(indexes, index)
+		}
+	}
+	for position, err := range demoter.releaseOwnReplicas(request.Lease, unpinned, epoch) {
+		statuses[indexes[position]] = wire.GetStatus(err)
+	}
+	return statuses, nil
 }

@@ -1,5 +1,5 @@
 // Package heattracker runs the tiering policy for the groups of which this node is a primary: it gives
-// the pure engine a clock, a mutex and a persistent snapshot.
+// the pure engine a clock, a mutex, a persistent snapshot and durable pins.
 package heattracker
 
 import (
@@ -8,6 +8,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -40,11 +42,17 @@ type Tracker struct {
 	Options
 	snapshotInterval time.Duration
 
-	mutex     sync.Mutex
-	engine    *policy.Engine
-	resetAt   map[videoid.ID]time.Time // Reads before a reset may be reported after it.
-	savedAt   time.Time
-	isChanged bool
+	mutex       sync.Mutex
+	engine      *policy.Engine
+	resetAt     map[uint64]time.Time // By ID.GetHash. Reads before a reset may be reported after it.
+	savedAt     time.Time
+	isChanged   bool
+	pins        policy.PinTable // The engine has the active ones.
+	pinRevision uint64
+	videoLocks  map[uint64]chan struct{} // By ID.GetHash. Each channel closes when its lock ends.
+
+	pinWriter        *semaphore.Weighted // Held while the pins are written. It guards savedPinRevision.
+	savedPinRevision uint64
 }
 
 // Open restores the heat from its snapshot, and registers the tracker's handlers.
@@ -52,7 +60,8 @@ func Open(options Options) *Tracker {
 	now := time.Now()
 	tracker := &Tracker{
 		Options: options, snapshotInterval: max(options.HalfLife/4, minSnapshotInterval),
-		engine: policy.NewEngine(policy.Config{HalfLife: options.HalfLife}, now), resetAt: map[videoid.ID]time.Time{}, savedAt: now,
+		engine: policy.NewEngine(policy.Config{HalfLife: options.HalfLife}, now), resetAt: map[uint64]time.Time{}, savedAt: now,
+		pins: policy.PinTable{}, videoLocks: map[uint64]chan struct{}{}, pinWriter: semaphore.NewWeighted(1),
 	}
 	snapshot, err := options.Local.Blobs.GetValue(snapshotName)
 	if err == nil && snapshot != nil {
@@ -60,6 +69,9 @@ func Open(options Options) *Tracker {
 	}
 	if err != nil {
 		options.Logger.Warn("starting without heat", "error", err)
+	}
+	if err := tracker.restorePins(now); err != nil {
+		options.Logger.Warn("starting without pin records", "error", err)
 	}
 	peer.Handle(options.Network, wire.Explain, tracker.handleExplain)
 	return tracker
@@ -92,7 +104,7 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 	tracker.isChanged = true
 	for index := range entries {
 		entry := &entries[index]
-		if resetAt, isReset := tracker.resetAt[entry.ID]; isReset && now.Sub(resetAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
+		if resetAt, isReset := tracker.resetAt[entry.ID.GetHash()]; isReset && now.Sub(resetAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
 			continue
 		}
 		video := describeVideo(entry.ID)
@@ -109,22 +121,6 @@ func (tracker *Tracker) ShouldRelease(replica localstore.Replica, now time.Time)
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	return tracker.engine.ShouldRelease(describeVideo(replica.ID), describeReplica(replica), now)
-}
-
-// ResetHeat forgets the reads of a video, including those that are yet to be reported.
-func (tracker *Tracker) ResetHeat(id videoid.ID) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	tracker.engine.Reset(describeVideo(id))
-	tracker.resetAt[id] = time.Now()
-}
-
-// PinVideo keeps the replicas of a video for duration, unless too many videos are pinned.
-func (tracker *Tracker) PinVideo(id videoid.ID, duration time.Duration) (isPinned bool) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	tracker.isChanged = true
-	return tracker.engine.Pin(describeVideo(id), time.Now().Add(duration))
 }
 
 func (tracker *Tracker) explainVideo(id videoid.ID, replica *policy.Replica) policy.Explanation {
@@ -144,7 +140,7 @@ func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
 	now := time.Now()
 	// Replicas that have overflowed to the capacity disk count as pressure too.
 	tracker.engine.ObservePressure(usage.ReplicaBytes, int64(fastTierBudget*float64(usage.Fast.LimitBytes)), now)
-	maps.DeleteFunc(tracker.resetAt, func(_ videoid.ID, resetAt time.Time) bool { return now.Sub(resetAt) > maxReportAge })
+	maps.DeleteFunc(tracker.resetAt, func(_ uint64, resetAt time.Time) bool { return now.Sub(resetAt) > maxReportAge })
 	isSnapshotDue := now.Sub(tracker.savedAt) > tracker.snapshotInterval
 	tracker.mutex.Unlock()
 	if isSnapshotDue {

@@ -4,6 +4,7 @@ package promotion
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -37,20 +40,28 @@ type Options struct {
 // Promoter promotes the videos that the policy or an operator selects.
 type Promoter struct {
 	Options
-	ctx        context.Context
-	promotions *promotionQueue
+	ctx             context.Context
+	promotions      *promotionQueue
+	syncTrigger     wait.Trigger
+	handoffFailures handoffFailures
 }
 
 // NewPromoter returns a Promoter that works until ctx ends, and registers its handlers.
 func NewPromoter(ctx context.Context, options Options) *Promoter {
-	promoter := &Promoter{Options: options, ctx: ctx, promotions: newPromotionQueue()}
+	promoter := &Promoter{
+		Options: options, ctx: ctx, promotions: newPromotionQueue(), syncTrigger: wait.NewTrigger(),
+		handoffFailures: handoffFailures{failedAt: map[videoid.ID]time.Time{}},
+	}
+	peer.Handle(options.Network, wire.ShareDemand, promoter.handleShareDemand)
 	peer.Handle(options.Network, wire.Pin, promoter.handlePin)
 	return promoter
 }
 
-// Run returns once the promoter's context and the promotions in progress have ended.
+// Run synchronizes the pins. It returns once the promoter's context and the promotions in progress have ended.
 func (promoter *Promoter) Run() {
-	<-promoter.ctx.Done()
+	for promoter.syncTrigger.Wait(promoter.ctx, time.Until(time.Now().Truncate(pinSyncInterval).Add(pinSyncInterval))) {
+		promoter.syncPins()
+	}
 	promoter.promotions.wait()
 }
 
@@ -123,13 +134,32 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 
 // Pin promotes videos in the given regions ahead of demand, and keeps their replicas for duration.
 // It returns nil for each video that has two replicas in every one of the regions, and otherwise a *PinError.
-func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) []error {
+func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) (errs []error) {
+	for len(ids) > 0 {
+		var batch []videoid.ID
+		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
+		if err := ctx.Err(); err != nil {
+			return append(errs, slices.Repeat([]error{&PinError{Causes: []error{err}}}, len(batch)+len(ids))...)
+		}
+		errs = append(errs, promoter.pinBatch(ctx, batch, regions, duration)...)
+	}
+	return errs
+}
+
+// selectPrimaries returns the acting primaries of a region. If there are too few, it adds candidates that are unresponsive and
+// not down, because those are usually only busy.
+func selectPrimaries(view peer.View, group uint32, region int) clustermap.SlotSet {
+	slots := view.GetActingPrimaries(group, region)
+	return slots | view.SelectSlots(group, view.GetRegionCandidates(region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
+}
+
+func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) []error {
 	view := promoter.Network.GetView()
 	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
 		Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
 		GetSlots: func(index int) (slots clustermap.SlotSet) {
 			for _, region := range regions {
-				slots |= view.GetActingPrimaries(ids[index].GetGroup(), region)
+				slots |= selectPrimaries(view, ids[index].GetGroup(), region)
 			}
 			return slots
 		},
@@ -138,7 +168,9 @@ func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []i
 		},
 	}
 	outcomes := make([][clustermap.RegionCount]regionOutcome, len(ids))
-	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
+	options := replicate.GetBulkOptions()
+	options.WaitsUntilDown = true // Every answer is needed, and the promotion itself can make a node unresponsive.
+	for target, status := range batch.Scatter(ctx, view, options) {
 		if outcome := &outcomes[target.Index][target.Slot/view.Width]; status == wire.StatusOK {
 			outcome.replicaCount++
 		} else {
@@ -153,14 +185,18 @@ func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []i
 }
 
 func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
-	for _, id := range request.IDs {
-		if !promoter.Heat.PinVideo(id, time.Duration(request.DurationMillis)*time.Millisecond) {
-			return nil, fmt.Errorf("pin video=%s: too many videos are pinned", id.GetLabel())
-		}
+	if err := promoter.Heat.PinVideos(ctx, request.IDs, time.Duration(request.DurationMillis)*time.Millisecond); err != nil {
+		promoter.Failures.RecordFailure(failurelog.Promotion, err)
+		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
-	errs := promoter.Replicator.RestoreReplicas(ctx, &wire.RestoreRequest{IDs: request.IDs, Source: clustermap.NoNode, IsPromotion: true})
+	return promoter.Local.AcknowledgeWrites(request.IDs, promoter.restoreReplicas(ctx, request.IDs), origin.Epoch), nil
+}
+
+// restoreReplicas gives this node a replica of each video, and records the failures.
+func (promoter *Promoter) restoreReplicas(ctx context.Context, ids []videoid.ID) []error {
+	errs := promoter.Replicator.RestoreReplicas(ctx, &wire.RestoreRequest{IDs: ids, Source: clustermap.NoNode, IsPromotion: true})
 	for _, err := range errs {
 		promoter.Failures.RecordFailure(failurelog.Promotion, err)
 	}
-	return promoter.Local.AcknowledgeWrites(request.IDs, errs, origin.Epoch), nil
+	return errs
 }

@@ -1,0 +1,83 @@
+package promotion
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+const (
+	// handoffTimeout is how long a primary that fails to store a replica, as with a full disk, can delay a slot's move.
+	handoffTimeout = 30 * time.Second
+	// maxHandoffFailureAge is the age at which a failure is forgotten, because its video has left this node in another way.
+	maxHandoffFailureAge = time.Hour
+)
+
+// handoffFailures holds the time of each video's first failed handoff.
+type handoffFailures struct {
+	mutex    sync.Mutex
+	failedAt map[videoid.ID]time.Time
+}
+
+// HandOffReplicas takes videos of which this node has a replica and is no acting primary. It gives this region's acting
+// primaries the pin, the heat and a replica of each that is in demand, and returns the videos that this node may release.
+func (promoter *Promoter) HandOffReplicas(ids []videoid.ID) []videoid.ID {
+	view := promoter.Network.GetView()
+	neededIDs := slices.DeleteFunc(slices.Clone(ids), func(id videoid.ID) bool {
+		return !view.HasGroup(id.GetGroup()) || !promoter.Heat.IsInDemand(id)
+	})
+	primaries, idsByNode := make([]clustermap.SlotSet, len(neededIDs)), map[clustermap.NodeIndex][]videoid.ID{}
+	for index, id := range neededIDs {
+		primaries[index] = selectPrimaries(view, id.GetGroup(), view.Region)
+		for slot := range primaries[index].All() {
+			node := view.GetNode(id.GetGroup(), slot)
+			idsByNode[node] = append(idsByNode[node], id)
+		}
+	}
+	requests := map[clustermap.NodeIndex]*wire.DemandRequest{}
+	for node, nodeIDs := range idsByNode {
+		requests[node] = promoter.Heat.EncodeDemand(nodeIDs)
+	}
+	// A primary that misses this keeps its new replica for two half-lives, in which it counts views itself and gets the pins from syncPins.
+	promoter.shareDemand(view, requests)
+	batch := peer.Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
+		Method: wire.Restore, IDs: neededIDs, GetResults: peer.GetStatuses,
+		GetSlots: func(index int) clustermap.SlotSet { return primaries[index] },
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.RestoreRequest {
+			return &wire.RestoreRequest{IDs: ids, Source: view.Self, IsPromotion: true}
+		},
+	}
+	hasFailed := map[videoid.ID]bool{}
+	for target, status := range batch.Scatter(promoter.ctx, view, replicate.GetBulkOptions()) {
+		if status != wire.StatusOK && status != wire.StatusDeleted {
+			hasFailed[neededIDs[target.Index]] = true
+		}
+	}
+	return promoter.handoffFailures.selectReleasable(ids, hasFailed, time.Now())
+}
+
+// selectReleasable returns the videos whose handoff has succeeded, or has been failing for handoffTimeout.
+func (failures *handoffFailures) selectReleasable(ids []videoid.ID, hasFailed map[videoid.ID]bool, now time.Time) (releasable []videoid.ID) {
+	failures.mutex.Lock()
+	defer failures.mutex.Unlock()
+	maps.DeleteFunc(failures.failedAt, func(_ videoid.ID, failedAt time.Time) bool { return now.Sub(failedAt) > maxHandoffFailureAge })
+	for _, id := range ids {
+		switch failedAt, hasFailedBefore := failures.failedAt[id]; {
+		case !hasFailed[id]:
+			delete(failures.failedAt, id)
+			releasable = append(releasable, id)
+		case !hasFailedBefore:
+			failures.failedAt[id] = now
+		case now.Sub(failedAt) >= handoffTimeout:
+			releasable = append(releasable, id)
+		}
+	}
+	return releasable
+}

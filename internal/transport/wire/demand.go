@@ -1,0 +1,22 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false -o demand_gen.go
+
+//msgp:limit arrays:1048576
+//msgp:vartuple PinDigest DemandRequest DemandResponse
+
+// PinDigest is a fingerprint of a node's pin records of one group.
+type PinDigest struct {
+	Group uint32
+	Sum   uint64
+}
+
+// DemandRequest carries pins and heat to a replica candidate of the sender's region. Each field is optional.
+type DemandRequest struct {
+	Pins    []byte      `msg:",limit=8388608"` // See policy.EncodePinRecords. The receiver persists them before it answers.
+	Heat    []byte      // See policy.Engine.AppendHeat.
+	Digests []PinDigest // The receiver compares them with its own.
+}
+
+// DemandResponse answers a DemandRequest.
+type DemandResponse struct{ DifferingGroups []uint32 }
