@@ -64,6 +64,10 @@ func (repairer *Repairer) computeFragments(ctx context.Context, view peer.View, 
 // rebuildFragments writes this node's fragment of each video. The fragments of its neighbors are a
 // by-product: a neighbor that does not take one within the grace period repairs itself.
 func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, batch []*task) []writeResult {
+	for _, item := range batch {
+		ownSlot, _ := view.FindSlot(item.id.GetGroup(), view.Self)
+		item.slots &= repairer.Replicator.SelectPassSlots(replicate.EncodeTask{ID: item.id, Slots: item.slots}, clustermap.SlotSet(0).With(ownSlot))
+	}
 	rebuilt := repairer.computeFragments(ctx, view, batch)
 	ownSlots, neighborSlots := make([]clustermap.SlotSet, len(batch)), make([]clustermap.SlotSet, len(batch))
 	for index, item := range batch {

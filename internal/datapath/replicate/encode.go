@@ -51,7 +51,7 @@ func (replicator *Replicator) handleEncode(
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.IsStripeDurable(tasks[index].ID.GetGroup(), acknowledged|assumed[taskIndexes[index]])
 	}
-	for position, encoding := range replicator.encodeFragments(ctx, view, tasks, isSufficient) {
+	for position, encoding := range replicator.encodeInPasses(ctx, view, tasks, isSufficient) {
 		encodings[taskIndexes[position]] = encoding
 	}
 	return &wire.EncodeResponse{Encodings: encodings}, nil

@@ -29,7 +29,9 @@ const (
 	MaxBatchBytes = 32 << 20
 	// encodingBudgetBytes bounds the videos whose fragments are in memory.
 	encodingBudgetBytes = 2 * MaxBatchBytes
-	stepTimeout         = time.Minute
+	// maxPassBytes bounds the fragments of one video that are in memory together. It holds the largest fragment, a third of 1 GiB.
+	maxPassBytes = 352 << 20
+	stepTimeout  = time.Minute
 )
 
 // Reader fetches verified chunks as a client's read does, and so shares that read's rebuild.
@@ -56,9 +58,10 @@ type Options struct {
 // Replicator copies and encodes videos from verified bytes.
 type Replicator struct {
 	Options
-	encoding *semaphore.Weighted
-	buffers  buffer.Reserve
-	restores singleflight.Group
+	encoding     *semaphore.Weighted
+	maxPassBytes int
+	buffers      buffer.Reserve
+	restores     singleflight.Group
 	// failingSince maps a first primary to the time since which all its restores have failed.
 	failingSince   sync.Map
 	promotionCount prometheus.Counter
@@ -67,7 +70,7 @@ type Replicator struct {
 // NewReplicator returns a Replicator, and registers its handlers.
 func NewReplicator(options Options) *Replicator {
 	replicator := &Replicator{
-		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: MaxBatchBytes},
+		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: MaxBatchBytes}, maxPassBytes: maxPassBytes,
 		promotionCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "coralreel_promotions_total", Help: "Cold videos that this owner promoted in its region.",
 		}),
