@@ -163,6 +163,11 @@ func TestSlowHolderReleasesItsOwnReplica(t *testing.T) {
 
 // A disk that takes 1.5 s per record cannot finish one batch of all these videos before its call times out.
 func TestSlowHolderClearsBacklogInSmallerBatches(t *testing.T) {
+	t.Run("partly due", func(t *testing.T) { checkSlowHolderClearsBacklog(t, 0) })
+	t.Run("all due", func(t *testing.T) { checkSlowHolderClearsBacklog(t, 10*time.Second) })
+}
+
+func checkSlowHolderClearsBacklog(t *testing.T, resumeDelay time.Duration) {
 	settings := getScenarioSettings()
 	settings.halfLife = 2 * time.Second
 	runSimulation(t, settings, func(cluster *cluster) {
@@ -177,7 +182,7 @@ func TestSlowHolderClearsBacklogInSmallerBatches(t *testing.T) {
 			}
 			return nil
 		})
-		time.Sleep(5 * settings.halfLife) // All of them are then due.
+		time.Sleep(resumeDelay)
 		cluster.setDemotionPaused(false)
 		cluster.requireReleaseWithin(4*time.Minute, videos...)
 		cluster.setInterceptor(nil)
