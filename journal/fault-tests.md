@@ -308,7 +308,7 @@ After the fix of the backfill, the simulation's directed tests except `TestFault
 ## Also seen
 
 - `coralreel_demotions_total` reached 41,611 for 40,000 videos that were all due after a restart. Probably two coordinators
-  each count a video when one's release is delayed by more than the other's whole demotion. Not fixed.
+  each count a video when one's release is delayed by more than the other's whole demotion. [Fixed later](demotions-counted-twice.md).
 - `cluster grow --yes` failed ten times in a row while moves were ending, because each plan's epoch was outdated
   before it could be applied. `--yes` now applies a change at any epoch.
 - A new cluster refused 454 uploads in its first 4 s. `coralreel_storage_sync_seconds` showed `fdatasync` calls of 1 to 4 s on the shared disk.

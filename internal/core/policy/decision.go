@@ -72,15 +72,24 @@ func (e *Engine) decideRelease(video Video, replica Replica, now time.Time) deci
 
 func (e *Engine) decideByHeat(video Video, isCommitted bool, now time.Time) decision {
 	videoHeat := e.getHeat(video, now)
-	views := videoHeat.Counts[heat.ScaleLong]
 	switch {
-	case views == 0 || videoHeat.IdleTime >= maxResidenceTime+idleTimePerView*views:
+	case videoHeat.Counts[heat.ScaleLong] == 0 || e.isNearIdleTimeout(videoHeat):
 		return decisionIdle
 	case e.predictRate(video, videoHeat, now) < e.getReleaseThreshold(video, isCommitted):
 		return decisionLowRate
 	default:
 		return decisionHighRate
 	}
+}
+
+// IsReleaseUrgent reports whether video has been watched, and its idle timeout is within Config.ReleaseLeadTime or past.
+func (e *Engine) IsReleaseUrgent(video Video, now time.Time) bool {
+	return e.isNearIdleTimeout(e.getHeat(video, now))
+}
+
+func (e *Engine) isNearIdleTimeout(videoHeat heat.Heat) bool {
+	timeout := min(maxResidenceTime+idleTimePerView*videoHeat.Counts[heat.ScaleLong], heat.ExpiryTime)
+	return videoHeat.IdleTime >= timeout-float64(e.config.ReleaseLeadTime)/float64(e.config.HalfLife)
 }
 
 func (e *Engine) predictRate(video Video, videoHeat heat.Heat, now time.Time) float64 {

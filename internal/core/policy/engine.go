@@ -49,6 +49,8 @@ type Replica struct {
 type Config struct {
 	HalfLife time.Duration
 	Prices   Prices
+	// ReleaseLeadTime is how long before its idle timeout a replica is due, so that its release has ended by then. At most HalfLife.
+	ReleaseLeadTime time.Duration
 }
 
 // Engine is the tiering policy of one node, for its region.

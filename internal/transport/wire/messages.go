@@ -260,7 +260,9 @@ type EncodeResponse struct{ Encodings []Encoding }
 type Vote struct {
 	Status       Status
 	HasReplica   bool
-	KeepsReplica bool // The node's policy still needs the replica.
+	KeepsReplica bool  // The node's policy still needs the replica.
+	IsReleased   bool  // The node has recently dropped its replica for a request with IsLastRelease.
+	AgeMillis    int64 // Of the replica, or of that release.
 }
 
 // CommitResponse answers a Commit request.
@@ -271,8 +273,9 @@ type CommitResponse struct {
 
 // VerifiedFragments lists the slots whose fragments were verified after the lease was issued.
 type VerifiedFragments struct {
-	ID    videoid.ID
-	Slots clustermap.SlotSet
+	ID            videoid.ID
+	Slots         clustermap.SlotSet
+	IsLastRelease bool // No region keeps its replicas.
 }
 
 // ReleaseRequest asks a holder to drop replicas.

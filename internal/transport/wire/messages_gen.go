@@ -3229,10 +3229,11 @@ func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Lease)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Verified)))
 	for za0001 := range z.Verified {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Verified[za0001].ID)[:])
-		o = msgp.AppendUint64(o, uint64(z.Verified[za0001].Slots))
+		o, err = z.Verified[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Verified", za0001)
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.ResetsHeat)
 	return
@@ -3271,40 +3272,10 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Verified = make([]VerifiedFragments, zb0002)
 		}
 		for za0001 := range z.Verified {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Verified[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Verified", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Verified[za0001].ID)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Verified", za0001, "ID")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Verified", za0001, "Slots")
-						return
-					}
-					z.Verified[za0001].Slots = clustermap.SlotSet(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3332,7 +3303,11 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReleaseRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Verified) * (10 + (78 * (msgp.ByteSize)) + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Verified {
+		s += z.Verified[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -4191,10 +4166,11 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VerifiedFragments) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.Slots))
+	o = msgp.AppendBool(o, z.IsLastRelease)
 	return
 }
 
@@ -4227,6 +4203,14 @@ func (z *VerifiedFragments) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsLastRelease, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLastRelease")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4241,18 +4225,20 @@ func (z *VerifiedFragments) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VerifiedFragments) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Vote) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBool(o, z.HasReplica)
 	o = msgp.AppendBool(o, z.KeepsReplica)
+	o = msgp.AppendBool(o, z.IsReleased)
+	o = msgp.AppendInt64(o, z.AgeMillis)
 	return
 }
 
@@ -4293,6 +4279,22 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsReleased, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReleased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgeMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4306,8 +4308,8 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Vote) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+func (z *Vote) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

@@ -21,6 +21,7 @@ var (
 	ErrEncodingsDiffer    = errors.New("the regions' encodings differ")
 	ErrMarkerNotDurable   = errors.New("too few replica candidates stored the commit marker")
 	ErrPinMayRemain       = errors.New("too few replica candidates of a region confirmed the end of the pin")
+	ErrPaused             = errors.New("demotion is paused until `coralreel cluster resume-demotion`")
 	ErrReplicasRemain     = errors.New("some replicas could not be released")
 )
 
@@ -41,6 +42,7 @@ type demotion struct {
 	replicas    clustermap.SlotSet // Candidates that had a replica then.
 	neededSlots clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
 	resetSlots  clustermap.SlotSet // Candidates that have ended the pin and reset the heat, in any attempt.
+	votes       []slotVote         // Those of markers.
 }
 
 // coordinator runs one batch under one view.
@@ -146,7 +148,7 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		if coordinator.recordStatus(video, target.Slot, vote.Status); vote.Status != wire.StatusOK {
 			continue
 		}
-		video.markers = video.markers.With(target.Slot)
+		video.markers, video.votes = video.markers.With(target.Slot), append(video.votes, slotVote{vote, target.Slot})
 		if vote.HasReplica {
 			video.replicas = video.replicas.With(target.Slot)
 		}
@@ -172,6 +174,11 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 			vote.KeepsReplica = !demoter.Heat.ShouldRelease(replica, now)
 		} else if hasReplica {
 			vote.KeepsReplica = demoter.Heat.IsInDemand(id) // This node releases it itself, after its handoff.
+		}
+		if hasReplica {
+			vote.AgeMillis = time.Since(replica.StoredAt).Milliseconds()
+		} else if age, isReleased := demoter.releases.findRelease(id, time.Now()); isReleased {
+			vote.IsReleased, vote.AgeMillis = true, age.Milliseconds()
 		}
 		response.Votes[index] = vote
 	}

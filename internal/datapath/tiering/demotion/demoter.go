@@ -11,6 +11,7 @@ package demotion
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -42,8 +43,9 @@ type Options struct {
 // Demoter demotes the replicas that the policy no longer needs, and takes part in other nodes' demotions.
 type Demoter struct {
 	Options
-	ctx    context.Context
-	forced *forcedQueue
+	ctx      context.Context
+	forced   *forcedQueue
+	releases releaseLog
 
 	demotionCount prometheus.Counter
 	dueCount      prometheus.Gauge
@@ -53,7 +55,7 @@ type Demoter struct {
 func NewDemoter(ctx context.Context, options Options) *Demoter {
 	factory := promauto.With(options.Registerer)
 	demoter := &Demoter{
-		Options: options, ctx: ctx,
+		Options: options, ctx: ctx, releases: releaseLog{releasedAt: map[uint64]time.Time{}},
 		demotionCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "coralreel_demotions_total", Help: "Videos whose last replicas this node had released.",
 		}),

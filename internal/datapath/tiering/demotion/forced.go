@@ -116,6 +116,9 @@ func (queue *forcedQueue) closeAndWait() {
 // Demote makes a video cold now, whatever its heat, by the same steps as the policy's demotions.
 // The demotion continues if ctx ends first.
 func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
+	if demoter.Network.GetView().IsDemotionPaused {
+		return ErrPaused
+	}
 	request, err := demoter.forced.addRequest(id)
 	if err != nil {
 		return fmt.Errorf("queue demotion: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -34,7 +35,9 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 				Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets)),
 			}
 			for position, target := range targets {
-				request.Verified[position] = wire.VerifiedFragments{ID: ids[position], Slots: locationsByVideo[target.Index].Fragments}
+				request.Verified[position] = wire.VerifiedFragments{
+					ID: ids[position], Slots: locationsByVideo[target.Index].Fragments, IsLastRelease: videos[target.Index].neededSlots == 0,
+				}
 			}
 			return request
 		},
@@ -57,7 +60,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	var misplaced []wire.VerifiedFragments
 	for index, video := range videos {
 		// Of racing coordinators, the one that dropped the replica in the lowest slot counts the demotion.
-		released := video.replicas &^ remaining[index]
+		released := video.replicas&^remaining[index] | findConcurrentReleases(video.votes)
 		if lowestReplica := released & -released; dropped[index]&lowestReplica != 0 &&
 			hasRegionalPair(view, video.replicas, video.markers) && !hasRegionalPair(view, remaining[index], video.markers) {
 			coordinator.demotionCount.Inc()
@@ -156,14 +159,19 @@ func (demoter *Demoter) releaseUnpinned(ctx context.Context, ids []videoid.ID, r
 	}
 	defer unlock()
 	statuses := make([]wire.Status, len(ids))
+	var lastIDs []videoid.ID
 	unpinned, indexes := make([]wire.VerifiedFragments, 0, len(ids)), make([]int, 0, len(ids))
 	for index, verified := range request.Verified {
 		if demoter.Heat.IsPinned(verified.ID) {
 			statuses[index] = wire.StatusLeaseExpired
-		} else {
-			unpinned, indexes = append(unpinned, verified), append(indexes, index)
+			continue
+		}
+		unpinned, indexes = append(unpinned, verified), append(indexes, index)
+		if verified.IsLastRelease && demoter.Local.HasReplica(verified.ID) {
+			lastIDs = append(lastIDs, verified.ID)
 		}
 	}
+	demoter.releases.addReleases(lastIDs, time.Now())
 	for position, err := range demoter.releaseOwnReplicas(request.Lease, unpinned, epoch) {
 		statuses[indexes[position]] = wire.GetStatus(err)
 	}

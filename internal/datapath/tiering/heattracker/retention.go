@@ -14,6 +14,13 @@ func (tracker *Tracker) PredictRetention(replica localstore.Replica, now time.Ti
 	return tracker.engine.PredictRetention(describeVideo(replica.ID), describeReplica(replica), now, tracker.GetEvaluationInterval())
 }
 
+// IsReleaseUrgent returns policy.Engine.IsReleaseUrgent.
+func (tracker *Tracker) IsReleaseUrgent(replica localstore.Replica, now time.Time) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.engine.IsReleaseUrgent(describeVideo(replica.ID), now)
+}
+
 // GetRevision returns policy.Engine.GetRevision.
 func (tracker *Tracker) GetRevision() uint64 {
 	tracker.mutex.Lock()

@@ -25,6 +25,9 @@ const (
 	minSnapshotInterval = time.Minute
 	// maxReportAge is how long a report can be on its way, through every aggregator.
 	maxReportAge = 10 * time.Second
+	// releaseLeadIntervals is policy.Config.ReleaseLeadTime in evaluation intervals: one each for the report of the last read,
+	// the scan that finds the replica due, the scan that starts its release, and the release.
+	releaseLeadIntervals = 4
 	// fastTierBudget is the share of the fast disks that the policy fills. The rest absorbs bursts.
 	fastTierBudget = 0.8
 )
@@ -60,9 +63,11 @@ func Open(options Options) *Tracker {
 	now := time.Now()
 	tracker := &Tracker{
 		Options: options, snapshotInterval: max(options.HalfLife/4, minSnapshotInterval),
-		engine: policy.NewEngine(policy.Config{HalfLife: options.HalfLife}, now), resetAt: map[uint64]time.Time{}, savedAt: now,
+		resetAt: map[uint64]time.Time{}, savedAt: now,
 		pins: policy.PinTable{}, videoLocks: map[uint64]chan struct{}{}, pinWriter: semaphore.NewWeighted(1),
 	}
+	leadTime := min(releaseLeadIntervals*tracker.GetEvaluationInterval(), options.HalfLife)
+	tracker.engine = policy.NewEngine(policy.Config{HalfLife: options.HalfLife, ReleaseLeadTime: leadTime}, now)
 	snapshot, err := options.Local.Blobs.GetValue(snapshotName)
 	if err == nil && snapshot != nil {
 		err = tracker.engine.RestoreSnapshot(snapshot, now)

@@ -1,0 +1,10 @@
+# `coralreel_demotions_total` counted videos twice
+
+A fault test counted 41,611 demotions of 40,000 videos. Of racing coordinators, the one that dropped the replica in the lowest slot counts. That failed in two ways:
+
+- Two concurrent releases on one holder both reported the drop. They now take a lock per video.
+- A coordinator that started amid another's releases saw a different lowest slot. A vote now reports a release of the last 10 s that was to make the video cold.
+
+The count is not transactional. It can miss a video whose coordinator crashes, or whose lowest replica alone is left for a second coordinator.
+
+Test: `TestRacingCoordinatorsCountOneDemotion`.
