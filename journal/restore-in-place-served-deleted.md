@@ -9,6 +9,7 @@
 **Fix.** A volume rewrites `STATE` after it commits a tombstone, before the acknowledgement. Concurrent commits share the write.
 
 **Cost.** One write of `STATE` and two fsyncs per commit of tombstones, on that volume.
+On nine local nodes that shared one busy disk, 1,500 deletes took 4.8 and 5.8 s with it, and 3.7 and 3.6 s without.
 
 **Test.** `TestCopiedDirectoriesAreDetected`, in its cases with a delete.
 

@@ -201,6 +201,8 @@ func TestDeleteThatNoNodeCanWriteKeepsVideoReadable(t *testing.T) {
 			t.Fatal("the delete was acknowledged")
 		}
 		time.Sleep(deletionDelay)
-		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(0), subject))
+		if err := cluster.readVideo(cluster.getHolder(0), subject); err != nil {
+			cluster.fail(subject, "the read after a refused delete failed: err=%v", err)
+		}
 	})
 }

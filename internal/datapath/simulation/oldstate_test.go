@@ -45,7 +45,7 @@ func checkNotServed(cluster *cluster, deleted *video) error {
 
 func TestNodesOnOldMapWaitWhileMoreThanTheBudgetIsSilent(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		cluster.requireSuccess(checkNotServed(cluster, deleteUnderNewerMap(cluster, placement.Change{})))
+		expectNoBytes(cluster, cluster.getHolder(0), deleteUnderNewerMap(cluster, placement.Change{}))
 	})
 }
 
