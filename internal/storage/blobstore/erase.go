@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,12 +19,11 @@ import (
 // maxErasureDelay gives compaction time to unlink a segment of small dead records before they are erased one by one.
 const maxErasureDelay = time.Minute
 
-// getErasureDelay leaves half of EraseWithin for the tombstone to arrive and for the erasure to run.
-func (options *Options) getErasureDelay() time.Duration {
-	if options.EraseWithin == 0 {
-		return maxErasureDelay
-	}
-	return min(options.EraseWithin/2, maxErasureDelay)
+// getErasureDelay leaves half of EraseWithin for the tombstone to arrive and for the erasure to run. It is random,
+// because the holders of a group get their garbage together.
+func (options *Options) drawErasureDelay() time.Duration {
+	maxDelay := min(cmp.Or(options.EraseWithin, 2*maxErasureDelay)/2, maxErasureDelay)
+	return maxDelay - rand.N(maxDelay/2+1)
 }
 
 func (volume *volume) markErasureDue() {
@@ -94,6 +94,7 @@ func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error 
 	}
 	return volume.updateSegmentFile(number, func(file vfs.File) error {
 		for _, dead := range ranges {
+			volume.pauseReclamation()
 			if err := volume.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil {
 				return err
 			}
@@ -112,7 +113,7 @@ func (volume *volume) findDeadRanges(file *sharedFile, number uint32, usage segm
 	var gaps []byteRange
 	var end, liveBytes int64
 	err = newScanner(volume.codec, file, position{Segment: number}).scanRecords(func(record *header, at position) error {
-		if int64(at.Offset) >= usage.SizeBytes {
+		if volume.pauseReclamation(); int64(at.Offset) >= usage.SizeBytes {
 			return nil // The record may be written but not indexed yet.
 		}
 		if int64(at.Offset) > end {

@@ -22,9 +22,9 @@ type segmentState struct {
 	version   uint64
 	isDamaged bool // truncated or deleted by someone else
 	isRemoved bool // unlinked; the next checkpoint deletes its key
-	// stableBytes is LiveBytes at stableSince, since when it has neither fallen by an eighth nor doubled.
+	// A busy volume may compact at compactAt, unless LiveBytes falls an eighth below stableBytes or doubles before then.
 	stableBytes int64
-	stableSince time.Time
+	compactAt   time.Time
 
 	deadRecords     []deadRecord // unerased, oldest first
 	deadRecordBytes int64

@@ -128,7 +128,11 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 		tailDelay *= busyTailFactor
 	}
 	loadErr := store.loadLocators(volume)
+	if !isShortOfSpace {
+		volume.burstStartedAt = time.Now()
+	}
 	err := store.reclaimSpace(volume, isShortOfSpace || isIdle)
+	volume.burstStartedAt = time.Time{}
 	if err == nil { // Otherwise compaction may need the ballast's space.
 		err = volume.restoreBallast()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	// maxRoundSegmentCount bounds a round, so that checkpoints and hole punching are not starved.
 	maxRoundSegmentCount = 16
 
-	// compactionGracePeriod exceeds the gaps between the releases of one bulk demotion.
-	compactionGracePeriod = 10 * time.Second
+	// minCompactionDelay exceeds the gaps between the releases of one bulk demotion. The delay is random, because
+	// the holders of a group get their garbage together, and would slow its reads by compacting together.
+	minCompactionDelay = 10 * time.Second
+	maxCompactionDelay = time.Minute
 
 	minBusyGarbageBytes = 1 << 20
 	minIdleGarbageBytes = 2 * pageBytes
@@ -35,12 +38,18 @@ func shouldCompactWhenIdle(segment *segmentState) bool {
 // It waits while the live bytes fall quickly: a bulk demotion would soon drop most of the records that
 // compaction copied.
 func (budget *spaceBudget) shouldCompactWhenBusy(segment *segmentState, now time.Time) bool {
-	if segment.stableSince.IsZero() || segment.LiveBytes > 2*segment.stableBytes || segment.LiveBytes < segment.stableBytes-segment.stableBytes/8 {
-		segment.stableBytes, segment.stableSince = segment.LiveBytes, now
+	hasChanged := segment.LiveBytes > 2*segment.stableBytes || segment.LiveBytes < segment.stableBytes-segment.stableBytes/8
+	if hasChanged || segment.compactAt.IsZero() {
+		segment.deferCompaction(now)
 	}
-	isStable := segment.LiveBytes == 0 || now.Sub(segment.stableSince) >= compactionGracePeriod
+	isStable := segment.LiveBytes == 0 || !now.Before(segment.compactAt)
 	minGarbageBytes := min(minBusyGarbageBytes, budget.getSegmentBytes()/2)
 	return segment.isDamaged || isStable && segment.getGarbageBytes() >= max(minGarbageBytes, segment.LiveBytes/2)
+}
+
+func (segment *segmentState) deferCompaction(now time.Time) {
+	segment.stableBytes = segment.LiveBytes
+	segment.compactAt = now.Add(minCompactionDelay + rand.N(maxCompactionDelay-minCompactionDelay))
 }
 
 // reclaimSpace returns dead bytes to the file system, cheapest method first. Calls must not overlap.
@@ -52,7 +61,7 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 		return err
 	}
 	now := time.Now()
-	err := store.eraseDeadRecords(volume, now.Add(-store.options.getErasureDelay()))
+	err := store.eraseDeadRecords(volume, now.Add(-volume.erasureDelay))
 	if err == nil {
 		volume.erasureDueSince.Store(nil)
 	}
@@ -64,8 +73,8 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 	selected = selected[:min(len(selected), maxRoundSegmentCount)]
 	selected = slices.DeleteFunc(selected, func(number uint32) (isDeferred bool) {
 		// The live bytes of the active segment are also stable if new records replace dying ones. Sealed, it soon empties.
-		if volume.log.sealSegment(number) && !isIdle {
-			volume.index.updateSegment(number, func(segment *segmentState) { segment.stableSince, isDeferred = now, true })
+		if isDeferred = volume.log.sealSegment(number) && !isIdle; isDeferred {
+			volume.index.updateSegment(number, func(segment *segmentState) { segment.deferCompaction(now) })
 		}
 		return isDeferred
 	})
@@ -166,6 +175,7 @@ func (compaction *segmentCompaction) hasLiveRecords() bool {
 
 func (compaction *segmentCompaction) moveScannedRecords(file *sharedFile) error {
 	err := newScanner(compaction.volume.codec, file, position{Segment: compaction.number}).scanRecords(func(record *header, _ position) error {
+		compaction.volume.pauseReclamation()
 		if target := record.getDropTarget(); record.action == actionDrop && target.Segment != compaction.number {
 			compaction.dropTargets[target.Segment] = append(compaction.dropTargets[target.Segment], target)
 		}

@@ -48,8 +48,11 @@ type volume struct {
 
 	// erasureDueSince is when the volume failed or got garbage, unless a round of erasure has succeeded since.
 	erasureDueSince atomic.Pointer[time.Time]
+	erasureDelay    time.Duration
 
-	unauditedSegments []uint32 // owned by reclaimSpace
+	// Owned by reclaimSpace.
+	unauditedSegments []uint32
+	burstStartedAt    time.Time // zero in an unpaced round
 
 	stamp           stampCounter
 	stateWriter     workers.Latest
