@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/durability"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -27,6 +28,8 @@ const (
 	maxConfirmationAge = 3 * pullInterval
 	// maxPullDuration bounds how late a source may have handled a pull that confirms.
 	maxPullDuration = 10 * time.Second
+	// reconnectTimeout is how long after the first source the others may answer, when a cut ends.
+	reconnectTimeout = 2 * time.Second
 )
 
 // coverage is the interval of time whose deletions a node's log has.
@@ -38,20 +41,26 @@ type sourceReport struct {
 	isBehind      bool
 }
 
+// sourceCursor is a position in the log of a source.
+type sourceCursor struct {
+	position  uint64
+	skippedAt time.Time // When position last passed deletions that this node did not get.
+}
+
 // confirmer is the state of runConfirmations.
 type confirmer struct {
 	*Feed
 	senderEpoch    clustermap.Epoch
 	senders        []clustermap.NodeIndex
 	pullCount      int
-	cursors        map[clustermap.NodeIndex]uint64 // Into the log of each source.
-	disconnectedAt time.Time                       // When this node last lacked an answer from another region.
+	cursors        map[clustermap.NodeIndex]sourceCursor
+	disconnectedAt time.Time // When this node last lacked an answer from another region.
 	answeredAt     time.Time
 }
 
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
 func (feed *Feed) runConfirmations(ctx context.Context) {
-	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]uint64{}}
+	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]sourceCursor{}}
 	previous := feed.Clock.GetInstant()
 	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = time.Until(time.Now().Truncate(pullInterval).Add(pullInterval)) {
 		now := feed.Clock.GetInstant()
@@ -88,10 +97,14 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
 	}
+	// A complete log that is behind may be that of a node that was cut off with this one, so it does not outweigh a short one.
+	shortCount := len(reports) - len(slices.DeleteFunc(slices.Clone(reports), isTooShort))
+	haveAllAnswered := startedAt.Sub(state.disconnectedAt) >= reconnectTimeout
+	hasGap := shortCount > durability.MachineFailureCount || haveAllAnswered && shortCount > 0 && 2*shortCount >= len(reports)
 	switch {
 	case slices.ContainsFunc(reports, confirms):
 		state.extendCoverage(startedAt)
-	case slices.ContainsFunc(reports, isTooShort):
+	case hasGap:
 		state.handleGap(findEarliestStart(reports))
 	}
 }
@@ -134,7 +147,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 	requests := map[clustermap.NodeIndex]*wire.PullDeletionsRequest{}
 	for _, source := range sources {
 		if view.IsResponsive(source) {
-			requests[source] = &wire.PullDeletionsRequest{AgeMillis: age.Milliseconds(), Cursor: state.cursors[source]}
+			requests[source] = &wire.PullDeletionsRequest{AgeMillis: age.Milliseconds(), Cursor: state.cursors[source].position}
 		}
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.PullDeletions, requests, peer.Options{Timeout: announceTimeout}) {
@@ -143,14 +156,18 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		}
 		pulled := reply.Response
 		state.applyDeletions(&pulled.Pending)
-		state.cursors[reply.Node] = pulled.Cursor
+		cursor := sourceCursor{position: pulled.Cursor, skippedAt: state.cursors[reply.Node].skippedAt}
+		if pulled.Pending.HasGap || time.Since(sentAt) > maxPullDuration {
+			cursor.skippedAt = time.Now()
+		}
+		state.cursors[reply.Node] = cursor
 		state.offerHistory(reply.Node, int(pulled.HistoryCount))
 		if view.Nodes[reply.Node].Region == view.Region {
 			continue
 		}
-		report := sourceReport{completeSince: time.Now(), isBehind: pulled.IsBehind}
-		if !pulled.Pending.HasGap && time.Since(sentAt) <= maxPullDuration {
-			report.completeSince = report.completeSince.Add(-time.Duration(pulled.UptimeMillis) * time.Millisecond)
+		report := sourceReport{completeSince: time.Now().Add(-time.Duration(pulled.UptimeMillis) * time.Millisecond), isBehind: pulled.IsBehind}
+		if cursor.skippedAt.After(report.completeSince) {
+			report.completeSince = cursor.skippedAt
 		}
 		reports = append(reports, report)
 	}

@@ -99,16 +99,36 @@ func TestRestartedGatewayGetsEveryLoggedDeletion(t *testing.T) {
 	})
 }
 
+func TestCacheSurvivesOneRestartWhileAllRegionsAreApart(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		sender := cluster.listRegionNodes(1)[slices.Index(cluster.listRegionNodes(0), gateway)]
+		cluster.crashNodes(cluster.listRegionNodes(2)...)
+		heal := cluster.isolateRegion(0)
+		time.Sleep(5 * time.Second)
+		cluster.crashNodes(sender)
+		cluster.startNodes(sender)
+		time.Sleep(time.Second)
+		heal()
+		time.Sleep(3 * deletionDelay)
+		if !cluster.isCached(gateway, subject) {
+			cluster.fail(subject, "the restart of node=%s emptied the cache of gateway=%s", sender.name, gateway.name)
+		}
+	})
+}
+
+// The video is not deleted, so only the gap itself can remove it from the cache.
 func TestCacheIsPurgedAfterMoreDeletionsThanLogsKeep(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		cluster.failSteps(func(current step) bool {
+			return isRequest(current, wire.Announce, gateway) || isResponse(current, wire.PullDeletions, gateway)
+		})
+		cluster.announceOtherDeletions(cluster.getSpareNode(1), 33000)
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1900 * time.Millisecond))) // Between two rounds of pulls.
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Announce, gateway) })
-		resume := cluster.pauseNode(gateway)
-		time.Sleep(time.Second)
-		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
-		cluster.announceOtherDeletions(cluster.getSpareNode(1), 36000)
-		resume()
 		time.Sleep(deletionDelay)
-		expectNoBytes(cluster, gateway, subject)
+		if cluster.isCached(gateway, subject) {
+			cluster.fail(subject, "gateway=%s kept its cache across a gap", gateway.name)
+		}
 	})
 }
 

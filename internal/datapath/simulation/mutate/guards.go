@@ -167,7 +167,7 @@ func listGuards() []guard {
 		},
 		{
 			"a cache is emptied after too many senders lose their logs", "internal/datapath/deletion/confirm.go",
-			"slices.ContainsFunc(reports, isTooShort)", "len(reports) < 0",
+			"case hasGap:", "case hasGap && false:",
 			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
 		},
 		{
