@@ -37,6 +37,11 @@ func detectBlockedGroups(cluster *Cluster) Finding {
 			formatQuantity(cluster.BlockedGroups, "group"), unreachable),
 		FirstStep: fmt.Sprintf("Start %s, with --replace where the disks are lost.", unreachable),
 	}
+	if unreachable == "" { // Every node answers, so the deletions can be only on absent disks.
+		finding.Summary = fmt.Sprintf("Running nodes do not serve %s: they may have missed deletions that only their failed disks have.",
+			formatQuantity(cluster.BlockedGroups, "group"))
+		finding.FirstStep = "" // That of the finding which names the disks applies.
+	}
 	if cluster.UnreadableVideos > 0 || cluster.UnwritableGroups == cluster.UploadGroups {
 		finding.Verdict = VerdictUnavailable
 	}
