@@ -12,3 +12,6 @@ The same load now gives 2.03 (one run).
 **Cost.** An upload waits for a region whose link alone is full, instead of writing three replicas in each other region.
 
 **Tests.** `TestTimeOnLinkMakesNoRegionLate` and `TestUploadCrossesRegionsTwiceDespiteLateRegion`.
+
+On two busy cores, `TestCrossRegionTraffic` then measured at most 2.015 for uploads in 15 runs. One run exceeded its limit for a burst of cold reads, as did 2 of 20 runs of release 0.3.0.
+The excess fits a hedged shard, but that cause was not confirmed.
