@@ -29,6 +29,7 @@ func (cluster *cluster) refuseUpload(gateway *node) {
 
 func (cluster *cluster) checkNoVideoIsListed() error {
 	cluster.t.Helper()
+	time.Sleep(crossRegionRoundTrip) // The tombstones that a stopped gateway has in flight must still meet the interceptor.
 	cluster.setInterceptor(nil)
 	cluster.restoreNodes()
 	time.Sleep(deletionDelay)
