@@ -11,6 +11,6 @@ A browser could keep a deleted video for an hour after nginx had kept it for one
 replaces by a node's. Within one server that is impossible, because the range filter fails after the cached fields are set.
 nginx cannot compute `Age`, but RFC 9111 also derives the age from `Date`, which it now keeps.
 
-**Cost.** `HEAD` always reaches a node. A revalidated entry keeps its first `Date`, so after an hour browsers revalidate that video on each use.
+**Cost.** `HEAD` always reaches a node.
 
 **Tests.** `TestNginxAnswersRangesAndPreconditionsAsANodeDoes` and `TestNginxKeepsTheDateOfACachedVideo`.

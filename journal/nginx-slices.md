@@ -18,7 +18,7 @@ all were prefixes, and all resumed exactly.
 | Pass every range to a node | Not run. A viral video whose players send only bounded ranges would stay on one node |
 | **Pass ranges to a node, until the 100th request fetches the whole video** | Chosen |
 
-nginx does not lock an expired entry, so all concurrent ranges would each fetch the whole video. It therefore revalidates by `ETag`.
+The range that starts that fetch [does not wait for it](nginx-cache-fill.md).
 
 **Cost.** The first 99 bounded ranges of a video all reach a node, where one per slice did. A request for `bytes=0-` fetches the whole video even if its
 viewer leaves. A cached range takes one more loopback hop. A seek fetches less, since it is no longer rounded to 1 MiB, and `purge.sh` computes 2 keys instead of 1,026.

@@ -12,7 +12,7 @@ import (
 
 func (site proxySite) startHAProxy(replacements ...string) (address string) {
 	address = site.allocateAddress()
-	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements, "bind :443", "bind "+address, "${.FILE}", address)...)
+	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements, "bind :443", "bind "+address)...)
 	return startProxy(site.t, exec.Command("haproxy", "-dW", "-db", "-f", path), address)
 }
 

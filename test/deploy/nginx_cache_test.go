@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -102,19 +103,76 @@ func TestNginxFetchesOnlyTheRangeUntilAVideoIsPopular(t *testing.T) {
 	t.Parallel()
 	const minUseCount = 100
 	var wholeReadCount atomic.Int64
+	linkCtx, unblockLink := context.WithCancel(t.Context())
+	defer unblockLink()
 	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == mockVideoPath && request.Header.Get("Range") == "" {
 			wholeReadCount.Add(1)
+			writer = blockedBodyWriter{writer, linkCtx.Done()}
 		}
 		serveMockVideo(writer, request, strings.NewReader("0123456789"))
 	}).startPlainNginx(os.DevNull)
-	for useCount := 1; useCount <= minUseCount+1; useCount++ {
+	checkRange := func(expectedWholeReadCount int64, expectedCacheStatus string) error {
 		response, err := fetchTarget(t, proxyURL, mockVideoPath, http.Header{"Range": {"bytes=7-"}})
-		cacheStatus := response.Header.Get("X-Cache-Status")
-		if err != nil || string(response.Content) != "789" || wholeReadCount.Load() != int64(useCount/minUseCount) || (cacheStatus == "HIT") != (useCount > minUseCount) {
-			t.Fatalf("useCount=%d: content=%q wholeReadCount=%d cacheStatus=%s err=%v", useCount, response.Content, wholeReadCount.Load(), cacheStatus, err)
+		if err != nil || string(response.Content) != "789" || wholeReadCount.Load() != expectedWholeReadCount {
+			t.Fatalf("content=%q wholeReadCount=%d expectedCount=%d err=%v", response.Content, wholeReadCount.Load(), expectedWholeReadCount, err)
 		}
+		if cacheStatus := response.Header.Get("X-Cache-Status"); cacheStatus != expectedCacheStatus {
+			return fmt.Errorf("cacheStatus=%s expectedCacheStatus=%s", cacheStatus, expectedCacheStatus)
+		}
+		return nil
 	}
+	for useCount := int64(1); useCount <= minUseCount+1; useCount++ {
+		testcluster.Require(t, checkRange(useCount/minUseCount, "MISS"))
+	}
+	unblockLink()
+	testcluster.WaitUntil(t, "the video is cached", func() error { return checkRange(1, "HIT") })
+}
+
+// blockedBodyWriter sends the header at once, and the body only after unblocked is closed.
+type blockedBodyWriter struct {
+	http.ResponseWriter
+	unblocked <-chan struct{}
+}
+
+func (writer blockedBodyWriter) Write(buffer []byte) (int, error) {
+	_ = http.NewResponseController(writer.ResponseWriter).Flush()
+	<-writer.unblocked
+	return writer.ResponseWriter.Write(buffer)
+}
+
+func TestNginxReplacesAnExpiredVideoAndItsDate(t *testing.T) {
+	t.Parallel()
+	const firstDate, secondDate = "Fri, 01 Jan 2027 00:00:00 GMT", "Sat, 02 Jan 2027 00:00:00 GMT"
+	var wholeReadCount atomic.Int64
+	linkCtx, unblockLink := context.WithCancel(t.Context())
+	defer unblockLink()
+	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Date", secondDate)
+		writer.Header().Set("Cache-Control", "max-age=3600")
+		writer.Header().Set("ETag", `"video"`)
+		if isWhole := request.URL.Path == mockVideoPath && request.Header.Get("Range") == ""; isWhole && wholeReadCount.Add(1) == 1 {
+			writer.Header().Set("Date", firstDate)
+			writer.Header().Set("Cache-Control", "max-age=1")
+		} else if isWhole {
+			writer = blockedBodyWriter{writer, linkCtx.Done()}
+		}
+		http.ServeContent(writer, request, "", time.Time{}, strings.NewReader("video"))
+	}).startPlainNginx(os.DevNull)
+	_, err := fetchBody(proxyURL + mockVideoPath)
+	testcluster.Require(t, err)
+	checkRange := func(expectedCacheStatus string) error {
+		response, err := fetchTarget(t, proxyURL, mockVideoPath, http.Header{"Range": {"bytes=1-"}})
+		if header := response.Header; header.Get("X-Cache-Status") != expectedCacheStatus || header.Get("Date") == firstDate ||
+			len(header["Cache-Control"]) != 1 || wholeReadCount.Load() != 2 {
+			return fmt.Errorf("header=%v wholeReadCount=%d expectedCacheStatus=%s", header, wholeReadCount.Load(), expectedCacheStatus)
+		}
+		return err
+	}
+	testcluster.WaitUntil(t, "the entry expires", func() error { return checkRange("MISS") })
+	testcluster.Require(t, checkRange("MISS"))
+	unblockLink()
+	testcluster.WaitUntil(t, "the entry is replaced", func() error { return checkRange("HIT") })
 }
 
 func TestNginxKeepsTheDateOfACachedVideo(t *testing.T) {

@@ -104,18 +104,74 @@ func checkNewReads(t *testing.T, proxyURLs map[string]string) {
 	testcluster.Require(t, reads.Wait())
 }
 
-func TestProxiesMoveNewReadsOffAHungRegion(t *testing.T) {
+func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
+	t.Parallel()
+	site := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(nodeName, "east") {
+			<-request.Context().Done()
+		}
+	})
+	checkNewReads(t, map[string]string{"nginx": site.startPlainNginx(os.DevNull)})
+}
+
+// TestHAProxyMovesNewReadsOffAHungRegion shows an open bug: see journal/proxies-hung-nodes.md.
+func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 	t.Parallel()
 	var isHung atomic.Bool
 	var checkCount atomic.Int64
-	proxyURLs := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
-		if checkCount.Add(1); isHung.Load() && strings.HasPrefix(nodeName, "east") {
-			<-request.Context().Done()
+	proxyURL := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
+		if checkCount.Add(1); strings.HasPrefix(nodeName, "east") && (isHung.Load() || request.URL.Path == mockVideoPath) {
+			isHung.Store(true)
+			<-t.Context().Done()
 		}
-	}).startPlainProxies(os.DevNull, os.DevNull)
+	}).startPlainHAProxy(os.DevNull)
 	waitUntilAtLeast(t, &checkCount, 30)
-	isHung.Store(true)
-	checkNewReads(t, proxyURLs)
+	response, violation := (&http.Client{Timeout: 10 * time.Second}).Get(proxyURL + mockVideoPath)
+	if violation == nil {
+		_ = response.Body.Close()
+	}
+	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
+	knownbug.ExpectRace(t, violation) // The move of the read races with the health checks.
+}
+
+// TestNginxSendsNoUploadToAnIsolatedNode shows an open bug: see journal/proxies-hung-nodes.md.
+func TestNginxSendsNoUploadToAnIsolatedNode(t *testing.T) {
+	t.Parallel()
+	proxyURL := newNamingSite(t, "east", "/healthz/regions").startPlainNginx(os.DevNull, "400ms", "20s")
+	var violation error
+	if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", ""); strings.HasPrefix(nodeName, "east") {
+		violation = fmt.Errorf("an upload reached the isolated nodeName=%s", nodeName)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestHAProxyServesAReadAtItsConnectionLimit(t *testing.T) {
+	t.Parallel()
+	proxyURL := newNamingSite(t, "", "").startPlainHAProxy(os.DevNull, "\nglobal\n", "\nglobal\n    maxconn 1\n")
+	testcluster.WaitUntil(t, "a read succeeds", func() error {
+		_, err := fetchBody(proxyURL + mockVideoPath)
+		return err
+	})
+}
+
+func TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	var checkCount, readCount atomic.Int64
+	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
+		if checkCount.Add(1); request.URL.Path == "/healthz/regions" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else if request.URL.Path == mockVideoPath && readCount.Add(1) == 1 {
+			<-t.Context().Done()
+		}
+	}).startPlainHAProxy(os.DevNull)
+	waitUntilAtLeast(t, &checkCount, 30)
+	testcluster.WaitUntil(t, "a read moves within 2 s", func() error {
+		response, err := (&http.Client{Timeout: 2 * time.Second}).Get(proxyURL + mockVideoPath)
+		if readCount.Store(0); err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
 }
 
 func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
