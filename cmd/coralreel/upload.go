@@ -89,7 +89,7 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 		return err
 	}
 	defer cluster.Close()
-	files, err := collectUploadFiles(command, arguments)
+	files, err := collectUploadFiles(command, arguments, flags.resumePath)
 	if err != nil {
 		return err
 	}

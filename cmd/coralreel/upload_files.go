@@ -70,7 +70,7 @@ func (files uploadFiles) Close() {
 
 // collectUploadFiles checks every argument before anything is uploaded. The
 // caller closes the result.
-func collectUploadFiles(command *cobra.Command, arguments []string) (files uploadFiles, err error) {
+func collectUploadFiles(command *cobra.Command, arguments []string, resumePath string) (files uploadFiles, err error) {
 	defer func() {
 		if err != nil {
 			files.Close()
@@ -80,6 +80,14 @@ func collectUploadFiles(command *cobra.Command, arguments []string) (files uploa
 		if argument == standardStreamName && slices.Contains(arguments[:index], standardStreamName) {
 			return files, newUsageError("standard input (%q) can be uploaded only once", standardStreamName)
 		}
+		// A pattern such as * matches the resume file from the second run on.
+		if info, err := os.Stat(argument); err == nil && argument != standardStreamName && info.Mode().IsRegular() && isResumeFile(argument) {
+			if resumeInfo, err := os.Stat(resumePath); err != nil || !os.SameFile(info, resumeInfo) {
+				return files, newUsageError("%q is a resume file, which holds the IDs of other videos: keep it out of the arguments", argument)
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "coralreel: skipping %q: the resume file\n", argument)
+			continue
+		}
 		expanded, err := expandUploadArgument(command, argument)
 		files = append(files, expanded...)
 		if err != nil {
@@ -88,6 +96,9 @@ func collectUploadFiles(command *cobra.Command, arguments []string) (files uploa
 		if expanded.sumBytes() == 0 {
 			return files, fmt.Errorf("%q is empty: there is nothing to upload", argument)
 		}
+	}
+	if len(files) == 0 {
+		return nil, newUsageError("--resume=%q is the only argument: there is nothing to upload", resumePath)
 	}
 	return files, nil
 }
@@ -105,8 +116,6 @@ func expandUploadArgument(command *cobra.Command, argument string) (uploadFiles,
 		return nil, err
 	case info.IsDir():
 		return listDirectoryFiles(argument, command.ErrOrStderr())
-	case info.Mode().IsRegular() && isResumeFile(argument):
-		return nil, newUsageError("%q is a resume file, which holds the IDs of other videos: keep it out of the arguments", argument)
 	case info.Mode().IsRegular():
 		return uploadFiles{{name: argument, sizeBytes: info.Size(), modifiedAt: info.ModTime()}}, nil
 	}

@@ -57,7 +57,7 @@ func TestUploadResolvesALinkBeforeItsParent(t *testing.T) {
 func TestResumeFileIsNeverUploaded(t *testing.T) {
 	f := newVideoCommandFixture(t)
 	f.createFiles("clips/a")
-	for _, arguments := range []string{"--resume clips/progress clips", "--resume clips/progress clips", "clips"} {
+	for _, arguments := range []string{"--resume clips/progress clips", "--resume clips/progress clips", "clips", "--resume ./clips/progress clips/a clips/progress"} {
 		stdout, _ := f.runCommand(exitSuccess, strings.Fields("upload "+arguments)...)
 		if contents := f.listContents(stdout); !slices.Equal(contents, []string{"clips/a"}) {
 			t.Errorf("arguments=%q contents=%q", arguments, contents)
