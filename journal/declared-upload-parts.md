@@ -7,6 +7,9 @@
 | A chunked upload with `Content-Range: bytes 0-999/1000` got `400` | An unknown length matched no declared size | The size is compared at the end of the body |
 | A part with `X-Chunk-Number` or `?chunkIndex=2` got `201` | Only seven exact query names counted | One pattern covers the names that number or count chunks or parts, in the query, the header and the trailer. `Range`, `X-Goog-Upload-Offset`, `uploadType=resumable` and the `comp` operations of Azure count too |
 
+An independent review found that the pattern also refused whole bodies. A count of 1, with or without the first part's number, is now accepted,
+and so is a "part number" with an unknown prefix, such as `X-Device-Part-Number` (`TestOnlyPartOfAFileIsAccepted`).
+
 No server can recognize every private declaration. To refuse all unknown fields would refuse the uploads of browsers and proxies.
 
 **Cost.** An upload that carries such a name for another purpose gets `400`, which names it.

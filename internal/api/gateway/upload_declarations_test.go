@@ -49,6 +49,19 @@ func TestNumberedPartIsRefusedInAnySpelling(t *testing.T) {
 	}
 }
 
+func TestOnlyPartOfAFileIsAccepted(t *testing.T) {
+	fixture := startFixture(t, Options{})
+	for query, expectedStatus := range map[string]int{
+		"chunks=1": 201, "chunk=0&chunks=1": 201, "flowChunkNumber=1&flowTotalChunks=1": 201, "dzchunkindex=0&dztotalchunkcount=1": 201,
+		"chunk=0": 400, "partNumber=1": 400, "chunk=0&chunks=2": 400, "chunk=2&chunks=1": 400, "chunks=1&chunks=2": 400, "dztotalchunkcount=2": 400,
+	} {
+		expectStatus(t, fixture.sendRequest("POST", videosPath+"?"+query, strings.NewReader("abc"), uploadAuthorization), expectedStatus)
+	}
+	for _, field := range []string{"X-Total-Parts: 1", "X-Device-Part-Number: 7"} {
+		expectStatus(t, fixture.sendRequest("POST", videosPath, strings.NewReader("abc"), uploadAuthorization, field), 201)
+	}
+}
+
 func TestQuickTimeWithoutAFileTypeBoxIsDetected(t *testing.T) {
 	for prefix, expectedType := range map[string]string{
 		"\x00\x00\x00\x14freeqt  \x00\x00\x02\x00": "video/quicktime",

@@ -105,12 +105,17 @@ func findViolation(request *http.Request, rules []bodyRule) string {
 	return ""
 }
 
-// partNamePattern matches the names under which uploaders number or count the parts of a file, such as those
-// of S3, Azure, Resumable.js, Flow.js, Dropzone, Fine Uploader and Plupload.
-var partNamePattern = regexp.MustCompile(`(?i)((chunk|part)s?[-_]?(number|num|index|offset|count|total)|total[-_]?(chunk|part)s|^chunks?|^blockid)$`)
+// These match the names, in lower case and without separators, under which uploaders count or number the parts of a file:
+// those of S3, Backblaze, Azure, Resumable.js, Flow.js, Dropzone, Fine Uploader and Plupload.
+// A "part number" needs a known prefix, because devices have one too.
+var (
+	partCountPattern  = regexp.MustCompile(`((chunk|part)s?(count|total)|total(chunk|part)s|^chunks)$`)
+	partNumberPattern = regexp.MustCompile(`((chunk|part)s?(index|offset)|(chunk|^x?(amz|bz|file|upload|uploader)?part)s?num(ber)?|^chunk|^blockid)$`)
+	separatorRemover  = strings.NewReplacer("-", "", "_", "")
+)
 
 // findPartDeclaration returns the query parameter that selects an upload in parts at Google Cloud or Azure,
-// or else the first query parameter or field whose name matches partNamePattern.
+// or else the first query parameter or field that counts or numbers parts. The first part of one is a whole file.
 func findPartDeclaration(request *http.Request) string {
 	query := request.URL.Query()
 	for _, parameter := range []string{"uploadType=resumable", "comp=block", "comp=blocklist", "comp=appendblock", "comp=page", "comp=range"} {
@@ -118,14 +123,32 @@ func findPartDeclaration(request *http.Request) string {
 			return parameter
 		}
 	}
+	var firstPartCause string
+	hasOnePart := false
 	for _, fields := range []map[string][]string{query, request.Header, request.Trailer} {
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
-			if partNamePattern.MatchString(name) {
-				return fmt.Sprintf("the part number %.100q", name)
+			normalizedName := separatorRemover.Replace(strings.ToLower(name))
+			isCount, isNumber := partCountPattern.MatchString(normalizedName), partNumberPattern.MatchString(normalizedName)
+			if !isCount && !isNumber {
+				continue
+			}
+			cause := fmt.Sprintf("the part number %.100q", name)
+			for _, value := range fields[name] {
+				switch {
+				case isCount && value == "1":
+					hasOnePart = true
+				case isNumber && (value == "0" || value == "1"):
+					firstPartCause = cause
+				default:
+					return cause
+				}
 			}
 		}
 	}
-	return ""
+	if hasOnePart {
+		return ""
+	}
+	return firstPartCause
 }
 
 func newProblem(status int, detail string) *Problem {
