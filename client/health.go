@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -89,10 +90,12 @@ func (c *Client) startHealthProbe(e *endpoint) {
 	}
 }
 
-// sendProbe makes one attempt at a GET, and returns its 2xx status, or 0.
+// sendProbe makes one attempt at a GET, and returns its status, or 0 if there is no response.
 func (c *Client) sendProbe(ctx context.Context, e *endpoint, path string, header http.Header) (status int) {
 	a, err := c.newAttempt(ctx, e).openResponse(request{method: http.MethodGet, path: path, header: header})
-	if err != nil {
+	if statusError, isStatus := errors.AsType[*StatusError](err); isStatus {
+		return statusError.StatusCode
+	} else if err != nil {
 		return 0
 	}
 	defer a.Close()

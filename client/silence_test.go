@@ -20,6 +20,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 var simulatedEndpoints = []string{"a.invalid", "b.invalid", "c.invalid"}
@@ -95,6 +96,24 @@ func TestSilentDownloadFailsOverWithoutLosingItsProgress(t *testing.T) {
 	}
 }
 
+// TestSilentDownloadFailsAfterEightAttempts shows an open bug: see journal/client-full-link.md.
+func TestSilentDownloadFailsAfterEightAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, content := videotest.GenerateVideo(1, 0, 3*chunkBytes)
+		video := &delayedVideo{content: content, healthStatus: http.StatusOK, getChunkDelay: func(int64) time.Duration { return time.Hour }}
+		startTime := time.Now()
+		_, err := newTestClient(t, simulatedEndpoints, Options{Transport: video}).Download(t.Context(), id.String(), io.Discard)
+		if !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("err=%v", err)
+		}
+		var violation error
+		if duration := time.Since(startTime); duration > 100*time.Second {
+			violation = fmt.Errorf("8 attempts of 10 s failed only after duration=%s", duration)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
 func TestSilentUploadIsRepeatedOnlyIfItsNodeDoesNotConfirmIt(t *testing.T) {
 	for confirmationStatus, expectedUploadCount := range map[int]int64{204: 1, 404: 2, 200: 2} {
 		synctest.Test(t, func(t *testing.T) {
@@ -117,6 +136,40 @@ func TestSilentUploadIsRepeatedOnlyIfItsNodeDoesNotConfirmIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUploadOfAStoppingNodeIsConfirmedByAnotherEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, content := videotest.GenerateVideo(1, 0, 10)
+		transport := &stoppingTransport{next: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				_, _ = io.Copy(io.Discard, request.Body)
+				wait.Sleep(request.Context(), 20*time.Second)
+				_, _ = io.WriteString(writer, `{"id":"`+id.String()+`"}`)
+			} else if request.Header.Get("Authorization") != "" {
+				writer.WriteHeader(http.StatusNoContent)
+			}
+		})}
+		c := newTestClient(t, simulatedEndpoints, Options{Transport: transport, Token: "token", MaxAttempts: 1})
+		if _, err := c.Upload(t.Context(), bytes.NewReader(content), UploadOptions{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// stoppingTransport refuses the connections to a host that has received an upload.
+type stoppingTransport struct {
+	next         http.RoundTripper
+	stoppingHost atomic.Value
+}
+
+func (transport *stoppingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost {
+		transport.stoppingHost.Store(request.URL.Host)
+	} else if transport.stoppingHost.Load() == request.URL.Host {
+		return nil, errors.New("connection refused")
+	}
+	return transport.next.RoundTrip(request)
 }
 
 func TestDefaultHedgeTellsAHungEndpointFromASlowRead(t *testing.T) {

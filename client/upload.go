@@ -140,9 +140,22 @@ func (c *Client) sendUpload(stream *uploadStream, options UploadOptions) (videoi
 // confirmUpload asks the node, until the attempt ends, whether it is still storing the upload. A node that
 // waits for a full link is as silent as a hung one, and to repeat its upload would store the video twice.
 func (a *attempt) confirmUpload(attemptKey string) {
-	header := http.Header{httputil.UploadAttemptField: {attemptKey}}
-	for wait.Sleep(a.ctx, a.client.options.StallTimeout/3) {
-		if a.client.sendProbe(a.ctx, a.endpoint, httputil.UploadHealthPath, header) == http.StatusNoContent {
+	c := a.client
+	header := c.newAuthorizedHeader()
+	header.Set(httputil.UploadAttemptField, attemptKey)
+	interval := c.options.StallTimeout / 3
+	for wait.Sleep(a.ctx, interval) {
+		if a.getIdleTime() < interval/2 {
+			continue
+		}
+		status := c.sendProbe(a.ctx, a.endpoint, httputil.UploadHealthPath, header)
+		// A stopping node closes its listener before it finishes its uploads. Any other node can still ask it.
+		for _, other := range c.endpoints.endpoints {
+			if status == 0 && other != a.endpoint {
+				status = c.sendProbe(a.ctx, other, httputil.UploadHealthPath, header)
+			}
+		}
+		if status == http.StatusNoContent {
 			a.recordProgress()
 		}
 	}

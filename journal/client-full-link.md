@@ -14,9 +14,12 @@
 | **Uploads: ask the node about this attempt** | The upload has a random `Upload-Attempt` key, by which both proxies route. `/healthz/upload` answers `204` only while that upload waits for the cluster. 16 files became 16 videos in 21 s |
 | **Reads: keep a stalled transfer open beside its replacement** | The first to deliver a chunk goes on. After 8 attempts the read waits while an endpoint passes `/healthz`, for at most 10 minutes per transfer. 16 of 16 downloads completed |
 
-Nodes of earlier releases do not confirm an upload, nor does a load balancer that ignores the key, so there it is still repeated after 10 s.
+Nodes of earlier releases do not confirm an upload, so there it is still repeated after 10 s. A check that reaches another node is [forwarded](upload-check-on-another-node.md).
 
-**Cost.** One small request per 3.3 s of an upload. A waiting read holds up to 8 connections, and the downloads took 85 and 123 s where curl took 55 s.
+**Open: a download that is silent on healthy nodes fails after 11 minutes, not after its 8 attempts.** Without that last wait, 2 and 4 of the 16 downloads
+on the full link failed again, which is worse. `TestSilentDownloadFailsAfterEightAttempts` is an expected failure.
+
+**Cost.** One small request per 3.3 s of a silent upload. A waiting read holds up to 8 connections, and the downloads took 85 and 123 s where curl took 55 s.
 
 **Tests.** `TestSilentUploadIsRepeatedOnlyIfItsNodeDoesNotConfirmIt`, `TestUploadIsConfirmedOnlyWhileItWaitsForTheCluster`,
 `TestProxiesSendTheCheckOfAnUploadToItsNode` and `TestSilentDownloadFailsOverWithoutLosingItsProgress`.

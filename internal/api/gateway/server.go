@@ -46,6 +46,8 @@ type Options struct {
 	GetDiscovery func() any
 	// GetMap returns the current cluster map. If it is nil, routing.Path does not exist.
 	GetMap func() *clustermap.Map
+	// FindWaitingUpload reports whether Server.IsUploadWaiting is true on any node. It may be nil.
+	FindWaitingUpload func(ctx context.Context, attemptKey string) bool
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
 	CheckRegions   func(ctx context.Context) error
 	MaxUploadBytes int64 // default 256 MiB

@@ -50,11 +50,23 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 
 // handleUploadHealth lets a client tell an upload that waits for the cluster from a hung node or a lost connection.
 func (server *Server) handleUploadHealth(request *http.Request) (response, error) {
-	body, isInProgress := server.uploadAttempts.Load(request.Header.Get(httputil.UploadAttemptField))
-	if !isInProgress || body.(*uploadBody).isWaitingForClient.Load() {
+	attemptKey := request.Header.Get(httputil.UploadAttemptField)
+	isWaiting := server.IsUploadWaiting(attemptKey)
+	// A search sends a message to every node, so it needs the token.
+	if _, isLocal := server.uploadAttempts.Load(attemptKey); !isLocal && server.options.FindWaitingUpload != nil &&
+		checkToken(request, server.options.IsUploadToken, "upload") == nil {
+		isWaiting = server.options.FindWaitingUpload(request.Context(), attemptKey)
+	}
+	if !isWaiting {
 		return response{}, newRequestError(http.StatusNotFound, "no upload with this %s is waiting for the cluster", httputil.UploadAttemptField)
 	}
 	return response{status: http.StatusNoContent}, nil
+}
+
+// IsUploadWaiting reports whether this node has an upload with attemptKey that waits for the cluster.
+func (server *Server) IsUploadWaiting(attemptKey string) bool {
+	body, isInProgress := server.uploadAttempts.Load(attemptKey)
+	return isInProgress && !body.(*uploadBody).isWaitingForClient.Load()
 }
 
 // authorizeUpload returns the size limit of an upload that has a token or a signed URL.

@@ -17,7 +17,7 @@ import (
 //msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
 //msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse BadShardReport
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
-//msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk
+//msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk FindUploadRequest FindUploadResponse
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
 //msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
@@ -31,6 +31,12 @@ type Empty struct{ Reserved uint8 }
 type PingRequest struct {
 	RequestsSync bool // The sender could not reach the peer for a while, so the peer may have missed writes.
 }
+
+// FindUploadRequest names an upload by the key that its client chose.
+type FindUploadRequest struct{ AttemptKey string }
+
+// FindUploadResponse says whether the node has that upload, and it waits for the cluster.
+type FindUploadResponse struct{ IsWaiting bool }
 
 // IDList is a batch of videos. A response to a batch has one element per video, in the same order.
 type IDList struct{ IDs []videoid.ID }

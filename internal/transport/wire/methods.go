@@ -39,6 +39,7 @@ const (
 	AwaitWrite       Method[AwaitWriteRequest, WriteResponse]        = 33
 	RenewUpload      Method[RenewUploadRequest, RenewUploadResponse] = 34
 	ReadStagedChunk  Method[ReadStagedChunkRequest, StagedChunk]     = 57 // Release 0.3.0 lacks it.
+	FindUpload       Method[FindUploadRequest, FindUploadResponse]   = 71 // Releases up to 0.3.0 answer with an error.
 	ProbeNodes       Method[NodeList, NodeList]                      = 43
 	ConfirmCopy      Method[Empty, Empty]                            = 44
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45 // Needs rpc.Version2.
