@@ -218,11 +218,12 @@ paths:
       operationId: checkUpload
       tags: [video]
       summary: Tell a client whether its silent upload is waiting for the cluster
+      description: With the upload token, a node that does not have the upload asks the other nodes.
       security: []
       parameters: [*uploadAttempt]
       responses:
         "204": {description: It is}
-        "404": {description: "This node has no such upload, or is waiting for its bytes", content: *problem}
+        "404": {description: "No such upload was found, or its node is waiting for its bytes", content: *problem}
 
   /v1/routes:
     get:
