@@ -258,7 +258,14 @@ paths:
       responses:
         "200":
           description: The nodes that have not been removed
-          content: {application/json: {schema: {type: object, required: [nodes], properties: {nodes: {type: array, items: {$ref: "#/components/schemas/NodeURLs"}}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes: {type: array, items: {$ref: "#/components/schemas/NodeURLs"}}
+                  reported_by: {type: string, description: The name of the node that answers}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
   /v1/node:
@@ -453,6 +460,8 @@ paths:
                 drain: &names {type: array, items: {type: string}}
                 remove: *names
                 rebuild_region: {type: string}
+                removed_node_count: {type: integer, description: "The number of removed nodes that the map must have, or the answer is 409"}
+                accept_data_loss: {type: boolean, description: Skips the proof that every video is readable without the removed nodes}
                 grow: {type: boolean}
                 min_group_count: {type: integer, minimum: 0, maximum: 65536, description: "Adds groups that take no uploads, as an import does"}
                 is_demotion_paused: {type: boolean}
@@ -753,6 +762,10 @@ components:
               leader: {type: string}
               problem: {type: string, description: Why the controller refuses changes}
               needs_recovery: {type: boolean}
+              disk:
+                type: object
+                description: The space of its data directory, counted up to 10 GiB
+                properties: {directory: {type: string}, limit_bytes: *count, available_bytes: *count}
               is_starting: {type: boolean, description: Its first election may still be in progress}
               certificates: *certificates
               silent_nodes: *names

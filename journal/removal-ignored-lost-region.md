@@ -9,6 +9,7 @@ The command accepted, and up to 14 of 200 videos became unreadable. `rebuild-reg
 The first version applied this to the removal of silent nodes too. Then many added nodes that never started could not have been removed, so those removals keep the earlier rule.
 
 **Limits.** A node that failed in the last 3 s counts as running, as does a replaced one that is still being refilled: heartbeats do not say what a node has.
+A [check of the records](removal-ignored-records.md) now covers both.
 
 **Cost.** If a node is silent within 5 s of a controller's start or stop, a removal waits out that period.
 

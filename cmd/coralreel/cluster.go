@@ -33,7 +33,7 @@ That command fails if the map has changed in between. --yes does both steps.`
 			Use: "drain NODE...", Short: "Move all slots off nodes, which serve until they are empty", Args: cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster drain east-3\n  coralreel cluster drain east-3 --apply --epoch 17",
 		}, func(names []string) (protocol.ChangeRequest, error) { return protocol.ChangeRequest{Drain: names}, nil }),
-		flags.newChangeCommand(&cobra.Command{
+		flags.newRemovalCommand(&cobra.Command{
 			Use: "remove NODE...", Short: "Remove drained or dead nodes permanently; repair rebuilds what they still hold",
 			Args:    cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster remove east-3 --yes",
@@ -93,7 +93,7 @@ func (flags *clusterFlags) newRebuildRegionCommand() *cobra.Command {
 		Long:    "Remove all nodes of a lost region, and give their slots to new nodes, which repair\nthen fills from the other two regions.\n\n" + topologyFileHelp,
 		Example: "  coralreel cluster rebuild-region west topology.toml",
 	}
-	return flags.newChangeCommand(command, func(arguments []string) (protocol.ChangeRequest, error) {
+	return flags.newRemovalCommand(command, func(arguments []string) (protocol.ChangeRequest, error) {
 		nodes, err := flags.findNewNodes(command, arguments[1])
 		return protocol.ChangeRequest{RebuildRegion: arguments[0], Add: nodes}, err
 	})

@@ -43,6 +43,17 @@ func (flags *clusterFlags) newChangeCommand(command *cobra.Command,
 	return command
 }
 
+// newRemovalCommand is newChangeCommand for a change that removes nodes.
+func (flags *clusterFlags) newRemovalCommand(command *cobra.Command,
+	parseRequest func(arguments []string) (protocol.ChangeRequest, error)) *cobra.Command {
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "remove dead nodes even if videos are unreadable without them")
+	return flags.newChangeCommand(command, func(arguments []string) (protocol.ChangeRequest, error) {
+		request, err := parseRequest(arguments)
+		request.AcceptDataLoss = *acceptsDataLoss
+		return request, err
+	})
+}
+
 func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) string {
 	if plan.NextEpoch == plan.Epoch {
 		return fmt.Sprintf("Nothing to change at epoch %d.\n", plan.Epoch)

@@ -192,19 +192,24 @@ func (t target) discoverNodes(ctx context.Context) (target, error) {
 		return target{}, newUsageError("this command needs the admin token: pass --token or set %s", config.TokenVariable)
 	}
 	return admin.ProbeEndpoints(ctx, slices.Concat(t.Endpoints, t.AdminEndpoints), func(ctx context.Context, endpoint string) (target, error) {
-		nodes, err := fetchNodes(ctx, endpoint, t.Token)
-		if err != nil {
-			return target{}, fmt.Errorf("discover nodes: %w", err)
-		}
-		return t.withNodes(nodes), nil
+		return t.fetchNodes(ctx, endpoint)
 	}, func(failures []error) error { return errors.Join(failures...) })
 }
 
-func fetchNodes(ctx context.Context, endpoint, token string) ([]targetNode, error) {
+// fetchNodes ranks the node that answers like a given endpoint, because endpoint may be a load balancer.
+func (t target) fetchNodes(ctx context.Context, endpoint string) (target, error) {
 	var discovery struct {
-		Nodes []targetNode `json:"nodes"`
+		Nodes      []targetNode `json:"nodes"`
+		ReportedBy string       `json:"reported_by"`
 	}
-	err := httputil.SendJSON(ctx, httputil.Request{Endpoint: endpoint, Path: "/v1/discovery", Token: token, Timeout: discoveryTimeout}, nil,
+	err := httputil.SendJSON(ctx, httputil.Request{Endpoint: endpoint, Path: "/v1/discovery", Token: t.Token, Timeout: discoveryTimeout}, nil,
 		&discovery)
-	return discovery.Nodes, err
+	if err != nil {
+		return target{}, fmt.Errorf("discover nodes: %w", err)
+	}
+	index := slices.IndexFunc(discovery.Nodes, func(node targetNode) bool { return node.Name == discovery.ReportedBy })
+	if index >= 0 && discovery.ReportedBy != "" {
+		t.Endpoints = append(slices.Clone(t.Endpoints), discovery.Nodes[index].URL)
+	}
+	return t.withNodes(discovery.Nodes), nil
 }

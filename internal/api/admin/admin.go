@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/coralreel/coralreel/internal/api/dashboard"
+	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -44,7 +46,7 @@ func NewHandler(options Options) http.Handler {
 	protected.HandleFunc("GET /v1/status/metrics", server.serveStatusMetrics)
 	protected.HandleFunc("GET /v1/node", func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, server.describeSelf()) })
 	protected.HandleFunc("GET /v1/discovery", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, GetDiscovery(options.Membership.GetMap()))
+		writeJSON(writer, GetDiscovery(options.Membership.GetMap(), options.Node.Network.GetView().Self))
 	})
 	protected.HandleFunc("GET /v1/videos", server.serveList)
 	protected.HandleFunc("GET /v1/tombstones", server.serveTombstoneList)
@@ -56,7 +58,9 @@ func NewHandler(options Options) http.Handler {
 	protected.HandleFunc("POST /v1/videos/{id}/demote", server.handleVideo(server.demoteVideo))
 	protected.HandleFunc("POST /v1/promotions", server.servePromotion)
 	protected.HandleFunc("POST /v1/copies/confirm", server.serveConfirmation)
-	protected.Handle("/v1/cluster/", options.Membership.NewAdminHandler())
+	protected.Handle("/v1/cluster/", options.Membership.NewAdminHandler(func(ctx context.Context, names []string) error {
+		return status.CheckRemoval(ctx, options.Node.Network.GetView, names)
+	}))
 	protected.HandleFunc("/debug/pprof/", pprof.Index)
 	protected.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
@@ -127,6 +131,8 @@ func (server server) requireToken(next http.Handler) http.Handler {
 // Discovery is the body of GET /v1/discovery.
 type Discovery struct {
 	Nodes []DiscoveredNode `json:"nodes"`
+	// ReportedBy names the node that answers, which a load balancer hides from the client.
+	ReportedBy string `json:"reported_by"`
 }
 
 // DiscoveredNode tells a client where a node listens.
@@ -138,7 +144,8 @@ type DiscoveredNode struct {
 }
 
 // GetDiscovery lists the nodes that have not been removed.
-func GetDiscovery(clusterMap *clustermap.Map) (discovery Discovery) {
+func GetDiscovery(clusterMap *clustermap.Map, self clustermap.NodeIndex) Discovery {
+	discovery := Discovery{ReportedBy: clusterMap.Nodes[self].Name}
 	for _, node := range clusterMap.Nodes {
 		if node.State != clustermap.StateRemoved {
 			discovery.Nodes = append(discovery.Nodes, describeNode(clusterMap, node))

@@ -13,6 +13,8 @@ type groupHealth struct {
 	degradedCount, atRiskCount, unreadableCount int
 	// possiblyAtRiskCount is the part of atRiskCount that is only an upper bound.
 	possiblyAtRiskCount int
+	// possiblyLostCount is an upper bound of the videos that are unreadable or that nothing lists, unless isUnproved is set.
+	possiblyLostCount int
 	// criticalMachines are those without which a video would fail the durability rule.
 	criticalMachines []int
 	// silentCandidates may have videos that the counts omit.
@@ -32,6 +34,7 @@ func (health *groupHealth) add(other groupHealth, count int) {
 	health.degradedCount += count * other.degradedCount
 	health.atRiskCount += count * other.atRiskCount
 	health.possiblyAtRiskCount += count * other.possiblyAtRiskCount
+	health.possiblyLostCount += count * other.possiblyLostCount
 	health.unreadableCount += count * other.unreadableCount
 	health.silentCandidates |= other.silentCandidates
 	health.isUnproved = health.isUnproved || other.isUnproved
@@ -118,16 +121,20 @@ func (group *groupHolders) assessRisk(layout videoLayout) (health groupHealth) {
 	}
 	var machines []int
 	var fragments clustermap.SlotSet
-	hasReplica := false
+	hasReplica, hasMarker := false, false
 	for index, member := range group.holders {
 		if layout[index]&member.served&fragmentRecord != 0 {
 			fragments = fragments.With(member.slot)
 		}
 		hasReplica = hasReplica || layout[index]&member.served&replicaRecord != 0
+		hasMarker = hasMarker || layout[index]&member.served&markerRecord != 0
 		machines = append(machines, group.clusterMap.Nodes[member.node].Machine)
 	}
 	if !hasReplica && fragments.Count() < dataFragmentCount {
 		health.unreadableCount = 1
+	}
+	if health.unreadableCount > 0 || !hasReplica && !hasMarker {
+		health.possiblyLostCount = 1
 	}
 	if isDurableWithout(noMachine) {
 		health.criticalMachines = slices.DeleteFunc(machines, isDurableWithout)

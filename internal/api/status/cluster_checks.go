@@ -20,6 +20,7 @@ func listClusterChecks() []check {
 		{"degraded_videos", "Degraded", detectDegradedVideos},
 		{"no_quorum", "NO QUORUM", detectLostQuorum},
 		{"unreachable_controllers", "Controller unreachable", detectUnreachableControllers},
+		{"controller_disks", "Controller disks", detectControllerDiskFaults},
 	}
 }
 

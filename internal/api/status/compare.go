@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -39,19 +40,26 @@ const (
 // assessment is what the comparisons of one status share.
 type assessment struct {
 	reports nodeReports
+	// isRemoved has the nodes whose removal is assessed. It is nil for a status.
+	isRemoved map[clustermap.NodeIndex]bool
 	// verdictBudget and countBudget are the remainders of maxVerdictVideos and maxCountedVideos.
 	verdictBudget, countBudget atomic.Int64
 	runningGroups              *semaphore.Weighted
 }
 
-// assessGroups returns the health of each group. After a failed call, a second attempt finds out which holder has gone silent.
-func assessGroups(ctx context.Context, view peer.View, reports nodeReports) []groupHealth {
-	shared := &assessment{reports: reports, runningGroups: semaphore.NewWeighted(maxConcurrentGroups)}
-	healths, errs := make([]groupHealth, len(view.Groups)), make([]error, len(view.Groups))
-	groups := make([]uint32, len(view.Groups))
+func listGroups(clusterMap *clustermap.Map) []uint32 {
+	groups := make([]uint32, len(clusterMap.Groups))
 	for group := range groups {
 		groups[group] = uint32(group)
 	}
+	return groups
+}
+
+// assessGroups returns the health of each of groups by group number, and overwrites groups. After a failed call, a second
+// attempt finds out which holder has gone silent.
+func assessGroups(ctx context.Context, view peer.View, reports nodeReports, groups []uint32, isRemoved map[clustermap.NodeIndex]bool) []groupHealth {
+	shared := &assessment{reports: reports, isRemoved: isRemoved, runningGroups: semaphore.NewWeighted(maxConcurrentGroups)}
+	healths, errs := make([]groupHealth, len(view.Groups)), make([]error, len(view.Groups))
 	comparisonCtx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
 	for attemptCount := 0; attemptCount == 0 || attemptCount == 1 && comparisonCtx.Err() == nil; attemptCount++ {
@@ -84,6 +92,9 @@ type comparison struct {
 // assessGroup returns a health that is no safer than the truth, even with an error.
 func (comparison *comparison) assessGroup(ctx context.Context) (health groupHealth, err error) {
 	health = comparison.markFaults(comparison.reports)
+	if comparison.isRemoved != nil {
+		health.silentCandidates = comparison.markRemovals(comparison.reports, comparison.isRemoved)
+	}
 	digests := comparison.getSummaryDigests()
 	overall := comparison.assessDigests(digests)
 	if overall.atRiskCount > 0 {

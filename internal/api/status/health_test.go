@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/control/membership"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
@@ -69,6 +70,13 @@ func TestDiagnose(t *testing.T) {
 		expectedKinds, expectedSummary, expectedFirstStep string
 	}{
 		{"healthy", func(*Cluster) {}, VerdictHealthy, "", "No video is degraded", ""},
+		{"controller with a full disk", func(cluster *Cluster) {
+			cluster.ControlPlane.Controllers[1].Disk = &protocol.DiskSpace{Directory: "/a", LimitBytes: 1e9, AvailableBytes: 2e8}
+			cluster.ControlPlane.Controllers[2].Disk = &protocol.DiskSpace{Directory: "/b", LimitBytes: 1e9, AvailableBytes: 5e7}
+		}, VerdictDegraded, "controller_disks", "fault: west-controller:/b has under a tenth", "Free space"},
+		{"controller with a stalled disk", func(cluster *Cluster) {
+			cluster.ControlPlane.Controllers[2].Problem = protocol.ProblemStalled
+		}, VerdictDegraded, "controller_disks", "west-controller may be stalled", "kernel log"},
 		{"stalled disk", func(cluster *Cluster) {
 			cluster.Nodes[4].Disks = []Disk{{Directory: "/a"}, {Directory: "/b", IsStalled: true}}
 		}, VerdictDegraded, "stalled_disks", "central-1:/b", "kernel log"},

@@ -109,7 +109,7 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	for _, report := range reports { // A newer map may have more groups.
 		cluster.UnassessedGroups = max(cluster.UnassessedGroups, report.GroupCount-len(view.Groups))
 	}
-	healths := assessGroups(ctx, view, reports)
+	healths := assessGroups(ctx, view, reports, listGroups(view.Map), nil)
 	isMachineCritical := cluster.addGroups(view, healths)
 	probes.Wait()
 	cluster.Links = links

@@ -17,7 +17,7 @@ const maxChangeAttemptCount = 5
 
 // handleChange plans an operator's change, and commits it if the request says so.
 func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
-	if len(request.Remove) > 0 || request.RebuildRegion != "" {
+	if request.HasRemovals() {
 		if err := c.waitForHeartbeats(ctx); err != nil {
 			return refuseChange(protocol.RefusalUnavailable, err)
 		}
@@ -56,6 +56,9 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	}
 	if request.Epoch != nil && *request.Epoch != current.Epoch {
 		return refuseChange(protocol.RefusalConflict, fmt.Errorf("the map is at epoch=%d, not at expectedEpoch=%d: plan the change again", current.Epoch, *request.Epoch))
+	}
+	if count := protocol.CountRemovedNodes(current); request.RemovedNodeCount != nil && *request.RemovedNodeCount != count {
+		return refuseChange(protocol.RefusalConflict, fmt.Errorf("the map has removedNodeCount=%d, expected %d: plan the change again", count, *request.RemovedNodeCount))
 	}
 	next, plan, err := planChange(current, request, c.lastRound.Load())
 	if err != nil {

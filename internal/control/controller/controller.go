@@ -78,6 +78,7 @@ type controller struct {
 
 	session   atomic.Pointer[session]   // nil while etcd is not running
 	lastRound atomic.Pointer[pollRound] // never nil
+	diskSpace atomic.Pointer[protocol.DiskSpace]
 	// waitReason says why session is nil.
 	waitReason atomic.Pointer[string]
 	// changeMutex serializes this process's map changes, which would otherwise conflict.
@@ -133,7 +134,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	})
 	tasks.Go(func() error { return c.runMember(ctx) })
 	tasks.Go(func() error { return c.serveMetrics(ctx) })
-	for _, run := range []func(context.Context){c.runPolling, c.runMapFetching, c.runLeader} {
+	for _, run := range []func(context.Context){c.runPolling, c.runMapFetching, c.runLeader, c.runSpaceSampling} {
 		tasks.Go(func() error { run(ctx); return nil })
 	}
 	tasks.Go(func() error { c.reloadCredentialsOnSignal(ctx, hangups); return nil })
@@ -190,6 +191,7 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 		return protocol.Serve(incoming, func(struct{}) (protocol.StateReply, error) {
 			return protocol.StateReply{
 				ControllerState: c.getState(), Certificates: c.credentials.InspectCertificates(), IsStarting: time.Since(c.startedAt) < maxElectionTime,
+				Disk: c.diskSpace.Load(),
 			}, nil
 		})
 	case protocol.MethodChange:

@@ -37,7 +37,7 @@ func newRefusal(status int, format string, arguments ...any) error {
 }
 
 // NewAdminHandler returns the handler of the paths under /v1/cluster/. The caller checks the admin token.
-func (a *Agent) NewAdminHandler() http.Handler {
+func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		switch request.Method + " " + request.URL.Path {
@@ -46,7 +46,9 @@ func (a *Agent) NewAdminHandler() http.Handler {
 		case "GET /v1/cluster/controllers":
 			writeJSON(w, a.GetControllerStatus(request.Context()))
 		case "POST /v1/cluster/changes":
-			serveJSON(w, request, a.submitChange)
+			serveJSON(w, request, func(ctx context.Context, change protocol.ChangeRequest) (protocol.ChangePlan, error) {
+				return a.submitCheckedChange(ctx, change, checkRemoval)
+			})
 		case "POST /v1/cluster/recover":
 			serveJSON(w, request, a.recoverControllers)
 		default:
@@ -135,11 +137,13 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 	default:
 		return protocol.ChangePlan{}, errors.New(reply.Detail)
 	}
+	// The check of a removal must see the plan's map, and the operator's next request to this node an applied change.
+	epoch := reply.Plan.Epoch
 	if reply.Plan.IsApplied {
-		// The operator's next request to this node must see the change.
-		if err := a.CatchUp(ctx, controller, reply.Plan.NextEpoch); err != nil {
-			a.logger.Warn("cannot fetch the map of an applied change", "error", err)
-		}
+		epoch = reply.Plan.NextEpoch
+	}
+	if err := a.CatchUp(ctx, controller, epoch); err != nil {
+		a.logger.Warn("cannot fetch the map of a change", "error", err)
 	}
 	return reply.Plan, nil
 }

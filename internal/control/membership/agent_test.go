@@ -130,7 +130,8 @@ func TestAdminAPIWithoutControllers(t *testing.T) {
 			{http.MethodPost, "recover", `{}`, http.StatusServiceUnavailable, "--replace"},
 		} {
 			recorder := httptest.NewRecorder()
-			agent.NewAdminHandler().ServeHTTP(recorder, httptest.NewRequest(testCase.method, "/v1/cluster/"+testCase.path, strings.NewReader(testCase.body)))
+			handler := agent.NewAdminHandler(func(context.Context, []string) error { return nil })
+			handler.ServeHTTP(recorder, httptest.NewRequest(testCase.method, "/v1/cluster/"+testCase.path, strings.NewReader(testCase.body)))
 			if recorder.Code != testCase.expectedStatus || !strings.Contains(recorder.Body.String(), testCase.expectedText) {
 				t.Errorf("%+v: status=%d body=%s", testCase, recorder.Code, recorder.Body)
 			}

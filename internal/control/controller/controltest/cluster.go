@@ -189,7 +189,7 @@ func (c *Cluster) StartNode(name string) *Node {
 	var running sync.WaitGroup
 	running.Go(func() { _ = transport.Serve(listener) }) // It ends with Close.
 	running.Go(func() { agent.Run(ctx, transport) })
-	server := httptest.NewServer(agent.NewAdminHandler())
+	server := httptest.NewServer(agent.NewAdminHandler(func(context.Context, []string) error { return nil }))
 	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, FreeBytes: freeBytes, stop: func() {
 		cancel()
 		server.Close()

@@ -33,10 +33,29 @@ type ChangeRequest struct {
 	// SetURLs cannot be combined with another change, of which a 0.1.0 controller would apply only the rest.
 	SetURLs []NodeURLs `json:"set_urls,omitempty"`
 
+	// AcceptDataLoss skips the proof that every video is readable without the removed nodes. The controllers' own checks remain.
+	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
 	// Apply commits the plan. Without it the request only returns the plan.
 	Apply bool `json:"apply,omitempty"`
 	// Epoch, if set, is the epoch that the map must have for the request to succeed.
 	Epoch *clustermap.Epoch `json:"epoch,omitempty"`
+	// RemovedNodeCount, if set, is the number of removed nodes that the map must have. Another removal voids the proof for this one.
+	RemovedNodeCount *int `json:"removed_node_count,omitempty"`
+}
+
+// CountRemovedNodes returns the value of ChangeRequest.RemovedNodeCount that current satisfies.
+func CountRemovedNodes(current *clustermap.Map) (nodeCount int) {
+	for _, node := range current.Nodes {
+		if node.State == clustermap.StateRemoved {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// HasRemovals reports whether the request removes nodes.
+func (request ChangeRequest) HasRemovals() bool {
+	return len(request.Remove) > 0 || request.RebuildRegion != ""
 }
 
 // ChangePlan summarizes the effect of a ChangeRequest.

@@ -8,4 +8,13 @@ type StateReply struct {
 	Certificates []secrets.CertificateStatus `json:"certificates,omitempty"`
 	// IsStarting means that the process has run for less time than its first election may take.
 	IsStarting bool `json:"is_starting,omitempty"`
+	// Disk is nil before the first measurement, and up to release 0.3.0.
+	Disk *DiskSpace `json:"disk,omitempty"`
+}
+
+// DiskSpace is the space of a controller's data directory.
+type DiskSpace struct {
+	Directory      string `json:"directory"`
+	LimitBytes     int64  `json:"limit_bytes"`
+	AvailableBytes int64  `json:"available_bytes"`
 }

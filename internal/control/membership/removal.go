@@ -1,0 +1,55 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// maxRemovalAttemptCount bounds the checks of a removal that conflicts with concurrent ones.
+const maxRemovalAttemptCount = 16
+
+// RemovalCheck returns an error if a video may depend on the records of the named nodes.
+type RemovalCheck func(ctx context.Context, names []string) error
+
+// submitCheckedChange is submitChange, after checkRemoval has accepted the nodes that the plan of request removes.
+// The controllers cannot run that check, because they do not know the nodes' records.
+func (a *Agent) submitCheckedChange(ctx context.Context, request protocol.ChangeRequest, checkRemoval RemovalCheck) (protocol.ChangePlan, error) {
+	if !request.HasRemovals() || request.AcceptDataLoss {
+		return a.submitChange(ctx, request)
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		plan, err := a.attemptRemoval(ctx, request, checkRemoval)
+		refusal, isRefusal := errors.AsType[*refusalError](err)
+		if !isRefusal || refusal.status != http.StatusConflict || request.Epoch != nil || attemptCount == maxRemovalAttemptCount {
+			return plan, err
+		}
+	}
+}
+
+func (a *Agent) attemptRemoval(ctx context.Context, request protocol.ChangeRequest, checkRemoval RemovalCheck) (protocol.ChangePlan, error) {
+	planRequest := request
+	planRequest.Apply = false
+	plan, err := a.submitChange(ctx, planRequest)
+	if err != nil {
+		return plan, err
+	}
+	var names []string
+	for _, node := range plan.Nodes {
+		if node.NewState == clustermap.StateRemoved.String() && node.OldState != node.NewState {
+			names = append(names, node.Name)
+		}
+	}
+	request.RemovedNodeCount = new(protocol.CountRemovedNodes(a.GetMap()))
+	if err := checkRemoval(ctx, names); err != nil {
+		return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "the removal could lose videos: %v: bring back or replace the unreachable nodes "+
+			"and wait for repair, or pass --accept-data-loss if the disks of the removed nodes are permanently lost", err)
+	}
+	if !request.Apply {
+		return plan, nil
+	}
+	return a.submitChange(ctx, request)
+}
