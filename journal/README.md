@@ -106,3 +106,133 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Runs behind the figures of release 0.1.0: components and operations](runs-operations.md)
 - [Runs behind the figures: one machine](runs-speed.md)
 - [Runs on separate machines](runs-machines.md)
+
+## Bugs since 0.3.0
+
+One file per bug: its finder, symptom, cause, fix, cost and test.
+
+- [A QuickTime movie that starts with a `free` box](quicktime-detection.md)
+- [A burst of multi-range reads deadlocked a gateway](multi-range-deadlock.md)
+- [A changed move made healthy holders withhold their fragments](moving-slots-stopped-serving.md)
+- [A client without a token held admin connections](admin-write-timeout.md)
+- [A controller with a damaged database panicked at every start](damaged-controller-database.md)
+- [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
+- [A drain made the client repeat its uploads](upload-check-on-another-node.md)
+- [A drop succeeded although a failed volume kept the record](drop-on-failed-volume.md)
+- [A dropped digest trailer was not missed](dropped-digest-trailer.md)
+- [A failed export invalidated a complete backup](failed-export-invalidated-backup.md)
+- [A failed reload applied the new tokens](failed-reload-applied-tokens.md)
+- [A failed reload emptied the replica table](emptied-replica-table.md)
+- [A failed save of the group table was never repeated](unsaved-group-table.md)
+- [A flood of deletions never ended](endless-deletion-flood.md)
+- [A former leader with a stalled disk kept claiming to lead](stalled-leader-claimed-quorum.md)
+- [A frozen or slow volume blocked its node's start](slow-volume-blocked-start.md)
+- [A full copy-on-write volume erased nothing](full-btrfs-erased-nothing.md)
+- [A gateway waited for a silent parent in a fan-out tree](silent-parent.md)
+- [A handoff exceeded the repair rate](handoff-bursts.md)
+- [A move dropped a replica before its new holder had one](replica-dropped-without-copy.md)
+- [A moving slot's duplicates hid missing fragments](moving-slot-duplicates.md)
+- [A node index from a newer map crashed a candidate](node-index-from-newer-map.md)
+- [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
+- [A node that nobody calls served deleted videos](pulled-deletions.md)
+- [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
+- [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
+- [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
+- [A read that had waited was answered after its video's deletion](read-answered-after-deletion.md)
+- [A recovered panic would have blocked a chunk until a restart](panic-leaked-flight-and-window.md)
+- [A refused or abandoned upload stayed published](refused-upload-stayed-published.md)
+- [A refused upload was reset if its client paused](refused-upload-reset.md)
+- [A removal ignored a lost region](removal-ignored-lost-region.md)
+- [A removal relied on heartbeats instead of records](removal-ignored-records.md)
+- [A replaced controller evicted its replacement](replaced-controller-returned.md)
+- [A replica followed a forced demotion](replica-after-forced-demotion.md)
+- [A restart cleared the alert for overdue erasure](restart-cleared-erasure-alert.md)
+- [A restart during an index rebuild left the node unsynchronized](restart-during-index-rebuild.md)
+- [A restarted gateway cached a deleted video](restarted-gateway-caches-deleted-video.md)
+- [A restore in place made deleted videos readable](restore-in-place-served-deleted.md)
+- [A restored node trusted an index that its files did not match](restored-index.md)
+- [A returning region fetched a video twice](returning-region-fetches-twice.md)
+- [A rollback to 0.2.0 with a failed disk counts as a lost machine (open)](rollback-with-failed-disk.md)
+- [A shortage failed volumes until a restart](shortage-failed-volumes.md)
+- [A silent holder cost a large range four round trips](silent-shard-holder.md)
+- [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
+- [A stall sent the scrubber back to its start](stall-reset-scrub.md)
+- [A trailer with a bare LF was accepted](trailer-bare-lf.md)
+- [A volume was identified once, and then used by path](volumes-used-by-path.md)
+- [Admin commands asked an isolated node instead of the given ones](admin-commands-ignored-endpoints.md)
+- [An export removed tombstones](export-removed-tombstones.md)
+- [An export succeeded although the cluster had lost videos](export-missed-lost-videos.md)
+- [An import failed while a node was down](import-needed-active-machines.md)
+- [An overload fails hot reads (open)](overload-fails-hot-reads.md)
+- [An upload's refusal took minutes](late-upload-refusal.md)
+- [At the connection limit, the `503` could precede its request](refusal-before-request.md)
+- [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
+- [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
+- [Compaction and erasure delayed hot reads](unpaced-reclamation.md)
+- [Crashes and full disks discarded a node's state](state-copies-apart.md)
+- [Ctrl-C on a pipeline stored a truncated video](interrupted-pipeline.md)
+- [Declarations of a whole or a partial body](declared-upload-parts.md)
+- [Demoting a large video exceeded the memory bound](large-video-encoding-memory.md)
+- [Drains that never ended](drains-that-never-end.md)
+- [Durable videos counted as at risk](false-at-risk.md)
+- [Fragments of a former slot counted for the new one](former-slot-fragments.md)
+- [Fragments of uncommitted stripes hid missing ones](uncommitted-fragments.md)
+- [Full disks kept a node from following the map](map-on-full-disks.md)
+- [Growth and the Dead region runbook did not work as written](small-cluster-growth-formed-no-cell.md)
+- [Handoffs on stale evidence](handoff-stale-evidence.md)
+- [Hot reads queued behind cold reads, and behind other clients](hot-reads-behind-cold-ones.md)
+- [Latency and congestion at scale: not fixed](open-latency-at-scale.md)
+- [Listings omitted the groups of a newer map](listing-omitted-new-groups.md)
+- [Listings trusted nodes that were still being repaired](listing-trusted-unrepaired-nodes.md)
+- [Nodes of a larger region missed deletions](unequal-regions-miss-deletions.md)
+- [Nodes that restarted on an old map served deleted videos](old-map-served-deleted.md)
+- [Nodes with absent volumes formed a tombstone quorum](quorum-of-absent-volumes.md)
+- [On full links an upload crossed regions three times](full-link-resent-uploads.md)
+- [One controller's full or stalled disk blocked membership changes](controller-could-not-install-map.md)
+- [One dead machine blocked new groups in a cluster of replaced nodes](new-groups-after-replacements.md)
+- [One disk at two paths erased itself](one-disk-at-two-paths.md)
+- [One export of the wrong cluster blocked every import](export-of-another-cluster.md)
+- [One failed sample ended the scheduling monitor](scheduling-monitor-ended.md)
+- [One failed write counted as a dead disk](failed-write-counted-as-dead-disk.md)
+- [One hung node blocked a whole Go client](client-http2.md)
+- [One restart emptied every cache](one-restart-emptied-every-cache.md)
+- [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
+- [One stray file stopped an import](stray-file-stopped-import.md)
+- [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
+- [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
+- [Pins and heat were lost, and `demote` could leave a pin](lost-pins-and-heat.md)
+- [Reads outlived their clients](reads-outlived-their-clients.md)
+- [Releases came later than the idle timeout](release-after-idle-timeout.md)
+- [Rotation skipped a process directory that is a symbolic link](rotation-skipped-symbolic-links.md)
+- [Safe to stop with a certificate that no peer trusts](untrusted-certificate-safe-to-stop.md)
+- [The Go client took a full link for a stall](client-full-link.md)
+- [The Go client waited 200 ms for a hung node](client-hedge.md)
+- [The cache expired chunks that were seconds old](cache-expired-new-chunks.md)
+- [The dashboard named wrong causes](dashboard-wrong-causes.md)
+- [The load generator's failover test failed by chance](uncounted-failover.md)
+- [The proxies kept using a draining node](proxies-draining-nodes.md)
+- [The proxies left new reads on hung nodes](proxies-hung-nodes.md)
+- [The repair queue counted deleted videos](stale-repair-queue.md)
+- [The scrubber skipped the headers of replicas](scrub-skipped-replica-headers.md)
+- [The status compares records](status-by-records.md)
+- [The status omitted the controllers' disks](status-omitted-controller-disks.md)
+- [The status waited twice for a paused node](status-waits-twice.md)
+- [Traffic hid a missing replica](traffic-hides-missing-replica.md)
+- [Two slow disks failed the reads of a video with four healthy replicas](slow-local-replicas.md)
+- [Uploads failed although the cluster could store them](uploads-failed-although-storable.md)
+- [Verification read the page cache](scrub-read-page-cache.md)
+- [`--check` accepted configurations that could not start](check-accepted-unstartable-configurations.md)
+- [`Client.List` kept its first admin URLs](client-list-endpoints.md)
+- [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](unreadable-video-confirmed.md)
+- [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
+- [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
+- [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)
+- [`init --add` gave an HTTPS cluster a plain HTTP node](added-node-scheme.md)
+- [`upload --resume` trusted its file](resume-verification.md)
+- [`upload` and `download` used other files than those named](command-line-paths.md)
+- [etcd used credentials that the controller had not accepted](etcd-read-unvalidated-credentials.md)
+- [nginx delayed a range, and never renewed a date](nginx-cache-fill.md)
+- [nginx marked errors cacheable, and hid the age of a video](nginx-response-headers.md)
+- [nginx sent bytes at wrong offsets](nginx-slices.md)
+- [nginx served a manifest as its video](nginx-manifest-as-video.md)
