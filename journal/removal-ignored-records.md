@@ -12,6 +12,7 @@ No check can tell a stopped node from a destroyed one, so after a real loss beyo
 
 **Limits.** A node of release 0.3.0 or older runs no such check, and does not report that it is being repaired.
 Copied directories count as complete if one candidate is unreachable, because they wait for that removal.
+So if all others were restored from old copies, the removal of that node loses the newer videos. `TestRemovalAmongOldCopiesKeepsNewerVideo` is the expected failure.
 
 **Cost.** A plan and its application each take about as long as a status, and a refusal takes 15 s.
 

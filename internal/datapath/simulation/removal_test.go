@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestRemovalCheckUsesRecords(t *testing.T) {
@@ -83,4 +84,31 @@ func TestRemovalCheckUsesRecords(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The check cannot tell an old copy from a current one, which must be able to remove a dead candidate.
+func TestRemovalAmongOldCopiesKeepsNewerVideo(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		stopped := cluster.getHolder(0)
+		others := cluster.selectNodes(func(member *node) bool { return member != stopped })
+		var restores []func()
+		for _, member := range others {
+			restores = append(restores, cluster.snapshotDisk(member))
+		}
+		subject := cluster.createHotVideo()
+		time.Sleep(time.Minute)
+		cluster.requireRecords(stopped, subject, replicaRecord)
+		cluster.withLock(func() { subject.content = nil }) // The restores exceed the fault budget, so the oracle must ignore it.
+		cluster.crashNodes(cluster.listNodes()...)
+		for _, restore := range restores {
+			restore()
+		}
+		cluster.startCopies(others)
+		running := cluster.getProcess(others[0])
+		var violation error
+		if status.CheckRemoval(running.ctx, running.dataPath.Network.GetView, listNames(stopped)) == nil {
+			violation = fmt.Errorf("the removal of node=%s, which has the last replica, was accepted", stopped.name)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
