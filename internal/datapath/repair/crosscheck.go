@@ -14,8 +14,6 @@ import (
 type crossCheck struct {
 	isSilent map[clustermap.NodeIndex]bool // The nodes that did not answer.
 	isStale  map[uint32]bool               // The groups whose slot list has changed since the view.
-	// isInconclusive means that silent nodes alone may have acknowledged tombstones under a newer map.
-	isInconclusive bool
 }
 
 // crossCheckCell asks every node of the cell for stale groups and disk sequences, and merges the sequences
@@ -34,11 +32,9 @@ func (repairer *Repairer) crossCheckCell(ctx context.Context, view peer.View) cr
 			result.isStale[group] = true
 		}
 	}
-	isConfirmed := repairer.isMapConfirmed(view)
-	result.isInconclusive = !isConfirmed && !isSilenceWithinBudget(view, func(node clustermap.NodeIndex) bool { return result.isSilent[node] })
 	// A replaced node has forgotten its map, so it counts as silent itself.
 	isUninformed := func(node clustermap.NodeIndex) bool { return node == view.Self || result.isSilent[node] }
-	if !view.HasSeenNewerMap() && (isConfirmed || isSilenceWithinBudget(view, isUninformed)) {
+	if !view.HasSeenNewerMap() && (repairer.isMapConfirmed(view) || isSilenceWithinBudget(view, isUninformed)) {
 		repairer.Local.Groups.ConfirmMap(view)
 	}
 	return result

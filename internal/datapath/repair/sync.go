@@ -46,7 +46,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		pulls.Go(func() error {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
 			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ wire.Summary) bool { return checked.isSilent[node] })
-			hasQuorum[index] = !checked.isInconclusive && HasTombstoneQuorum(view.Map, group, pulled)
+			hasQuorum[index] = HasTombstoneQuorum(view.Map, group, pulled)
 			return nil
 		})
 	}

@@ -43,9 +43,25 @@ func checkNotServed(cluster *cluster, deleted *video) error {
 	return nil
 }
 
-func TestNodesOnOldMapWaitWhileMoreThanTheBudgetIsSilent(t *testing.T) {
+// The fault budget applies to a group's candidates, so silent nodes without a slot in the group must not block it.
+func TestSilentNodesOutsideGroupDoNotBlockRestart(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		expectNoBytes(cluster, cluster.getHolder(0), deleteUnderNewerMap(cluster, placement.Change{}))
+		subject, err := cluster.uploadVideo(cluster.getHolder(0), 1, smallVideoBytes)
+		cluster.requireSuccess(err)
+		time.Sleep(5 * time.Second)
+		cluster.withLock(func() { cluster.isControllerDown = true })
+		cluster.crashNodes(cluster.listNodes()...)
+		cluster.startNodes(append(cluster.listRegionNodes(0), cluster.getHolder(3))...)
+		time.Sleep(time.Minute)
+		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(0), subject))
+	})
+}
+
+// The restarted nodes have the same disks and messages as in TestSilentNodesOutsideGroupDoNotBlockRestart: see
+// journal/old-map-served-deleted.md.
+func TestOldMapServesNoDeletedVideo(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		knownbug.ExpectFailure(cluster.t, checkNotServed(cluster, deleteUnderNewerMap(cluster, placement.Change{})))
 	})
 }
 

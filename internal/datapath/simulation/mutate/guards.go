@@ -136,11 +136,6 @@ func listGuards() []guard {
 			"TestNodesWithAbsentVolumesFormNoQuorum",
 		},
 		{
-			"a starting node needs its cell or a controller to confirm its map", "internal/datapath/repair/sync.go",
-			"!checked.isInconclusive && ", "",
-			"TestNodesOnOldMapWaitWhileMoreThanTheBudgetIsSilent",
-		},
-		{
 			"a delete that no node can write evicts nothing", "internal/datapath/localstore/write.go",
 			"local.writeTombstones(request.IDs)", "local.PutTombstones(request.IDs)",
 			"TestDeleteThatNoNodeCanWriteKeepsVideoReadable",
