@@ -15,3 +15,9 @@ The flag is per group, so a disk whose records were rebuilt long ago blocks noth
 An unsynced node of an earlier release does not count for this rule.
 
 **Tests.** `TestNodesWithAbsentVolumesFormNoQuorum`, `TestOldCopiesWaitForSilentPreviousHolder`.
+
+## Still open: an absent disk that has only replicas
+
+A running node that loses such a disk stays synced. A starting node cannot see what the disk held, so six candidates that start with newly failed fast disks block their group, which is one fault beyond the budget.
+Closing this needs `STATE` to record a volume before its first record of another kind. That has not been tried.
+`TestValuesSurviveStartWithoutVolumeOfReplicas` is the expected failure.

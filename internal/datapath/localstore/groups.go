@@ -49,6 +49,8 @@ type storedGroups struct {
 	LossGroups []uint32 `json:"loss_groups,omitempty"`
 	// IsReplaced means that the node may also have lost records of groups that only a newer map than its own assigns to it.
 	IsReplaced bool `json:"is_replaced,omitempty"`
+	// WasIntactWhenCopied means that the disks are a copy of ones that had accounted for every loss, and have lost no volume since.
+	WasIntactWhenCopied bool `json:"was_intact_when_copied,omitempty"`
 }
 
 // GroupTable holds the persistent SlotState of each slot, and which groups this process may serve.
@@ -97,12 +99,15 @@ func MarkCopied(store blobstore.Store) error {
 	if err != nil || stored.IsReplaced && len(stored.Slots)+len(stored.SyncedFormerGroups) == 0 {
 		return err
 	}
+	wasIntact := stored.WasIntactWhenCopied || len(stored.LossGroups) == 0
 	for group, state := range stored.Slots {
 		wasSynced := state.IsSynced || state.WasSyncedWhenCopied
+		wasIntact = wasIntact && (wasSynced || state.MoveVersion != 0) // Releases up to 0.3.0 store no LossGroups.
 		lacksVideos := state.LacksVideos || state.IsSynced && stored.hasLoss(group)
 		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, LacksVideos: lacksVideos, MoveVersion: state.MoveVersion}
 	}
-	return clearValuesIfFull(store, saveGroups(store, storedGroups{Version: groupStateVersion, Slots: stored.Slots, IsReplaced: true}))
+	copied := storedGroups{Version: groupStateVersion, Slots: stored.Slots, IsReplaced: true, WasIntactWhenCopied: wasIntact}
+	return clearValuesIfFull(store, saveGroups(store, copied))
 }
 
 // clearValuesIfFull withdraws every claim of store if saveErr shows that there is no space to withdraw only some.
@@ -265,26 +270,31 @@ func (table *GroupTable) reset(isReplaced bool) (isSaved bool) {
 func (table *GroupTable) IsUnconfirmedCopy() bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	for _, state := range table.stored.Slots {
-		if state.WasSyncedWhenCopied {
+	hasJoinedCopy := table.hasJoinedCopy()
+	for group, state := range table.stored.Slots {
+		if state.WasSyncedWhenCopied || hasJoinedCopy && state.IsSynced && !table.IsReady(group) {
 			return true
 		}
 	}
 	return false
 }
 
-// confirmCopy undoes MarkCopied. It has no effect once a peer has proved the copy old, which resets the table.
+// confirmCopy undoes MarkCopied, and accepts the copied volumes that have joined late. It has no effect once a peer has
+// proved the copy old, which resets the table.
 func (table *GroupTable) confirmCopy() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	slots := maps.Clone(table.stored.Slots)
-	table.stored.IsReplaced = false
 	table.stored.LossGroups = slices.DeleteFunc(table.stored.LossGroups, func(group uint32) bool { return slots[group].WasSyncedWhenCopied })
 	for group, state := range slots {
+		table.stored.IsReplaced = table.stored.IsReplaced && !state.WasSyncedWhenCopied
 		state.IsSynced, state.WasSyncedWhenCopied = state.IsSynced || state.WasSyncedWhenCopied, false
 		slots[group] = state
 	}
 	table.replaceSlots(slots)
+	if table.hasJoinedCopy() {
+		table.saveAndRemoveValue(blobstore.IncompleteValueName)
+	}
 }
 
 // markUnclean makes the handoff scan a group again.

@@ -32,7 +32,7 @@ func (table *GroupTable) recordLoss(group uint32) {
 // recordLossLocked records the loss of records of every group, and saves nothing.
 func (table *GroupTable) recordLossLocked() {
 	table.lossCount++
-	table.stored.LossGroups = slices.Clone(table.groups)
+	table.stored.LossGroups, table.stored.WasIntactWhenCopied = slices.Clone(table.groups), false
 	table.onIncomplete.Fire()
 }
 
@@ -77,6 +77,15 @@ func (table *GroupTable) IsIntact(group uint32) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	return !table.stored.hasLoss(group) && !table.isStoreIncomplete() && !table.hasLostVolume()
+}
+
+// areFailedVolumesRebuilt reports whether the records of group on the volumes that do not serve are accounted for. Unlike
+// IsIntact it holds for a copy, whose missing writes are not on those volumes.
+func (table *GroupTable) areFailedVolumesRebuilt(group uint32) bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	isVolumeAwaited := table.isStoreIncomplete() && !table.hasJoinedCopy()
+	return (table.stored.WasIntactWhenCopied || !table.stored.hasLoss(group)) && !isVolumeAwaited && !table.hasLostVolume()
 }
 
 // isComplete reports whether the node, as the current or the previous holder of a slot, lacks no video of it.

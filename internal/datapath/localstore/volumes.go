@@ -53,7 +53,13 @@ func (table *GroupTable) isStoreIncomplete() bool {
 	return err != nil || value != nil
 }
 
-// releaseLateVolumes ends that reliance once the other volumes have the tombstones of every slot. It needs the mutex.
+// hasJoinedCopy reports whether the store is incomplete only because a volume that joined late is a copy.
+func (table *GroupTable) hasJoinedCopy() bool {
+	value, _ := table.store.GetValue(blobstore.IncompleteValueName) // Only a closed store fails.
+	return string(value) == blobstore.JoinedCopyValue
+}
+
+// releaseLateVolumes ends the reliance on late volumes once the other volumes have the tombstones of every slot. It needs the mutex.
 func (table *GroupTable) releaseLateVolumes() {
 	if !table.isStoreIncomplete() {
 		return

@@ -36,6 +36,8 @@ type stateDocument struct {
 	Members        []memberEntry `json:"members,omitempty"`
 	// Awaited lists the former members that must join intact for IncompleteValueName to be removed.
 	Awaited []memberEntry `json:"awaited,omitempty"`
+	// HasJoinedCopy means that a volume which has left Awaited is a copy. It has no meaning while Awaited is empty.
+	HasJoinedCopy bool `json:"has_joined_copy,omitempty"`
 }
 
 // getID identifies the volume by its secret, without revealing that.
@@ -94,8 +96,12 @@ func findNewestDocument(documents []*stateDocument) *stateDocument {
 
 // awaitMembers records that the values also describe the volumes of entries, which are still opening.
 func (document *stateDocument) awaitMembers(entries []memberEntry) {
-	// If IncompleteValueName is set and nothing is awaited, an earlier volume has not joined intact.
-	if len(entries) > 0 && (document.Values[IncompleteValueName] == nil || len(document.Awaited) > 0) {
+	value := document.Values[IncompleteValueName]
+	if len(document.Awaited) == 0 {
+		document.HasJoinedCopy = string(value) == JoinedCopyValue
+	}
+	// With any other value and nothing awaited, an earlier volume has not joined intact.
+	if len(entries) > 0 && (value == nil || document.HasJoinedCopy || len(document.Awaited) > 0) {
 		document.Values[IncompleteValueName], document.Awaited = []byte{1}, append(document.Awaited, entries...)
 	}
 }
@@ -106,8 +112,13 @@ func (document *stateDocument) recordJoin(joined *opening, version stateVersion)
 	if volume.hasRecords() {
 		document.Values[ReturnedValueName] = []byte{1}
 	}
-	if index := document.findEntry(document.Awaited, volume, version); index >= 0 && !volume.isCopy && !joined.hasLostRecords {
-		if document.Awaited = slices.Delete(document.Awaited, index, index+1); len(document.Awaited) == 0 {
+	if index := document.findEntry(document.Awaited, volume, version); index >= 0 && !joined.hasLostRecords {
+		document.Awaited, document.HasJoinedCopy = slices.Delete(document.Awaited, index, index+1), document.HasJoinedCopy || volume.isCopy
+		switch {
+		case len(document.Awaited) > 0:
+		case document.HasJoinedCopy:
+			document.Values[IncompleteValueName] = []byte(JoinedCopyValue)
+		default:
 			delete(document.Values, IncompleteValueName)
 		}
 	} else if slices.ContainsFunc(document.Awaited, func(entry memberEntry) bool { return entry.VolumeID == volume.getID() }) {

@@ -22,6 +22,8 @@ const (
 	// IncompleteValueName is a value that the store sets while the other values also describe a volume that is still
 	// opening. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
 	IncompleteValueName = "incomplete"
+	// JoinedCopyValue replaces the removal of IncompleteValueName if every such volume has joined intact, but one is a copy.
+	JoinedCopyValue = "joined-copy"
 	// LostVolumeValueName is a value that the store sets when a volume with records fails. The caller removes it.
 	LostVolumeValueName = "lost-volume"
 )
