@@ -9,6 +9,6 @@
 **Fix.** Each connection has a context. Once a second the server polls the sockets of the reads that have written nothing since the last scan, and cancels those whose client has ended its stream.
 A goroutine that reads ahead, as in `net/http`, would cost every request a wake-up.
 
-**Cost.** Four atomic writes per cached read. TCP does not tell a close from a half-close, so a client that half-closes now loses a response that makes no progress for 1 to 2 s.
+**Cost.** Four atomic writes per cached read. TCP does not tell a close from a half-close, so a client that half-closes now gets `503` if its response has not begun after 1 to 2 s ([details](half-close-truncated-view.md)).
 
 **Tests.** `gateway.TestWaitingReadEndsWhenItsClientLeaves` and `TestPausedClientThatHasHalfClosedGetsItsWholeVideo`.
