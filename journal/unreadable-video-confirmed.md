@@ -15,5 +15,6 @@ Reusing the admission of a `GET` was considered. It trusts a commit marker while
 
 **Cost.** `HEAD` or `304` for a cold video rebuilds one chunk, which takes a round trip between regions, and gets `503` after 4 s on a full link.
 For a hot video that is cached only in part, it takes a local call. One chunk stands for the rest, so damage confined to other chunks is left to the scrubber.
+A check of the fragments has since [replaced the read of a chunk](revalidation-filled-link.md).
 
 **Tests.** `simulation.TestOnlyAReadableVideoIsConfirmed` and `TestCandidateWithoutRecordConfirmsNothingToOlderGateway`.

@@ -127,6 +127,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)
 		},
+		CheckSources: func(ctx context.Context, request wire.ReadChunksRequest) error {
+			return node.resolver.CheckSources(ctx, request)
+		},
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
 		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),

@@ -80,6 +80,19 @@ func (stream *stream) locateChunk(ctx context.Context, index int) error {
 	return stream.askCandidates(ctx, chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: request}).Err
 }
 
+// probeSources follows a locateChunk that found no replica. It transfers no chunk, except that of a video
+// which has no manifest, and it may be refused like the start of a view.
+func (stream *stream) probeSources(ctx context.Context) error {
+	if stream.priority = wire.PriorityNew; stream.id.GetManifestBytes() == 0 {
+		return stream.probeChunks(ctx, 0)
+	}
+	return stream.retryFetch(ctx, func(ctx context.Context, _ peer.View) chunkfetch.Answer {
+		return chunkfetch.Answer{Err: stream.reader.CheckSources(ctx, wire.ReadChunksRequest{
+			Range: wire.ChunkRange{ID: stream.id}, Priority: stream.priority, IsCommitted: stream.route.IsCommitted, IsHot: stream.route.MayBeHot,
+		})}
+	}).Err
+}
+
 // askCandidates asks this region's replica candidates, which answer from their own disks only. So a hedge
 // never starts a rebuild. If none has a replica, their answer is the stream's route, unless the read is shed.
 func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) chunkfetch.Answer {

@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -45,7 +46,12 @@ func (stream *stream) runHedgedCall(
 	}
 	// A small video's resolver is overloaded for lack of cores, and another would rebuild it outside the batches.
 	if hedgeAnswer.Err != nil && errors.Is(answer.Err, wire.ErrOverloaded) && stream.id.GetSizeBytes() > videoid.SmallBytes {
-		hedgeAnswer = hedge.Run(ctx, alternates...)
+		if isLocalStart { // Start shards would admit the view whatever the state of the links, so the next chunk must arrive too.
+			hedge.Request.Range.Count, isLocalStart = 2, false
+		}
+		if hedgeAnswer = hedge.Run(ctx, alternates...); hedgeAnswer.Err == nil {
+			hedgeAnswer.Span = truncateSpan(hedgeAnswer.Span, chunkRange.Count)
+		}
 	}
 	if hedgeAnswer.Err != nil || answer.Err == nil || errors.Is(answer.Err, videoid.ErrDeleted) {
 		hedgeAnswer.Span.Release()
@@ -55,4 +61,12 @@ func (stream *stream) runHedgedCall(
 		stream.lateResolver = resolver
 	}
 	return hedgeAnswer
+}
+
+// truncateSpan releases the chunks after the first chunkCount.
+func truncateSpan(span localstore.Span, chunkCount int) localstore.Span {
+	ownerCount := min(chunkCount, len(span.Owners))
+	localstore.Span{Owners: span.Owners[ownerCount:]}.Release()
+	span.Chunks, span.Owners = span.Chunks[:chunkCount], span.Owners[:ownerCount]
+	return span
 }

@@ -43,6 +43,8 @@ type Options struct {
 	HasStartShards func(id videoid.ID) bool
 	// Resolve answers a request of wire.ReadModeResolve on the caller's goroutine.
 	Resolve func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error)
+	// CheckSources fails unless a replica or enough fragments of the request's video deliver its manifest.
+	CheckSources func(ctx context.Context, request wire.ReadChunksRequest) error
 	// CanJoinTree lets other nodes send gateways to this one. It needs a cache.
 	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
@@ -65,21 +67,20 @@ type Reader struct {
 // NewReader returns a Reader.
 func NewReader(options Options) *Reader { return &Reader{Options: options, budget: newMemoryBudget()} }
 
-// CheckVideo returns nil if the video is readable: it is cached whole, a candidate of this region serves a replica,
-// or a chunk that is not cached arrives. Neither a commit marker nor the lack of a tombstone shows that.
+// CheckVideo returns nil if the video is readable: it is cached whole, or a replica or enough fragments answer from
+// their disks. Neither a commit marker, nor the lack of a tombstone, nor a cached part shows that.
 func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
-	// Chunk 0 comes last, because start shards supply it even if the others are out of reach.
-	index := reader.skipCachedChunks(id, 1, id.GetChunkCount()-1) % id.GetChunkCount()
-	if err := reader.CheckServable(id); err != nil || reader.Cache.Contains(id, index) {
+	lastChunk := id.GetChunkCount() - 1
+	if err := reader.CheckServable(id); err != nil || reader.skipCachedChunks(id, 0, lastChunk) > lastChunk {
 		return err
 	}
-	probe := reader.newStream(id, index, false)
+	probe := reader.newStream(id, 0, false)
 	defer probe.Close()
 	ctx, cancel := probe.applyDeadline(ctx, true)
 	defer cancel()
-	err := probe.locateChunk(ctx, index)
+	err := probe.locateChunk(ctx, 0)
 	if !chunkfetch.IsFinal(err) {
-		err = probe.probeChunks(ctx, index)
+		err = probe.probeSources(ctx)
 	}
 	return reader.checkAfterWait(id, err)
 }

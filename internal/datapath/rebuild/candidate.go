@@ -18,14 +18,35 @@ type assignment struct {
 	hasResolver bool
 	resolver    clustermap.NodeIndex // Retains the video's bytes.
 	requestEnd  int                  // The end of the chunks that clients have asked for.
-	// startCount counts the views that began until startedAt, and decays with a time constant of RetentionPeriod.
-	startCount float64
-	startedAt  int64 // In Unix nanoseconds.
+	starts      decayingCounter      // The views that began.
+	// repeats counts the consecutive fetches from repeatedChunk on. They stand for the views whose start a cache has served.
+	repeats       decayingCounter
+	repeatedChunk int
 }
 
-func (assigned *assignment) countStart(now time.Time) {
-	assigned.startCount = 1 + assigned.startCount*math.Exp(float64(min(assigned.startedAt-now.UnixNano(), 0))/float64(RetentionPeriod))
-	assigned.startedAt = now.UnixNano()
+// decayingCounter decays with a time constant of RetentionPeriod.
+type decayingCounter struct {
+	count     float64
+	updatedAt int64 // In Unix nanoseconds.
+}
+
+func (counter *decayingCounter) addEvent(now time.Time) {
+	counter.count = 1 + counter.count*math.Exp(float64(min(counter.updatedAt-now.UnixNano(), 0))/float64(RetentionPeriod))
+	counter.updatedAt = now.UnixNano()
+}
+
+func (assigned *assignment) countRequest(request *wire.ReadChunksRequest, now time.Time) {
+	switch {
+	case request.Priority == wire.PriorityNew:
+		assigned.starts.addEvent(now)
+	case request.Range.Count > 0:
+		if request.Range.First != assigned.repeatedChunk {
+			assigned.repeats, assigned.repeatedChunk = decayingCounter{}, request.Range.First
+		}
+		if assigned.repeats.addEvent(now); assigned.repeats.count >= max(assigned.starts.count, minPopularStartCount) {
+			assigned.starts = assigned.repeats
+		}
+	}
 }
 
 // answerAsCandidate serves a range from this node's replica. For a cold video it names the node that
@@ -45,10 +66,8 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 		}
 		response.HasResolver, response.Target, response.RepeatedEnd = true, assigned.resolver, assigned.requestEnd
 		assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
-		if request.Priority == wire.PriorityNew {
-			assigned.countStart(now)
-		}
-		response.IsPopular = assigned.startCount >= minPopularStartCount
+		assigned.countRequest(request, now)
+		response.IsPopular = assigned.starts.count >= minPopularStartCount
 		return assigned
 	})
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.

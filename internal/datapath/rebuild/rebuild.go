@@ -85,7 +85,11 @@ func (search *search) describeOperation() admission.Operation {
 func (search *search) fetchAndDecode(ctx context.Context) (span localstore.Span, err error) {
 	view, chunkRange, id := search.view, search.chunkRange, search.chunkRange.ID
 	if chunkRange.Count == 0 {
-		fetched, err := search.fetchShards(ctx, 1)
+		requiredCount := 1
+		if search.isProbe {
+			requiredCount = view.GetDataFragmentCount()
+		}
+		fetched, err := search.fetchShards(ctx, requiredCount)
 		return localstore.Span{Manifest: fetched.manifest}, err
 	}
 	fetched, err := search.fetchShards(ctx, view.GetDataFragmentCount())

@@ -207,6 +207,16 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 	return span, nil
 }
 
+// CheckSources fails unless a replica, or as many fragments as a rebuild needs, deliver the manifest that request
+// asks for. It uses no cached or retained chunk.
+func (resolver *Resolver) CheckSources(ctx context.Context, request wire.ReadChunksRequest) error {
+	probe := resolver.newSearch(&request)
+	probe.isProbe = true
+	answer := probe.findRange(ctx, request.Range)
+	answer.Span.Release()
+	return answer.Err
+}
+
 // FetchInBackground reads a range for repair or demotion, from any source. hint is a node that is
 // known to have a replica, or clustermap.NoNode. The caller releases the span.
 func (resolver *Resolver) FetchInBackground(

@@ -24,6 +24,7 @@ type search struct {
 	priority       wire.Priority
 	isCommitted    bool                 // A candidate of this region has the commit marker and no replica.
 	isPrefetch     bool                 // The client needs no later chunk.
+	isProbe        bool                 // The manifest must come from as many fragments as a rebuild needs.
 	hint           clustermap.NodeIndex // A node that has a replica, or clustermap.NoNode.
 	isHot, isHedge bool                 // As in wire.ReadChunksRequest.
 	flight         *chunkfetch.Flight   // The one that the search leads, or nil.
