@@ -37,10 +37,12 @@ func detectBlockedGroups(cluster *Cluster) Finding {
 			formatQuantity(cluster.BlockedGroups, "group"), unreachable),
 		FirstStep: fmt.Sprintf("Start %s, with --replace where the disks are lost.", unreachable),
 	}
+	alternative := "start " + unreachable
 	if unreachable == "" { // Every node answers, so the deletions can be only on absent disks.
 		finding.Summary = fmt.Sprintf("Running nodes do not serve %s: they may have missed deletions that only their failed disks have.",
 			formatQuantity(cluster.BlockedGroups, "group"))
 		finding.FirstStep = "" // That of the finding which names the disks applies.
+		alternative = "mount or replace the failed disks"
 	}
 	if cluster.UnreadableVideos > 0 || cluster.UnwritableGroups == cluster.UploadGroups {
 		finding.Verdict = VerdictUnavailable
@@ -49,7 +51,7 @@ func detectBlockedGroups(cluster *Cluster) Finding {
 	copies := cluster.selectNodeNames(func(node *Node) bool { return node.IsUnconfirmedCopy })
 	if len(copies) > 0 && cluster.UnassessedGroups < cluster.BlockedGroups {
 		finding.FirstStep = fmt.Sprintf("The directories of %s are copies. If each was made after its node last stopped, "+
-			"run 'coralreel cluster confirm-copies'. Otherwise start %s.", formatNames(copies), unreachable)
+			"run 'coralreel cluster confirm-copies'. Otherwise %s.", formatNames(copies), alternative)
 	}
 	return finding
 }
