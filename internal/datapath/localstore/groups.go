@@ -231,6 +231,14 @@ func (table *GroupTable) saveLocked() (isSaved bool) {
 	return table.saveErr == nil
 }
 
+// HasUnsavedState reports whether a restart would load an earlier table. No move to this node may end meanwhile, because the
+// slot would then have no synced holder.
+func (table *GroupTable) HasUnsavedState() bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.saveErr != nil
+}
+
 func (table *GroupTable) retrySave() error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

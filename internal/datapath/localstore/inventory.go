@@ -121,7 +121,7 @@ func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, reque
 		summaries[index].LacksVideos = !wasComplete || !local.Groups.isComplete(group) || local.Blobs.GetResponsiveInventory() != nil
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
-	return &wire.SummarizeResponse{Summaries: summaries}, nil
+	return &wire.SummarizeResponse{Summaries: summaries, HasUnsavedState: local.Groups.HasUnsavedState()}, nil
 }
 
 func (local *Store) handleDigestBuckets(_ context.Context, origin peer.Origin, request *wire.DigestBucketsRequest) (*wire.DigestList, error) {

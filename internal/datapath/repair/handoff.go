@@ -77,14 +77,15 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 
 // isNewHolderSynced reports false while this node's slot is moving to a node that has not pulled the
 // group's tombstones. That node does not serve what it is handed, and after the loss of a region plus
-// two machines it could not reach a tombstone quorum without this node's records.
+// two machines it could not reach a tombstone quorum without this node's records. The same holds after its restart, unless it
+// has saved its state.
 func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 	view := handoff.view
 	for _, holders := range view.Groups[handoff.group].Slots {
 		if holders.Previous == view.Self {
 			request := &wire.SummarizeRequest{Groups: []uint32{handoff.group}}
 			response, err := peer.Call(ctx, view, holders.Node, wire.Summarize, request, peer.Options{Timeout: callTimeout})
-			return err == nil && len(response.Summaries) == 1 && response.Summaries[0].IsSynced && !response.Summaries[0].IsStale
+			return err == nil && !response.HasUnsavedState && len(response.Summaries) == 1 && response.Summaries[0].IsSynced && !response.Summaries[0].IsStale
 		}
 	}
 	return true

@@ -59,6 +59,9 @@ func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound, p
 			}
 		}
 	}
+	if repairer.Local.Groups.HasUnsavedState() {
+		moveEnds = nil
+	}
 	assessBuckets(ctx, view, buckets)
 	repairer.backlog.replace(buckets, moveEnds, time.Now())
 	return moveStarts

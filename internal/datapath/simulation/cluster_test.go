@@ -82,6 +82,8 @@ type node struct {
 	isPoweredOff    bool     // Connections to the stopped node time out instead of being refused.
 	isMapStale      bool     // The node misses the controllers' updates, and learns maps from peers only.
 	hasFailed       bool     // The node has been marked down, or has lost records.
+
+	refusesValues atomic.Bool // SetValue fails with blobstore.ErrFull.
 }
 
 // process is one run of a node.
@@ -297,6 +299,9 @@ func (process *process) handleWrite(write memorystore.Write) error {
 	}
 	if write.IsApplied {
 		cluster.withLock(func() { cluster.observeWriteLocked(process.node, write) })
+	}
+	if write.Operation == memorystore.OperationSetValue && process.refusesValues.Load() {
+		return blobstore.ErrFull
 	}
 	if !canBlock {
 		return nil

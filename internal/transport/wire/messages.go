@@ -359,7 +359,10 @@ type SummarizeRequest struct {
 }
 
 // SummarizeResponse holds one summary per requested group.
-type SummarizeResponse struct{ Summaries []Summary }
+type SummarizeResponse struct {
+	Summaries       []Summary
+	HasUnsavedState bool // A restart may make the node unsynced.
+}
 
 // DigestBucketsRequest asks for the bucket digests of an inventory.
 type DigestBucketsRequest struct {

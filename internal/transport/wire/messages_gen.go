@@ -3920,8 +3920,8 @@ func (z *SummarizeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SummarizeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Summaries)))
 	for za0001 := range z.Summaries {
 		o, err = z.Summaries[za0001].MarshalMsg(o)
@@ -3930,6 +3930,7 @@ func (z *SummarizeResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasUnsavedState)
 	return
 }
 
@@ -3967,6 +3968,14 @@ func (z *SummarizeResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnsavedState, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnsavedState")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3985,6 +3994,7 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 	for za0001 := range z.Summaries {
 		s += z.Summaries[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
