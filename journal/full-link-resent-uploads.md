@@ -14,4 +14,4 @@ The same load now gives 2.03 (one run).
 **Tests.** `TestTimeOnLinkMakesNoRegionLate` and `TestUploadCrossesRegionsTwiceDespiteLateRegion`.
 
 On two busy cores, `TestCrossRegionTraffic` then measured at most 2.015 for uploads in 15 runs. One run exceeded its limit for a burst of cold reads, as did 2 of 20 runs of release 0.3.0.
-The excess fits a hedged shard, but that cause was not confirmed.
+[Hedges of healthy holders](hedges-on-busy-cores.md) caused the excess.

@@ -38,7 +38,8 @@ type sentRequest struct {
 // Run returns once the plan has ended, or with the error of ctx. send starts the request to the source at
 // index, whose outcome must reach Receive. Its result, unless it is nil, cancels that request.
 func (exchange *Exchange) Run(ctx context.Context, send func(index int) (cancel func())) error {
-	exchange.Plan.LocalRegion, exchange.startedAt, exchange.alarm.trigger = exchange.View.Region, time.Now(), wait.NewTrigger()
+	exchange.Plan.LocalNode, exchange.Plan.LocalRegion = exchange.View.Self, exchange.View.Region
+	exchange.startedAt, exchange.alarm.trigger = time.Now(), wait.NewTrigger()
 	asked, requests := make([]int, 0, 16), make([]sentRequest, 0, 16)
 	err := ctx.Err()
 	var now, checkDelay time.Duration

@@ -75,6 +75,7 @@ type Plan struct {
 	RequiredCount int
 	// SpareCount is the number of parts that the first requests ask for beyond RequiredCount.
 	SpareCount  int
+	LocalNode   clustermap.NodeIndex
 	LocalRegion int
 	Latencies   [clustermap.RegionCount]Latency
 	// FailedHealth is the health from which a node is neither asked nor waited for.
@@ -188,9 +189,11 @@ func (plan *Plan) Receive(now time.Duration, index int, parts clustermap.SlotSet
 	if source.isHedge && parts != 0 && !wasComplete {
 		plan.HedgeBudget.RefundHedge()
 	}
+	// The reply of LocalNode waits for no link and no other process, so it is no sample of its region's latency.
+	isFirstPeerReply := !plan.hasReplied[source.Region] && source.Node != plan.LocalNode
 	if parts == 0 {
 		plan.hasFailure[source.Region] = true
-	} else if latency := &plan.Latencies[source.Region]; !plan.hasReplied[source.Region] && plan.RequiredCount > 1 {
+	} else if latency := &plan.Latencies[source.Region]; isFirstPeerReply && plan.RequiredCount > 1 {
 		// The requests to a region share its link, whose queue can grow far faster than the median follows.
 		plan.hasReplied[source.Region] = true
 		excessLimit := health.GetLatencyLimit(now - source.sentAt - latency.Minimum)
