@@ -8,3 +8,5 @@ A fault test counted 41,611 demotions of 40,000 videos. Of racing coordinators, 
 The count is not transactional. It can miss a video whose coordinator crashes, or whose lowest replica alone is left for a second coordinator.
 
 Test: `TestRacingCoordinatorsCountOneDemotion`.
+
+The missed count in a race is open. Its expected failure is `TestDemotionIsCountedIfSecondCoordinatorDropsLowestReplica`.

@@ -33,3 +33,5 @@ There is a new stored value and a new method. The heat snapshot still has the pi
 
 `TestPinSurvivesFaults`, `TestPinDuringReleaseKeepsReplicas`, `TestWatchedVideoKeepsReplicasAcrossMoves`, `TestDemotionReachesAbsentHolder`,
 `TestDemotionFailsWithoutPinnedRegion` and `TestEndedPinStaysEndedAfterCrash`.
+
+The two remaining losses are expected failures: `TestPinSurvivesDiskLossOfAllRegionalCandidates` and `TestViewsSinceHeatSnapshotSurviveCrash`.

@@ -26,3 +26,5 @@ The old check of `Content-Encoding` read only the first field line, so `identity
   profiles and lose the cancellation of requests. RFC 9112 allows processing such a request if the connection then closes,
   so it closes after every chunked or HTTP/1.0 request. An import is verified against the digest in its ID, so framing bytes
   cannot be stored. The importer sends `Content-Length`, and keeps its connections.
+
+The admin listener's missing `400` is open. Its expected failure is `admin.TestAdminListenerRefusesAmbiguousFraming`.

@@ -16,3 +16,6 @@ Those reads now take 215 to 250 ms after a pause, and 365 to 520 ms after a cut.
 **Cost.** A holder whose disk is that much slower than its region's fastest costs one more shard.
 
 **Tests.** `chunkfetch.TestPlanHedgesASilentHolderButNoneInSlowStart` and `simulation.TestSilentHolderCostsALargeRangeOneRoundTrip`.
+
+**Open.** `TestSilentHolderAddsAtMostOneRoundTrip` is the expected failure: 218 ms, against 93 ms without the fault.
+The excess after a cut does not reproduce in the simulation (at most 268 ms), which has no TCP and its own failure detector.

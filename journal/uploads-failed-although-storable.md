@@ -17,3 +17,5 @@ Reserving the declared size would cover a full group, but no restart. Spilling e
 
 **Cost.** A restarted upload crosses regions again. The first upload to unconnected targets takes another round trip. Targets of earlier releases return no chunks and report no loss,
 so the rolling restart that upgrades them can still fail a slow upload. A video above 32 MiB also still fails if its disks fill exactly at the seal.
+
+The expected failure for full disks at the seal is `TestLargeUploadLeavesGroupThatIsFullAtSeal`.

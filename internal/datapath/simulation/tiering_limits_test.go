@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// checkPromotion returns an error unless both primaries of region 0 have a replica.
+func (cluster *cluster) checkPromotion(subject *video) error {
+	for slot := range clustermap.PrimaryCount {
+		if records := cluster.getRecords(cluster.getHolder(slot), subject); records&replicaRecord == 0 {
+			return fmt.Errorf("slot=%d has records=%v, expected a replica", slot, records)
+		}
+	}
+	return nil
+}
+
+func TestPinSurvivesDiskLossOfAllRegionalCandidates(t *testing.T) {
+	simulateWithHalfLife(t, pinTestHalfLife, func(cluster *cluster) {
+		subject := cluster.createColdVideo()
+		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
+		time.Sleep(10 * time.Second)
+		cluster.requireSuccess(cluster.checkPromotion(subject))
+		cluster.wipeNodes(cluster.getHolders(0, 1, 2)...)
+		cluster.restoreNodes()
+		time.Sleep(pinTestReleaseTime)
+		cluster.requireRecords(cluster.getHolder(2), subject, markerRecord|1<<2) // Repair has reached the new disks.
+		knownbug.ExpectFailure(t, cluster.checkPromotion(subject))
+	})
+}
+
+func TestViewsSinceHeatSnapshotSurviveCrash(t *testing.T) {
+	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
+		checkTenViews := func(crashed ...*node) error {
+			subject := cluster.createColdVideo()
+			time.Sleep(time.Second)
+			cluster.recordViews(cluster.getSpareNode(0), subject, 5)
+			time.Sleep(time.Minute)
+			cluster.requireReplicaCount(subject, 0)
+			cluster.crashNodes(crashed...)
+			cluster.startNodes(crashed...)
+			time.Sleep(10 * time.Second)
+			cluster.recordViews(cluster.getSpareNode(0), subject, 5)
+			time.Sleep(time.Minute)
+			return cluster.checkPromotion(subject)
+		}
+		cluster.requireSuccess(checkTenViews())
+		knownbug.ExpectFailure(t, checkTenViews(cluster.getHolders(0, 1, 2)...))
+	})
+}
+
+func TestDemotionIsCountedIfSecondCoordinatorDropsLowestReplica(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, firstResult := cluster.createPromotedVideo(), make(chan error, 1)
+		initialCount := cluster.countDemotions()
+		// A coordinator skips its last pending holder, so a slower one makes it wait for the lowest slot.
+		delays := map[*node]time.Duration{cluster.getHolder(0): 4 * time.Second, cluster.getHolder(5): 8 * time.Second}
+		cluster.setInterceptor(func(current step) error {
+			if isRequest(current, wire.Release) {
+				time.Sleep(delays[current.process.node])
+			}
+			return nil
+		})
+		go func() { firstResult <- cluster.demoteVideo(cluster.getSpareNode(0), subject) }()
+		time.Sleep(2 * time.Second)
+		cluster.requireReplicaCount(subject, 1)
+		cluster.setInterceptor(nil)
+		// A coordinator in region 0 gets all of that region's votes before its quorum.
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getHolder(2), subject))
+		cluster.requireSuccess(<-firstResult)
+		cluster.requireReplicaCount(subject, 0)
+		var violation error
+		if demotionCount := cluster.countDemotions() - initialCount; demotionCount < 1 {
+			violation = fmt.Errorf("demotionCount=%v, expected 1", demotionCount)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}

@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+)
+
+func TestLargeUploadLeavesGroupThatIsFullAtSeal(t *testing.T) {
+	simulateOneUsableGroup(t, func(cluster *cluster, _ []*node) {
+		// uploadUntilFull fails the commits in the first group that the upload seals.
+		uploadUntilFull := func(sizeBytes int) error {
+			var firstSeal sync.Once
+			var fullGroup uint32
+			cluster.setInterceptor(func(current step) error {
+				if current.write == nil || current.write.IsApplied || current.write.Operation != memorystore.OperationPut || current.write.Keys[0].Kind != blobstore.KindReplica {
+					return nil
+				}
+				group := current.write.Keys[0].ID.GetGroup()
+				if firstSeal.Do(func() { fullGroup = group }); group == fullGroup {
+					return blobstore.ErrFull
+				}
+				return nil
+			})
+			_, err := cluster.uploadVideo(cluster.getHolder(0), 1, sizeBytes)
+			return err
+		}
+		cluster.requireSuccess(uploadUntilFull(streamedVideoBytes))
+		knownbug.ExpectFailure(t, uploadUntilFull(unreplayableVideoBytes))
+	})
+}
