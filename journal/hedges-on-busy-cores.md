@@ -13,5 +13,6 @@ Each range then fetched a spare remote shard, and the node asked a second candid
 **Cost.** If every other local holder is slow, the hedge comes later, as it did for a resolver without a fragment.
 
 **Remaining.** A node that gets no core for over 30 ms misses a ping, and cannot be told from a paused one. Reads then hedge it, which caused two of those three failures.
+The third was a [replica that outlasted its demotion](demote-skipped-recovered-holder.md). With both fixes 4 of 24 such runs still failed, each with a second resolver in one region.
 
 **Test.** `chunkfetch.TestLatencyLimitFollowsFirstReplyOfAnotherNode`.

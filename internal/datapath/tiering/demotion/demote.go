@@ -130,6 +130,9 @@ func listIDs(videos []*demotion) []videoid.ID {
 // commitStripes persists the commit marker on the replica candidates, and collects their votes and leases.
 func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*demotion) {
 	view := coordinator.view
+	if coordinator.isForced {
+		probeStalledCandidates(view, videos)
+	}
 	batch := peer.Batch[wire.IDList, wire.CommitResponse, wire.Vote]{
 		Method: wire.Commit, IDs: listIDs(videos), BuildRequest: peer.BuildIDList,
 		GetSlots: func(index int) clustermap.SlotSet {
