@@ -14,8 +14,8 @@ import (
 )
 
 // moveReplicas drops this node's replicas of over-replicated hot videos. Only a node that is not an
-// acting primary drops, and only the primaries' acknowledgements count, so no replica that justifies a
-// drop is itself dropped by this rule. Demotion releases the replicas of committed videos instead.
+// acting primary drops, and only the primaries' acknowledgements count for durability, so no replica that makes a
+// video durable is itself dropped by this rule. Demotion releases the replicas of committed videos instead.
 func (handoff *handoff) moveReplicas(ctx context.Context) {
 	view, group := handoff.view, handoff.group
 	if view.IsActingPrimary(group) {
@@ -27,11 +27,10 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 			ids = append(ids, replica.ID)
 		}
 	})
-	responsive := view.GetResponsiveSlots(group, view.GetPrimarySlots())
-	required := getRequiredPrimaries(view.Map, group, view.Self, responsive)
-	primaries := view.SkipStalled(group, responsive,
+	required := getRequiredSlots(view.Map, group, view.Self)
+	targets := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots()|required),
 		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, required) })
-	if len(ids) == 0 || !canDropReplica(view.Map, group, primaries, required) {
+	if len(ids) == 0 || !canDropReplica(view.Map, group, targets, required) {
 		return
 	}
 	for len(ids) > 0 && ctx.Err() == nil {
@@ -40,7 +39,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 		lease := handoff.Local.IssueLease()
 		var keys []blobstore.Key
 		var movedBytes int64
-		storedByVideo := handoff.restoreOnPrimaries(ctx, primaries, batch)
+		storedByVideo := handoff.restoreOnTargets(ctx, targets, batch)
 		if !handoff.Local.IsLeaseFresh(lease) {
 			lease = handoff.Local.IssueLease()
 			getStored := func(index int) clustermap.SlotSet { return storedByVideo[index] }
@@ -55,14 +54,15 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 		}
 		handoff.dropRecords(ctx, lease, keys)
 		handoff.waitForBudget(ctx, 0, movedBytes)
-		if !canDropReplica(view.Map, group, primaries&^handoff.failedSlots, required) {
+		if !canDropReplica(view.Map, group, targets&^handoff.failedSlots, required) {
 			return
 		}
 	}
 }
 
 // movePromotedReplicas does the part of a paused demotion that a move waits for. A node that is no candidate releases
-// its replicas of committed videos, but only once the primaries of its region have one, so no video leaves the fast tier.
+// its replicas of committed videos, but only once the new holder of its primary slot, or else each primary of its region,
+// has one, so no video leaves the fast tier.
 func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 	view, group := handoff.view, handoff.group
 	if view.HoldsSlotIn(group, view.GetCandidateSlots()) {
@@ -75,7 +75,11 @@ func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 		}
 	})
 	responsive := view.GetResponsiveSlots(group, view.GetAllSlots())
-	required := getRequiredPrimaries(view.Map, group, view.Self, responsive) & view.GetRegionSlots(view.Region)
+	required := getRequiredSlots(view.Map, group, view.Self)
+	if required&view.GetPrimarySlots() == 0 { // Only primaries take promoted replicas.
+		required = view.GetPrimarySlots()
+	}
+	required &= view.GetRegionSlots(view.Region)
 	isDurable := func(_ int, acknowledged, _ clustermap.SlotSet) bool { return view.IsStripeDurable(group, acknowledged) }
 	for len(ids) > 0 && ctx.Err() == nil && view.IsStripeDurable(group, responsive) {
 		var batch []videoid.ID
@@ -101,10 +105,10 @@ func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 	}
 }
 
-// restoreOnPrimaries returns the primaries that acknowledged a replica of each video. It stores the
+// restoreOnTargets returns the targets that acknowledged a replica of each video. It stores the
 // commit markers and tombstones that they report instead.
-func (handoff *handoff) restoreOnPrimaries(ctx context.Context, primaries clustermap.SlotSet, ids []videoid.ID) []clustermap.SlotSet {
-	stored, failed := make([]clustermap.SlotSet, len(ids)), primaries&^handoff.failedSlots
+func (handoff *handoff) restoreOnTargets(ctx context.Context, targets clustermap.SlotSet, ids []videoid.ID) []clustermap.SlotSet {
+	stored, failed := make([]clustermap.SlotSet, len(ids)), targets&^handoff.failedSlots
 	var committedIDs, deletedIDs []videoid.ID
 	request := wire.RestoreRequest{IDs: ids, Source: handoff.view.Self}
 	for target, status := range peer.RestoreReplicas(ctx, handoff.view, failed, request, replicate.GetBulkOptions()) {

@@ -40,24 +40,27 @@ func findMisplacedRecords(clusterMap *clustermap.Map, ownSlot int, entries []blo
 	return misplaced
 }
 
-// getRequiredPrimaries returns the primaries that must have a hot video before node drops its replica, so that the
-// drop makes the video no less durable. If node is leaving a primary's slot, its replica goes to that slot's new
-// holder, and the responsive primaries of its region keep the reads local. Any other replica may stand in for any primary.
-func getRequiredPrimaries(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex, responsive clustermap.SlotSet) clustermap.SlotSet {
-	primaries := clusterMap.GetPrimarySlots()
-	for slot := range primaries.All() {
+// getRequiredSlots returns the slots whose holders must have a hot video before node drops its replica, so that the
+// drop makes the video no less durable. If node is leaving a candidate's slot, its replica goes to that slot's new
+// holder, which is in the same region. Any other replica may stand in for any primary.
+func getRequiredSlots(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex) clustermap.SlotSet {
+	for slot := range clusterMap.GetCandidateSlots().All() {
 		if clusterMap.Groups[group].Slots[slot].Previous == node {
-			return (primaries & responsive & clusterMap.GetRegionSlots(slot/clusterMap.Width)).With(slot)
+			return clustermap.SlotSet(0).With(slot)
 		}
 	}
-	return primaries
+	return clusterMap.GetPrimarySlots()
 }
 
 // canDropReplica reports whether a node that is not a primary may drop its replica of a hot video.
-// stored are the primaries that have acknowledged theirs. They must be durable without this replica,
-// and include required, the result of getRequiredPrimaries.
+// stored are the slots that have acknowledged theirs. The primaries among them must be durable alone.
+// Unless every primary has one, stored must include required, the result of getRequiredSlots.
 func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, required clustermap.SlotSet) bool {
-	return clusterMap.AreReplicasDurable(group, stored) && required&^stored == 0
+	primaries := clusterMap.GetPrimarySlots()
+	if primaries&^stored == 0 {
+		required = primaries
+	}
+	return clusterMap.AreReplicasDurable(group, stored&primaries) && required&^stored == 0
 }
 
 // canDropFragment reports whether a node may drop a misplaced fragment. target is what the holder of

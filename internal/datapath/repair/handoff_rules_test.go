@@ -37,17 +37,21 @@ func TestFindMisplacedRecords(t *testing.T) {
 
 func TestCanDropReplica(t *testing.T) {
 	testCases := map[string]struct {
-		stored, localPrimaries clustermap.SlotSet
-		expected               bool
+		stored, required clustermap.SlotSet
+		expected         bool
 	}{
-		"all primaries":              {newSlotSet(0, 1, 4, 5, 8, 9), newSlotSet(0, 1), true},
-		"remote primary missing":     {newSlotSet(0, 1, 4, 5, 8), newSlotSet(0, 1), true},
-		"local primary missing":      {newSlotSet(0, 4, 5, 8, 9), newSlotSet(0, 1), false},
-		"local primary unresponsive": {newSlotSet(0, 4, 5, 8, 9), newSlotSet(0), true},
-		"not durable":                {newSlotSet(0, 1, 4, 5), newSlotSet(0, 1), false},
+		"all primaries":               {newSlotSet(0, 1, 4, 5, 8, 9), newSlotSet(0, 1), true},
+		"remote primary missing":      {newSlotSet(0, 1, 4, 5, 8), newSlotSet(0, 1), true},
+		"local primary missing":       {newSlotSet(0, 4, 5, 8, 9), newSlotSet(0, 1), false},
+		"local primary unresponsive":  {newSlotSet(0, 4, 5, 8, 9), newSlotSet(0), true},
+		"not durable":                 {newSlotSet(0, 1, 4, 5), newSlotSet(0, 1), false},
+		"new third candidate":         {newSlotSet(0, 1, 2, 4, 5, 8), newSlotSet(2), true},
+		"new third candidate missing": {newSlotSet(0, 1, 4, 5, 8), newSlotSet(2), false},
+		"all primaries, no third":     {newSlotSet(0, 1, 4, 5, 8, 9), newSlotSet(2), true},
+		"durable only with the third": {newSlotSet(0, 2, 4, 5, 8), newSlotSet(2), false},
 	}
 	for name, testCase := range testCases {
-		if actual := canDropReplica(createMap(t), 0, testCase.stored, testCase.localPrimaries); actual != testCase.expected {
+		if actual := canDropReplica(createMap(t), 0, testCase.stored, testCase.required); actual != testCase.expected {
 			t.Errorf("%s: canDrop=%t", name, actual)
 		}
 	}

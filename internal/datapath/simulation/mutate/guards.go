@@ -97,7 +97,7 @@ func listGuards() []guard {
 		},
 		{
 			"a handoff drops a replica only when the primaries are durable", "internal/datapath/repair/handoff_rules.go",
-			"clusterMap.AreReplicasDurable(group, stored) && required&^stored == 0", "stored != 0",
+			"clusterMap.AreReplicasDurable(group, stored&primaries) && required&^stored == 0", "stored != 0",
 			"TestThirdReplicasStayUntilPrimariesAreDurable",
 		},
 		{
