@@ -22,6 +22,9 @@ type groupHealth struct {
 	blocked          clustermap.SlotSet // The result of findBlockedSlots.
 	// isUnproved means that the counts assume records which nothing has shown.
 	isUnproved bool
+	// hasUninspectedReplicas means that a holder which is no primary may have videos that the counts omit. Those are
+	// readable, but may be at risk.
+	hasUninspectedReplicas bool
 }
 
 // add includes count times the videos of other.
@@ -38,6 +41,7 @@ func (health *groupHealth) add(other groupHealth, count int) {
 	health.unreadableCount += count * other.unreadableCount
 	health.silentCandidates |= other.silentCandidates
 	health.isUnproved = health.isUnproved || other.isUnproved
+	health.hasUninspectedReplicas = health.hasUninspectedReplicas || other.hasUninspectedReplicas
 	for _, machine := range other.criticalMachines {
 		if !slices.Contains(health.criticalMachines, machine) {
 			health.criticalMachines = append(health.criticalMachines, machine)
@@ -46,12 +50,12 @@ func (health *groupHealth) add(other groupHealth, count int) {
 }
 
 // resolveUpperBounds keeps the upper bounds of healths if some video is proved to be at risk. Otherwise they would
-// decide the verdict, so their groups are unproved instead.
+// decide the verdict, so their groups are unproved instead. The same holds for uninspected replicas.
 func resolveUpperBounds(healths []groupHealth) {
 	isRiskProved := slices.ContainsFunc(healths, func(health groupHealth) bool { return health.atRiskCount > health.possiblyAtRiskCount })
 	for group := range healths {
 		health := &healths[group]
-		if !isRiskProved && health.atRiskCount > 0 {
+		if !isRiskProved && (health.atRiskCount > 0 || health.hasUninspectedReplicas) {
 			health.atRiskCount, health.isUnproved = 0, true
 		}
 		health.degradedCount = max(health.degradedCount, health.atRiskCount)

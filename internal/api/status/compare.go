@@ -24,6 +24,8 @@ const (
 	// maxCountedVideos that only make its counts exact. Each costs an ID to every holder.
 	maxVerdictVideos = 50_000
 	maxCountedVideos = 5_000
+	// maxSurplusVideos is the separate limit of compareSurplusVideos.
+	maxSurplusVideos = 50_000
 	// Comparing the records of up to maxCheapVideos videos costs less than another round of bucket digests.
 	maxCheapVideos = 32
 	// maxDigestRoundCount bounds the rounds that wait for an instant at which no write is in progress in a bucket.
@@ -42,9 +44,9 @@ type assessment struct {
 	reports nodeReports
 	// isRemoved has the nodes whose removal is assessed. It is nil for a status.
 	isRemoved map[clustermap.NodeIndex]bool
-	// verdictBudget and countBudget are the remainders of maxVerdictVideos and maxCountedVideos.
-	verdictBudget, countBudget atomic.Int64
-	runningGroups              *semaphore.Weighted
+	// The budgets are the remainders of maxVerdictVideos, maxCountedVideos and maxSurplusVideos.
+	verdictBudget, countBudget, surplusBudget atomic.Int64
+	runningGroups                             *semaphore.Weighted
 }
 
 func listGroups(clusterMap *clustermap.Map) []uint32 {
@@ -65,6 +67,7 @@ func assessGroups(ctx context.Context, view peer.View, reports nodeReports, grou
 	for attemptCount := 0; attemptCount == 0 || attemptCount == 1 && comparisonCtx.Err() == nil; attemptCount++ {
 		shared.verdictBudget.Store(maxVerdictVideos)
 		shared.countBudget.Store(maxCountedVideos)
+		shared.surplusBudget.Store(maxSurplusVideos)
 		var comparisons sync.WaitGroup
 		for group, holders := range collectHolders(ctx, view, groups, reports) {
 			current := &comparison{assessment: shared, inventoryReader: inventoryReader{holders, view}}
@@ -116,6 +119,8 @@ func (comparison *comparison) assessGroup(ctx context.Context) (health groupHeal
 	health.unreadableCount = max(0, health.unreadableCount-comparison.countUninspectedPromoted())
 	inspected, inspectionErr := comparison.assessInspectedVideos(ctx)
 	health.add(inspected, 1)
+	// A removal may take the only replica of an uninspected video.
+	health.isUnproved = health.isUnproved || health.hasUninspectedReplicas && comparison.isRemoved != nil
 	return health, errors.Join(err, inspectionErr)
 }
 
@@ -143,7 +148,10 @@ func (comparison *comparison) compareBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Uploads and demotions, in progress or failed, change only the records of videos with a replica. Those are few.
+	if pending, err = comparison.compareSurplusVideos(ctx, pending, &digests); err != nil {
+		return err
+	}
+	// Uploads and demotions, in progress or failed, change only the records of videos with a replica.
 	pending = comparison.reserveBudget(pending, func(bucket int) int {
 		return countVideos(digests[bucket], replicaRecord) + (comparison.promotedCount+bucket)/videoid.BucketCount
 	})
@@ -174,7 +182,7 @@ func (comparison *comparison) compareDigests(ctx context.Context) (pending bucke
 		for bucket := range previous.All() {
 			if estimates[bucket] = comparison.assessDigests(digests[bucket]); !comparison.needsRecords(estimates[bucket]) {
 				pending = pending.Without(bucket)
-			} else if estimates[bucket].isUnproved {
+			} else if estimates[bucket].isUnproved || estimates[bucket].hasUninspectedReplicas {
 				unprovedCount += estimates[bucket].hotCount + estimates[bucket].committedCount
 			}
 		}
@@ -192,17 +200,24 @@ func (comparison *comparison) reserveBudget(buckets bucketSet, countVideos func(
 		totalCount += countVideos(bucket)
 	}
 	for bucket := range buckets.All() {
-		budget, videoCount := &comparison.verdictBudget, int64(countVideos(bucket))
+		budget := &comparison.verdictBudget
 		if comparison.estimates[bucket].precision == precisionVerdict && comparison.promotedCount == 0 && totalCount > maxCheapVideos {
 			budget = &comparison.countBudget
 		}
-		if videoCount == 0 || budget.Add(-videoCount) >= 0 {
+		if reserveVideos(budget, countVideos(bucket)) {
 			reserved = reserved.With(bucket)
-		} else {
-			budget.Add(videoCount)
 		}
 	}
 	return reserved
+}
+
+// reserveVideos subtracts videoCount from budget, unless that is too small.
+func reserveVideos(budget *atomic.Int64, videoCount int) (isReserved bool) {
+	if videoCount == 0 || budget.Add(-int64(videoCount)) >= 0 {
+		return true
+	}
+	budget.Add(int64(videoCount))
+	return false
 }
 
 // compareReplicatedVideos inspects the videos with a replica in buckets, and estimates the others by the remainders of
@@ -212,27 +227,15 @@ func (comparison *comparison) compareReplicatedVideos(ctx context.Context, bucke
 		return 0, nil
 	}
 	request := wire.ListRecordsRequest{Inventory: wire.InventoryHot, Buckets: uint64(buckets), IncludesPromoted: comparison.promotedCount > 0}
-	ids, err := comparison.listVideos(ctx, request, nil)
+	ids, err := comparison.listVideos(ctx, nil, listing{request: request})
 	if err != nil {
 		return 0, err
 	}
-	var digests bucketDigests
-	var videos []inspectedVideo
-	var calls errgroup.Group
-	calls.Go(func() (err error) {
-		digests, err = comparison.fetchBucketDigests(ctx, markerRecord|fragmentRecord)
-		return err
-	})
-	calls.Go(func() (err error) { videos, err = comparison.inspectVideos(ctx, ids); return err })
-	if err := calls.Wait(); err != nil {
+	videos, digests, err := comparison.subtractVideos(ctx, ids, markerRecord|fragmentRecord)
+	if err != nil {
 		return 0, err
 	}
-	comparison.inspected = videos
-	for _, video := range videos {
-		for index, holding := range video.holdings {
-			digests[video.id.GetBucket()][index].removeVideo(video.id, holding)
-		}
-	}
+	comparison.inspected = append(deleteBuckets(comparison.inspected, buckets), videos...)
 	// A hot video that no holder listed was uploaded after this status began.
 	for bucket := range buckets.All() {
 		if comparison.estimates[bucket] = comparison.assessTier(digests[bucket], markerRecord, fragmentRecord); comparison.estimates[bucket].precision != precisionExact {
@@ -242,13 +245,32 @@ func (comparison *comparison) compareReplicatedVideos(ctx context.Context, bucke
 	return pending, nil
 }
 
+// subtractVideos inspects ids, and returns the digests of the kinds in records without those videos.
+func (comparison *comparison) subtractVideos(ctx context.Context, ids []videoid.ID, records recordSet) (videos []inspectedVideo, digests bucketDigests, err error) {
+	var calls errgroup.Group
+	calls.Go(func() (err error) {
+		digests, err = comparison.fetchBucketDigests(ctx, records)
+		return err
+	})
+	calls.Go(func() (err error) { videos, err = comparison.inspectVideos(ctx, ids); return err })
+	if err := calls.Wait(); err != nil {
+		return nil, digests, err
+	}
+	for _, video := range videos {
+		for index, holding := range video.holdings {
+			digests[video.id.GetBucket()][index].removeVideo(video.id, holding, records)
+		}
+	}
+	return videos, digests, nil
+}
+
 // compareCommittedVideos inspects the videos of buckets that compareReplicatedVideos has left.
 func (comparison *comparison) compareCommittedVideos(ctx context.Context, buckets bucketSet) error {
 	if buckets == 0 {
 		return nil
 	}
 	request := wire.ListRecordsRequest{Inventory: wire.InventoryCommitMarkers, Buckets: uint64(buckets)}
-	ids, err := comparison.listVideos(ctx, request, comparison.inspected)
+	ids, err := comparison.listVideos(ctx, comparison.inspected, listing{request: request})
 	if err != nil {
 		return err
 	}

@@ -38,16 +38,17 @@ func (digests *holderDigests) getDigest(record recordSet) *wire.Digest {
 	}
 }
 
-// removeVideo subtracts a video's commit marker and fragment. If holding is of another instant than the digests, the
+// removeVideo subtracts a video from the digests of records. If holding is of another instant than the digests, the
 // remainder may be no set's digest. It then equals another holder's only if both have the same other videos.
-func (digests *holderDigests) removeVideo(id videoid.ID, holding wire.Holding) {
-	removeFrom := func(digest *wire.Digest, isIncluded bool) {
-		if isIncluded {
+func (digests *holderDigests) removeVideo(id videoid.ID, holding wire.Holding, records recordSet) {
+	removeFrom := func(record recordSet, isIncluded bool) {
+		if digest := digests.getDigest(record); isIncluded && records&record != 0 {
 			digest.Count, digest.Sum = max(digest.Count, 1)-1, digest.Sum-id.GetHash()
 		}
 	}
-	removeFrom(&digests.markers, holding.IsCommitted)
-	removeFrom(&digests.fragments, holding.Fragments != 0)
+	removeFrom(replicaRecord, holding.HasReplica && !holding.IsCommitted)
+	removeFrom(markerRecord, holding.IsCommitted)
+	removeFrom(fragmentRecord, holding.Fragments != 0)
 }
 
 // precision says how much digests have proved about a set of videos.
@@ -75,7 +76,7 @@ func (group *groupHolders) assessDigests(digests []holderDigests) estimate {
 	result, committed := group.assessTier(digests, replicaRecord), group.assessTier(digests, markerRecord, fragmentRecord)
 	result.add(committed.groupHealth, 1)
 	result.precision = max(result.precision, committed.precision)
-	if result.isUnproved { // A video may be hot on one holder, and committed on another.
+	if result.isUnproved || result.hasUninspectedReplicas { // A video may be hot on one holder, and committed on another.
 		liveCount := 0
 		for _, held := range digests {
 			liveCount = max(liveCount, int(held.hot.Count+held.markers.Count))
@@ -110,6 +111,9 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 			case digest == expected && digests[index].unreliable&record == 0:
 				assumed[index] |= record
 			case isEmpty && (!isTarget || member.served == 0):
+			case !member.hasVisibleFault && !isTarget && record == replicaRecord:
+				result.hasUninspectedReplicas, result.precision = true, precisionNone
+				result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots()
 			case !member.hasVisibleFault:
 				result.isUnproved, result.precision = true, precisionNone
 				if isTarget {

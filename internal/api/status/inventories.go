@@ -91,8 +91,22 @@ func (reader *inventoryReader) canListVideos(member holder) bool {
 	return reader.clusterMap.GetCandidateSlots().Has(member.slot) || member.summary.HotCount+member.summary.CommitMarkers.Count > 0
 }
 
-// listVideos returns the videos that any holder lists for request, except those of excluded.
-func (reader *inventoryReader) listVideos(ctx context.Context, request wire.ListRecordsRequest, excluded []inspectedVideo) ([]videoid.ID, error) {
+// listing is a request for the holders of a group.
+type listing struct {
+	request        wire.ListRecordsRequest
+	skipsPrimaries bool
+}
+
+func (reader *inventoryReader) isListedBy(current listing, member holder) bool {
+	if current.request.Inventory == wire.InventoryHot {
+		return reader.canListVideos(member) && (!current.skipsPrimaries || member.hotTarget == 0)
+	}
+	// Only replicas are listed from memory.
+	return !member.hasStalledDisk && (current.request.Inventory == wire.InventoryFragments || reader.canListVideos(member))
+}
+
+// listVideos returns the videos that any holder lists for any of listings, except those of excluded.
+func (reader *inventoryReader) listVideos(ctx context.Context, excluded []inspectedVideo, listings ...listing) ([]videoid.ID, error) {
 	var mutex sync.Mutex
 	isListed := map[videoid.ID]bool{}
 	addVideos := func(ids []videoid.ID) {
@@ -103,19 +117,20 @@ func (reader *inventoryReader) listVideos(ctx context.Context, request wire.List
 		}
 	}
 	err := reader.callHolders(ctx, func(_ int, member holder) error {
-		// Only replicas are listed from memory.
-		if !reader.canListVideos(member) || member.hasStalledDisk && request.Inventory != wire.InventoryHot {
-			return nil
-		}
-		for buckets := request.Buckets; buckets != 0; {
-			page := request
-			page.Group, page.Buckets = reader.number, buckets
-			list, err := peer.Call(ctx, reader.view, member.node, wire.ListRecords, &page, getCollectOptions())
-			if err != nil {
-				return err
+		for _, current := range listings {
+			if !reader.isListedBy(current, member) {
+				continue
 			}
-			addVideos(list.IDs)
-			buckets &= list.RemainingBuckets
+			for buckets := current.request.Buckets; buckets != 0; {
+				page := current.request
+				page.Group, page.Buckets = reader.number, buckets
+				list, err := peer.Call(ctx, reader.view, member.node, wire.ListRecords, &page, getCollectOptions())
+				if err != nil {
+					return err
+				}
+				addVideos(list.IDs)
+				buckets &= list.RemainingBuckets
+			}
 		}
 		return nil
 	})

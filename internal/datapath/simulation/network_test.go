@@ -58,6 +58,8 @@ type step struct {
 	write      *memorystore.Write // Nil for a message.
 	method     uint8
 	isResponse bool
+	// requestBytes is the encoded size of a request.
+	requestBytes int
 }
 
 // peerState is one process's connections to one peer, and its failure detector. It implements rpc.Peer.
@@ -297,7 +299,7 @@ func (process *process) exchange(server *process, started *call, request rpc.Req
 		return rpc.Response{}, false
 	}
 	cluster.withLock(func() { started.handlerStartedAt = time.Now() })
-	if err := cluster.intercept(step{process: server, method: request.Method}); err != nil {
+	if err := cluster.intercept(step{process: server, method: request.Method, requestBytes: vector.GetSizeBytes()}); err != nil {
 		return rpc.Response{Err: err}, true
 	}
 	if !cluster.waitUntilRunning(server) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/erasure"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -16,24 +15,20 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// storeDemotionBacklog restarts all nodes amid a bulk demotion. Every video has its target layout, and in each bucket
-// one of the hotCount videos also has its first uncommitted fragment.
+// storeDemotionBacklog restarts all nodes amid a bulk demotion. Every video has its target layout, and each
+// of the hotCount videos also has its first uncommitted fragment.
 func (cluster *cluster) storeDemotionBacklog(hotCount int) {
 	const coldCount, sizeBytes = 500, 16
 	cluster.storeLibraries(nil, coldLibrary{videoCount: coldCount, sizeBytes: sizeBytes})
 	codec := erasure.NewCodec(cluster.width)
 	var replicas, fragments []blobstore.Record
-	var hasFragment [videoid.BucketCount]bool
 	for index := range hotCount {
 		id, content := videotest.GenerateVideo(uint64(coldCount+1+index), 0, sizeBytes)
 		replicas = append(replicas, blobstore.Record{Key: localstore.GetReplicaKey(id), Payload: content})
-		if !hasFragment[id.GetBucket()] {
-			hasFragment[id.GetBucket()] = true
-			stripe := codec.StartStripe(id, nil, 1, make([]byte, codec.GetStripeBytes(id, 1)))
-			cluster.requireSuccess(stripe.AppendChunk(content))
-			fragments = append(fragments,
-				blobstore.Record{Key: localstore.GetFragmentKey(id, 0), Profile: uint32(codec.GetProfile()), Payload: stripe.Fragments[0]})
-		}
+		stripe := codec.StartStripe(id, nil, 1, make([]byte, codec.GetStripeBytes(id, 1)))
+		cluster.requireSuccess(stripe.AppendChunk(content))
+		fragments = append(fragments,
+			blobstore.Record{Key: localstore.GetFragmentKey(id, 0), Profile: uint32(codec.GetProfile()), Payload: stripe.Fragments[0]})
 	}
 	storeRecords := func(records []blobstore.Record, slots ...int) {
 		for _, holder := range cluster.getHolders(slots...) {
