@@ -98,14 +98,15 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 	return sampled
 }
 
-// recordFullNodes notes the nodes of failures that had no room, and reports whether there is one.
+// recordFullNodes notes the nodes of failures that had no room or no working disk, and reports whether one was full.
 func (sampler *groupSampler) recordFullNodes(failures peer.Failures) (hasFullNode bool) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
 	for node, status := range failures {
-		if status == wire.StatusDiskFull {
-			sampler.fullAt[node], hasFullNode = time.Now(), true
+		if status == wire.StatusDiskFull || status == wire.StatusDiskFailed {
+			sampler.fullAt[node] = time.Now()
 		}
+		hasFullNode = hasFullNode || status == wire.StatusDiskFull
 	}
 	return hasFullNode
 }
