@@ -118,6 +118,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
 - [A drain made the client repeat its uploads](upload-check-on-another-node.md)
+- [A drain waited for a full node outside the move](drain-with-full-primary.md)
 - [A drop succeeded although a failed volume kept the record](drop-on-failed-volume.md)
 - [A dropped digest trailer was not missed](dropped-digest-trailer.md)
 - [A failed export invalidated a complete backup](failed-export-invalidated-backup.md)
@@ -129,8 +130,11 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A frozen or slow volume blocked its node's start](slow-volume-blocked-start.md)
 - [A full copy-on-write volume erased nothing](full-btrfs-erased-nothing.md)
 - [A gateway waited for a silent parent in a fan-out tree](silent-parent.md)
+- [A half-close truncated an admitted view](half-close-truncated-view.md)
 - [A handoff exceeded the repair rate](handoff-bursts.md)
+- [A large hot library made the status unknown](status-of-large-hot-library.md)
 - [A move dropped a replica before its new holder had one](replica-dropped-without-copy.md)
+- [A move ended before its new holder had saved its state](move-ended-with-unsaved-state.md)
 - [A moving slot's duplicates hid missing fragments](moving-slot-duplicates.md)
 - [A node index from a newer map crashed a candidate](node-index-from-newer-map.md)
 - [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
@@ -158,6 +162,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
 - [A trailer with a bare LF was accepted](trailer-bare-lf.md)
+- [A viral video whose start was cached queued behind cold reads](viral-slices-behind-cold-reads.md)
 - [A volume was identified once, and then used by path](volumes-used-by-path.md)
 - [Admin commands asked an isolated node instead of the given ones](admin-commands-ignored-endpoints.md)
 - [An export removed tombstones](export-removed-tombstones.md)
@@ -166,6 +171,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An overload fails hot reads (open)](overload-fails-hot-reads.md)
 - [An upload's refusal took minutes](late-upload-refusal.md)
 - [At the connection limit, the `503` could precede its request](refusal-before-request.md)
+- [Busy cores made cold reads hedge healthy holders](hedges-on-busy-cores.md)
 - [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
 - [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
 - [Compaction and erasure delayed hot reads](unpaced-reclamation.md)
@@ -185,8 +191,9 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Listings omitted the groups of a newer map](listing-omitted-new-groups.md)
 - [Listings trusted nodes that were still being repaired](listing-trusted-unrepaired-nodes.md)
 - [Nodes of a larger region missed deletions](unequal-regions-miss-deletions.md)
-- [Nodes that restarted on an old map served deleted videos](old-map-served-deleted.md)
+- [Nodes that restart on an old map can serve deleted videos](old-map-served-deleted.md)
 - [Nodes with absent volumes formed a tombstone quorum](quorum-of-absent-volumes.md)
+- [On a full link, a hedge admitted the views that their resolver had refused](refused-start-admitted-by-hedge.md)
 - [On full links an upload crossed regions three times](full-link-resent-uploads.md)
 - [One controller's full or stalled disk blocked membership changes](controller-could-not-install-map.md)
 - [One dead machine blocked new groups in a cluster of replaced nodes](new-groups-after-replacements.md)
@@ -195,7 +202,8 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One failed sample ended the scheduling monitor](scheduling-monitor-ended.md)
 - [One failed write counted as a dead disk](failed-write-counted-as-dead-disk.md)
 - [One hung node blocked a whole Go client](client-http2.md)
-- [One restart emptied every cache](one-restart-emptied-every-cache.md)
+- [One rebuilt disk kept a copied cluster from serving](rebuilt-disk-blocked-copies.md)
+- [One restart emptied every cache: not fixed](one-restart-emptied-every-cache.md)
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
@@ -204,6 +212,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Pins and heat were lost, and `demote` could leave a pin](lost-pins-and-heat.md)
 - [Reads outlived their clients](reads-outlived-their-clients.md)
 - [Releases came later than the idle timeout](release-after-idle-timeout.md)
+- [Revalidations filled the links, and trusted another node's cache](revalidation-filled-link.md)
 - [Rotation skipped a process directory that is a symbolic link](rotation-skipped-symbolic-links.md)
 - [Safe to stop with a certificate that no peer trusts](untrusted-certificate-safe-to-stop.md)
 - [The Go client took a full link for a stall](client-full-link.md)
@@ -222,15 +231,19 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Two slow disks failed the reads of a video with four healthy replicas](slow-local-replicas.md)
 - [Uploads failed although the cluster could store them](uploads-failed-although-storable.md)
 - [Verification read the page cache](scrub-read-page-cache.md)
+- [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
 - [`--check` accepted configurations that could not start](check-accepted-unstartable-configurations.md)
 - [`Client.List` kept its first admin URLs](client-list-endpoints.md)
+- [`HEAD` and a repeated `export` miss damage that no node has noticed (open)](latent-damage-confirmed.md)
 - [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](unreadable-video-confirmed.md)
 - [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
 - [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
 - [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)
+- [`demote` left a replica on a holder that had recovered](demote-skipped-recovered-holder.md)
 - [`init --add` gave an HTTPS cluster a plain HTTP node](added-node-scheme.md)
 - [`upload --resume` trusted its file](resume-verification.md)
 - [`upload` and `download` used other files than those named](command-line-paths.md)
+- [confirm-copies ignored a volume that opened late](late-copy-was-not-confirmed.md)
 - [etcd used credentials that the controller had not accepted](etcd-read-unvalidated-credentials.md)
 - [nginx delayed a range, and never renewed a date](nginx-cache-fill.md)
 - [nginx marked errors cacheable, and hid the age of a video](nginx-response-headers.md)

@@ -15,3 +15,5 @@ No server can recognize every private declaration. To refuse all unknown fields 
 **Cost.** An upload that carries such a name for another purpose gets `400`, which names it.
 
 **Tests.** `TestChunkedUploadIsComparedWithItsDeclaredSize` and `TestNumberedPartIsRefusedInAnySpelling`.
+
+**Still open.** No pattern of names tells every private declaration of a part from an unrelated field: `gateway.TestPartDeclaredByAnUnknownFieldIsRefused`.

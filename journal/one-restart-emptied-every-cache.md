@@ -1,4 +1,4 @@
-# One restart emptied every cache
+# One restart emptied every cache: not fixed
 
 **Found by** an independent review of the [pulled deletions](pulled-deletions.md), before their release.
 
@@ -6,8 +6,7 @@
 
 **Cause.** No source could confirm, because all were behind, and a single short log then counted as a gap. Each gap shortened one more log.
 
-**Fix.** A gap takes three short logs, or half of those that answer within 2 s of a reconnection.
+**What was tried.** A gap took three short logs, or half of those that answered within 2 s. That kept the caches, but the next review paused two senders with the gateway:
+they outvoted the one short log, and deleted videos were served. A cold cache is the lesser harm, so the change was undone.
 
-**Cost.** A node with only one or two sources empties its cache 2 s later, which is within the 5 s of the promise.
-
-**Test.** `simulation.TestCacheSurvivesOneRestartWhileAllRegionsAreApart`.
+**Test.** The expected failure `simulation.TestCacheSurvivesOneRestartWhileAllRegionsAreApart`.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/durability"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -28,8 +27,6 @@ const (
 	maxConfirmationAge = 3 * pullInterval
 	// maxPullDuration bounds how late a source may have handled a pull that confirms.
 	maxPullDuration = 10 * time.Second
-	// reconnectTimeout is how long after the first source the others may answer, when a cut ends.
-	reconnectTimeout = 2 * time.Second
 )
 
 // coverage is the interval of time whose deletions a node's log has.
@@ -97,14 +94,10 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
 	}
-	// A complete log that is behind may be that of a node that was cut off with this one, so it does not outweigh a short one.
-	shortCount := len(reports) - len(slices.DeleteFunc(slices.Clone(reports), isTooShort))
-	haveAllAnswered := startedAt.Sub(state.disconnectedAt) >= reconnectTimeout
-	hasGap := shortCount > durability.MachineFailureCount || haveAllAnswered && shortCount > 0 && 2*shortCount >= len(reports)
 	switch {
 	case slices.ContainsFunc(reports, confirms):
 		state.extendCoverage(startedAt)
-	case hasGap:
+	case slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
 		state.handleGap(findEarliestStart(reports))
 	}
 }

@@ -105,14 +105,19 @@ func TestCacheSurvivesOneRestartWhileAllRegionsAreApart(t *testing.T) {
 		cluster.crashNodes(cluster.listRegionNodes(2)...)
 		heal := cluster.isolateRegion(0)
 		time.Sleep(5 * time.Second)
+		if !cluster.isCached(gateway, subject) {
+			cluster.fail(subject, "the cut alone emptied the cache of gateway=%s", gateway.name)
+		}
 		cluster.crashNodes(sender)
 		cluster.startNodes(sender)
 		time.Sleep(time.Second)
 		heal()
 		time.Sleep(3 * deletionDelay)
+		var violation error
 		if !cluster.isCached(gateway, subject) {
-			cluster.fail(subject, "the restart of node=%s emptied the cache of gateway=%s", sender.name, gateway.name)
+			violation = fmt.Errorf("the restart of node=%s emptied the cache of gateway=%s", sender.name, gateway.name)
 		}
+		knownbug.ExpectFailure(cluster.t, violation)
 	})
 }
 

@@ -162,7 +162,7 @@ func listGuards() []guard {
 		},
 		{
 			"a cache is emptied after too many senders lose their logs", "internal/datapath/deletion/confirm.go",
-			"case hasGap:", "case hasGap && false:",
+			"slices.ContainsFunc(reports, isTooShort)", "len(reports) < 0",
 			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
 		},
 		{
