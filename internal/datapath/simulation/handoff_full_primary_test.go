@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // A primary that takes no part in the move lacks the video, and cannot store it.
@@ -33,4 +36,20 @@ func TestDrainEndsDespiteFullPrimary(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The new third candidate has space, but only the primaries' replicas count for a drop.
+func TestDrainOfThirdCandidateEndsDespiteFullRegion(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		previous, full := cluster.getHolder(2), cluster.listRegionNodes(2)
+		cluster.failSteps(func(current step) bool { return isWrite(current, full...) })
+		cluster.requireRecords(previous, cluster.createHotVideo(), replicaRecord)
+		cluster.drainNodes(previous)
+		time.Sleep(time.Minute)
+		var violation error
+		if moving := cluster.listMovingSlots(); len(moving) > 0 {
+			violation = fmt.Errorf("movingSlots=%v, expected none", moving)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
