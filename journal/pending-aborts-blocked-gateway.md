@@ -8,6 +8,9 @@
 
 **Fix.** A gateway avoids a node with failed disks for 30 s, as it does a full one. The same load then stored 25,600 of 25,600 videos.
 
-**Remaining.** The transfers that try the node again every 30 s still queue their tombstones, so a long double failure can still fill the queue.
+The transfers that try the node again every 30 s still queue their tombstones, so a long double failure can still fill the queue.
+A full queue therefore excludes only the groups that have an ID in it, and an upload is refused only if no other group is usable.
 
-**Test.** `TestUploadsAvoidNodesWithFailedDisks`.
+**Cost.** The queue can exceed 2,048 IDs by the transfers in progress to each further group that fails.
+
+**Tests.** `TestUploadsAvoidNodesWithFailedDisks`, `TestFullAbortQueueAdmitsUploadsToOtherGroups`, and `TestFullAbortQueueRefusesUploadsToItsGroups` for the bound.

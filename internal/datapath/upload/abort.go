@@ -20,7 +20,7 @@ import (
 const (
 	// abortsValueName names the stored queue, which is the concatenation of its IDs. The name has the format's version.
 	abortsValueName = "pending-aborts-v1"
-	// A gateway with maxPendingAborts admits no upload.
+	// A gateway with maxPendingAborts starts no transfer to a group that has a pending abort.
 	maxPendingAborts = 2048
 	// abortWaitTimeout is how long a refusal waits for its tombstone. It keeps the refusal within 5 s.
 	abortWaitTimeout   = 250 * time.Millisecond
@@ -34,13 +34,15 @@ type abortQueue struct {
 	store                     blobstore.Store
 	retryTrigger, saveTrigger wait.Trigger
 
-	mutex   sync.Mutex
-	pending map[videoid.ID]struct{}
+	mutex               sync.Mutex
+	pending             map[videoid.ID]struct{}
+	pendingCountByGroup map[uint32]int
 }
 
 func openAbortQueue(network *peer.Network, store blobstore.Store) (*abortQueue, error) {
 	queue := &abortQueue{
 		network: network, store: store, retryTrigger: wait.NewTrigger(), saveTrigger: wait.NewTrigger(), pending: map[videoid.ID]struct{}{},
+		pendingCountByGroup: map[uint32]int{},
 	}
 	value, err := store.GetValue(abortsValueName)
 	if err != nil {
@@ -49,7 +51,7 @@ func openAbortQueue(network *peer.Network, store blobstore.Store) (*abortQueue, 
 	for encoded := range slices.Chunk(value, len(videoid.ID{})) {
 		var id videoid.ID
 		copy(id[:], encoded)
-		queue.pending[id] = struct{}{}
+		queue.addPendingLocked(id)
 		queue.retryTrigger.Fire()
 	}
 	return queue, nil
@@ -64,10 +66,24 @@ func (queue *abortQueue) abortUpload(id videoid.ID) (isDeleted bool) {
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	queue.pending[id] = struct{}{}
+	queue.addPendingLocked(id)
 	queue.saveTrigger.Fire()
 	queue.retryTrigger.Fire()
 	return false
+}
+
+func (queue *abortQueue) addPendingLocked(id videoid.ID) {
+	if _, isPending := queue.pending[id]; !isPending {
+		queue.pending[id] = struct{}{}
+		queue.pendingCountByGroup[id.GetGroup()]++
+	}
+}
+
+// hasBacklog reports whether the queue has maxPendingAborts IDs, and one of them is in group.
+func (queue *abortQueue) hasBacklog(group uint32) bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return len(queue.pending) >= maxPendingAborts && queue.pendingCountByGroup[group] > 0
 }
 
 // storeTombstones returns those of ids whose tombstones are durable.
@@ -128,6 +144,7 @@ func (queue *abortQueue) retryPending(ctx context.Context) (isEmpty bool) {
 		queue.mutex.Lock()
 		for _, id := range deletedIDs {
 			delete(queue.pending, id)
+			queue.pendingCountByGroup[id.GetGroup()]--
 			queue.saveTrigger.Fire()
 		}
 		queue.mutex.Unlock()

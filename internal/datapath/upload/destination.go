@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -14,6 +15,8 @@ type destination struct {
 	view    peer.View
 	group   uint32
 	targets clustermap.SlotSet // Empty if the group is not usable.
+	// hasAbortBacklog is set if the draw rejected a group only for its pending aborts.
+	hasAbortBacklog bool
 }
 
 // selectDestination chooses among the responsive candidates that are not avoided, without the stalled ones if the others suffice.
@@ -26,12 +29,15 @@ func selectDestination(view peer.View, group uint32, isAvoided func(clustermap.N
 	}
 	isDurable := func(slots clustermap.SlotSet) bool { return view.AreReplicasDurable(group, slots) }
 	usable := view.SkipStalled(group, view.GetResponsiveSlots(group, candidates), isDurable)
-	return destination{view, group, chooseTargets(view.Map, group, usable)}
+	return destination{view: view, group: group, targets: chooseTargets(view.Map, group, usable)}
 }
 
 func (chosen destination) checkUsable() error {
 	if chosen.targets != 0 {
 		return nil
+	}
+	if chosen.hasAbortBacklog {
+		return fmt.Errorf("%w: maxPendingAborts=%d refused uploads are not deleted yet", wire.ErrOverloaded, maxPendingAborts)
 	}
 	var failures peer.Failures
 	failures.AddUnresponsive(chosen.view, chosen.group, chosen.view.GetCandidateSlots())

@@ -25,15 +25,16 @@ const (
 // groupSampler draws the groups of a gateway's uploads. It is safe for concurrent use.
 type groupSampler struct {
 	network *peer.Network
+	aborts  *abortQueue
 
 	mutex  sync.Mutex
 	random *rand.Rand
 	fullAt map[clustermap.NodeIndex]time.Time
 }
 
-func newGroupSampler(network *peer.Network) *groupSampler {
+func newGroupSampler(network *peer.Network, aborts *abortQueue) *groupSampler {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	return &groupSampler{network: network, random: random, fullAt: map[clustermap.NodeIndex]time.Time{}}
+	return &groupSampler{network: network, aborts: aborts, random: random, fullAt: map[clustermap.NodeIndex]time.Time{}}
 }
 
 // drawGroup returns a usable group, and outlasts a pause that has made peers unresponsive for a moment. If no
@@ -79,12 +80,12 @@ func (sampler *groupSampler) drawOtherGroup(ctx context.Context, failures peer.F
 }
 
 // sampleGroup returns a group that is usable without the nodes of avoided and those that were full within maxFullAge,
-// or else the last group sampled.
+// or else the last group sampled. A group with a backlog of aborts is not usable.
 func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.Failures) (sampled destination) {
 	sampler.mutex.Lock()
 	defer sampler.mutex.Unlock()
 	view := sampler.network.GetView()
-	gateway := view.Self
+	gateway, hasAbortBacklog := view.Self, false
 	for sampleCount := 0; sampled.targets == 0 && sampleCount < maxSampleCount; sampleCount++ {
 		if sampleCount == cellSampleCount {
 			gateway = clustermap.NoNode
@@ -94,7 +95,11 @@ func (sampler *groupSampler) sampleGroup(maxFullAge time.Duration, avoided peer.
 			_, isAvoided := avoided[node]
 			return isAvoided || wasFull && time.Since(fullAt) < maxFullAge
 		})
+		if sampled.targets != 0 && sampler.aborts.hasBacklog(sampled.group) {
+			sampled.targets, hasAbortBacklog = 0, true
+		}
 	}
+	sampled.hasAbortBacklog = hasAbortBacklog
 	return sampled
 }
 

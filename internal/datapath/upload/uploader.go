@@ -60,7 +60,7 @@ func NewUploader(options Options) (*Uploader, error) {
 		return nil, err
 	}
 	registerTarget(options.Network, options.Local)
-	return &Uploader{Options: options, groups: newGroupSampler(options.Network), aborts: aborts, budget: newChunkBudget()}, nil
+	return &Uploader{Options: options, groups: newGroupSampler(options.Network, aborts), aborts: aborts, budget: newChunkBudget()}, nil
 }
 
 // RetryAborts deletes the videos of refused uploads until ctx ends.
@@ -79,9 +79,6 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	defer uploader.uploadCount.Add(-1)
 	if uploader.uploadCount.Add(1) > maxUploadCount {
 		return videoid.ID{}, fmt.Errorf("%w: maxUploadCount=%d", wire.ErrOverloaded, maxUploadCount)
-	}
-	if uploader.aborts.countPending() >= maxPendingAborts {
-		return videoid.ID{}, fmt.Errorf("%w: maxPendingAborts=%d refused uploads are not deleted yet", wire.ErrOverloaded, maxPendingAborts)
 	}
 	// This call refuses an upload before its body is read. The group is drawn again afterwards, because the
 	// first chunk may take minutes.
