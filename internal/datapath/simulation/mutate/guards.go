@@ -33,7 +33,7 @@ func listGuards() []guard {
 		{
 			"a release needs a durable commit marker", "internal/datapath/tiering/demotion/demote.go",
 			"!view.AreReplicasDurable(video.id.GetGroup(), video.markers)", "false",
-			"TestReplicasStayUntilCommitMarkerIsDurable",
+			"TestPolicyKeepsReplicasUntilCommitMarkerIsDurable",
 		},
 		{
 			"a release needs the holder's own commit marker", "internal/datapath/localstore/drop.go",

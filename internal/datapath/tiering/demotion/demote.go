@@ -108,10 +108,15 @@ func (coordinator *coordinator) failVideo(video *demotion, slots clustermap.Slot
 // hasOnePendingAtMost is the peer.Batch.IsSufficient of a step that can be repeated for one node later.
 func hasOnePendingAtMost(_ int, _, pending clustermap.SlotSet) bool { return pending.Count() <= 1 }
 
-// needsOwnAnswer reports whether this node is among pending, and coordinates the video to release its own replica. The
-// other coordinators skip a slow holder, so no step may skip it here.
-func (coordinator *coordinator) needsOwnAnswer(video *demotion, pending clustermap.SlotSet) bool {
-	return video.isCommitted && !coordinator.isForced && coordinator.view.HoldsSlotIn(video.id.GetGroup(), pending)
+// needsPendingAnswer reports whether a step must wait for pending. A forced demotion needs the slots that can complete
+// its majority in each region. A node that coordinates the video to release its own replica needs its own answer,
+// because the other coordinators skip a slow holder.
+func (coordinator *coordinator) needsPendingAnswer(video *demotion, acknowledged, pending clustermap.SlotSet) bool {
+	if coordinator.isForced {
+		confirmed := video.resetSlots | acknowledged
+		return !hasMajorityInEachRegion(coordinator.view, confirmed) && hasMajorityInEachRegion(coordinator.view, confirmed|pending)
+	}
+	return video.isCommitted && coordinator.view.HoldsSlotIn(video.id.GetGroup(), pending)
 }
 
 // filterVideos returns the selected videos that have not failed.
@@ -139,7 +144,7 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 			return view.GetResponsiveSlots(videos[index].id.GetGroup(), view.GetCandidateSlots())
 		},
 		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
-			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged) && !coordinator.needsOwnAnswer(videos[index], pending)
+			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged) && !coordinator.needsPendingAnswer(videos[index], acknowledged, pending)
 		},
 		GetResults: func(node clustermap.NodeIndex, response *wire.CommitResponse) []wire.Vote {
 			coordinator.leases[node] = response.Lease
@@ -162,6 +167,8 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 	for _, video := range videos {
 		if !view.AreReplicasDurable(video.id.GetGroup(), video.markers) {
 			coordinator.failVideo(video, view.GetCandidateSlots(), ErrMarkerNotDurable)
+		} else if coordinator.isForced && !hasMajorityInEachRegion(view, video.resetSlots|video.markers) {
+			coordinator.failVideo(video, view.GetCandidateSlots(), ErrPinMayRemain)
 		}
 	}
 }

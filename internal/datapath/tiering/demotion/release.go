@@ -22,7 +22,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	batch := peer.Batch[wire.ReleaseRequest, wire.StatusList, wire.Status]{
 		Method: wire.Release, IDs: ids, GetResults: peer.GetStatuses,
 		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
-			return hasOnePendingAtMost(index, acknowledged, pending) && !coordinator.needsOwnAnswer(videos[index], pending)
+			return hasOnePendingAtMost(index, acknowledged, pending) && !coordinator.needsPendingAnswer(videos[index], acknowledged, pending)
 		},
 		GetSlots: func(index int) clustermap.SlotSet {
 			if coordinator.isForced {
