@@ -39,6 +39,8 @@ type memoryBackend struct {
 	chunks *cache.Cache
 	// onReadChunk, if set, runs before each read of a stream and can fail it.
 	onReadChunk atomic.Pointer[func(ctx context.Context, index int) error]
+	// onUpload, if set, runs after the body of an upload and can fail it.
+	onUpload atomic.Pointer[func(ctx context.Context) error]
 
 	isUnavailable, isRestUnreachable, isDraining                        atomic.Bool
 	openStreamCount, suspendCount, fetchCount, recordCount, servedBytes atomic.Int64
@@ -107,13 +109,18 @@ func (backend *memoryBackend) RecordRead(_ videoid.ID, start, end int64) {
 	backend.recordCount.Add(1)
 }
 
-func (backend *memoryBackend) Upload(_ context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
+func (backend *memoryBackend) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
 	if backend.isUnavailable.Load() {
 		return videoid.ID{}, errUnavailable
 	}
 	content, err := io.ReadAll(body)
 	if err != nil {
 		return videoid.ID{}, fmt.Errorf("read body: %w", err)
+	}
+	if hook := backend.onUpload.Load(); hook != nil {
+		if err := (*hook)(ctx); err != nil {
+			return videoid.ID{}, err
+		}
 	}
 	fields := videoid.Fields{SizeBytes: int64(len(content)), MediaType: mediaType, CreatedAt: time.Now()}
 	_, fields.RootDigest = videoid.ComputeManifest(content)
