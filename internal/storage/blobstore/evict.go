@@ -16,7 +16,9 @@ func (store *DiskStore) Evict(keys []Key) error {
 				}
 			}
 		}
-		mutation.commitForcedDrops()
+		if !mutation.commitForcedDrops() {
+			mutation.requestReconciliation()
+		}
 		return nil
 	})
 }

@@ -261,7 +261,9 @@ func (store *DiskStore) removeCorruptRecord(key Key, cause error, isCorruptCopy 
 			mutation.queueDrop(mutation.videos[0], volumeIndex, record)
 			isRemoved = true
 		}
-		mutation.commitForcedDrops()
+		if !mutation.commitForcedDrops() {
+			mutation.requestReconciliation()
+		}
 		return nil
 	})
 	if isRemoved {
