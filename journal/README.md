@@ -130,6 +130,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A frozen or slow volume blocked its node's start](slow-volume-blocked-start.md)
 - [A full copy-on-write volume erased nothing](full-btrfs-erased-nothing.md)
 - [A gateway waited for a silent parent in a fan-out tree](silent-parent.md)
+- [A half-close ends an upload that waits (open)](half-close-refuses-waiting-upload.md)
 - [A half-close truncated an admitted view](half-close-truncated-view.md)
 - [A handoff exceeded the repair rate](handoff-bursts.md)
 - [A large hot library made the status unknown](status-of-large-hot-library.md)
@@ -140,6 +141,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
 - [A node that nobody calls served deleted videos](pulled-deletions.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
+- [A pin that ended during a rollback returns with the upgrade (open)](rollback-restores-ended-pin.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
 - [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
 - [A read that had waited was answered after its video's deletion](read-answered-after-deletion.md)
@@ -181,6 +183,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Demoting a large video exceeded the memory bound](large-video-encoding-memory.md)
 - [Drains that never ended](drains-that-never-end.md)
 - [Durable videos counted as at risk](false-at-risk.md)
+- [Evicted records returned beside their tombstones](evicted-records-returned.md)
 - [Fragments of a former slot counted for the new one](former-slot-fragments.md)
 - [Fragments of uncommitted stripes hid missing ones](uncommitted-fragments.md)
 - [Full disks kept a node from following the map](map-on-full-disks.md)
@@ -209,6 +212,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
+- [Pending aborts made a gateway refuse every upload](pending-aborts-blocked-gateway.md)
 - [Pins and heat were lost, and `demote` could leave a pin](lost-pins-and-heat.md)
 - [Reads outlived their clients](reads-outlived-their-clients.md)
 - [Releases came later than the idle timeout](release-after-idle-timeout.md)
@@ -240,6 +244,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
 - [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)
 - [`demote` left a replica on a holder that had recovered](demote-skipped-recovered-holder.md)
+- [`demote` released the replicas, and then failed as unsafe](failed-demote-released-replicas.md)
 - [`init --add` gave an HTTPS cluster a plain HTTP node](added-node-scheme.md)
 - [`upload --resume` trusted its file](resume-verification.md)
 - [`upload` and `download` used other files than those named](command-line-paths.md)
