@@ -11,5 +11,3 @@
 **Cost.** The next start compares the volumes' indexes.
 
 **Test.** `blobstore.TestUnloggedDropDoesNotReturnBesideItsTombstone`.
-
-**Not explained.** Once, a deleted video's bytes stayed in a segment for 156 s with `delete.erase_within` at 1 minute, after a pause, a handoff, a stall and a rollback. It has not been reproduced.
