@@ -138,8 +138,7 @@ func selectStateChanges(current *clustermap.Map, verdict liveness.Verdict) place
 			continue
 		}
 		// A drained node may be switched off, and has no slots to reassign.
-		state := current.Nodes[index].State
-		if state == clustermap.StateActive || (state == clustermap.StateDraining && len(current.GetNodeGroups(index)) > 0) {
+		if current.Nodes[index].State.IsServing() && !liveness.IsDrained(current, index) {
 			change.MarkDown = append(change.MarkDown, name)
 		}
 	}

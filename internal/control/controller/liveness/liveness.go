@@ -157,6 +157,11 @@ func (d *Detector) advanceTimers(current *clustermap.Map, observation Observatio
 	}
 }
 
+// IsDrained reports whether the drain of node has ended, so that its silence is no failure.
+func IsDrained(current *clustermap.Map, node clustermap.NodeIndex) bool {
+	return (current.Nodes[node].State == clustermap.StateDraining || current.Nodes[node].ResumesDraining) && len(current.GetNodeGroups(node)) == 0
+}
+
 // findMassFailures returns the regions whose silent machines are too many for independent failures.
 // Machines that are already down count towards half of a region, so a region is not reassigned one
 // machine at a time either. Two such regions suggest that the leader is cut off, and stop all three.
@@ -167,12 +172,13 @@ func findMassFailures(current *clustermap.Map, responsive NodeSet) [clustermap.R
 	}
 	machines := make([]machineState, len(current.Machines))
 	for index, node := range current.Nodes {
-		if node.State == clustermap.StateRemoved {
+		isResponsive := responsive.Has(clustermap.NodeIndex(index))
+		if node.State == clustermap.StateRemoved || !isResponsive && IsDrained(current, clustermap.NodeIndex(index)) {
 			continue
 		}
 		machine := &machines[node.Machine]
 		machine.region, machine.isMember = node.Region, true
-		if !responsive.Has(clustermap.NodeIndex(index)) {
+		if !isResponsive {
 			machine.isSilent = machine.isSilent || node.State.IsServing()
 			machine.isDown = machine.isDown || node.State == clustermap.StateDown
 		}
