@@ -10,9 +10,8 @@ It refuses unless every video stays readable and listed, and enough candidates a
 The controller commits only if no other node was removed since; otherwise the check runs again.
 No check can tell a stopped node from a destroyed one, so after a real loss beyond the fault budget the operator passes `--accept-data-loss`.
 
-**Limits.** A node of release 0.3.0 or older runs no such check, and does not report that it is being repaired.
-Copied directories count as complete if one candidate is unreachable, because they wait for that removal.
-So if all others were restored from old copies, the removal of that node loses the newer videos. `TestRemovalAmongOldCopiesKeepsNewerVideo` is the expected failure.
+**Limits.** A node of release 0.3.0 or older does not report that it is being repaired. Two gaps were closed later:
+[old copies](removal-among-old-copies.md), and [a request to an older node](removal-through-older-node.md).
 
 **Cost.** A plan and its application each take about as long as a status, and a refusal takes 15 s.
 

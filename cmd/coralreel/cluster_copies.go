@@ -17,7 +17,8 @@ lack deletions. If too many nodes are copies or unreachable, they serve nothing,
 and 'coralreel status' names this command.
 
 Run it only if each copy was made after its node had stopped for the last time.
-Otherwise a deleted video may be served until the unreachable nodes return.
+Otherwise a deleted video may be served until the unreachable nodes return,
+and removing those nodes may lose the videos that are newer than the copies.
 It needs no controller, and has no effect on a copy that a peer knows to be old.`,
 		Example: "  coralreel cluster confirm-copies",
 		Args:    cobra.NoArgs,

@@ -51,11 +51,7 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 		case health.possiblyLostCount > 0:
 			return fmt.Errorf("the other reachable nodes of group %d show too few records of %s", group, formatQuantity(health.possiblyLostCount, "video"))
 		case !view.IsWithinFaultBudget(group, health.silentCandidates):
-			var candidateNames []string
-			for slot := range health.silentCandidates.All() {
-				candidateNames = append(candidateNames, view.Nodes[view.Groups[group].Slots[slot].Node].Name)
-			}
-			return fmt.Errorf("more than one region plus two machines of group %d are unreachable or being repaired (%s)", group, formatNames(candidateNames))
+			return explainIncompleteCandidates(view.Map, reports, group, health.silentCandidates)
 		case health.isUnproved:
 			return fmt.Errorf("the records of group %d could not be compared", group)
 		}
@@ -63,10 +59,26 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 	return nil
 }
 
+func explainIncompleteCandidates(clusterMap *clustermap.Map, reports nodeReports, group uint32, slots clustermap.SlotSet) error {
+	var names, copiedNames []string
+	for slot := range slots.All() {
+		node := clusterMap.Groups[group].Slots[slot].Node
+		if names = append(names, clusterMap.Nodes[node].Name); reports[node].IsUnconfirmedCopy {
+			copiedNames = append(copiedNames, clusterMap.Nodes[node].Name)
+		}
+	}
+	err := fmt.Errorf("more than one region plus two machines of group %d are unreachable or being repaired (%s)", group, formatNames(names))
+	if len(copiedNames) > 0 {
+		return fmt.Errorf("%w; the copied directories of %s may lack newer videos (if each copy was made after its node last stopped, "+
+			"run `coralreel cluster confirm-copies`)", err, formatNames(copiedNames))
+	}
+	return err
+}
+
 // markRemovals runs after markFaults. It makes the records of the staying holders count, even if they wait for a tombstone
 // quorum, and no others. It returns the candidate slots that may have had videos which their reachable holders lack.
 func (group *groupHolders) markRemovals(reports nodeReports, isRemoved map[clustermap.NodeIndex]bool) clustermap.SlotSet {
-	var answered, complete, copied clustermap.SlotSet
+	var answered, complete clustermap.SlotSet
 	for index, initial := range listHolders(group.clusterMap, group.number).holders {
 		member := &group.holders[index]
 		if member.summary == nil {
@@ -83,14 +95,6 @@ func (group *groupHolders) markRemovals(reports nodeReports, isRemoved map[clust
 		if member.summary.IsSynced && !member.summary.LacksVideos {
 			complete = complete.With(member.slot)
 		}
-		if reports[member.node].IsUnconfirmedCopy {
-			copied = copied.With(member.slot)
-		}
 	}
-	// Copied directories cannot become complete while a candidate is dead, and its removal is what ends that wait.
-	candidates := group.clusterMap.GetCandidateSlots()
-	if (candidates &^ answered).Count() == 1 {
-		complete |= copied
-	}
-	return candidates &^ (answered & complete)
+	return group.clusterMap.GetCandidateSlots() &^ (answered & complete)
 }

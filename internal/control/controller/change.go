@@ -65,6 +65,9 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 		return refuseChange(protocol.RefusalInvalid, err)
 	}
 	if request.Apply && next != current {
+		if err := requireRemovalCheck(current, next, request); err != nil {
+			return refuseChange(protocol.RefusalInvalid, err)
+		}
 		err := c.commitMap(ctx, active, current, next)
 		if errors.Is(err, etcdmember.ErrConflict) {
 			return refuseChange(protocol.RefusalConflict, err)
@@ -76,6 +79,22 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	}
 	plan.IsApplied = request.Apply
 	return protocol.ChangeReply{Plan: plan}
+}
+
+// requireRemovalCheck returns an error if next removes a holder of slots, and the node that sent request has not compared
+// the records. A node that has done so sets request.RemovedNodeCount.
+func requireRemovalCheck(current, next *clustermap.Map, request protocol.ChangeRequest) error {
+	if request.RemovedNodeCount != nil || request.AcceptDataLoss {
+		return nil
+	}
+	for index, node := range current.Nodes {
+		isRemoved := node.State != clustermap.StateRemoved && next.Nodes[index].State == clustermap.StateRemoved
+		if isRemoved && len(current.GetNodeGroups(clustermap.NodeIndex(index))) > 0 {
+			return fmt.Errorf("the node that received the request runs release 0.3.0 or older, and cannot check that every video is readable without node=%s: "+
+				"send the request to an upgraded node with --admin-endpoint, or drain the node first", node.Name)
+		}
+	}
+	return nil
 }
 
 // isMapCommitted reads back the outcome of a commit that timed out.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/api/status"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestRemovalCheckUsesRecords(t *testing.T) {
@@ -23,6 +22,12 @@ func TestRemovalCheckUsesRecords(t *testing.T) {
 		cluster.startNodes(replaced...)
 		time.Sleep(10 * time.Second)
 	}
+	copyAllButOneNode := func(cluster *cluster) []*node {
+		dead := cluster.getHolder(8)
+		cluster.crashNodes(cluster.listNodes()...)
+		cluster.startCopies(cluster.selectNodes(func(member *node) bool { return member != dead }))
+		return []*node{dead}
+	}
 	for name, testCase := range map[string]struct {
 		injectFaults    func(*cluster) (removed []*node)
 		expectedPattern string
@@ -36,11 +41,12 @@ func TestRemovalCheckUsesRecords(t *testing.T) {
 			cluster.wipeNodes(slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(0, 3))...)
 			return cluster.listRegionNodes(2)
 		}, noError},
-		"dead machine among copies": {func(cluster *cluster) []*node {
-			dead := cluster.getHolder(8)
-			cluster.crashNodes(cluster.listNodes()...)
-			cluster.startCopies(cluster.selectNodes(func(member *node) bool { return member != dead }))
-			return []*node{dead}
+		"dead machine among copies": {copyAllButOneNode, "confirm-copies"},
+		"dead machine among confirmed copies": {func(cluster *cluster) []*node {
+			dead := copyAllButOneNode(cluster)
+			running := cluster.getProcess(cluster.getSpareNode(0))
+			running.dataPath.Local.ConfirmCopies(running.ctx)
+			return dead
 		}, noError},
 		"running nodes immediately after a region failed": {func(cluster *cluster) []*node {
 			cluster.powerOffNodes(cluster.listRegionNodes(2)...)
@@ -86,7 +92,6 @@ func TestRemovalCheckUsesRecords(t *testing.T) {
 	}
 }
 
-// The check cannot tell an old copy from a current one, which must be able to remove a dead candidate.
 func TestRemovalAmongOldCopiesKeepsNewerVideo(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		stopped := cluster.getHolder(0)
@@ -105,10 +110,8 @@ func TestRemovalAmongOldCopiesKeepsNewerVideo(t *testing.T) {
 		}
 		cluster.startCopies(others)
 		running := cluster.getProcess(others[0])
-		var violation error
 		if status.CheckRemoval(running.ctx, running.dataPath.Network.GetView, listNames(stopped)) == nil {
-			violation = fmt.Errorf("the removal of node=%s, which has the last replica, was accepted", stopped.name)
+			t.Errorf("the removal of node=%s, which has the last replica, was accepted", stopped.name)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

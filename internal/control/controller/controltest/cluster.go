@@ -52,6 +52,7 @@ type Node struct {
 	*membership.Agent
 	AdminURL  string
 	FreeBytes *atomic.Int64
+	Transport rpc.Caller
 	stop      func()
 }
 
@@ -190,7 +191,7 @@ func (c *Cluster) StartNode(name string) *Node {
 	running.Go(func() { _ = transport.Serve(listener) }) // It ends with Close.
 	running.Go(func() { agent.Run(ctx, transport) })
 	server := httptest.NewServer(agent.NewAdminHandler(func(context.Context, []string) error { return nil }))
-	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, FreeBytes: freeBytes, stop: func() {
+	c.Nodes[name] = &Node{Agent: agent, AdminURL: server.URL, FreeBytes: freeBytes, Transport: transport, stop: func() {
 		cancel()
 		server.Close()
 		_ = transport.Close()
