@@ -10,7 +10,6 @@
 
 **Cost.** A client that takes every byte and then closes is noticed only after one more fetch.
 
-**Still open.** Before the first byte, TCP does not tell a half-close from a close. So a later slice whose client half-closes gets `503` after waiting 1 to 2 s, although only starts should be refused.
-Ignoring that FIN is worse: abandoned ranges then block cold reads for a minute. Sending an early byte to provoke a reset might work, and was not tried.
+Before the first byte, [a probe](half-close-refuses-waiting-upload.md) tells a half-close from a close.
 
-**Tests.** `gateway.TestAdmittedViewThatWaitsSurvivesAHalfClose`. `TestLaterSliceThatWaitsSurvivesAHalfClose` is an expected failure.
+**Test.** `gateway.TestAdmittedViewThatWaitsSurvivesAHalfClose`.

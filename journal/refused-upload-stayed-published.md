@@ -6,9 +6,9 @@ An upload whose proxy gave up on a full link was stored too.
 **Cause.** The gateway sent each tombstone once, to holders that were stalled or unreachable for the same reason as the refusal. It never noticed a disconnect after the body.
 
 **Fix.** A refusal waits 250 ms for a durable tombstone. Otherwise its detail says so, and the gateway stores the ID and retries each second, also after a restart.
-An upload that still waits 2 to 3 s after its client's FIN is aborted in the same way. TCP does not tell that FIN from a half-close, so a quicker upload completes.
+A waiting upload whose client [has closed](half-close-refuses-waiting-upload.md) is aborted in the same way.
 
-**Cost.** A refusal takes up to 250 ms longer. A client that half-closes gets `503` if its upload then waits for seconds.
+**Cost.** A refusal takes up to 250 ms longer.
 
 **Tests.** `TestRefusedUploadIsDeletedOnceHoldersAnswer`, `TestAbandonedUploadOnFullLinkIsNotPublished` and `TestRequestWithBodyEndsAfterDisconnect`.
 

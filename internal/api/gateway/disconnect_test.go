@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -81,5 +80,5 @@ func readAfterHalfClose(t *testing.T, firstByte int) error {
 
 func TestLaterSliceThatWaitsSurvivesAHalfClose(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectRace(t, readAfterHalfClose(t, videoid.ChunkBytes))
+	testsupport.RequireSuccess(t, readAfterHalfClose(t, videoid.ChunkBytes))
 }

@@ -38,8 +38,8 @@ type connection struct {
 	idleSince    atomic.Int64 // nanoseconds after Server.startedAt
 	isRefused    bool
 	stalledEntry stalledEntry
-	readPhase    atomic.Int32
-	readCtx      context.Context // of each ServeRead
+	handler      handlerState
+	readCtx      context.Context // of each ServeRead, and of each request with a body
 	cancelReads  context.CancelCauseFunc
 
 	stream         net.Conn // accepted, or the layers above it
@@ -86,6 +86,7 @@ func (connection *connection) run() {
 }
 
 func (connection *connection) releaseResources() {
+	connection.handler.setKind(handlerUnwatched) // A handler may have panicked.
 	_ = connection.accepted.Close()
 	connection.cancelReads(nil)
 	connection.socket.pages.releaseAcknowledged(connection.accepted)
@@ -189,12 +190,12 @@ func (connection *connection) serveRead() {
 	server, writer := connection.server, &connection.writer
 	connection.request.ReceivedAt = time.Now()
 	writer.date = connection.request.ReceivedAt
-	connection.readPhase.Store(phaseFetching)
+	connection.handler.setKind(handlerRead)
 	if err := server.options.ServeRead(connection.readCtx, &connection.request, writer); err != nil {
 		writer.isClosing = true
 	}
 	writer.flush()
-	connection.readPhase.Store(phaseNoFetch)
+	connection.handler.setKind(handlerUnwatched)
 }
 
 func (connection *connection) markIdle() {

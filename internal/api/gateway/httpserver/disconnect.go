@@ -4,45 +4,75 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
-var errInputEnded = fmt.Errorf("the client closed its side of the connection while the request waited: %w", context.Canceled)
+// statusLinePrefix starts every response, so it can be sent before the status is known.
+const statusLinePrefix = "HTTP/1.1 "
 
-// The values of connection.readPhase.
+var errInputEnded = fmt.Errorf("the client closed the connection while the request waited: %w", context.Canceled)
+
+// handlerKind says what a scan does for the request in progress.
+type handlerKind int
+
 const (
-	phaseNoFetch  int32 = iota // ServeRead is not running, or waits for its client
-	phaseFetching              // ServeRead has begun since the last scan
-	phaseWaiting               // ServeRead began before the last scan, and has written nothing
-	phaseAdmitted              // ServeRead has written a part of its response
+	handlerUnwatched handlerKind = iota // no request, or one that completes without its client
+	handlerRead
+	handlerWithBody
 )
 
-// beginWrite returns the argument of endWrite.
-func (connection *connection) beginWrite() (isInRead bool) {
-	return connection.readPhase.Swap(phaseNoFetch) != phaseNoFetch
+// handlerState is what a connection shares with the scan.
+type handlerState struct {
+	// mutex also covers each read and write of a handler, so that the scan can write between them.
+	mutex       sync.Mutex
+	kind        handlerKind
+	hasWritten  bool // a part of the current response, beyond earlyBytes
+	scanCount   int  // since the handler began or last wrote
+	earlyBytes  int  // of statusLinePrefix, which the scan has sent
+	nextProbeAt int  // a value of scanCount
 }
 
-func (connection *connection) endWrite(isInRead bool) {
-	if isInRead {
-		connection.readPhase.Store(phaseAdmitted)
+// setKind precedes and follows each watched handler, and follows an interim response.
+func (state *handlerState) setKind(kind handlerKind) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.kind, state.hasWritten, state.scanCount, state.nextProbeAt = kind, false, 0, 0
+}
+
+// cancelAbandonedRequest ends the context of a waiting handler whose client has sent a reset.
+func (connection *connection) cancelAbandonedRequest() {
+	state := &connection.handler
+	if !state.mutex.TryLock() {
+		return // The read or write in progress reports a reset itself.
 	}
-}
-
-// cancelAbandonedRead ends the context of a waiting ServeRead whose client has left. A FIN may be a half-close, so it
-// ends only a read that has written nothing. A client that closes with unread bytes, or gets more, sends a reset.
-func (connection *connection) cancelAbandonedRead() {
-	if connection.readPhase.CompareAndSwap(phaseFetching, phaseWaiting) {
+	defer state.mutex.Unlock()
+	if state.scanCount++; state.kind == handlerUnwatched || state.scanCount == 1 {
 		return
 	}
-	phase := connection.readPhase.Load()
-	if phase == phaseWaiting && hasInputEnded(connection.accepted) || phase == phaseAdmitted && hasPollEvent(connection.accepted, unix.POLLHUP) {
+	if !state.hasWritten && state.scanCount >= state.nextProbeAt && hasPollEvent(connection.accepted, unix.POLLRDHUP) {
+		connection.probeClientLocked()
+	}
+	if hasPollEvent(connection.accepted, unix.POLLHUP) {
 		connection.cancelReads(errInputEnded)
 	}
 }
 
-// hasInputEnded reports whether the client has sent a FIN or a reset, even behind unread bytes.
-func hasInputEnded(connection net.Conn) bool { return hasPollEvent(connection, unix.POLLRDHUP) }
+// probeClientLocked sends the next byte of the response to a client that has sent a FIN. One that has closed answers with
+// a reset, and one that has half-closed does not. That one may close later, so the probes repeat at doubling intervals.
+func (connection *connection) probeClientLocked() {
+	state := &connection.handler
+	// Queued bytes are a probe already, and could block the send.
+	if state.earlyBytes < len(statusLinePrefix) && getQueuedBytes(connection.accepted) == 0 {
+		// The caller's poll reports a failure.
+		sentBytes, _, _ := connection.writer.sender.send([]byte{statusLinePrefix[state.earlyBytes]}, cache.Chunk{}, 0, 0)
+		state.nextProbeAt = state.scanCount + 1<<state.earlyBytes
+		state.earlyBytes += sentBytes
+	}
+}
 
 // hasPollEvent reports whether the socket has event or an error.
 func hasPollEvent(connection net.Conn, event int16) (hasEvent bool) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -46,9 +47,11 @@ func (connection *connection) serveGeneralRequest() {
 		}
 		ctx := connection.server.ctx
 		if !body.isComplete {
-			var stop func()
-			ctx, stop = connection.watchDisconnect()
-			defer stop()
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithCancel(connection.readCtx)
+			defer cancel()
+			connection.handler.setKind(handlerWithBody)
+			defer connection.handler.setKind(handlerUnwatched)
 		}
 		request = request.WithContext(ctx)
 		request.Body, request.RemoteAddr = body, connection.accepted.RemoteAddr().String()
@@ -133,7 +136,10 @@ func (body *requestBody) Read(buffer []byte) (int, error) {
 		body.needsContinue = false
 		connection.writer.WriteText([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 		connection.writer.flush()
+		connection.handler.setKind(handlerWithBody)
 	}
+	connection.handler.mutex.Lock()
+	defer connection.handler.mutex.Unlock()
 	connection.isReadingBody = true
 	byteCount, err := body.source.Read(buffer)
 	connection.isReadingBody = false

@@ -149,7 +149,7 @@ func (server *Server) scanConnections() {
 	connections := slices.Collect(maps.Keys(server.connections))
 	server.mutex.Unlock()
 	for _, open := range connections {
-		open.cancelAbandonedRead()
+		open.cancelAbandonedRequest()
 		open.socket.pages.releaseAcknowledged(open.accepted)
 	}
 }

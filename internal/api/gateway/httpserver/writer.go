@@ -83,7 +83,7 @@ func encodeFields(header http.Header) []byte {
 
 // WriteStatus starts the response.
 func (writer *ResponseWriter) WriteStatus(status int) {
-	text := strconv.AppendInt(append(writer.text, "HTTP/1.1 "...), int64(status), 10)
+	text := strconv.AppendInt(append(writer.text, statusLinePrefix...), int64(status), 10)
 	text = append(append(append(text, ' '), http.StatusText(status)...), "\r\n"...)
 	writer.text = append(text, writer.server.getCommonFields(writer.date)...)
 }
@@ -121,9 +121,13 @@ func (writer *ResponseWriter) WriteText(text []byte) { writer.text = append(writ
 func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int, error) {
 	writer.connection.socket.setCork(writer.hasSentChunk) // The first chunk starts the player, so none of it waits.
 	writer.hasSentChunk = end > start
-	defer writer.connection.endWrite(writer.connection.beginWrite())
-	textBytes, chunkBytes, err := writer.sender.send(writer.text, chunk, start, end)
-	writer.text = writer.text[:copy(writer.text, writer.text[textBytes:])]
+	state := &writer.connection.handler
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	unsent := writer.text[state.earlyBytes:]
+	state.hasWritten, state.scanCount, state.earlyBytes = true, 0, 0
+	textBytes, chunkBytes, err := writer.sender.send(unsent, chunk, start, end)
+	writer.text = writer.text[:copy(writer.text, unsent[textBytes:])]
 	if err != nil && !errors.Is(err, ErrStalled) {
 		writer.err = err
 	}
@@ -132,7 +136,8 @@ func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int
 
 // WaitWritable blocks until a stalled client accepts bytes again, or its connection ends or is evicted.
 func (writer *ResponseWriter) WaitWritable() error {
-	defer writer.connection.endWrite(writer.connection.beginWrite())
+	writer.connection.handler.mutex.Lock()
+	defer writer.connection.handler.mutex.Unlock()
 	writer.err = writer.connection.waitForClient(writer.sender.waitWritable)
 	return writer.err
 }
