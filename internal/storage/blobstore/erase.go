@@ -49,6 +49,16 @@ func getPayloadRange(at position, recordBytes int64) byteRange {
 	return byteRange{int64(at.Offset) + headerBytes, int64(at.Offset) + recordBytes}
 }
 
+// isCheaperToCompact bounds the erasures in a segment by its live bytes. Each costs a system call, and often a write to
+// the device, whereas one commit adds or drops many records. Without the bound, each round could be longer than the last.
+func (segment *segmentState) isCheaperToCompact() bool {
+	const (
+		erasuresPerCheckpoint = 64
+		copiedBytesPerErasure = pageBytes
+	)
+	return int64(len(segment.deadRecords)) > erasuresPerCheckpoint+segment.LiveBytes/copiedBytesPerErasure
+}
+
 // eraseDeadRecords unlinks dead blobs, and erases the segments that have had a dead payload since diedBefore.
 func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (err error) {
 	blobs := volume.index.listDeadBlobs()
@@ -63,6 +73,13 @@ func (store *DiskStore) eraseDeadRecords(volume *volume, diedBefore time.Time) (
 		segment, _ := volume.index.getSegment(number)
 		if segment.needsScan() {
 			if scanCount++; scanCount > maxRoundSegmentCount || store.isClosed.Load() {
+				continue
+			}
+		}
+		if segment.isCheaperToCompact() {
+			volume.log.sealSegment(number)
+			// Erasure in place needs no space, so it follows a failed compaction. reclaimSpace repeats that, and reports its error.
+			if volume.handleError(store.compactSegment(volume, number)) == nil || store.isClosed.Load() {
 				continue
 			}
 		}

@@ -43,6 +43,8 @@ type segmentLog struct {
 	queue          []*operation // bounded by the number of blocked submitters
 	startedBatches uint64
 	endedBatches   uint64
+	// exclusiveWaiterCount gives runExclusively priority over commits, which could otherwise starve it.
+	exclusiveWaiterCount int
 
 	// Owned by the leader. A segment is never reopened for appending, so a torn tail stays a tail.
 	file vfs.File
@@ -56,7 +58,7 @@ func (log *segmentLog) commitOperations(operations []*operation) {
 	defer log.mutex.Unlock()
 	log.queue = append(log.queue, operations...)
 	ownBatch := log.startedBatches + 1
-	for log.hasLeader && log.endedBatches < ownBatch {
+	for (log.hasLeader || log.exclusiveWaiterCount > 0) && log.endedBatches < ownBatch {
 		if err := log.volume.checkWritable(); err != nil && log.startedBatches < ownBatch {
 			log.withdrawOperations(operations, err)
 			return
@@ -88,9 +90,11 @@ func failOperations(operations []*operation, err error) {
 func (log *segmentLog) runExclusively(action func()) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
+	log.exclusiveWaiterCount++
 	for log.hasLeader {
 		log.leaderLeft.Wait()
 	}
+	log.exclusiveWaiterCount--
 	log.runAsLeader(action)
 }
 

@@ -128,11 +128,11 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 		tailDelay *= busyTailFactor
 	}
 	loadErr := store.loadLocators(volume)
-	if !isShortOfSpace {
-		volume.burstStartedAt = time.Now()
+	if !isShortOfSpace { // A round longer than erasureDelay has a backlog, and delays the erasures of the next.
+		volume.burstStartedAt, volume.pacingDeadline = time.Now(), now.Add(volume.erasureDelay)
 	}
 	err := store.reclaimSpace(volume, isShortOfSpace || isIdle)
-	volume.burstStartedAt = time.Time{}
+	volume.pacingDeadline = time.Time{}
 	if err == nil { // Otherwise compaction may need the ballast's space.
 		err = volume.restoreBallast()
 	}

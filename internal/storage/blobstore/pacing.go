@@ -10,10 +10,10 @@ const (
 	maxPauseDuration = 20 * time.Millisecond
 )
 
-// pauseReclamation leaves the cores to reads between two steps of erasure or compaction, unless the round is unpaced
-// or the store is closing. The caller holds no lock that requests need.
+// pauseReclamation leaves the cores to reads between two steps of erasure or compaction, until pacingDeadline
+// or until the store is closing. The caller holds no lock that requests need.
 func (volume *volume) pauseReclamation() {
-	if volume.burstStartedAt.IsZero() || volume.isStoreClosed.Load() {
+	if time.Now().After(volume.pacingDeadline) || volume.isStoreClosed.Load() {
 		return
 	}
 	if burstDuration := time.Since(volume.burstStartedAt); burstDuration >= maxBurstDuration {

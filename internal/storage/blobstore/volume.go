@@ -52,7 +52,8 @@ type volume struct {
 
 	// Owned by reclaimSpace.
 	unauditedSegments []uint32
-	burstStartedAt    time.Time // zero in an unpaced round
+	burstStartedAt    time.Time
+	pacingDeadline    time.Time // zero in an unpaced round
 
 	stamp           stampCounter
 	stateWriter     workers.Latest
