@@ -10,9 +10,24 @@
 
 **Cost.** Up to 14 more small calls per delete. They overlap the remote tombstone writes.
 
-**Still open.** If the neighbors also crash before they forward it, no running node knows of the deletion, and other caches keep the video for up to an hour.
-While those nodes stay down there is no fix: the others cannot tell this from an outage without a delete. After they return, a holder could announce its recent tombstones
-again, but the store does not keep the order of tombstones, and that format change was not made. Emptying every cache when a group's candidates restart together
-would also follow each restart in an isolated region. The loss exceeds the fault budget.
+**Test.** `simulation.TestDeletionOutlivesItsGatewayAndEveryHolder`.
 
-**Tests.** `simulation.TestDeletionOutlivesItsGatewayAndEveryHolder`, and the expected failure `TestKnownBugDeletionIsLostWithEveryNodeThatLoggedIt`.
+## The neighbors crash too
+
+No running node then knew of the deletion, and other caches kept the video for up to an hour after the holders had returned.
+
+**Fix.** The index has no order of tombstones, but the log has, and a restart replays its tail. A node now announces the last 512 tombstones that each volume replays,
+also those of a volume that joins later. Nodes that have logged them do not forward them. No format changed.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway persists each deletion before it answers | Rewrites the state file of every volume per delete, and fails with the gateway's disks |
+| Empty every cache when a group's candidates restart together | Would also follow each restart in an isolated region |
+| Every cache asks a restarted node about its videos | One more flood, and a call from every node per restart |
+
+**Cost.** Up to 40 KB per volume to each neighbor after a crash.
+
+**Limits.** While all those nodes stay down there is no fix: the others cannot tell this from an outage without a delete, and the loss exceeds the fault budget.
+The announcement is also lost if every holder completes a checkpoint between the tombstone and the crash.
+
+**Tests.** `simulation.TestDeletionOutlivesEveryNodeThatLoggedIt` and `blobstore.TestLatestTombstonesAreListedAfterCrash`.

@@ -157,6 +157,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	peer.Handle(network, wire.Ping, node.handlePing)
 	node.closeCacheIfRemoved()
+	node.announceReplayedTombstones()
 	return node, nil
 }
 
@@ -214,6 +215,7 @@ func (node *Node) HandleLoss(keys []blobstore.Key) {
 // HandleVolumeChange must be called when the store reports that a volume has returned to service.
 func (node *Node) HandleVolumeChange() {
 	node.Local.HandleVolumeChange()
+	node.announceReplayedTombstones()
 	node.repairer.RequestSync()
 }
 
@@ -222,6 +224,11 @@ func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.Pin
 		node.repairer.RequestSync()
 	}
 	return &wire.Empty{}, nil
+}
+
+// announceReplayedTombstones repeats the deletions whose announcements a crash may have lost.
+func (node *Node) announceReplayedTombstones() {
+	node.feed.Publish(node.Local.Blobs.ListReplayedTombstones())
 }
 
 // storeAnnouncedTombstones persists the deletions that concern this node. Repair covers a failure.

@@ -87,6 +87,7 @@ func TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete(t *testing.T) {
 		cluster.wipeNodes(cluster.getHolders(0, 1)...) // They would announce the deletion once they pull it.
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
 		cluster.powerOffNodes(slices.Concat(cluster.listRegionNodes(1), cluster.listRegionNodes(2))...)
+		cluster.writeCheckpoints()
 		cluster.startNodes(cluster.listNodes()...)
 		time.Sleep(time.Second)
 		heal()

@@ -29,6 +29,13 @@ func (cluster *cluster) announceOtherDeletions(source *node, count int) {
 	}
 }
 
+// writeCheckpoints keeps restarted nodes from announcing their tombstones again.
+func (cluster *cluster) writeCheckpoints() {
+	for _, member := range cluster.listNodes() {
+		cluster.getDisk(member).WriteCheckpoint()
+	}
+}
+
 func TestNodeThatNobodyCallsLearnsOfDeletion(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		cluster.failSteps(func(current step) bool { return current.process.node == gateway && !current.isResponse })
@@ -68,6 +75,7 @@ func TestPausedSenderConfirmsNothing(t *testing.T) {
 		time.Sleep(time.Second)
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(2), subject))
 		time.Sleep(5 * time.Second)
+		cluster.writeCheckpoints()
 		cluster.crashNodes(others...)
 		cluster.startNodes(others...)
 		time.Sleep(5 * time.Second)
@@ -159,8 +167,8 @@ func TestDeletionOutlivesItsGatewayAndEveryHolder(t *testing.T) {
 	})
 }
 
-// No running node has heard of the deletion, and the stored tombstones are not announced again.
-func TestKnownBugDeletionIsLostWithEveryNodeThatLoggedIt(t *testing.T) {
+// No running node has heard of the deletion, so only the stored tombstones have it.
+func TestDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		unaware := cluster.selectNodes(func(member *node) bool { return len(cluster.currentMap.GetNodeGroups(member.index)) == 0 })
 		holders := cluster.getHolders(0, 1, 2, 3, 4, 5, 6, 7, 8)
@@ -173,7 +181,7 @@ func TestKnownBugDeletionIsLostWithEveryNodeThatLoggedIt(t *testing.T) {
 		cluster.setInterceptor(nil)
 		cluster.startNodes(holders...)
 		time.Sleep(2 * deletionDelay)
-		knownbug.ExpectFailure(cluster.t, cluster.checkNotCached(subject))
+		cluster.requireSuccess(cluster.checkNotCached(subject))
 	})
 }
 

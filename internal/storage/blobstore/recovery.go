@@ -249,6 +249,7 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 	}
 	volume.index.applyOperations([]*operation{{header: *record, entry: &entry, at: at}})
 	replayer.replayedCount++
+	volume.recordReplayedTombstone(record)
 	if canSupersedeRemotely(record) {
 		replayer.suspectIDs = append(replayer.suspectIDs, record.ID)
 	}

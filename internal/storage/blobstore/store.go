@@ -220,6 +220,8 @@ type Store interface {
 	ListBucket(group uint32, bucket int) ([]Entry, error)
 	// ListReplicas returns the entries of all videos with a replica in byte order, as GetReplicaEntry does.
 	ListReplicas() ([]Entry, error)
+	// ListReplayedTombstones returns the latest tombstones that each volume found after its checkpoint when it was opened.
+	ListReplayedTombstones() []videoid.ID
 	// ListGroups returns the groups with any record in ascending order.
 	ListGroups() []uint32
 	// GetResponsiveInventory leaves out the records of stalled volumes. It returns nil if no volume is stalled.

@@ -36,6 +36,7 @@ type volume struct {
 	callGate sync.RWMutex
 
 	storedState           *stateDocument // as open found it; nil if it was missing or unreadable
+	replayedTombstones    []videoid.ID   // constant after open
 	handle                *diskhandle.Handle
 	lock                  io.Closer
 	shouldRewriteSegments bool // those that are copy-on-write

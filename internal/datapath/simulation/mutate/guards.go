@@ -186,6 +186,11 @@ func listGuards() []guard {
 			"TestRemovedNodeStopsServing",
 		},
 		{
+			"replayed tombstones reach every cache", "internal/datapath/datapath.go",
+			"node.feed.Publish(node.Local.Blobs.ListReplayedTombstones())", "",
+			"TestDeletionOutlivesEveryNodeThatLoggedIt",
+		},
+		{
 			"a source that is behind confirms no cache", "internal/datapath/deletion/confirm.go",
 			"(!report.isBehind || hasCaughtUp)", "(true || hasCaughtUp)",
 			"TestPausedSenderConfirmsNothing",

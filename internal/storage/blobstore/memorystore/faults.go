@@ -73,6 +73,7 @@ func (store *Store) Clone(options Options) *Store {
 	defer store.mutex.RUnlock()
 	clone := New(options)
 	clone.values, clone.usage, clone.volumes = maps.Clone(store.values), store.usage, store.volumes
+	clone.tail = store.tail.replayTombstones()
 	for group, videos := range store.groups {
 		clone.groups[group] = maps.Clone(videos)
 	}
@@ -84,7 +85,7 @@ func (store *Store) Wipe() {
 	store.mutex.Lock()
 	clear(store.groups)
 	clear(store.values)
-	store.usage = blobstore.Usage{}
+	store.usage, store.tail = blobstore.Usage{}, logTail{}
 	store.mutex.Unlock()
 	store.reportVolumeLoss()
 }

@@ -48,6 +48,7 @@ type Store struct {
 	usage      blobstore.Usage
 	volumes    [VolumeCount]volumeState
 	hasCrashed bool
+	tail       logTail
 }
 
 type record struct {
@@ -153,6 +154,8 @@ func (store *Store) putRecord(added *blobstore.Record) error {
 		}
 		store.removeRecord(added.Key)
 		kept = slices.Clip(store.getRecords(added.ID))
+	} else {
+		store.tail.addTombstone(added.ID)
 	}
 	store.setRecords(added.ID, append(kept, record{
 		kind: added.Kind, fragment: added.Fragment, profile: added.Profile,

@@ -1,0 +1,22 @@
+package blobstore
+
+import "github.com/coralreel/coralreel/internal/core/videoid"
+
+// maxReplayedTombstoneCount bounds a volume's part of ListReplayedTombstones.
+const maxReplayedTombstoneCount = 512
+
+// recordReplayedTombstone takes each replayed record, in the order of the log.
+func (volume *volume) recordReplayedTombstone(record *header) {
+	if record.Kind == KindTombstone && record.action == actionPut {
+		volume.replayedTombstones = append(volume.replayedTombstones, record.ID)
+		volume.replayedTombstones = volume.replayedTombstones[max(0, len(volume.replayedTombstones)-maxReplayedTombstoneCount):]
+	}
+}
+
+// ListReplayedTombstones implements Store.
+func (store *DiskStore) ListReplayedTombstones() (ids []videoid.ID) {
+	for _, volume := range store.volumes.Load().listHealthy() {
+		ids = append(ids, volume.replayedTombstones...)
+	}
+	return ids
+}
