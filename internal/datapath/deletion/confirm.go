@@ -13,8 +13,9 @@ import (
 
 // A node does not rely on announcements. Each pullInterval it confirms that it has every deletion: it pulls
 // what a node of another region has logged since the previous confirmation. That source counts if it has just
-// been confirmed itself, and if its log reaches back far enough. If the logs are too short, the node empties
-// its cache. If no other region answers, it keeps its cache, and catches up when one does.
+// been confirmed itself, or the two regions have enough logs (regional.go), and if its log reaches back far enough.
+// If the logs are too short, the node empties its cache.
+// If no other region answers, it keeps its cache, and catches up when one does.
 //
 // Each response also carries its source's map epoch, which tells a removed node of its removal.
 
@@ -27,6 +28,8 @@ const (
 	maxConfirmationAge = 3 * pullInterval
 	// maxPullDuration bounds how late a source may have handled a pull that confirms.
 	maxPullDuration = 10 * time.Second
+	// reconnectionDelay is how long after a cut a gap waits for the sources that reconnect later than a short one.
+	reconnectionDelay = 1500 * time.Millisecond
 )
 
 // coverage is the interval of time whose deletions a node's log has.
@@ -36,12 +39,15 @@ type coverage struct{ since, until time.Time }
 type sourceReport struct {
 	completeSince time.Time
 	isBehind      bool
+	regionalSince []time.Time // The source's regionalLogs.completeSince.
 }
 
 // sourceCursor is a position in the log of a source.
 type sourceCursor struct {
 	position  uint64
 	skippedAt time.Time // When position last passed deletions that this node did not get.
+	// As of pulledAt, this node had every deletion that the source logged after completeSince.
+	completeSince, pulledAt time.Time
 }
 
 // confirmer is the state of runConfirmations.
@@ -53,6 +59,7 @@ type confirmer struct {
 	cursors        map[clustermap.NodeIndex]sourceCursor
 	disconnectedAt time.Time // When this node last lacked an answer from another region.
 	answeredAt     time.Time
+	isGapPending   bool // A log was too short, and no source has confirmed since.
 }
 
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
@@ -80,13 +87,18 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		state.disconnectedAt = startedAt
 	}
 	// After a cut between all regions every node is behind. By deliveryDeadline they have exchanged what they know.
-	hasCaughtUp := startedAt.Sub(state.disconnectedAt) >= deliveryDeadline
+	hasCaughtUp := startedAt.Sub(state.disconnectedAt) >= deliveryDeadline && !state.isGapPending
+	ownMissingCount := countMissingLogs(nil, confirmedAt)
 	isTooShort := func(report sourceReport) bool { return report.completeSince.After(confirmedAt) }
-	confirms := func(report sourceReport) bool { return !isTooShort(report) && (!report.isBehind || hasCaughtUp) }
+	confirms := func(report sourceReport) bool {
+		hasTwoRegions := ownMissingCount+countMissingLogs(report.regionalSince, confirmedAt) <= maxMissingLogCount
+		return !isTooShort(report) && (!report.isBehind || hasCaughtUp || hasTwoRegions)
+	}
 
 	reports := state.pullDeletions(ctx, view, state.selectNextSender(view), confirmedAt)
 	if !slices.ContainsFunc(reports, confirms) {
 		reports = state.pullDeletions(ctx, view, state.senders, confirmedAt)
+		ownMissingCount = countMissingLogs(state.recordRegionalLogs(view, startedAt), confirmedAt)
 	}
 	if len(reports) == 0 {
 		reports = state.pullDeletions(ctx, view, state.listSubstitutes(view), confirmedAt)
@@ -96,9 +108,13 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	}
 	switch {
 	case slices.ContainsFunc(reports, confirms):
+		state.isGapPending = false
 		state.extendCoverage(startedAt)
-	case slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
-		state.handleGap(findEarliestStart(reports))
+	case state.isGapPending || slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
+		state.isGapPending = ownMissingCount <= maxMissingLogCount && time.Since(state.disconnectedAt) < reconnectionDelay
+		if !state.isGapPending {
+			state.handleGap(findEarliestStart(reports))
+		}
 	}
 }
 
@@ -149,18 +165,21 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		}
 		pulled := reply.Response
 		state.applyDeletions(&pulled.Pending)
-		cursor := sourceCursor{position: pulled.Cursor, skippedAt: state.cursors[reply.Node].skippedAt}
+		cursor := sourceCursor{position: pulled.Cursor, skippedAt: state.cursors[reply.Node].skippedAt, pulledAt: sentAt}
 		if pulled.Pending.HasGap || time.Since(sentAt) > maxPullDuration {
 			cursor.skippedAt = time.Now()
+		}
+		if cursor.completeSince = getStartTime(pulled.UptimeMillis); cursor.skippedAt.After(cursor.completeSince) {
+			cursor.completeSince = cursor.skippedAt
 		}
 		state.cursors[reply.Node] = cursor
 		state.offerHistory(reply.Node, int(pulled.HistoryCount))
 		if view.Nodes[reply.Node].Region == view.Region {
 			continue
 		}
-		report := sourceReport{completeSince: time.Now().Add(-time.Duration(pulled.UptimeMillis) * time.Millisecond), isBehind: pulled.IsBehind}
-		if cursor.skippedAt.After(report.completeSince) {
-			report.completeSince = cursor.skippedAt
+		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind}
+		for _, uptimeMillis := range pulled.RegionalUptimeMillis {
+			report.regionalSince = append(report.regionalSince, getStartTime(uptimeMillis))
 		}
 		reports = append(reports, report)
 	}
@@ -194,9 +213,10 @@ func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request 
 	feed.mutex.RLock()
 	defer feed.mutex.RUnlock()
 	response := &wire.PulledDeletions{
-		UptimeMillis: time.Since(feed.coverage.since).Milliseconds(),
-		IsBehind:     time.Since(feed.coverage.until) > maxConfirmationAge,
-		HistoryCount: uint32(feed.countHistoryLocked()),
+		UptimeMillis:         time.Since(feed.coverage.since).Milliseconds(),
+		IsBehind:             time.Since(feed.coverage.until) > maxConfirmationAge,
+		HistoryCount:         uint32(feed.countHistoryLocked()),
+		RegionalUptimeMillis: feed.regionalLogs.listUptimeMillis(),
 	}
 	if request.IsForHistory {
 		response.Pending.IDs = feed.listHistoryLocked()

@@ -21,6 +21,8 @@ const (
 	batchDelay      = 20 * time.Millisecond
 	resendInterval  = 250 * time.Millisecond
 	announceTimeout = 2 * time.Second
+	// replayCount is how many earlier deletions a restarted neighbor gets if it copies no history.
+	replayCount = 1024
 )
 
 // Options are the dependencies of a Feed.
@@ -40,18 +42,20 @@ type Feed struct {
 	Options
 	trigger, pullTrigger, historyTrigger wait.Trigger
 
-	mutex     sync.RWMutex
-	log       *deletionLog
-	coverage  coverage
-	history   history
-	epoch     clustermap.Epoch // Of the map from which neighbors was computed.
-	neighbors map[clustermap.NodeIndex]*neighbor
+	mutex        sync.RWMutex
+	log          *deletionLog
+	coverage     coverage
+	history      history
+	regionalLogs regionalLogs
+	epoch        clustermap.Epoch // Of the map from which neighbors was computed.
+	neighbors    map[clustermap.NodeIndex]*neighbor
 }
 
 type neighbor struct {
 	cursor      uint64 // The sequence number of the first deletion that it has not acknowledged.
 	isSending   bool
 	hasAnswered bool // It has acknowledged an announcement of this process.
+	needsReplay bool // It has restarted with release 0.3.0 or earlier, so cursor moves back before the next announcement.
 }
 
 // NewFeed returns a Feed, and registers its handlers.
@@ -93,12 +97,24 @@ func (feed *Feed) logDeletions(ids []videoid.ID, hopCounts []byte) (newIDs []vid
 	return newIDs
 }
 
-func (feed *Feed) handleAnnounce(_ context.Context, _ peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
+func (feed *Feed) handleAnnounce(_ context.Context, origin peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
+	if announcement.IsFirst && !announcement.CopiesHistory {
+		feed.requestReplay(origin.Name)
+	}
 	if announcement.HasGap {
 		feed.handleGap(time.Now())
 	}
 	feed.applyDeletions(announcement)
 	return &wire.Empty{}, nil
+}
+
+func (feed *Feed) requestReplay(name string) {
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if node, isNode := feed.followMap().FindNode(name); isNode && feed.neighbors[node] != nil {
+		feed.neighbors[node].needsReplay = true
+		feed.trigger.Fire()
+	}
 }
 
 // applyDeletions publishes deletions, and stores the new ones without waiting for a disk.
@@ -134,6 +150,9 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 	feed.mutex.Lock()
 	view := feed.followMap()
 	for node, target := range feed.neighbors {
+		if target.needsReplay && !target.isSending {
+			target.cursor, target.needsReplay = min(target.cursor, feed.log.findTail(replayCount)), false
+		}
 		if target.cursor == feed.log.getEnd() && target.hasAnswered {
 			continue
 		}
@@ -142,7 +161,7 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 			continue
 		}
 		announcement, end := feed.log.buildAnnouncement(target.cursor, maxBatchSize)
-		announcement.IsFirst, target.isSending = !target.hasAnswered, true
+		announcement.IsFirst, announcement.CopiesHistory, target.isSending = !target.hasAnswered, true, true
 		sends = append(sends, func() { feed.sendAnnouncement(view, node, target, &announcement, end) })
 	}
 	feed.mutex.Unlock()

@@ -72,10 +72,15 @@ func (log *deletionLog) findCursor(age time.Duration) uint64 {
 	return log.start + uint64(index)
 }
 
+// findTail returns the sequence number of the first of the last count deletions.
+func (log *deletionLog) findTail(count int) uint64 {
+	return log.start + uint64(max(0, len(log.ids)-count))
+}
+
 // buildAnnouncement returns at most limit deletions from cursor on, and the cursor that follows them.
 // It skips those beyond maxBacklog, and reports that as a gap. The returned IDs never change.
 func (log *deletionLog) buildAnnouncement(cursor, limit uint64) (announcement wire.Announcement, end uint64) {
-	first := max(cursor, log.start+uint64(max(0, len(log.ids)-maxBacklog)))
+	first := max(cursor, log.findTail(maxBacklog))
 	end = min(log.getEnd(), first+limit)
 	firstIndex, endIndex := first-log.start, end-log.start
 	return wire.Announcement{IDs: log.ids[firstIndex:endIndex], HopCounts: log.hopCounts[firstIndex:endIndex], HasGap: cursor < first}, end

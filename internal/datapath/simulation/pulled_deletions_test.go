@@ -9,7 +9,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -121,11 +120,9 @@ func TestCacheSurvivesOneRestartWhileAllRegionsAreApart(t *testing.T) {
 		time.Sleep(time.Second)
 		heal()
 		time.Sleep(3 * deletionDelay)
-		var violation error
 		if !cluster.isCached(gateway, subject) {
-			violation = fmt.Errorf("the restart of node=%s emptied the cache of gateway=%s", sender.name, gateway.name)
+			cluster.fail(subject, "the restart of node=%s emptied the cache of gateway=%s", sender.name, gateway.name)
 		}
-		knownbug.ExpectFailure(cluster.t, violation)
 	})
 }
 

@@ -412,6 +412,8 @@ type Announcement struct {
 	IsFirst bool // No earlier announcement of the sender's process has been acknowledged. Releases up to 0.3.0 then pull.
 	// HopCounts has, for each of IDs, the number of nodes that it has passed.
 	HopCounts []byte
+	// CopiesHistory is false in releases up to 0.3.0, which need a replay of the recent deletions after IsFirst.
+	CopiesHistory bool
 }
 
 // PullDeletionsRequest asks for the deletions that the responder has logged within AgeMillis, from Cursor on.
@@ -429,6 +431,9 @@ type PulledDeletions struct {
 	Cursor       uint64
 	IsBehind     bool   // The responder has not confirmed lately that it has every deletion.
 	HistoryCount uint32 // How many deletions the responder remembers.
+	// RegionalUptimeMillis has, for each of the responder's senders in its own region, how far back the responder has just
+	// pulled that sender's whole log. It is empty if that is unknown.
+	RegionalUptimeMillis []int64
 }
 
 // CrossCheckRequest asks whether the caller's map, or any node's disk, is outdated.

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0016 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0016])[:])
@@ -25,6 +25,7 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasGap)
 	o = msgp.AppendBool(o, z.IsFirst)
 	o = msgp.AppendBytes(o, z.HopCounts)
+	o = msgp.AppendBool(o, z.CopiesHistory)
 	return
 }
 
@@ -102,6 +103,14 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CopiesHistory, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopiesHistory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -116,7 +125,7 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.HopCounts)
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.HopCounts) + msgp.BoolSize
 	return
 }
 
@@ -2484,8 +2493,8 @@ func (z *PullDeletionsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PulledDeletions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Pending.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pending")
@@ -2495,6 +2504,10 @@ func (z *PulledDeletions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendBool(o, z.IsBehind)
 	o = msgp.AppendUint32(o, z.HistoryCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RegionalUptimeMillis)))
+	for za0001 := range z.RegionalUptimeMillis {
+		o = msgp.AppendInt64(o, z.RegionalUptimeMillis[za0001])
+	}
 	return
 }
 
@@ -2547,6 +2560,31 @@ func (z *PulledDeletions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RegionalUptimeMillis")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RegionalUptimeMillis) >= int(zb0002) {
+			z.RegionalUptimeMillis = (z.RegionalUptimeMillis)[:zb0002]
+		} else {
+			z.RegionalUptimeMillis = make([]int64, zb0002)
+		}
+		for za0001 := range z.RegionalUptimeMillis {
+			z.RegionalUptimeMillis[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RegionalUptimeMillis", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2561,7 +2599,7 @@ func (z *PulledDeletions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PulledDeletions) Msgsize() (s int) {
-	s = 1 + z.Pending.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Pending.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.RegionalUptimeMillis) * (msgp.Int64Size))
 	return
 }
 

@@ -192,7 +192,7 @@ func listGuards() []guard {
 		},
 		{
 			"a source that is behind confirms no cache", "internal/datapath/deletion/confirm.go",
-			"(!report.isBehind || hasCaughtUp)", "(true || hasCaughtUp)",
+			"(!report.isBehind || hasCaughtUp", "(true || hasCaughtUp",
 			"TestPausedSenderConfirmsNothing",
 		},
 		{

@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// The gateway's region keeps every log. Its only source with a long log was paused, and that source's senders restart.
+func TestSourceWithRestartedRegionConfirmsNothing(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		source := cluster.listRegionNodes(1)[slices.Index(cluster.listRegionNodes(0), gateway)]
+		others := cluster.selectNodes(func(member *node) bool { return member.region == 1 && member != source })
+		cluster.crashNodes(cluster.listRegionNodes(2)...)
+		heal := cluster.isolateRegion(0)
+		resume := cluster.pauseNode(source)
+		time.Sleep(5 * time.Second)
+		cluster.crashNodes(others[:3]...)
+		cluster.startNodes(others[:3]...)
+		resume()
+		time.Sleep(5 * time.Second)
+		heal()
+		time.Sleep(deletionDelay)
+		if cluster.isCached(gateway, subject) {
+			cluster.fail(subject, "gateway=%s kept its cache, although a region and three machines lost their logs", gateway.name)
+		}
+	})
+}
+
+// The gateway stands for a node of release 0.3.0: it gets no history, and its first announcement lacks CopiesHistory.
+func TestRolledBackNodeGetsRecentDeletions(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+		time.Sleep(deletionDelay)
+		cluster.failSteps(func(current step) bool { return isResponse(current, wire.PullDeletions, gateway) })
+		cluster.crashNodes(gateway)
+		cluster.startNodes(gateway)
+		time.Sleep(deletionDelay)
+		running := cluster.getProcess(gateway)
+		cluster.requireSuccess(running.dataPath.CheckNotDeleted(subject.id))
+		_, err := peer.Call(running.ctx, running.dataPath.Network.GetView(), cluster.getHolder(0).index, wire.Announce,
+			&wire.Announcement{IsFirst: true}, peer.Options{Timeout: time.Second})
+		cluster.requireSuccess(err)
+		if time.Sleep(time.Second); running.dataPath.CheckNotDeleted(subject.id) == nil {
+			cluster.fail(subject, "gateway=%s got no replay of the deletion", gateway.name)
+		}
+	})
+}
