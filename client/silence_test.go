@@ -20,7 +20,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 var simulatedEndpoints = []string{"a.invalid", "b.invalid", "c.invalid"}
@@ -66,12 +65,12 @@ func TestSilentDownloadFailsOverWithoutLosingItsProgress(t *testing.T) {
 		expectedErr      error
 	}{
 		"full link":                    {[]time.Duration{25 * time.Second}, 0, 200, 50 * time.Second, nil},
-		"full link, beyond 8 attempts": {[]time.Duration{5 * time.Minute}, 0, 200, 10 * time.Minute, nil},
+		"full link, beyond 8 attempts": {[]time.Duration{5 * time.Minute}, 0, 204, 10 * time.Minute, nil},
 		"seek on a full link":          {[]time.Duration{25 * time.Second}, 2 * chunkBytes, 200, 35 * time.Second, nil},
 		"two hung nodes":               {[]time.Duration{hung, hung, 0}, 0, 200, 20 * time.Second, nil},
-		"hung node and a full link":    {[]time.Duration{hung, 2 * time.Minute}, 0, 200, 250 * time.Second, nil},
+		"hung node and a full link":    {[]time.Duration{hung, 2 * time.Minute}, 0, 204, 250 * time.Second, nil},
 		"no healthy endpoint":          {[]time.Duration{hung}, 0, 404, 90 * time.Second, ErrUnavailable},
-		"healthy, but silent for ever": {[]time.Duration{hung}, 0, 200, 670 * time.Second, ErrUnavailable},
+		"full link for ever":           {[]time.Duration{hung}, 0, 204, 670 * time.Second, ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -96,7 +95,6 @@ func TestSilentDownloadFailsOverWithoutLosingItsProgress(t *testing.T) {
 	}
 }
 
-// TestSilentDownloadFailsAfterEightAttempts shows an open bug: see journal/client-full-link.md.
 func TestSilentDownloadFailsAfterEightAttempts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		id, content := videotest.GenerateVideo(1, 0, 3*chunkBytes)
@@ -106,11 +104,9 @@ func TestSilentDownloadFailsAfterEightAttempts(t *testing.T) {
 		if !errors.Is(err, ErrUnavailable) {
 			t.Fatalf("err=%v", err)
 		}
-		var violation error
 		if duration := time.Since(startTime); duration > 100*time.Second {
-			violation = fmt.Errorf("8 attempts of 10 s failed only after duration=%s", duration)
+			t.Errorf("8 attempts of 10 s failed only after duration=%s", duration)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

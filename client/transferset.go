@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 // transferSet holds the transfers that wait for the same chunk. A stalled transfer stays open beside
@@ -35,20 +37,22 @@ func (s *transferSet) receiveChunk(stallTimeout time.Duration) (buffer *chunkBuf
 	return buffer, nil
 }
 
-// waitForStalled reports whether a stalled transfer delivers a chunk. It waits while the endpoint of any is healthy.
+// waitForStalled reports whether a stalled transfer delivers a chunk. It waits while any receives
+// bytes, or has an endpoint which confirms that reads wait for the cluster.
 func (s *transferSet) waitForStalled(ctx context.Context, c *Client) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for isHealthy := true; isHealthy && len(s.stalled) > 0; {
+	for isConfirmed := true; isConfirmed && len(s.stalled) > 0; {
 		confirmations := make(chan struct{}, len(s.stalled))
 		for _, stalled := range s.stalled {
 			go func() {
-				if c.sendProbe(ctx, stalled.attempt.endpoint, healthPath, nil) == http.StatusOK {
+				if c.sendProbe(ctx, stalled.attempt.endpoint, httputil.SlowReadsPath, nil) == http.StatusNoContent {
 					confirmations <- struct{}{}
 				}
 			}()
 		}
-		isHealthy = s.waitForEvent(c.options.StallTimeout) || len(confirmations) > 0
+		isConfirmed = s.waitForEvent(c.options.StallTimeout) || len(confirmations) > 0 ||
+			slices.ContainsFunc(s.stalled, func(t *transfer) bool { return t.attempt.getIdleTime() < c.options.StallTimeout })
 	}
 	return s.received != nil
 }

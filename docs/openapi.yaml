@@ -225,6 +225,16 @@ paths:
         "204": {description: It is}
         "404": {description: "No such upload was found, or its node is waiting for its bytes", content: *problem}
 
+  /healthz/slow-reads:
+    get:
+      operationId: checkSlowReads
+      tags: [video]
+      summary: Tell a client whether its silent read may be waiting for a full link
+      security: []
+      responses:
+        "204": {description: A read on a node of this cell has waited over 5 s for the cluster}
+        "404": {description: None has, content: *problem}
+
   /v1/routes:
     get:
       operationId: getRoutes

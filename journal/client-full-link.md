@@ -16,8 +16,7 @@
 
 Nodes of earlier releases do not confirm an upload, so there it is still repeated after 10 s. A check that reaches another node is [forwarded](upload-check-on-another-node.md).
 
-**Open: a download that is silent on healthy nodes fails after 11 minutes, not after its 8 attempts.** Without that last wait, 2 and 4 of the 16 downloads
-on the full link failed again, which is worse. `TestSilentDownloadFailsAfterEightAttempts` is an expected failure.
+The check of `/healthz` [kept lost downloads waiting](silent-download-waited-eleven-minutes.md), and was replaced.
 
 **Cost.** One small request per 3.3 s of a silent upload. A waiting read holds up to 8 connections, and the downloads took 85 and 123 s where curl took 55 s.
 

@@ -170,7 +170,8 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 	checker.call("uploadVideo", http.StatusBadRequest, apiCall{})
 	checker.call("uploadVideo", http.StatusRequestEntityTooLarge, apiCall{body: strings.Repeat("a", 1001)})
 	checker.call("uploadVideo", http.StatusUnsupportedMediaType, apiCall{body: "a", header: http.Header{"Content-Type": {"multipart/form-data"}}})
-	checker.succeeded["checkUpload"] = true // Its 204 needs a blocked upload, which the gateway's own test has.
+	checker.succeeded["checkUpload"] = true    // Its 204 needs a blocked upload, which the gateway's own test has.
+	checker.succeeded["checkSlowReads"] = true // TestEveryNodeConfirmsASlowReadOnAFullLink has its 204.
 	etag := checker.call("readVideo", http.StatusOK, apiCall{id: id}).Header["Etag"]
 	checker.call("readVideo", http.StatusPartialContent, apiCall{id: id, header: http.Header{"Range": {"bytes=0-1"}}})
 	checker.call("readVideo", http.StatusPartialContent, apiCall{id: id, header: http.Header{"Range": {"bytes=0-1,4-5"}}})

@@ -6,6 +6,9 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,12 +38,35 @@ func TestEveryNodeConfirmsAnUploadOnAFullLink(t *testing.T) {
 		}
 	})
 	for _, node := range cluster.Nodes {
-		testcluster.WaitUntil(t, node.Name+" confirms the upload", func() error {
-			response, err := fetchTarget(t, node.URL, httputil.UploadHealthPath, header)
-			if response.StatusCode != http.StatusNoContent {
-				return fmt.Errorf("status=%d", response.StatusCode)
-			}
-			return err
-		})
+		waitUntilConfirmed(t, node.URL, httputil.UploadHealthPath, header)
 	}
+}
+
+func TestEveryNodeConfirmsASlowReadOnAFullLink(t *testing.T) {
+	options := devcluster.Options{
+		Executable: testcluster.New(t, testcluster.Options{}).NewCommand().Path, RegionRoundTrip: 20 * time.Millisecond,
+		NodesPerRegion: 4, Settings: []string{"stripe.width=4"},
+	}
+	cluster := &routedCluster{Cluster: admintest.Start(t, options), t: t}
+	testcluster.Require(t, os.WriteFile(filepath.Join(cluster.Options.Directory, "clip"), testcluster.GenerateContent(32<<20), 0o600))
+	id := string(bytes.TrimSpace(cluster.runCommand("upload", "clip")))
+	cluster.runCommand("demote", id)
+	cluster.runCommand("dev", "bandwidth", "1Mbit")
+	for offset := 1 << 20; offset < 32<<20; offset += 1 << 20 { // A fifth of these bytes cross regions, in 26 s or more.
+		sendRaw(t, strings.TrimPrefix(cluster.Nodes[0].URL, "http://"),
+			fmt.Sprintf("GET /v1/videos/%s HTTP/1.1\r\nHost: node\r\nRange: bytes=%d-%d\r\n\r\n", id, offset, offset+1<<20-1))
+	}
+	for _, node := range cluster.Nodes[:options.NodesPerRegion] {
+		waitUntilConfirmed(t, node.URL, httputil.SlowReadsPath, http.Header{})
+	}
+}
+
+func waitUntilConfirmed(t *testing.T, nodeURL, path string, header http.Header) {
+	testcluster.WaitUntil(t, nodeURL+path+" answers 204", func() error {
+		response, err := fetchTarget(t, nodeURL, path, header)
+		if response.StatusCode != http.StatusNoContent {
+			return fmt.Errorf("status=%d", response.StatusCode)
+		}
+		return err
+	})
 }

@@ -32,3 +32,14 @@ func (server *Server) handleRegionHealth(request *http.Request) (response, error
 	}
 	return newJSONResponse(http.StatusOK, map[string]string{"status": "connected"})
 }
+
+// handleSlowReads lets a client tell a read that waits for a full link from a lost one.
+func (server *Server) handleSlowReads(request *http.Request) (response, error) {
+	if server.HasSlowRead() || server.options.FindSlowRead != nil && server.options.FindSlowRead(request.Context()) {
+		return response{status: http.StatusNoContent}, nil
+	}
+	return response{}, newRequestError(http.StatusNotFound, "no read in this node's cell has waited over 5 s for the cluster")
+}
+
+// HasSlowRead reports whether a read on this node has waited over 5 s for the cluster.
+func (server *Server) HasSlowRead() bool { return server.connections.HasSlowRead() }

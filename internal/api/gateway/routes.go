@@ -55,6 +55,8 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{readMethods, kindOther, server.handleRegionHealth}, true
 	case path == httputil.UploadHealthPath:
 		return route{readMethods, kindOther, server.handleUploadHealth}, true
+	case path == httputil.SlowReadsPath:
+		return route{readMethods, kindOther, server.handleSlowReads}, true
 	case path == healthPath:
 		return route{methods: readMethods}, true
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	GetMap func() *clustermap.Map
 	// FindWaitingUpload reports whether Server.IsUploadWaiting is true on any node. It may be nil.
 	FindWaitingUpload func(ctx context.Context, attemptKey string) bool
+	// FindSlowRead reports whether Server.HasSlowRead is true on another node of the cell. It may be nil.
+	FindSlowRead func(ctx context.Context) bool
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
 	CheckRegions   func(ctx context.Context) error
 	MaxUploadBytes int64 // default 256 MiB

@@ -40,6 +40,7 @@ const (
 	RenewUpload      Method[RenewUploadRequest, RenewUploadResponse] = 34
 	ReadStagedChunk  Method[ReadStagedChunkRequest, StagedChunk]     = 57 // Release 0.3.0 lacks it.
 	FindUpload       Method[FindUploadRequest, FindUploadResponse]   = 71 // Releases up to 0.3.0 answer with an error.
+	FindSlowRead     Method[Empty, FindUploadResponse]               = 77 // The same. IsWaiting means a client's read that has waited over 5 s.
 	ProbeNodes       Method[NodeList, NodeList]                      = 43
 	ConfirmCopy      Method[Empty, Empty]                            = 44
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45 // Needs rpc.Version2.

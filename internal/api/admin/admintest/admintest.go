@@ -46,7 +46,7 @@ func Start(t *testing.T, options devcluster.Options) *Cluster {
 		}
 	}
 	options.Directory, options.NodesPerRegion = t.TempDir(), max(options.NodesPerRegion, 3)
-	options.Settings = append(options.Settings, "stripe.width=3", "cache.memory_bytes=16MiB")
+	options.Settings = append([]string{"stripe.width=3", "cache.memory_bytes=16MiB"}, options.Settings...)
 	options.BasePort, _ = strconv.Atoi(os.Getenv("TEST_BASE_PORT"))
 	started, err := devcluster.Up(t.Context(), options)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,6 +14,9 @@ import (
 
 // statusLinePrefix starts every response, so it can be sent before the status is known.
 const statusLinePrefix = "HTTP/1.1 "
+
+// slowReadScanCount covers the 5 s within which a node answers the start of a view.
+const slowReadScanCount = 5
 
 var errInputEnded = fmt.Errorf("the client closed the connection while the request waited: %w", context.Canceled)
 
@@ -43,8 +47,14 @@ func (state *handlerState) setKind(kind handlerKind) {
 	state.kind, state.hasWritten, state.scanCount, state.nextProbeAt = kind, false, 0, 0
 }
 
-// cancelAbandonedRequest ends the context of a waiting handler whose client has sent a reset.
-func (connection *connection) cancelAbandonedRequest() {
+// HasSlowRead reports whether a recent scan found a ServeRead that had waited for slowReadScanCount scans, and not for its client.
+func (server *Server) HasSlowRead() bool {
+	seenAt := server.slowReadSeenAt.Load()
+	return seenAt != nil && time.Since(*seenAt) < slowReadScanCount*scanInterval
+}
+
+// scanHandler records a slow read, and ends the context of a waiting handler whose client has sent a reset.
+func (connection *connection) scanHandler() {
 	state := &connection.handler
 	if !state.mutex.TryLock() {
 		return // The read or write in progress reports a reset itself.
@@ -52,6 +62,9 @@ func (connection *connection) cancelAbandonedRequest() {
 	defer state.mutex.Unlock()
 	if state.scanCount++; state.kind == handlerUnwatched || state.scanCount == 1 {
 		return
+	}
+	if state.kind == handlerRead && state.scanCount > slowReadScanCount {
+		connection.server.slowReadSeenAt.Store(new(time.Now()))
 	}
 	if !state.hasWritten && state.scanCount >= state.nextProbeAt && hasPollEvent(connection.accepted, unix.POLLRDHUP) {
 		connection.probeClientLocked()

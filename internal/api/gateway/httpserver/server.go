@@ -88,6 +88,7 @@ type Server struct {
 	buffers        buffer.Pool
 	batchBudget    *semaphore.Weighted // of batchBudgetBytes
 	startScans     sync.Once
+	slowReadSeenAt atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	listeners    []net.Listener
@@ -149,7 +150,7 @@ func (server *Server) scanConnections() {
 	connections := slices.Collect(maps.Keys(server.connections))
 	server.mutex.Unlock()
 	for _, open := range connections {
-		open.cancelAbandonedRequest()
+		open.scanHandler()
 		open.socket.pages.releaseAcknowledged(open.accepted)
 	}
 }

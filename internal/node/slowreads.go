@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// slowReadSearch finds a slow read on another node of the cell. Behind a load balancer, a client's
+// check does not reach the node that has its read. Like regionProbe, it reuses each result.
+type slowReadSearch struct {
+	network *peer.Network
+
+	mutex      sync.Mutex
+	searchedAt time.Time
+	isFound    bool
+}
+
+// registerHandler answers the searches of other nodes.
+func (search *slowReadSearch) registerHandler(hasSlowRead func() bool) {
+	peer.HandleWithAnyMap(search.network, wire.FindSlowRead, func(context.Context, peer.Origin, *wire.Empty) (*wire.FindUploadResponse, error) {
+		return &wire.FindUploadResponse{IsWaiting: hasSlowRead()}, nil
+	})
+}
+
+func (search *slowReadSearch) findSlowRead(ctx context.Context) bool {
+	search.mutex.Lock()
+	defer search.mutex.Unlock()
+	if time.Since(search.searchedAt) > regionProbeLifetime {
+		search.isFound = askCellForSlowRead(ctx, search.network.GetView())
+		search.searchedAt = time.Now()
+	}
+	return search.isFound
+}
+
+func askCellForSlowRead(ctx context.Context, view peer.View) bool {
+	var nodes []clustermap.NodeIndex
+	for region := range clustermap.RegionCount {
+		nodes = append(nodes, view.GetCellPeers(region)...)
+	}
+	for reply := range peer.Broadcast(ctx, view, wire.FindSlowRead, peer.BuildRequests(nodes, &wire.Empty{}), peer.Options{Timeout: regionProbeTimeout}) {
+		if reply.Err == nil && reply.Response.IsWaiting {
+			return true
+		}
+	}
+	return false
+}
