@@ -1,20 +1,22 @@
 package gateway
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestPartDeclaredByAnUnknownFieldIsRefused(t *testing.T) {
-	response := startFixture(t, Options{}).sendRequest("POST", videosPath, strings.NewReader("abc"), uploadAuthorization, "X-Video-Part-Number: 2")
-	var violation error
-	if response.StatusCode != http.StatusBadRequest {
-		expectStatus(t, response, http.StatusCreated)
-		violation = errors.New("part 2 of a file was stored as a video")
+	fixture := startFixture(t, Options{})
+	for expectedStatus, names := range map[int][]string{
+		http.StatusBadRequest: {
+			"X-Video-Part-Number", "X-Acme-Part-No", "X-Chunk-Id", "X-Chunk-Sequence-Number", "X-Slice-Index", "piece_idx", "X-Num-Blocks", "X-Part", "chunk.index",
+		},
+		http.StatusCreated: {"X-Device-Part-Number", "X-Camera-Part-No", "X-Partner-Id", "X-Segment-Number", "X-Request-Id", "X-Retry-Count"},
+	} {
+		for _, name := range names {
+			expectStatus(t, fixture.sendRequest("POST", videosPath, strings.NewReader("abc"), uploadAuthorization, name+": 2"), expectedStatus)
+			expectStatus(t, fixture.sendRequest("POST", videosPath+"?"+name+"=2", strings.NewReader("abc"), uploadAuthorization), expectedStatus)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -105,14 +105,17 @@ func findViolation(request *http.Request, rules []bodyRule) string {
 	return ""
 }
 
-// These match the names, in lower case and without separators, under which uploaders count or number the parts of a file:
-// those of S3, Backblaze, Azure, Resumable.js, Flow.js, Dropzone, Fine Uploader and Plupload.
-// A "part number" needs a known prefix, because devices have one too.
+// These match the names, in lower case and without separators, that count or number the parts of a file. Any prefix
+// counts, because a wrong refusal is visible and a stored part is not. Only hardware has a "part number" in another sense.
 var (
-	partCountPattern  = regexp.MustCompile(`((chunk|part)s?(count|total)|total(chunk|part)s|^chunks)$`)
-	partNumberPattern = regexp.MustCompile(`((chunk|part)s?(index|offset)|(chunk|^x?(amz|bz|file|upload|uploader)?part)s?num(ber)?|^chunk|^blockid)$`)
-	separatorRemover  = strings.NewReplacer("-", "", "_", "")
+	partCountPattern    = regexp.MustCompile(`(` + partNoun + `(count|total)|(total|num|numberof)` + partNoun + `|^x?(chunk|part)s)$`)
+	partNumberPattern   = regexp.MustCompile(`(` + partNoun + `(index|idx|offset|id|seq|sequence|(seq|sequence)?(number|num|no|nr))|^x?(file|upload)?(chunk|part))$`)
+	hardwarePartPattern = regexp.MustCompile(`(device|hardware|camera|sensor|lens|model|product|manufacturer|oem)part(number|num|no|nr|id)$`)
+	separatorRemover    = strings.NewReplacer("-", "", "_", "", ".", "", "[", "", "]", "")
 )
+
+// partNoun omits segments and fragments, which in HLS and DASH are whole files.
+const partNoun = `(chunk|part|piece|slice|block)s?`
 
 // findPartDeclaration returns the query parameter that selects an upload in parts at Google Cloud or Azure,
 // or else the first query parameter or field that counts or numbers parts. The first part of one is a whole file.
@@ -129,7 +132,7 @@ func findPartDeclaration(request *http.Request) string {
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
 			normalizedName := separatorRemover.Replace(strings.ToLower(name))
 			isCount, isNumber := partCountPattern.MatchString(normalizedName), partNumberPattern.MatchString(normalizedName)
-			if !isCount && !isNumber {
+			if !isCount && !isNumber || hardwarePartPattern.MatchString(normalizedName) {
 				continue
 			}
 			cause := fmt.Sprintf("the part number %.100q", name)
