@@ -3,7 +3,7 @@
 **Found by** a benchmark at 120% of the peak, in which 65,000 hot reads failed.
 
 **Cause.** Shedding frees only the cold reads' share of the cores. Beyond that every request queues for a core, until the clients reach their own limit of requests in flight.
-Separately, cold reads that wait can hold all of `http.max_connections`, and a hot read on a new connection then gets `503`.
+A second cause, [cold reads that held every connection](cold-reads-held-every-connection.md), is fixed.
 
 **Tried.** The nodes' budget of hedges is back, with its test, for a gateway's reads of replicas. It had been removed because one slow disk exhausted it.
 Now a hedge that wins is refunded, and an overdue request is hedged without it. **No gain was shown.**
@@ -21,7 +21,5 @@ Twelve nodes on 2 cores of a busy shared machine, small videos, alternating runs
 
 Both runs of the first pair were worse than 0.3.0. The last three rows were meant to find the cause, but their noise exceeds any difference.
 
-Ending a waiting cold read for a new connection was considered. It would truncate an admitted view.
-
-**Tests.** `gateway.TestHotReadIsServedWhileColdReadsHoldEveryConnection` is the expected failure for the connections. Only `bench` shows the lack of cores.
+**Tests.** Only `bench` shows the lack of cores.
 The budget has `health.TestHedgeBudgetAllowsABurstAndThenAShare` and `chunkfetch.TestOnlyHedgesThatLoseExhaustTheBudget`.

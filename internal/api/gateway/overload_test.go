@@ -1,13 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"testing"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func TestHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
@@ -26,10 +27,26 @@ func TestHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
 		fixture.dialRaw(formatRequest("GET", coldPath))
 		<-blocked
 	}
-	var violation error
-	if actual := fixture.dialRaw(formatRequest("GET", videoPathPrefix+hotID.String())).readReply("GET"); actual.StatusCode != http.StatusOK {
-		expectProblem(t, actual, http.StatusServiceUnavailable, "too many connections")
-		violation = fmt.Errorf("a cached video got status=%d", actual.StatusCode)
+	hot := fixture.dialRaw(formatRequest("GET", videoPathPrefix+hotID.String()))
+	if actual := hot.readReply("GET"); actual.StatusCode != http.StatusOK || !bytes.Equal(actual.body, content) {
+		t.Errorf("a cached video got status=%d sizeBytes=%d", actual.StatusCode, len(actual.body))
 	}
-	knownbug.ExpectFailure(t, violation)
+	hot.expectEOF()
+	expectProblem(t, fixture.dialRaw(formatRequest("GET", coldPath)).readReply("GET"), http.StatusServiceUnavailable, "too many connections")
+}
+
+func TestReserveForHotReadsIsBounded(t *testing.T) {
+	options := Options{MaxConnections: 4, HasReplica: func(videoid.ID) bool { return true }}
+	runWithAndWithoutTLS(t, options, func(t *testing.T, fixture *fixture) {
+		path, _ := fixture.addVideo(2000)
+		fixture.backend.onReadChunk.Store(new(func(ctx context.Context, _ int) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}))
+		for index := range int64(5) {
+			fixture.dialStream(formatRequest("GET", path))
+			testsupport.WaitUntil(t, testTimeout, "the read has begun", func() bool { return fixture.backend.fetchCount.Load() > index })
+		}
+		expectProblem(t, fixture.sendRequest("GET", path, nil), http.StatusServiceUnavailable, "too many connections")
+	})
 }

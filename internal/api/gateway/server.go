@@ -50,6 +50,8 @@ type Options struct {
 	FindWaitingUpload func(ctx context.Context, attemptKey string) bool
 	// FindSlowRead reports whether Server.HasSlowRead is true on another node of the cell. It may be nil.
 	FindSlowRead func(ctx context.Context) bool
+	// HasReplica reports, without I/O, whether this node has a replica of a video. It may be nil.
+	HasReplica func(id videoid.ID) bool
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
 	CheckRegions   func(ctx context.Context) error
 	MaxUploadBytes int64 // default 256 MiB
@@ -84,6 +86,7 @@ func NewServer(options Options) *Server {
 		ReadPrefix: videoPathPrefix,
 		HealthPath: healthPath,
 		ServeRead:  server.serveRead,
+		IsHotRead:  server.isHotRead,
 		Handler:    http.HandlerFunc(server.routeRequest),
 		CommonHeader: http.Header{
 			"Access-Control-Allow-Origin":   {"*"},

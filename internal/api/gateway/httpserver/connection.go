@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -74,10 +73,7 @@ func (connection *connection) run() {
 		return
 	}
 	if connection.isRefused {
-		_ = connection.stream.SetReadDeadline(time.Now().Add(refusalDelay))
-		_, _ = connection.reader.Peek(1) // The refusal follows in any case.
-		connection.refuseRequest(http.StatusServiceUnavailable,
-			fmt.Sprintf("too many connections: http.max_connections=%d", connection.server.options.MaxConnections))
+		connection.serveAboveLimit()
 	}
 	for !connection.writer.isClosing {
 		connection.serveRequests()

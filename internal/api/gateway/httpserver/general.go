@@ -30,7 +30,7 @@ func (connection *connection) serveGeneralRequest() {
 		return
 	}
 	writer := &connection.writer
-	writer.isClosing, writer.isHTTP10 = request.Close, request.ProtoMinor == 0
+	writer.isClosing, writer.isHTTP10 = writer.isClosing || request.Close, request.ProtoMinor == 0
 	body := &requestBody{connection: connection, source: request.Body, isComplete: request.Body == http.NoBody}
 	body.needsContinue = !body.isComplete && !writer.isHTTP10 && request.Header.Get("Expect") != ""
 	if read, isRead := convertReadRequest(request, &connection.server.options); isRead {

@@ -52,7 +52,7 @@ type Timeouts struct {
 	Stall    time.Duration // until WriteChunk returns ErrStalled; default 200 ms
 }
 
-// Options configure a Server. Only Timeouts, CommonHeader and TLSConfig may be zero.
+// Options configure a Server. Only Timeouts, CommonHeader, IsHotRead and TLSConfig may be zero.
 type Options struct {
 	// ReadPrefix is the path prefix, ending in a slash, of the requests that go to ServeRead.
 	ReadPrefix string
@@ -65,6 +65,8 @@ type Options struct {
 	// Handler serves all other requests. Its response is buffered, and it must not read the request
 	// body after it returns. The contexts of both handlers end when Shutdown aborts them.
 	Handler http.Handler
+	// IsHotRead reports, without I/O, whether to serve a request although its connection exceeds MaxConnections.
+	IsHotRead func(request *http.Request) bool
 	// CommonHeader is part of every response.
 	CommonHeader http.Header
 	// OnRefusal is called for each error response that no handler produced.

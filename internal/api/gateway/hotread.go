@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// isHotRead reports whether request reads a video, or its manifest, of which this
+// node has a replica, or has cached the first and the last chunk of each requested range.
+func (server *Server) isHotRead(request *http.Request) bool {
+	name, isVideoPath := strings.CutPrefix(request.URL.Path, videoPathPrefix)
+	id, err := server.authenticateID([]byte(strings.TrimSuffix(name, manifestSuffix)))
+	if !isVideoPath || err != nil || request.Method != http.MethodGet && request.Method != http.MethodHead {
+		return false
+	}
+	if server.options.HasReplica != nil && server.options.HasReplica(id) {
+		return true
+	}
+	tag := computeEntityTag(&id)
+	_, ranges, err := planRead(nil, &httpserver.ReadRequest{Range: request.Header.Get("Range"), IfRange: request.Header.Get("If-Range")}, &tag, id.GetSizeBytes())
+	for _, part := range ranges {
+		if firstChunk, lastChunk := part.getChunkIndexes(); !server.isCached(id, firstChunk) || !server.isCached(id, lastChunk) {
+			return false
+		}
+	}
+	return err == nil
+}
+
+func (server *Server) isCached(id videoid.ID, index int) bool {
+	chunk, isCached := server.options.Backend.GetCachedChunk(id, index)
+	chunk.Release()
+	return isCached
+}

@@ -1,0 +1,16 @@
+# Waiting cold reads kept hot reads out
+
+**Found by** a review of [an overload](overload-fails-hot-reads.md).
+
+**Symptom.** On a full link, waiting cold reads held all of `http.max_connections`, and a hot read on a new connection got `503`.
+
+**Cause.** A connection above the limit was refused before its request was read.
+
+**Fix.** The node reads that request. If it has the video as a replica, or has cached both ends of each range, it serves it from a reserve of a quarter of the limit, and closes the connection.
+
+Ending a waiting cold read instead would truncate an admitted view, and a lower limit for cold reads would refuse later slices. Neither was built.
+
+**Cost.** Up to a quarter more connections, each for one request. A hot video that the node neither stores nor has cached still gets `503` there, because only another node knows its tier.
+`/healthz` does too, so a load balancer prefers other nodes.
+
+**Tests.** `gateway.TestHotReadIsServedWhileColdReadsHoldEveryConnection` and `TestReserveForHotReadsIsBounded`.
