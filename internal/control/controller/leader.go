@@ -32,12 +32,22 @@ type leaderRound struct {
 	reports   []moveReport
 }
 
+func (round leaderRound) hasFreeSpaceReports() bool {
+	reportCount := 0
+	for _, reply := range round.replies {
+		reportCount += len(reply.FreeBytes)
+	}
+	return reportCount > 0
+}
+
 // leader is the state of runLeader.
 type leader struct {
 	*controller
 	// idleEpoch is the last epoch at which no deferred move could start.
-	idleEpoch   clustermap.Epoch
-	lastBatchAt time.Time
+	idleEpoch clustermap.Epoch
+	// hasFullNodes is that of the plan at idleEpoch.
+	hasFullNodes bool
+	lastBatchAt  time.Time
 }
 
 // runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
@@ -100,12 +110,13 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 			return next, nil
 		}
 	}
-	if l.idleEpoch == current.Epoch || len(round.verdict.MassFailureRegions) > 0 {
+	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports()
+	if !mayStartMoves || len(round.verdict.MassFailureRegions) > 0 {
 		return nil, nil
 	}
 	plan, err := placement.PlanChange(current, placement.Change{FreeBytes: round.freeBytes})
 	if err != nil || plan.IsEmpty() {
-		l.idleEpoch = current.Epoch
+		l.idleEpoch, l.hasFullNodes = current.Epoch, plan.HasFullNodes
 		return nil, err
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))
@@ -114,11 +125,7 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 
 // planUploadWeights returns nil unless round has collected free space that calls for other weights.
 func (l *leader) planUploadWeights(current *clustermap.Map, round leaderRound) *clustermap.Map {
-	reportCount := 0
-	for _, reply := range round.replies {
-		reportCount += len(reply.FreeBytes)
-	}
-	if reportCount == 0 {
+	if !round.hasFreeSpaceReports() {
 		return nil
 	}
 	next, hasChanged := placement.FollowFreeSpace(current, round.freeBytes)

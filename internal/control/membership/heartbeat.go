@@ -28,7 +28,8 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 
 	var measuredAt time.Time
 	for isActive := true; isActive; isActive = wait.SleepUntilTick(ctx, protocol.HeartbeatInterval) {
-		if a.measureFreeBytes != nil && time.Since(measuredAt) >= protocol.FreeSpaceInterval && !a.isMeasuring.Swap(true) {
+		// A failed disk has no free space. That measurement would outlast the failure, and keep the slots from returning.
+		if a.measureFreeBytes != nil && time.Since(measuredAt) >= protocol.FreeSpaceInterval && !a.cannotStore() && !a.isMeasuring.Swap(true) {
 			measuredAt = time.Now()
 			go func() { a.freeBytes.Store(new(a.measureFreeBytes())); a.isMeasuring.Store(false) }()
 		}

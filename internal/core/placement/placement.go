@@ -80,6 +80,8 @@ type Plan struct {
 	// DeferredMoveCount counts the moves that wait for another move to end or
 	// for a machine to become available. For rebalancing it is an estimate.
 	DeferredMoveCount int
+	// HasFullNodes means that other values of Change.FreeBytes may start more moves.
+	HasFullNodes bool
 }
 
 // IsEmpty reports whether Map differs from the current map only in its epoch.
@@ -159,6 +161,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 			continue
 		}
 		pool.markFullMembers(change.FreeBytes)
+		plan.HasFullNodes = plan.HasFullNodes || slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
 		plan.DeferredMoveCount += pool.evacuateSlots()
 		pool.fillGroups(pool.unassignedGroups)
 		plan.DeferredMoveCount += pool.rebalanceSlots()
