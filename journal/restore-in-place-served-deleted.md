@@ -21,6 +21,8 @@ A snapshot keeps birth times. Compare two runs, in which east and one node of ce
 2. East stopped, and the node's disks were snapshotted. Six candidates acknowledged a delete. The snapshot was restored, and the other five went silent.
 
 Every disk and every message is the same. The durability promise requires the video in the first run, after a finite wait and without controllers, so it is served in the second.
+No protocol for deletes can exclude the second run either: deletes must continue with east down, and every node that could have witnessed this one is silent or restored.
+Clocks do not help, because the first run's nodes may stay down equally long. Where a witness is reachable, the disk sequence already exposes the snapshot.
 The second run exceeds the budget, since a restored disk counts as lost. A counter outside the disks, such as a TPM's, would tell the runs apart, but a machine's snapshot includes its virtual TPM.
 `--replace` supplies the missing fact. The same holds for a restore that leaves the newer `STATE` in place, and for a disk too full to rewrite it.
 `TestBlockSnapshotServesNoDeletedVideo` is the expected failure.

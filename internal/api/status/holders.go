@@ -75,7 +75,7 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 		}
 		health.deletedCount = max(health.deletedCount, int(member.summary.Tombstones.Count))
 		// Until it has caught up, only its failed volume may know the videos of the slot.
-		if member.summary.IsSynced || report.FailedVolumes == 0 {
+		if member.summary.IsSynced && (member.summary.HasAllVolumes || !member.summary.LacksVideos) || report.FailedVolumes == 0 {
 			health.silentCandidates = health.silentCandidates.Without(member.slot)
 		}
 	}

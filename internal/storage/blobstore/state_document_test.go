@@ -1,7 +1,6 @@
 package blobstore_test
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestLateCopyIsReportedUntilValueIsRemoved(t *testing.T) {
@@ -63,7 +61,6 @@ func TestValuesSurviveStartWithoutVolumeOfReplicas(t *testing.T) {
 	value, err := harness.GetValue("name")
 	harness.expectSuccess(err)
 	if value == nil {
-		err = errors.New("the values are lost, although the absent volume has only replicas")
+		t.Error("the values are lost, although the absent volume has only replicas")
 	}
-	knownbug.ExpectFailure(t, err)
 }
