@@ -178,7 +178,9 @@ func TestDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 		cluster.setInterceptor(nil)
 		cluster.startNodes(holders...)
 		time.Sleep(2 * deletionDelay)
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		if err := cluster.checkNotCached(subject); err != nil {
+			cluster.fail(subject, "%v", err)
+		}
 	})
 }
 
