@@ -41,4 +41,4 @@ the whole bucket, and any other difference makes the group unassessed. So does s
 Every status of the simulation is compared with the disks (`collectCheckedStatus`), and `TestStatusSeeds` polls during random schedules: the former code failed 5 of its 24 seeds.
 `coralreel check` compares each verdict during a repair with placements, by the rule `false_verdict`.
 
-Both causes of `UNKNOWN` in a healthy cluster are open. Their expected failures are `TestStatusAssessesSaturatedBulkLoad` and `TestStatusAssessesBacklogAboveInspectionLimit`.
+The limits above were those of the first version. [The holders now share the comparison](status-comparison-on-holders.md).

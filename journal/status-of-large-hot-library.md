@@ -11,5 +11,4 @@ Ignoring the third candidates was rejected, because one may have a video's last 
 
 The step costs up to four more rounds of digests, and has its own limit of 50,000 videos. Its test is `TestStatusInspectsOnlySurplusOfHotLibrary`.
 
-Still open: the verdict is `UNKNOWN` if both limits are exceeded. That takes over 50,000 uploads during an outage, or uncommitted fragments in buckets that have
-over 50,000 hot videos and as many with fragments. `TestStatusAssessesBacklogAboveInspectionLimit` is the expected failure for the second case.
+Above both limits the verdict was still `UNKNOWN`, until [the holders shared the comparison](status-comparison-on-holders.md).

@@ -58,7 +58,7 @@ func TestAssessGroup(t *testing.T) {
 		{"surplus", func(summaries []*wire.Summary) { summaries[5].Fragments.Count = 120 }, 1, 0, 26, precisionNone},
 		{"fragments of another slot", func(summaries []*wire.Summary) { summaries[5].FragmentIndexes |= 1 }, 1, 0, 26, precisionNone},
 		{"release 0.3.0", func(summaries []*wire.Summary) { summaries[5].FragmentIndexes = 0 }, 1, 0, 26, precisionNone},
-		{"two holders short", func(summaries []*wire.Summary) { summaries[5], summaries[6].Fragments.Count = nil, 90 }, 100, 100, 0, precisionNone},
+		{"two holders short, before any inspection", func(summaries []*wire.Summary) { summaries[5], summaries[6].Fragments.Count = nil, 90 }, 100, 100, 0, precisionNone},
 		{"region down", func(summaries []*wire.Summary) { clear(summaries[9:18]) }, 107, 107, 0, precisionExact},
 		{"upload written as 3+3", func(summaries []*wire.Summary) {
 			for _, slot := range []int{0, 1, 2, 9, 10, 11} {
@@ -75,6 +75,34 @@ func TestAssessGroup(t *testing.T) {
 		if health.degradedCount != testCase.expectedDegraded || health.atRiskCount != testCase.expectedAtRisk || health.precision != testCase.expectedPrecision ||
 			len(health.criticalMachines) != testCase.expectedCriticalCount || health.committedCount != 100 || health.hotCount != 7 {
 			t.Errorf("%s: health=%+v", testCase.name, health)
+		}
+	}
+}
+
+// Slot 5 is silent, and slot 6 has 90 fragments for 100 videos. Only the records tell how many of those are uncommitted.
+func TestTwoHoldersShort(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 9, 10)
+	for uncommittedCount, expectedAtRisk := range map[int]int{0: 10, 30: 40} {
+		group, summaries := listHolders(clusterMap, 0), buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
+		summaries[5] = nil
+		for slot, summary := range summaries {
+			group.holders[slot].summary = summary
+		}
+		group.markFaults(nodeReports{group.holders[6].node: {Report: Report{RepairQueue: 1}}})
+		current := comparison{inventoryReader: inventoryReader{groupHolders: group}}
+		for video := range 100 {
+			holdings := make([]wire.Holding, len(summaries))
+			for slot := range holdings {
+				if slot != 5 && (slot != 6 || video < 90-uncommittedCount) {
+					holdings[slot] = wire.Holding{IsCommitted: clusterMap.GetCandidateSlots().Has(slot), Fragments: 1 << slot}
+				}
+			}
+			current.inspected = append(current.inspected, inspectedVideo{holdings: holdings})
+		}
+		health, err := current.assessInspectedVideos(t.Context())
+		if err != nil || health.committedCount != 100 || health.degradedCount != 100 || health.atRiskCount != expectedAtRisk ||
+			health.possiblyAtRiskCount != 0 || len(health.criticalMachines) != 26 {
+			t.Errorf("uncommittedCount=%d expectedAtRisk=%d: health=%+v err=%v", uncommittedCount, expectedAtRisk, health, err)
 		}
 	}
 }
@@ -150,10 +178,15 @@ func TestDigestsAreNeverSaferThanRecords(t *testing.T) {
 			}
 		}
 		actual := assessSummaries(clusterMap, summaries, Report{RepairQueue: rapid.Int64Range(0, 1).Draw(t, "repairQueue")})
-		omitsCritical := slices.ContainsFunc(expected.criticalMachines, func(machine int) bool { return !slices.Contains(actual.criticalMachines, machine) })
-		isSafer := actual.atRiskCount < expected.atRiskCount || actual.degradedCount == 0 && expected.degradedCount > 0 || actual.atRiskCount == 0 && omitsCritical
-		if isSafer && !actual.isUnproved {
-			t.Fatalf("actual=%+v expected=%+v", actual, expected)
+		for slot, summary := range summaries {
+			group.holders[slot].summary = summary
+		}
+		for _, health := range []groupHealth{actual.groupHealth, group.excludeDifferingFragments(actual)} {
+			omitsCritical := slices.ContainsFunc(expected.criticalMachines, func(machine int) bool { return !slices.Contains(health.criticalMachines, machine) })
+			isSafer := health.atRiskCount < expected.atRiskCount || health.degradedCount == 0 && expected.degradedCount > 0 || health.atRiskCount == 0 && omitsCritical
+			if isSafer && !health.isUnproved {
+				t.Fatalf("actual=%+v expected=%+v", health, expected)
+			}
 		}
 	})
 }
@@ -176,5 +209,26 @@ func TestUpperBoundAloneIsUnprovedAndNotAtRisk(t *testing.T) {
 	resolveUpperBounds(together)
 	if !alone[0].isUnproved || alone[0].atRiskCount != 0 || together[0].isUnproved || together[0].atRiskCount != 100 {
 		t.Errorf("alone=%+v together=%+v", alone[0], together[0])
+	}
+}
+
+// Each of three videos lacks the replicas of another region, so no holder's digest covers them all.
+func TestAtRiskBoundCoversVideosOutsideLargestDigest(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 4)
+	summaries := buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
+	for slot := range clusterMap.GetPrimarySlots().All() {
+		summaries[slot].Hot = wire.Digest{Count: 2, Sum: 0b111 &^ (1 << (slot / 3))}
+	}
+	if health := assessSummaries(clusterMap, summaries, Report{RepairQueue: 1}); health.atRiskCount < 3 {
+		t.Errorf("atRiskCount=%d, expected at least 3", health.atRiskCount)
+	}
+}
+
+func TestRepairingPrimaryMayHaveLastReplica(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 4)
+	summaries := buildSummaries(clusterMap, wire.Digest{}, digestRange(0, 100))
+	summaries[0].Hot = digestRange(50, 101)
+	if health := assessSummaries(clusterMap, summaries, Report{RepairQueue: 1}); !health.hasUninspectedReplicas {
+		t.Errorf("health=%+v, although one video has a single replica", health.groupHealth)
 	}
 }

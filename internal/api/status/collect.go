@@ -16,6 +16,13 @@ func getCollectOptions() peer.Options {
 	return peer.Options{Timeout: callTimeout, WaitsUntilDown: true}
 }
 
+// inventoryTimeout applies to a node that has just sent its report. If it counted as silent, its videos could seem at risk.
+const inventoryTimeout = 2 * callTimeout
+
+func getInventoryOptions() peer.Options {
+	return peer.Options{Timeout: inventoryTimeout, WaitsUntilDown: true}
+}
+
 // nodeReports has the reports of the reachable nodes.
 type nodeReports map[clustermap.NodeIndex]nodeReport
 
@@ -58,7 +65,7 @@ func collectHolders(ctx context.Context, view peer.View, groups []uint32, report
 		}
 	}
 	// No upload is in flight at the zero time, so the summaries leave none out.
-	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, time.Time{}, getCollectOptions()) {
+	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, time.Time{}, getInventoryOptions()) {
 		for index, destination := range destinations[node] {
 			destination.summary = &summaries[index]
 		}

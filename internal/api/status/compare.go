@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,33 +19,43 @@ import (
 )
 
 const (
-	// One status compares the records of at most maxVerdictVideos videos on which its verdict depends, and of
-	// maxCountedVideos that only make its counts exact. Each costs an ID to every holder.
-	maxVerdictVideos = 50_000
-	maxCountedVideos = 5_000
-	// maxSurplusVideos is the separate limit of compareSurplusVideos.
-	maxSurplusVideos = 50_000
+	// For one status, a node inspects at most maxReplicatedVideos videos with a replica and maxCommittedVideos others on which the
+	// verdict depends, and maxCountedVideos that only make the counts exact. Each costs an ID to every holder, and 0.5 kB at width 9.
+	maxReplicatedVideos = 500_000
+	maxCommittedVideos  = 50_000
+	maxCountedVideos    = 5_000
 	// Comparing the records of up to maxCheapVideos videos costs less than another round of bucket digests.
 	maxCheapVideos = 32
 	// maxDigestRoundCount bounds the rounds that wait for an instant at which no write is in progress in a bucket.
 	maxDigestRoundCount = 4
-	maxConcurrentGroups = 256
+	// maxSubtractionRoundCount bounds the calls of compareReplicatedVideos for one group. Inspecting up to
+	// maxCheapCommittedVideos videos is preferred to another one.
+	maxSubtractionRoundCount = 6
+	maxCheapCommittedVideos  = 1_000
+	maxConcurrentGroups      = 256
 	// comparisonTimeout bounds the status of an overloaded cluster. What it has not proved by then is unassessed.
-	comparisonTimeout = 10 * time.Second
+	comparisonTimeout = 20 * time.Second
 	// A video that lacks a record for no visible cause is inspected again after delays that double up to
 	// maxReinspectionDelay, because its upload or demotion may be waiting for its last holder.
 	minReinspectionDelay = 75 * time.Millisecond
 	maxReinspectionDelay = 16 * minReinspectionDelay
+	// confirmationPeriod is the sum of those delays. If calls are slow, only a video at risk is inspected for longer.
+	confirmationPeriod = 2*maxReinspectionDelay - minReinspectionDelay
 )
 
-// assessment is what the comparisons of one status share.
+// assessment is what one node's comparisons for one status share.
 type assessment struct {
-	reports nodeReports
-	// isRemoved has the nodes whose removal is assessed. It is nil for a status.
-	isRemoved map[clustermap.NodeIndex]bool
-	// The budgets are the remainders of maxVerdictVideos, maxCountedVideos and maxSurplusVideos.
-	verdictBudget, countBudget, surplusBudget atomic.Int64
-	runningGroups                             *semaphore.Weighted
+	// The budgets are the remainders of maxReplicatedVideos, maxCommittedVideos and maxCountedVideos.
+	replicatedBudget, committedBudget, countBudget atomic.Int64
+	runningGroups                                  *semaphore.Weighted
+}
+
+func newAssessment() *assessment {
+	shared := &assessment{runningGroups: semaphore.NewWeighted(maxConcurrentGroups)}
+	shared.replicatedBudget.Store(maxReplicatedVideos)
+	shared.committedBudget.Store(maxCommittedVideos)
+	shared.countBudget.Store(maxCountedVideos)
+	return shared
 }
 
 func listGroups(clusterMap *clustermap.Map) []uint32 {
@@ -57,27 +66,74 @@ func listGroups(clusterMap *clustermap.Map) []uint32 {
 	return groups
 }
 
-// assessGroups returns the health of each of groups by group number, and overwrites groups. After a failed call, a second
-// attempt finds out which holder has gone silent.
+// assessGroups returns the health of each of groups by group number. isRemoved has the nodes whose removal is assessed, and is
+// nil for a status. After a failed call, a second attempt finds out which holder has gone silent. It runs on this node, because
+// a delegate may be cut off from a holder that this node reaches.
 func assessGroups(ctx context.Context, view peer.View, reports nodeReports, groups []uint32, isRemoved map[clustermap.NodeIndex]bool) []groupHealth {
-	shared := &assessment{reports: reports, isRemoved: isRemoved, runningGroups: semaphore.NewWeighted(maxConcurrentGroups)}
-	healths, errs := make([]groupHealth, len(view.Groups)), make([]error, len(view.Groups))
-	comparisonCtx, cancel := context.WithTimeout(ctx, comparisonTimeout)
-	defer cancel()
-	for attemptCount := 0; attemptCount == 0 || attemptCount == 1 && comparisonCtx.Err() == nil; attemptCount++ {
-		shared.verdictBudget.Store(maxVerdictVideos)
-		shared.countBudget.Store(maxCountedVideos)
-		shared.surplusBudget.Store(maxSurplusVideos)
-		var comparisons sync.WaitGroup
+	healths, deadline := make([]groupHealth, len(view.Groups)), time.Now().Add(comparisonTimeout)
+	for _, delegates := range []nodeReports{reports, nil} {
+		videoHealths := map[uint32]groupHealth{}
+		var differing []wire.ComparedGroup
 		for group, holders := range collectHolders(ctx, view, groups, reports) {
-			current := &comparison{assessment: shared, inventoryReader: inventoryReader{holders, view}}
-			comparisons.Go(func() { healths[group], errs[group] = current.assessGroup(comparisonCtx) })
+			if healths[group] = holders.markFaults(reports); isRemoved != nil {
+				healths[group].silentCandidates = holders.markRemovals(reports, isRemoved)
+			}
+			var compared *wire.ComparedGroup
+			if videoHealths[group], compared = holders.assessSummaries(reports, healths[group].silentCandidates); compared != nil {
+				differing = append(differing, *compared)
+			}
 		}
-		comparisons.Wait()
-		groups = slices.DeleteFunc(groups, func(group uint32) bool { return errs[group] == nil })
+		assessments := delegateComparisons(ctx, view, delegates, differing, max(0, time.Until(deadline)))
+		groups = nil
+		for _, compared := range differing {
+			assessed, isAnswered := assessments[compared.Group]
+			if isAnswered {
+				videoHealths[compared.Group] = decodeHealth(assessed)
+			}
+			if !isAnswered || assessed.HasFailed {
+				groups = append(groups, compared.Group)
+			}
+		}
+		for group, health := range videoHealths {
+			// A removal may take the only replica of an uninspected video.
+			health.isUnproved = health.isUnproved || health.hasUninspectedReplicas && isRemoved != nil
+			healths[group].add(health, 1)
+		}
+		if ctx.Err() != nil || !time.Now().Before(deadline) {
+			break
+		}
 	}
 	resolveUpperBounds(healths)
 	return healths
+}
+
+// assessSummaries runs the first step of a comparison. It also returns the input of the others, if the group needs them.
+func (group *groupHolders) assessSummaries(reports nodeReports, silentCandidates clustermap.SlotSet) (groupHealth, *wire.ComparedGroup) {
+	digests, promotedCount := group.getSummaryDigests(), 0
+	overall := group.assessDigests(digests)
+	if overall.atRiskCount > 0 {
+		promotedCount = reports.countPromoted(group.clusterMap, group.number)
+	}
+	switch {
+	case silentCandidates == group.clusterMap.GetCandidateSlots() && overall.hotCount+overall.committedCount == 0:
+		return group.assessTier(digests, fragmentRecord).groupHealth, nil
+	case !group.hasStaleSlotList() && !overall.needsRecords(promotedCount):
+		return overall.groupHealth, nil
+	}
+	compared := encodeHolders(group)
+	compared.PromotedCount = promotedCount
+	return group.sumEstimates([]estimate{overall}, promotedCount), &compared
+}
+
+// sumEstimates returns the health of the videos whose records are not compared. No digest covers the replicas of committed
+// videos, so any promotedCount of them may have one.
+func (group *groupHolders) sumEstimates(estimates []estimate, promotedCount int) groupHealth {
+	health := groupHealth{isUnproved: group.hasStaleSlotList()}
+	for _, part := range estimates {
+		health.add(group.excludeDifferingFragments(part), 1)
+	}
+	health.unreadableCount = max(0, health.unreadableCount-promotedCount)
+	return health
 }
 
 // comparison assesses one group in up to three steps: by its summaries, by the digests of its buckets, and by the
@@ -92,40 +148,25 @@ type comparison struct {
 	inspected []inspectedVideo
 }
 
-// assessGroup returns a health that is no safer than the truth, even with an error.
-func (comparison *comparison) assessGroup(ctx context.Context) (health groupHealth, err error) {
-	health = comparison.markFaults(comparison.reports)
-	if comparison.isRemoved != nil {
-		health.silentCandidates = comparison.markRemovals(comparison.reports, comparison.isRemoved)
+// assessGroup returns a health of the group's videos that is no safer than the truth, even with an error.
+// The holders are those of the map of epoch.
+func (comparison *comparison) assessGroup(ctx context.Context, epoch clustermap.Epoch) (groupHealth, error) {
+	comparison.estimates = []estimate{comparison.assessDigests(comparison.getSummaryDigests())}
+	if comparison.hasStaleSlotList() || !comparison.view.IsUnchangedSince(comparison.number, epoch) {
+		health := comparison.sumEstimates(comparison.estimates, comparison.promotedCount)
+		health.isUnproved = true
+		return health, wire.ErrStale
 	}
-	digests := comparison.getSummaryDigests()
-	overall := comparison.assessDigests(digests)
-	if overall.atRiskCount > 0 {
-		comparison.promotedCount = comparison.reports.countPromoted(comparison.clusterMap, comparison.number)
-	}
-	comparison.estimates = []estimate{overall}
-	switch {
-	case health.silentCandidates == comparison.clusterMap.GetCandidateSlots() && overall.hotCount+overall.committedCount == 0:
-		comparison.estimates[0] = comparison.assessTier(digests, fragmentRecord)
-	case comparison.hasStaleSlotList():
-		health.isUnproved, err = true, wire.ErrStale
-	case comparison.needsRecords(overall):
-		err = comparison.compareBuckets(ctx)
-	}
-	for _, part := range comparison.estimates {
-		health.add(part.groupHealth, 1)
-	}
-	// No digest covers the replicas of committed videos, so any of the others may have one.
-	health.unreadableCount = max(0, health.unreadableCount-comparison.countUninspectedPromoted())
-	inspected, inspectionErr := comparison.assessInspectedVideos(ctx)
-	health.add(inspected, 1)
-	// A removal may take the only replica of an uninspected video.
-	health.isUnproved = health.isUnproved || health.hasUninspectedReplicas && comparison.isRemoved != nil
+	err := comparison.compareBuckets(ctx)
+	health, inspectionErr := comparison.assessInspectedVideos(ctx)
+	health.add(comparison.sumEstimates(comparison.estimates, comparison.countUninspectedPromoted()), 1)
+	// Under a newer slot list, holders may have dropped the records on which a bound relies.
+	health.isUnproved = health.isUnproved || wire.GetStatus(err) == wire.StatusStale || wire.GetStatus(inspectionErr) == wire.StatusStale
 	return health, errors.Join(err, inspectionErr)
 }
 
-func (comparison *comparison) needsRecords(part estimate) bool {
-	return part.precision != precisionExact || part.atRiskCount > 0 && comparison.promotedCount > 0
+func (part estimate) needsRecords(promotedCount int) bool {
+	return part.precision != precisionExact || part.atRiskCount > 0 && promotedCount > 0
 }
 
 func (comparison *comparison) countUninspectedPromoted() int {
@@ -151,15 +192,65 @@ func (comparison *comparison) compareBuckets(ctx context.Context) error {
 	if pending, err = comparison.compareSurplusVideos(ctx, pending, &digests); err != nil {
 		return err
 	}
-	// Uploads and demotions, in progress or failed, change only the records of videos with a replica.
-	pending = comparison.reserveBudget(pending, func(bucket int) int {
+	countReplicated := func(bucket int) int {
 		return countVideos(digests[bucket], replicaRecord) + (comparison.promotedCount+bucket)/videoid.BucketCount
-	})
-	if pending, err = comparison.compareReplicatedVideos(ctx, pending); err != nil {
+	}
+	countCommitted := func(bucket int) int { return countVideos(digests[bucket], markerRecord) }
+	// Uploads and demotions, in progress or failed, change only the records of videos with a replica. A write between a holder's
+	// answers leaves its bucket unproved, so that step is repeated where it is much cheaper than the next one.
+	repeated := comparison.reserveBudget(&comparison.replicatedBudget, pending, countReplicated)
+	pending = repeated
+	for range maxSubtractionRoundCount {
+		differing, err := comparison.compareReplicatedVideos(ctx, repeated)
+		if err != nil {
+			return err
+		}
+		pending = pending&^repeated | differing
+		repeated = comparison.selectBuckets(differing, func(part estimate) bool { return part.precision == precisionNone })
+		if sumBuckets(repeated, countCommitted) <= max(maxCheapCommittedVideos, 2*sumBuckets(repeated, countReplicated)) || !comparison.hasSpareRound(ctx) {
+			break
+		}
+	}
+	if pending, err = comparison.proveRiskBySample(ctx, pending, countCommitted); err != nil {
 		return err
 	}
-	return comparison.compareCommittedVideos(ctx,
-		comparison.reserveBudget(pending, func(bucket int) int { return countVideos(digests[bucket], markerRecord) }))
+	return comparison.compareCommittedVideos(ctx, comparison.reserveBudget(&comparison.committedBudget, pending, countCommitted))
+}
+
+func sumBuckets(buckets bucketSet, countVideos func(bucket int) int) (videoCount int) {
+	for bucket := range buckets.All() {
+		videoCount += countVideos(bucket)
+	}
+	return videoCount
+}
+
+func (comparison *comparison) selectBuckets(buckets bucketSet, matches func(estimate) bool) (selected bucketSet) {
+	for bucket := range buckets.All() {
+		if matches(comparison.estimates[bucket]) {
+			selected = selected.With(bucket)
+		}
+	}
+	return selected
+}
+
+// proveRiskBySample inspects one of many buckets whose records can only tell whether their videos are at risk, as during the
+// repair of two holders. If it has a video at risk, the others cannot change the verdict. It returns what remains of pending.
+func (comparison *comparison) proveRiskBySample(ctx context.Context, pending bucketSet, countVideos func(bucket int) int) (bucketSet, error) {
+	bounded := comparison.selectBuckets(pending, func(part estimate) bool {
+		return part.possiblyAtRiskCount > 0 && part.possiblyLostCount == 0 && part.silentCandidates == 0 && !part.isUnproved
+	})
+	if sumBuckets(bounded, countVideos) <= maxCountedVideos {
+		return pending, nil
+	}
+	sample, firstIndex := bounded&-bounded, len(comparison.inspected)
+	err := comparison.compareCommittedVideos(ctx, comparison.reserveBudget(&comparison.committedBudget, sample, countVideos))
+	if slices.ContainsFunc(comparison.inspected[firstIndex:], func(video inspectedVideo) bool {
+		layout := comparison.getLayout(video)
+		return layout != nil && !comparison.mayBeInProgress(layout) && comparison.assessVideo(layout).atRiskCount > 0
+	}) {
+		return pending &^ bounded, err
+	}
+	return pending &^ sample, err
 }
 
 // countVideos returns the most records of one kind on any holder.
@@ -180,29 +271,29 @@ func (comparison *comparison) compareDigests(ctx context.Context) (pending bucke
 		}
 		previous, unprovedCount := pending, 0
 		for bucket := range previous.All() {
-			if estimates[bucket] = comparison.assessDigests(digests[bucket]); !comparison.needsRecords(estimates[bucket]) {
+			if estimates[bucket] = comparison.assessDigests(digests[bucket]); !estimates[bucket].needsRecords(comparison.promotedCount) {
 				pending = pending.Without(bucket)
 			} else if estimates[bucket].isUnproved || estimates[bucket].hasUninspectedReplicas {
 				unprovedCount += estimates[bucket].hotCount + estimates[bucket].committedCount
 			}
 		}
-		if comparison.estimates = estimates; unprovedCount <= maxCheapVideos || pending == previous {
+		if comparison.estimates = estimates; unprovedCount <= maxCheapVideos || pending == previous || !comparison.hasSpareRound(ctx) {
 			break
 		}
 	}
 	return pending, digests, nil
 }
 
-// reserveBudget returns those of buckets whose videos this status may still inspect.
-func (comparison *comparison) reserveBudget(buckets bucketSet, countVideos func(bucket int) int) (reserved bucketSet) {
-	totalCount := 0
+// reserveBudget returns those of buckets whose videos this node may still inspect. It charges verdictBudget for those on which
+// the verdict depends.
+func (comparison *comparison) reserveBudget(verdictBudget *atomic.Int64, buckets bucketSet, countVideos func(bucket int) int) (reserved bucketSet) {
+	totalCount := sumBuckets(buckets, countVideos)
 	for bucket := range buckets.All() {
-		totalCount += countVideos(bucket)
-	}
-	for bucket := range buckets.All() {
-		budget := &comparison.verdictBudget
-		if comparison.estimates[bucket].precision == precisionVerdict && comparison.promotedCount == 0 && totalCount > maxCheapVideos {
-			budget = &comparison.countBudget
+		budget, part := verdictBudget, comparison.estimates[bucket]
+		if part.precision == precisionVerdict && part.possiblyLostCount == part.unreadableCount && comparison.promotedCount == 0 && totalCount > maxCheapVideos {
+			if budget = &comparison.countBudget; totalCount > maxCountedVideos { // The counts cannot become exact.
+				continue
+			}
 		}
 		if reserveVideos(budget, countVideos(bucket)) {
 			reserved = reserved.With(bucket)
@@ -291,9 +382,10 @@ func (comparison *comparison) compareCommittedVideos(ctx context.Context, bucket
 	return nil
 }
 
-// assessInspectedVideos returns the sum of their healths. After an error, those that may be in progress are unproved.
+// assessInspectedVideos returns the sum of their healths. After an error, the latest inspection of a video that may be in
+// progress is its bound.
 func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health groupHealth, err error) {
-	videos := comparison.inspected
+	videos, startedAt, isConfirmed := comparison.inspected, time.Now(), false
 	for delay := minReinspectionDelay; ; delay *= 2 {
 		var unsettled groupHealth
 		var unsettledIDs []videoid.ID
@@ -301,7 +393,7 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 			layout := comparison.getLayout(video)
 			switch {
 			case layout == nil:
-			case delay <= maxReinspectionDelay && comparison.mayBeInProgress(layout):
+			case delay <= maxReinspectionDelay && (!isConfirmed || comparison.assessVideo(layout).atRiskCount > 0) && comparison.mayBeInProgress(layout):
 				unsettled.add(comparison.assessVideo(layout), 1)
 				unsettledIDs = append(unsettledIDs, video.id)
 			default:
@@ -312,10 +404,15 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 			return health, nil
 		}
 		wait.Sleep(ctx, delay)
+		elapsed := time.Since(startedAt)
 		if videos, err = comparison.inspectVideos(ctx, unsettledIDs); err != nil {
-			health.add(groupHealth{hotCount: unsettled.hotCount, committedCount: unsettled.committedCount, isUnproved: true}, 1)
+			if !isConfirmed {
+				unsettled.possiblyAtRiskCount, unsettled.unreadableCount, unsettled.isUnproved = unsettled.atRiskCount, 0, unsettled.unreadableCount > 0
+			}
+			health.add(unsettled, 1)
 			return health, err
 		}
+		isConfirmed = elapsed >= confirmationPeriod
 	}
 }
 

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"slices"
+
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -11,6 +13,8 @@ type holderDigests struct {
 	// unreliable are the kinds whose digests may include records that do not count: fragments of another slot, or
 	// records on a stalled disk.
 	unreliable recordSet
+	// isFragmentDifferenceFault means that no write in progress is assumed to explain a difference in fragments.
+	isFragmentDifferenceFault bool
 }
 
 // getSummaryDigests returns the digests of the whole group, by holder.
@@ -69,6 +73,23 @@ const (
 type estimate struct {
 	groupHealth
 	precision precision
+	digests   []holderDigests // Its input.
+}
+
+// excludeDifferingFragments returns the health of part without the assumption that differing fragments are writes in progress.
+// A fragment alone is no video, so counting none of such a holder's gives a bound. That does not hold for a replica or a commit marker.
+func (group *groupHolders) excludeDifferingFragments(part estimate) groupHealth {
+	if !part.isUnproved {
+		return part.groupHealth
+	}
+	digests := slices.Clone(part.digests)
+	for index := range digests {
+		digests[index].isFragmentDifferenceFault = true
+	}
+	if bound := group.assessDigests(digests); !bound.isUnproved && bound.possiblyLostCount == bound.unreadableCount {
+		return bound.groupHealth
+	}
+	return part.groupHealth
 }
 
 // assessDigests assesses the hot and the committed videos that digests, by holder, cover.
@@ -88,6 +109,7 @@ func (group *groupHolders) assessDigests(digests []holderDigests) estimate {
 
 // assessTier assesses the videos of the largest digest of records[0], by the digests of all records.
 func (group *groupHolders) assessTier(digests []holderDigests, records ...recordSet) (result estimate) {
+	result.digests = digests
 	var expected wire.Digest
 	for index := range digests {
 		if digest := *digests[index].getDigest(records[0]); digest.Count > expected.Count || expected == (wire.Digest{}) {
@@ -99,7 +121,8 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 	}
 	// possible adds the holders that may have any of the videos to assumed.
 	assumed, possible := make(videoLayout, len(digests)), make(videoLayout, len(digests))
-	missingCount := 0 // The most videos that one holder is known to lack.
+	missingCount := 0           // The most videos that one holder is known to lack.
+	var otherSets []wire.Digest // The distinct digests that may cover videos outside expected.
 	for index, member := range group.holders {
 		for _, record := range records {
 			digest, isTarget := *digests[index].getDigest(record), (member.hotTarget|member.committedTarget)&record != 0
@@ -114,7 +137,7 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 			case !member.hasVisibleFault && !isTarget && record == replicaRecord:
 				result.hasUninspectedReplicas, result.precision = true, precisionNone
 				result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots()
-			case !member.hasVisibleFault:
+			case !member.hasVisibleFault && (record != fragmentRecord || !digests[index].isFragmentDifferenceFault):
 				result.isUnproved, result.precision = true, precisionNone
 				if isTarget {
 					assumed[index], possible[index] = assumed[index]|record, possible[index]|record
@@ -126,7 +149,10 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 				}
 				if record == records[0] && !isEmpty && digest != expected { // It may have videos that no other holder has.
 					result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots()
-					result.precision = precisionNone
+					result.hasUninspectedReplicas, result.precision = result.hasUninspectedReplicas || record == replicaRecord, precisionNone
+					if !slices.Contains(otherSets, digest) {
+						otherSets = append(otherSets, digest)
+					}
 				}
 			}
 		}
@@ -135,6 +161,7 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 	worst.hotCount, worst.committedCount, worst.unreadableCount = best.hotCount, best.committedCount, best.unreadableCount
 	worst.possiblyAtRiskCount = worst.atRiskCount - best.atRiskCount
 	result.add(worst, int(expected.Count))
+	result.add(groupHealth{atRiskCount: worst.atRiskCount, possiblyAtRiskCount: worst.atRiskCount}, int(wire.SumDigests(otherSets).Count))
 	if worst.possiblyAtRiskCount > 0 || worst.degradedCount > best.degradedCount && missingCount == 0 {
 		result.precision = precisionNone
 	}

@@ -42,20 +42,26 @@ type groupHolders struct {
 func listHolders(clusterMap *clustermap.Map, number uint32) *groupHolders {
 	group := &groupHolders{clusterMap: clusterMap, number: number, healths: map[string]groupHealth{}}
 	for slot, nodes := range clusterMap.Groups[number].Slots {
-		current := holder{node: nodes.Node, slot: slot, committedTarget: fragmentRecord, served: fragmentRecord}
-		if clusterMap.GetCandidateSlots().Has(slot) {
-			current.committedTarget |= markerRecord
-			current.served |= markerRecord | replicaRecord
-		}
-		if clusterMap.GetPrimarySlots().Has(slot) {
-			current.hotTarget = replicaRecord
-		}
-		group.holders = append(group.holders, current)
+		group.holders = append(group.holders, newHolder(clusterMap, nodes.Node, slot, false))
 		if nodes.Previous != clustermap.NoNode {
-			group.holders = append(group.holders, holder{node: nodes.Previous, slot: slot, isPrevious: true, served: current.served})
+			group.holders = append(group.holders, newHolder(clusterMap, nodes.Previous, slot, true))
 		}
 	}
 	return group
+}
+
+func newHolder(clusterMap *clustermap.Map, node clustermap.NodeIndex, slot int, isPrevious bool) holder {
+	member := holder{node: node, slot: slot, isPrevious: isPrevious, served: fragmentRecord}
+	if clusterMap.GetCandidateSlots().Has(slot) {
+		member.served |= markerRecord | replicaRecord
+	}
+	if !isPrevious {
+		member.committedTarget = member.served &^ replicaRecord
+		if clusterMap.GetPrimarySlots().Has(slot) {
+			member.hotTarget = replicaRecord
+		}
+	}
+	return member
 }
 
 // markFaults completes the holders once they have their summaries, and returns a health without any video.

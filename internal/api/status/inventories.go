@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxInspectedPerCall keeps an inspection on a cold index well within callTimeout.
+// maxInspectedPerCall keeps an inspection on a cold index well within inventoryTimeout.
 const maxInspectedPerCall = 4096
 
 // bucketSet has bit i set if it includes inventory bucket i.
@@ -27,7 +28,16 @@ type bucketDigests [videoid.BucketCount][]holderDigests
 // inventoryReader asks the holders of a group that gave a summary for the details of their inventories.
 type inventoryReader struct {
 	*groupHolders
-	view peer.View
+	view          peer.View
+	roundDuration time.Duration // Of the latest fetchBucketDigests.
+}
+
+// hasSpareRound reports whether the deadline of ctx leaves time for a round of calls that only saves inspections.
+func (reader *inventoryReader) hasSpareRound(ctx context.Context) bool {
+	// A comparison needs up to nine rounds after its first, and one that inspects takes longer than one of digests.
+	const reservedRoundCount = 24
+	deadline, _ := ctx.Deadline()
+	return time.Until(deadline) > reservedRoundCount*reader.roundDuration
 }
 
 // callHolders runs call for each holder that gave a summary, concurrently.
@@ -46,6 +56,7 @@ func (reader *inventoryReader) callHolders(ctx context.Context, call func(index 
 
 // fetchBucketDigests returns the digests of the kinds of record in records.
 func (reader *inventoryReader) fetchBucketDigests(ctx context.Context, records recordSet) (digests bucketDigests, err error) {
+	defer func(startedAt time.Time) { reader.roundDuration = time.Since(startedAt) }(time.Now())
 	for bucket := range digests {
 		digests[bucket] = make([]holderDigests, len(reader.holders))
 	}
@@ -69,7 +80,7 @@ func (reader *inventoryReader) fetchBucketDigests(ctx context.Context, records r
 			}
 			calls.Go(func() error {
 				request := &wire.DigestBucketsRequest{Group: reader.number, Inventory: inventory}
-				response, err := peer.Call(ctx, reader.view, member.node, wire.DigestBuckets, request, getCollectOptions())
+				response, err := peer.Call(ctx, reader.view, member.node, wire.DigestBuckets, request, getInventoryOptions())
 				if err != nil {
 					return err
 				}
@@ -124,7 +135,7 @@ func (reader *inventoryReader) listVideos(ctx context.Context, excluded []inspec
 			for buckets := current.request.Buckets; buckets != 0; {
 				page := current.request
 				page.Group, page.Buckets = reader.number, buckets
-				list, err := peer.Call(ctx, reader.view, member.node, wire.ListRecords, &page, getCollectOptions())
+				list, err := peer.Call(ctx, reader.view, member.node, wire.ListRecords, &page, getInventoryOptions())
 				if err != nil {
 					return err
 				}
@@ -154,7 +165,7 @@ func (reader *inventoryReader) inspectVideos(ctx context.Context, ids []videoid.
 	return videos, reader.callHolders(ctx, func(index int, member holder) error {
 		position := 0
 		for batch := range slices.Chunk(ids, maxInspectedPerCall) {
-			response, err := peer.Call(ctx, reader.view, member.node, wire.Inspect, &wire.InspectRequest{IDs: batch}, getCollectOptions())
+			response, err := peer.Call(ctx, reader.view, member.node, wire.Inspect, &wire.InspectRequest{IDs: batch}, getInventoryOptions())
 			if err != nil {
 				return err
 			}

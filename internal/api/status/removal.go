@@ -45,7 +45,7 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 	groups := slices.DeleteFunc(listGroups(view.Map), func(group uint32) bool {
 		return !slices.ContainsFunc(view.Groups[group].Slots, func(slot clustermap.Slot) bool { return isRemoved[slot.Node] || isRemoved[slot.Previous] })
 	})
-	healths := assessGroups(ctx, view, reports, slices.Clone(groups), isRemoved)
+	healths := assessGroups(ctx, view, reports, groups, isRemoved)
 	for _, group := range groups {
 		switch health := healths[group]; {
 		case health.possiblyLostCount > 0:

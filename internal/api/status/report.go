@@ -75,6 +75,7 @@ type nodeReport struct {
 	GroupCount     int                    `json:"group_count,omitempty"` // In the node's map.
 	// OverdueDropGroups is the result of localstore.Store.ListOverdueDropGroups.
 	OverdueDropGroups []uint32 `json:"overdue_drop_groups,omitempty"`
+	CanCompareGroups  bool     `json:"can_compare_groups,omitempty"` // The node serves wire.CompareGroups.
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.
@@ -154,6 +155,9 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 	peer.Handle(node.Network, wire.ProbeNodes, func(ctx context.Context, _ peer.Origin, request *wire.NodeList) (*wire.NodeList, error) {
 		return pingNodes(ctx, node.Network.GetView(), request)
 	})
+	peer.Handle(node.Network, wire.CompareGroups, func(ctx context.Context, origin peer.Origin, request *wire.CompareGroupsRequest) (*wire.CompareGroupsResponse, error) {
+		return compareGroups(ctx, node.Network.GetView(), origin.Epoch, request)
+	})
 	peer.Handle(node.Network, wire.DescribeNode, func(context.Context, peer.Origin, *wire.Empty) (*wire.Document, error) {
 		report, err := describeNode(node, metrics)
 		if err != nil {
@@ -171,7 +175,7 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := nodeReport{PromotedCounts: map[uint32]int{}}
+	report := nodeReport{PromotedCounts: map[uint32]int{}, CanCompareGroups: true}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
 	report.IncompleteSlots = node.Local.Groups.CountIncompleteSlots()
 	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()

@@ -192,5 +192,7 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 		}
 	}
 	cluster.Videos = cluster.HotVideos + cluster.CommittedVideos
+	// An upper bound may count a video once per holder.
+	cluster.DegradedVideos, cluster.AtRiskVideos = min(cluster.DegradedVideos, cluster.Videos), min(cluster.AtRiskVideos, cluster.Videos)
 	return isMachineCritical
 }

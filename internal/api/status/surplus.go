@@ -12,7 +12,7 @@ import (
 // Each further round takes the buckets that a write in progress may have left unproved.
 func (comparison *comparison) compareSurplusVideos(ctx context.Context, pending bucketSet, digests *bucketDigests) (bucketSet, error) {
 	replicaBuckets, fragmentBuckets := comparison.reserveSurplusBudget(pending, digests)
-	for roundCount := 0; roundCount < maxDigestRoundCount && replicaBuckets|fragmentBuckets != 0; roundCount++ {
+	for roundCount := 0; roundCount < maxDigestRoundCount && replicaBuckets|fragmentBuckets != 0 && comparison.hasSpareRound(ctx); roundCount++ {
 		ids, err := comparison.listVideos(ctx, nil,
 			listing{request: wire.ListRecordsRequest{Inventory: wire.InventoryHot, Buckets: uint64(replicaBuckets)}, skipsPrimaries: true},
 			listing{request: wire.ListRecordsRequest{Inventory: wire.InventoryFragments, Buckets: uint64(fragmentBuckets)}})
@@ -27,7 +27,7 @@ func (comparison *comparison) compareSurplusVideos(ctx context.Context, pending 
 		for bucket := range (replicaBuckets | fragmentBuckets).All() {
 			if remainder := comparison.assessDigests(remainders[bucket]); remainder.precision != precisionNone {
 				comparison.estimates[bucket], proved = remainder, proved.With(bucket)
-				if !comparison.needsRecords(remainder) {
+				if !remainder.needsRecords(comparison.promotedCount) {
 					pending = pending.Without(bucket)
 				}
 			}
@@ -55,7 +55,7 @@ func (comparison *comparison) reserveSurplusBudget(pending bucketSet, digests *b
 			fragmentCount = countVideos(digests[bucket], fragmentRecord)
 		}
 		videoCount := replicaCount + fragmentCount
-		if videoCount >= countVideos(digests[bucket], replicaRecord) || !reserveVideos(&comparison.surplusBudget, videoCount) {
+		if videoCount >= countVideos(digests[bucket], replicaRecord) || !reserveVideos(&comparison.replicatedBudget, videoCount) {
 			continue
 		}
 		if replicaCount > 0 {

@@ -44,4 +44,6 @@ const (
 	ProbeNodes       Method[NodeList, NodeList]                      = 43
 	ConfirmCopy      Method[Empty, Empty]                            = 44
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45 // Needs rpc.Version2.
+
+	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83 // Releases up to 0.3.0 lack it.
 )
