@@ -36,7 +36,7 @@ func (c *controller) waitForHeartbeats(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*liveness.GracePeriod)
 	defer cancel()
 	for {
-		if round := c.lastRound.Load(); round.isSettled || len(round.findSilentNodes(c.store.GetMap())) == 0 {
+		if c.lastRound.Load().isSettled {
 			return nil
 		}
 		if !wait.Sleep(ctx, retryInterval) {

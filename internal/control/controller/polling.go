@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -53,6 +54,7 @@ type pollRound struct {
 	// incarnations are those of the controllers that answered, and have been the same since stableSince.
 	incarnations []uint64
 	stableSince  time.Time
+	silentSince  map[clustermap.NodeIndex]time.Time // of each result of findSilentNodes
 	// isSettled is true once every running node has had the time to reach one of those controllers.
 	isSettled bool
 	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
@@ -68,6 +70,20 @@ func (round *pollRound) findSilentNodes(current *clustermap.Map) map[clustermap.
 		}
 	}
 	return isSilent
+}
+
+// updateSettlement sets stableSince, silentSince and isSettled from the round's responsive nodes and incarnations.
+func (round *pollRound) updateSettlement(previous *pollRound, current *clustermap.Map, now time.Time) {
+	if round.stableSince = previous.stableSince; !slices.Equal(round.incarnations, previous.incarnations) {
+		round.stableSince = now
+	}
+	round.silentSince = map[clustermap.NodeIndex]time.Time{}
+	mayBeFailingOver := false
+	for node := range round.findSilentNodes(current) {
+		round.silentSince[node] = cmp.Or(previous.silentSince[node], now)
+		mayBeFailingOver = mayBeFailingOver || now.Sub(round.silentSince[node]) < liveness.MaxFailoverPeriod
+	}
+	round.isSettled = now.Sub(round.stableSince) >= liveness.GracePeriod || !mayBeFailingOver
 }
 
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
@@ -142,11 +158,8 @@ func (p *poller) runRound(ctx context.Context) {
 	}
 	p.observedNodes.Merge(observation.Responsive)
 	previous := p.lastRound.Load()
-	round.responsive, round.incarnations, round.stableSince = observation.Responsive, observation.Incarnations, previous.stableSince
-	if !slices.Equal(round.incarnations, previous.incarnations) {
-		round.stableSince = startedAt
-	}
-	round.isSettled = startedAt.Sub(round.stableSince) >= liveness.GracePeriod
+	round.responsive, round.incarnations = observation.Responsive, observation.Incarnations
+	round.updateSettlement(previous, current, startedAt)
 	if round.freeBytes = previous.freeBytes; request.NeedsFreeBytes {
 		round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
 		for _, reply := range round.replies {

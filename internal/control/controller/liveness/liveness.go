@@ -6,7 +6,8 @@
 // one. These intervals do not count:
 //   - GracePeriod after the detector starts, which is after every election.
 //   - GracePeriod after a gap in the observations, as when the leader was paused.
-//   - GracePeriod after a controller appears, vanishes or restarts, while its nodes fail over.
+//   - GracePeriod after a controller appears, vanishes or restarts, while its nodes fail over,
+//     unless the node has been absent for MaxFailoverPeriod.
 //   - A mass failure in the node's region, and GracePeriod after it.
 package liveness
 
@@ -22,6 +23,8 @@ const (
 	HeartbeatWindow = 3 * time.Second
 	// GracePeriod covers the failover of a node to another controller.
 	GracePeriod = 5 * time.Second
+	// MaxFailoverPeriod covers the failovers of a node while a controller keeps restarting.
+	MaxFailoverPeriod = 3 * GracePeriod
 	// MaxObservationGap is the longest interval between two observations that is not a pause.
 	MaxObservationGap = 3 * time.Second
 
@@ -90,8 +93,8 @@ type Detector struct {
 	timers              []nodeTimer                       // by node index
 }
 
-// nodeTimer has at most one non-zero field.
-type nodeTimer struct{ silence, presence time.Duration }
+// nodeTimer has either a presence, or an absence and the part of it that counts as silence.
+type nodeTimer struct{ absence, silence, presence time.Duration }
 
 // NewDetector returns a Detector that marks a node down after repairDelay of silence.
 func NewDetector(repairDelay time.Duration) *Detector {
@@ -109,6 +112,9 @@ func (d *Detector) Observe(current *clustermap.Map, observation Observation) Ver
 	isGap := elapsed > MaxObservationGap
 	if isGap {
 		elapsed = 0
+		for index := range d.timers {
+			d.timers[index].absence = 0
+		}
 	}
 	isInterrupted := isGap || !slices.Equal(d.incarnations, observation.Incarnations)
 	d.lastTime, d.incarnations = observation.Time, slices.Clone(observation.Incarnations)
@@ -146,9 +152,9 @@ func (d *Detector) advanceTimers(current *clustermap.Map, observation Observatio
 			continue
 		}
 		verdict.SilentNodes = append(verdict.SilentNodes, node.Name)
-		if isMassFailure[node.Region] {
-			timer.silence = 0
-		} else if observation.Time.After(d.graceEndsAt[node.Region]) {
+		if timer.absence += elapsed; isMassFailure[node.Region] {
+			*timer = nodeTimer{}
+		} else if observation.Time.After(d.graceEndsAt[node.Region]) || timer.absence > MaxFailoverPeriod {
 			timer.silence += elapsed
 			if timer.silence > d.downDelay {
 				verdict.MarkDown = append(verdict.MarkDown, node.Name)
