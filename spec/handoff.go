@@ -1,5 +1,7 @@
 package spec
 
+import "slices"
+
 // expandHandoff models repair.handOffAll on one node, which moves one record at a time.
 func (e *explorer) expandHandoff(s state, node uint8) {
 	current := s.handoffs[node]
@@ -10,7 +12,7 @@ func (e *explorer) expandHandoff(s state, node uint8) {
 		return
 	}
 	for slot := range uint8(e.SlotCount) {
-		if !current.acknowledged.has(slot) && !e.areCopiesDurable(current.acknowledged) {
+		if !current.acknowledged.has(slot) && !e.isHandedOff(current, node) {
 			e.pushRecord(s, node, slot)
 		}
 	}
@@ -45,7 +47,7 @@ func (e *explorer) pushRecord(s state, node, slot uint8) {
 	receiver := e.holders[handoff.version][slot]
 	isAcknowledged := e.deliverRequest(&s, receiver, handoff.version)
 	switch {
-	case handoff.phase == phaseMoveReplica && int(slot) < e.PrimaryCount:
+	case handoff.phase == phaseMoveReplica && int(slot) < e.countReplicaSlots():
 		isAcknowledged = e.restoreReplica(&s, receiver) && isAcknowledged
 	case handoff.phase == phaseMoveMarker && int(slot) < e.CandidateCount:
 		s.markers.add(receiver)
@@ -60,10 +62,37 @@ func (e *explorer) pushRecord(s state, node, slot uint8) {
 	if isAcknowledged {
 		handoff.acknowledged.add(slot)
 	}
-	if e.areCopiesDurable(handoff.acknowledged) {
-		handoff.acknowledged = 1<<e.SlotCount - 1 // All durable sets have the same effect.
+	if e.isHandedOff(*handoff, node) {
+		handoff.acknowledged = 1<<e.SlotCount - 1 // All sufficient sets have the same effect.
 	}
 	e.emitStep(s, "node %d handles the handoff of node %d", receiver, node)
+}
+
+// countReplicaSlots returns how many of the first slots start with a replica, and are offered one by a handoff.
+func (model Model) countReplicaSlots() int {
+	if model.UsesThirdCandidate {
+		return model.CandidateCount
+	}
+	return model.PrimaryCount
+}
+
+// isHandedOff models repair.canDropReplica: a third candidate's replica counts only if node has left the
+// candidates, and the new holder of its last slot has acknowledged too.
+func (e *explorer) isHandedOff(handoff task, node uint8) bool {
+	counted := handoff.acknowledged
+	if handoff.phase == phaseMoveReplica && !e.hasSuccessorAcknowledged(handoff, node) {
+		counted &= 1<<e.PrimaryCount - 1
+	}
+	return e.areCopiesDurable(counted)
+}
+
+func (e *explorer) hasSuccessorAcknowledged(handoff task, node uint8) bool {
+	for version, holders := range slices.Backward(e.holders[:handoff.version+1]) {
+		if slot := slices.Index(holders[:e.SlotCount], node); slot >= 0 {
+			return version < int(handoff.version) && handoff.acknowledged.has(uint8(slot))
+		}
+	}
+	return false
 }
 
 // dropRecord models the conditions of its callers, and holder.DropHandedOff.
@@ -72,7 +101,7 @@ func (e *explorer) dropRecord(s state, node uint8) {
 	var isMoved bool
 	switch handoff.phase {
 	case phaseMoveReplica:
-		isMoved = e.passesGuard(ReplicaHandoffNeedsDurablePrimaries, e.areCopiesDurable(handoff.acknowledged))
+		isMoved = e.passesGuard(ReplicaHandoffNeedsDurablePrimaries, e.isHandedOff(handoff, node))
 		s.replicas.remove(node)
 	case phaseMoveMarker:
 		isMoved = e.passesGuard(MarkerHandoffNeedsDurableMarker, e.areCopiesDurable(handoff.acknowledged))

@@ -61,6 +61,8 @@ type Model struct {
 	// StartsCold starts with a stripe and its commit markers, instead of replicas on the primaries.
 	StartsCold   bool
 	HasPromotion bool
+	// UsesThirdCandidate gives every candidate a replica at the start, and lets a handoff count on each.
+	UsesThirdCandidate bool
 	// HasDiskLoss and HasCorruption enable those faults. Each occurrence uses one unit of FaultBudget.
 	HasDiskLoss, HasCorruption bool
 	// RenewsBudget restores the whole FaultBudget whenever one tier is durable and all leases expire.
@@ -151,7 +153,7 @@ func newExplorer(model Model) *explorer {
 
 func (e *explorer) buildInitialState() (s state) {
 	if !e.StartsCold {
-		s.replicas = 1<<e.PrimaryCount - 1
+		s.replicas = 1<<e.countReplicaSlots() - 1
 		return s
 	}
 	s.markers, s.isCommitted = 1<<e.CandidateCount-1, true

@@ -16,17 +16,19 @@ func listModels() map[string]Model {
 	twoFaults := Layout{SlotCount: 4, CandidateCount: 4, PrimaryCount: 3, DataFragmentCount: 2, FaultBudget: 2}
 	backAndForth := []Move{{0, 3}, {0, 0}, {0, 3}}
 	return map[string]Model{
-		"racing coordinators":  {Layout: minimal, CoordinatorCount: 2, HasDiskLoss: true},
-		"promotion":            {Layout: minimal, CoordinatorCount: 1, HasPromotion: true, HasDiskLoss: true, RenewsBudget: true},
-		"corruption":           {Layout: minimal, CoordinatorCount: 1, HasCorruption: true, RenewsBudget: true},
-		"slack":                {Layout: slack, CoordinatorCount: 1, HasPromotion: true, HasDiskLoss: true, RenewsBudget: true},
-		"two faults":           {Layout: twoFaults, CoordinatorCount: 1, HasDiskLoss: true},
-		"demotion with a move": {Layout: minimal, CoordinatorCount: 1, Moves: backAndForth[:1]},
-		"hot back and forth":   {Layout: minimal, Moves: backAndForth, HasDiskLoss: true, RenewsBudget: true},
-		"cold back and forth":  {Layout: minimal, Moves: backAndForth, StartsCold: true, HasDiskLoss: true, RenewsBudget: true},
-		"hot change of slot":   {Layout: minimal, Moves: []Move{{0, 3}, {1, 0}}, HasDiskLoss: true, RenewsBudget: true},
-		"cold change of slot":  {Layout: minimal, Moves: []Move{{0, 3}, {1, 0}}, StartsCold: true, HasDiskLoss: true},
-		"new node marked down": {Layout: minimal, Moves: []Move{{0, 3}, {0, 4}}, StartsCold: true},
+		"racing coordinators":            {Layout: minimal, CoordinatorCount: 2, HasDiskLoss: true},
+		"promotion":                      {Layout: minimal, CoordinatorCount: 1, HasPromotion: true, HasDiskLoss: true, RenewsBudget: true},
+		"corruption":                     {Layout: minimal, CoordinatorCount: 1, HasCorruption: true, RenewsBudget: true},
+		"slack":                          {Layout: slack, CoordinatorCount: 1, HasPromotion: true, HasDiskLoss: true, RenewsBudget: true},
+		"two faults":                     {Layout: twoFaults, CoordinatorCount: 1, HasDiskLoss: true},
+		"demotion with a move":           {Layout: minimal, CoordinatorCount: 1, Moves: backAndForth[:1]},
+		"hot back and forth":             {Layout: minimal, Moves: backAndForth, HasDiskLoss: true, RenewsBudget: true},
+		"cold back and forth":            {Layout: minimal, Moves: backAndForth, StartsCold: true, HasDiskLoss: true, RenewsBudget: true},
+		"hot change of slot":             {Layout: minimal, Moves: []Move{{0, 3}, {1, 0}}, HasDiskLoss: true, RenewsBudget: true},
+		"third candidate back and forth": {Layout: minimal, Moves: []Move{{2, 3}, {2, 2}, {2, 3}}, UsesThirdCandidate: true, HasDiskLoss: true, RenewsBudget: true},
+		"primary and third candidate":    {Layout: minimal, Moves: []Move{{0, 3}, {2, 4}}, UsesThirdCandidate: true, HasDiskLoss: true},
+		"cold change of slot":            {Layout: minimal, Moves: []Move{{0, 3}, {1, 0}}, StartsCold: true, HasDiskLoss: true},
+		"new node marked down":           {Layout: minimal, Moves: []Move{{0, 3}, {0, 4}}, StartsCold: true},
 	}
 }
 

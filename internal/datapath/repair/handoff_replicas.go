@@ -14,8 +14,7 @@ import (
 )
 
 // moveReplicas drops this node's replicas of over-replicated hot videos. Only a node that is not an
-// acting primary drops, and only the primaries' acknowledgements count for durability, so no replica that makes a
-// video durable is itself dropped by this rule. Demotion releases the replicas of committed videos instead.
+// acting primary drops, under the rule of canDropReplica. Demotion releases the replicas of committed videos instead.
 func (handoff *handoff) moveReplicas(ctx context.Context) {
 	view, group := handoff.view, handoff.group
 	if view.IsActingPrimary(group) {
@@ -33,6 +32,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 	if len(ids) == 0 || !canDropReplica(view.Map, group, targets, required) {
 		return
 	}
+	thirdCandidates := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^view.GetPrimarySlots()&^required)
 	for len(ids) > 0 && ctx.Err() == nil {
 		var batch []videoid.ID
 		batch, ids = cutHandoffBatch(handoff, blobstore.KindReplica, ids, func(id videoid.ID) videoid.ID { return id })
@@ -40,6 +40,7 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 		var keys []blobstore.Key
 		var movedBytes int64
 		storedByVideo := handoff.restoreOnTargets(ctx, targets, batch)
+		handoff.restoreOnThirdCandidates(ctx, thirdCandidates, required, batch, storedByVideo)
 		if !handoff.Local.IsLeaseFresh(lease) {
 			lease = handoff.Local.IssueLease()
 			getStored := func(index int) clustermap.SlotSet { return storedByVideo[index] }
@@ -54,9 +55,31 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 		}
 		handoff.dropRecords(ctx, lease, keys)
 		handoff.waitForBudget(ctx, 0, movedBytes)
-		if !canDropReplica(view.Map, group, targets&^handoff.failedSlots, required) {
+		if !canDropReplica(view.Map, group, (targets|thirdCandidates)&^handoff.failedSlots, required) {
 			return
 		}
+	}
+}
+
+// restoreOnThirdCandidates adds their acknowledgements to storedByVideo, for each video whose drop depends on them.
+func (handoff *handoff) restoreOnThirdCandidates(
+	ctx context.Context, thirdCandidates, required clustermap.SlotSet, ids []videoid.ID, storedByVideo []clustermap.SlotSet,
+) {
+	canDrop := func(stored clustermap.SlotSet) bool {
+		return canDropReplica(handoff.view.Map, handoff.group, stored, required)
+	}
+	var selectedIDs []videoid.ID
+	var indexes []int
+	for index, stored := range storedByVideo {
+		if !canDrop(stored) && canDrop(stored|thirdCandidates) {
+			selectedIDs, indexes = append(selectedIDs, ids[index]), append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return
+	}
+	for position, stored := range handoff.restoreOnTargets(ctx, thirdCandidates, selectedIDs) {
+		storedByVideo[indexes[position]] |= stored
 	}
 }
 

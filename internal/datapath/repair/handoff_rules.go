@@ -53,14 +53,15 @@ func getRequiredSlots(clusterMap *clustermap.Map, group uint32, node clustermap.
 }
 
 // canDropReplica reports whether a node that is not a primary may drop its replica of a hot video.
-// stored are the slots that have acknowledged theirs. The primaries among them must be durable alone.
-// Unless every primary has one, stored must include required, the result of getRequiredSlots.
+// stored are the candidates that have acknowledged theirs, and must be durable. Unless every primary has one, stored must
+// include required, the result of getRequiredSlots. So a third candidate in stored keeps its replica until every
+// primary has one, or its slot's new holder has.
 func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, required clustermap.SlotSet) bool {
 	primaries := clusterMap.GetPrimarySlots()
 	if primaries&^stored == 0 {
 		required = primaries
 	}
-	return clusterMap.AreReplicasDurable(group, stored&primaries) && required&^stored == 0
+	return clusterMap.AreReplicasDurable(group, stored) && required&^stored == 0
 }
 
 // canDropFragment reports whether a node may drop a misplaced fragment. target is what the holder of

@@ -48,7 +48,9 @@ func TestCanDropReplica(t *testing.T) {
 		"new third candidate":         {newSlotSet(0, 1, 2, 4, 5, 8), newSlotSet(2), true},
 		"new third candidate missing": {newSlotSet(0, 1, 4, 5, 8), newSlotSet(2), false},
 		"all primaries, no third":     {newSlotSet(0, 1, 4, 5, 8, 9), newSlotSet(2), true},
-		"durable only with the third": {newSlotSet(0, 2, 4, 5, 8), newSlotSet(2), false},
+		"durable only with the third": {newSlotSet(0, 2, 4, 5, 8), newSlotSet(2), true},
+		"not durable with the third":  {newSlotSet(0, 1, 2, 4, 5), newSlotSet(2), false},
+		"third candidate that stays":  {newSlotSet(0, 1, 4, 5, 6, 8), newSlotSet(0, 1, 4, 5, 8, 9), false},
 	}
 	for name, testCase := range testCases {
 		if actual := canDropReplica(createMap(t), 0, testCase.stored, testCase.required); actual != testCase.expected {

@@ -1,11 +1,8 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 // A primary that takes no part in the move lacks the video, and cannot store it.
@@ -38,18 +35,29 @@ func TestDrainEndsDespiteFullPrimary(t *testing.T) {
 	}
 }
 
-// The new third candidate has space, but only the primaries' replicas count for a drop.
-func TestDrainOfThirdCandidateEndsDespiteFullRegion(t *testing.T) {
+func TestDrainOfThirdCandidateEndsDespiteFullRegion(t *testing.T) { checkDrainWithFullRegion(t, 2) }
+
+func TestDrainOfPrimaryEndsDespiteFullRegion(t *testing.T) { checkDrainWithFullRegion(t, 0) }
+
+// Each of the two drops counts on the other's slot.
+func TestDrainOfTwoThirdCandidatesEndsDespiteFullRegion(t *testing.T) {
+	checkDrainWithFullRegion(t, 2, 5)
+}
+
+// checkDrainWithFullRegion drains the holders of slots while the video is durable only with its third candidates.
+func checkDrainWithFullRegion(t *testing.T, slots ...int) {
 	simulateScenario(t, func(cluster *cluster) {
-		previous, full := cluster.getHolder(2), cluster.listRegionNodes(2)
+		previous, full := cluster.getHolders(slots...), cluster.listRegionNodes(2)
 		cluster.failSteps(func(current step) bool { return isWrite(current, full...) })
-		cluster.requireRecords(previous, cluster.createHotVideo(), replicaRecord)
-		cluster.drainNodes(previous)
+		subject := cluster.createHotVideo()
+		cluster.requireRecords(previous[0], subject, replicaRecord)
+		cluster.drainNodes(previous...)
 		time.Sleep(time.Minute)
-		var violation error
 		if moving := cluster.listMovingSlots(); len(moving) > 0 {
-			violation = fmt.Errorf("movingSlots=%v, expected none", moving)
+			t.Errorf("movingSlots=%v, expected none", moving)
 		}
-		knownbug.ExpectFailure(t, violation)
+		for _, holder := range cluster.getHolders(0, 1, 2, 3, 4, 5) {
+			cluster.requireRecords(holder, subject, replicaRecord)
+		}
 	})
 }

@@ -96,8 +96,8 @@ func listGuards() []guard {
 			"TestReplicaStaysWhileItStandsInForPrimaryOfAnotherRegion",
 		},
 		{
-			"a handoff drops a replica only when the primaries are durable", "internal/datapath/repair/handoff_rules.go",
-			"clusterMap.AreReplicasDurable(group, stored&primaries) && required&^stored == 0", "stored != 0",
+			"a handoff drops a replica only when the other replicas are durable", "internal/datapath/repair/handoff_rules.go",
+			"clusterMap.AreReplicasDurable(group, stored) && required&^stored == 0", "stored != 0",
 			"TestThirdReplicasStayUntilPrimariesAreDurable",
 		},
 		{
