@@ -16,4 +16,4 @@ Each range then fetched a spare remote shard, and the node asked a second candid
 The third was a [replica that outlasted its demotion](demote-skipped-recovered-holder.md). With both fixes 4 of 24 such runs still failed, each with a second resolver in one region.
 
 **Test.** `chunkfetch.TestLatencyLimitFollowsFirstReplyOfAnotherNode`.
-The second resolver has the expected failure `simulation.TestLateCandidateCausesNoSecondRebuild`.
+The second resolver has [its own fix](second-resolver.md).

@@ -222,7 +222,9 @@ func listResolvers(view peer.View, group uint32, route chunkfetch.Route, lateRes
 	if index := slices.Index(resolvers, lateResolver); index >= 0 {
 		resolvers = append(slices.Delete(resolvers, index, index+1), lateResolver)
 	}
-	if view.GetHealth(resolvers[0]) != health.Responsive {
+	// Other readers share the named resolver, and on busy cores a suspect node has usually only waited for one.
+	isShared := route.HasResolver && resolvers[0] == route.Resolver
+	if state := view.GetHealth(resolvers[0]); state >= health.Unresponsive || state == health.Suspect && !isShared {
 		slices.SortStableFunc(resolvers, func(left, right clustermap.NodeIndex) int {
 			return cmp.Compare(view.GetHealth(left), view.GetHealth(right))
 		})

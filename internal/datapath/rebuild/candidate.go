@@ -15,10 +15,9 @@ const minPopularStartCount = 5.5
 
 // assignment is what a candidate remembers of a cold video that was read recently.
 type assignment struct {
-	hasResolver bool
-	resolver    clustermap.NodeIndex // Retains the video's bytes.
-	requestEnd  int                  // The end of the chunks that clients have asked for.
-	starts      decayingCounter      // The views that began.
+	agreement  agreement
+	requestEnd int             // The end of the chunks that clients have asked for.
+	starts     decayingCounter // The views that began.
 	// repeats counts the consecutive fetches from repeatedChunk on. They stand for the views whose start a cache has served.
 	repeats       decayingCounter
 	repeatedChunk int
@@ -60,11 +59,11 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 		return response
 	}
 	view, id, now := resolver.Network.GetView(), request.Range.ID, time.Now()
+	if view.HasGroup(id.GetGroup()) {
+		response.HasResolver, response.Target = true, resolver.agreeOnResolver(view, origin, id)
+	}
 	resolver.assignments.update(id, now, func(assigned assignment) assignment {
-		if !assigned.hasResolver || !view.IsResponsive(assigned.resolver) {
-			assigned.hasResolver, assigned.resolver = true, resolver.selectResolver(view, origin, id)
-		}
-		response.HasResolver, response.Target, response.RepeatedEnd = true, assigned.resolver, assigned.requestEnd
+		response.RepeatedEnd = assigned.requestEnd
 		assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
 		assigned.countRequest(request, now)
 		response.IsPopular = assigned.starts.count >= minPopularStartCount
@@ -73,15 +72,6 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.
 	response.IsStripeUnreachable = id.GetChunkCount() > 1 && isStripeUnreachable(view, id.GetGroup())
 	return response
-}
-
-// assignToSelf follows a hedge in which this node has beaten the video's resolver.
-func (resolver *Resolver) assignToSelf(id videoid.ID) {
-	self := resolver.Network.GetView().Self
-	resolver.assignments.update(id, time.Now(), func(assigned assignment) assignment {
-		assigned.hasResolver, assigned.resolver = true, self
-		return assigned
-	})
 }
 
 func isStripeUnreachable(view peer.View, group uint32) bool {

@@ -109,6 +109,7 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 	// A slow or paused client may still come for what was read ahead.
 	resolver.flights.KeepUnread = func(unread wire.ChunkRange, span localstore.Span) { chunkfetch.AddToCache(options.Cache, unread, span) }
 	peer.Handle(options.Network, wire.ReadChunks, resolver.handleReadChunks)
+	peer.Handle(options.Network, wire.ProposeResolver, resolver.handleProposeResolver)
 	return resolver
 }
 

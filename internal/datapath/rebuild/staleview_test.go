@@ -43,6 +43,11 @@ func (peers responsivePeers) GetPeer(string) rpc.Peer { return peers }
 func (responsivePeers) GetHealth() health.State       { return health.Responsive }
 func (responsivePeers) GetRoundTrip() time.Duration   { return 0 }
 
+func (responsivePeers) Send(_ rpc.Request, done func(rpc.Response)) (cancel func()) {
+	done(rpc.Response{Err: wire.ErrFailed})
+	return func() {}
+}
+
 type disabledBatcher struct{ Batcher }
 
 func (disabledBatcher) IsBatched(peer.View, videoid.ID) bool { return false }

@@ -35,6 +35,7 @@ const (
 	PullDeletions    Method[PullDeletionsRequest, PulledDeletions]   = 24
 	CrossCheck       Method[CrossCheckRequest, CrossCheckResponse]   = 25
 	ShareDemand      Method[DemandRequest, DemandResponse]           = 29 // Releases up to 0.3.0 answer with an error.
+	ProposeResolver  Method[ResolverProposal, ResolverVote]          = 64 // Releases up to 0.3.0 answer with an error.
 	FindBytes        Method[IDList, StatusList]                      = 30 // StatusOK if a disk has bytes of the video, StatusMissing if none can.
 	AwaitWrite       Method[AwaitWriteRequest, WriteResponse]        = 33
 	RenewUpload      Method[RenewUploadRequest, RenewUploadResponse] = 34

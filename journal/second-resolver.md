@@ -1,0 +1,21 @@
+# A late candidate made a burst rebuild a video twice
+
+**Found by** chance failures of `TestCrossRegionTraffic` on [starved cores](hedges-on-busy-cores.md).
+
+**Cause.** Each candidate chose the resolver alone. A gateway that hedged the first candidate got another resolver from the second.
+
+**Fix.** A primary proposes its choice to the other two candidates before it answers. The third candidate keeps the first choice that it sees, and its vote decides.
+If that vote is 10 ms later than the other primary's, the latter counts, so no single hung candidate delays a read further. The hedges of a [slow resolver](slow-or-lost-resolver.md) are unchanged.
+A gateway also keeps to a named resolver that is only suspect, as the candidates do.
+
+| Alternative | Outcome |
+| --- | --- |
+| Adopt whichever vote comes first | Built. When both primaries resumed together, they could agree with each other against the third candidate |
+| A resolver that depends only on the ID | Not built: nearly every cold byte would take one more transfer and digest |
+
+**Cost.** A cold view starts one local round trip later, and its candidate sends two small calls then and every 2 s. The shedder's lookup latency includes that round trip.
+For a kilobyte video, the first candidate proposes only at the second read, so the first one can still be rebuilt apart. A later range waits up to 280 ms for a resolver that is already suspect.
+A resolver that is silent for longer is still replaced. Nodes of 0.3.0 refuse the new method, and choose alone.
+
+**Tests.** `simulation.TestBurstWithLateCandidatesHasOneResolver` and `TestLateCandidateCausesNoSecondRebuild`.
+As an expected failure, the latter read through a gateway of another region, which no fix could have passed.
