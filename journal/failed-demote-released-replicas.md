@@ -7,7 +7,10 @@
 **Fix.** The commit and the release wait for the candidates that can complete this majority, and no release starts until the commit markers have it.
 
 **Cost.** If a needed candidate hangs, each of the three attempts waits for the step's timeout of 1 min. With a region down, `demote` releases nothing.
-A candidate that fails between its marker and its release still makes `demote` fail after other releases. The stripe is durable then.
+
+**Open.** A candidate that fails between its marker and its release still makes `demote` fail after other releases. The stripe is verified then, and the error now says
+that the release is incomplete, and no longer that the demotion is unsafe (`TestIncompleteReleaseIsReportedAndRepeatable`). Six holders cannot drop atomically, and a further
+round before the release would only move that interval. Only a promotion could undo the drops, and it can fail too. `TestDemotionThatFailsAtReleaseKeepsReplicas` is the expected failure.
 
 **Tests.** `TestForcedDemotionWaitsForRequiredCandidate` and `TestForcedDemotionWithoutRegionalMajorityKeepsReplicas`.
 The majority implies a durable marker, so the mutation guard of that check uses `TestPolicyKeepsReplicasUntilCommitMarkerIsDurable`.

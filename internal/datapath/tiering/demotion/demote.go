@@ -25,11 +25,15 @@ var (
 	ErrReplicasRemain     = errors.New("some replicas could not be released")
 )
 
+// ErrReleaseIncomplete marks a forced demotion that failed after it had released a replica.
+var ErrReleaseIncomplete = errors.New("the stripe was verified and replicas were released, but the demotion is incomplete, so repeat it")
+
 // demotion is one video's progress through a batch. All slot sets refer to the batch's view.
 type demotion struct {
 	id          videoid.ID
 	isCommitted bool
 	isHandedOff bool // This node's replica is misplaced, and the acting primaries have taken it over.
+	hasReleased bool // A holder has dropped its replica, in any attempt.
 	err         error
 	failures    peer.Failures // The holders that failed a step.
 

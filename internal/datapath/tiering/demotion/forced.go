@@ -175,15 +175,23 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 		case isCold && hasMajorityInEachRegion(view, video.resetSlots):
 			video.err = nil
 		case isCold && isLastAttempt:
-			video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrPinMayRemain))
+			video.err = video.describeForcedFailure(ErrPinMayRemain)
 		case isLastAttempt:
-			video.err = fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, ErrReplicasRemain))
+			video.err = video.describeForcedFailure(ErrReplicasRemain)
 		default:
-			*video = demotion{id: video.id, isCommitted: locations.CommitMarkers != 0, resetSlots: video.resetSlots}
+			*video = demotion{id: video.id, isCommitted: locations.CommitMarkers != 0, resetSlots: video.resetSlots, hasReleased: video.hasReleased}
 			retried = append(retried, video)
 		}
 	}
 	return retried
+}
+
+// describeForcedFailure tells a refusal, which keeps every replica, from a release that is incomplete.
+func (video *demotion) describeForcedFailure(defaultCause error) error {
+	if video.hasReleased {
+		return fmt.Errorf("%w: %w", ErrReleaseIncomplete, cmp.Or(video.err, defaultCause))
+	}
+	return fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, defaultCause))
 }
 
 // hasMajorityInEachRegion reports whether slots has two of each region's three candidates. A pin is on two of them as well, so

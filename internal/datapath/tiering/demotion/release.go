@@ -49,6 +49,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
 		if status == wire.StatusOK {
 			dropped[target.Index] = dropped[target.Index].With(target.Slot)
+			videos[target.Index].hasReleased = true
 		}
 		if status == wire.StatusOK || status == wire.StatusMissing {
 			remaining[target.Index] = remaining[target.Index].Without(target.Slot)
