@@ -23,6 +23,8 @@ type request struct {
 	header       http.Header
 	// isHedged allows a second, concurrent attempt.
 	isHedged bool
+	// handlerTime extends the stall timeout until the response header.
+	handlerTime time.Duration
 	// body is nil except for an upload; bodyBytes is -1 if its size is unknown.
 	body      io.ReadCloser
 	bodyBytes int64
@@ -111,6 +113,9 @@ func (a *attempt) sendRequest(r request) error {
 	httpRequest.ContentLength = r.bodyBytes
 	if r.header != nil {
 		httpRequest.Header = r.header
+	}
+	if r.handlerTime > 0 {
+		a.stallTimer.Reset(a.stallTimeout + r.handlerTime)
 	}
 	startTime := time.Now()
 	a.response, err = a.client.options.Transport.RoundTrip(httpRequest) //nolint:bodyclose // attempt.Close closes it.

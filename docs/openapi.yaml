@@ -167,6 +167,19 @@ paths:
         "410": {$ref: "#/components/responses/Deleted"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/videos/{id}/verification:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    get:
+      operationId: verifyVideo
+      tags: [video]
+      summary: Read the whole video back from the disks, without sending it
+      responses:
+        "204": {description: A replica or enough fragments are intact}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/upload-urls:
     post:
       operationId: createUploadURL

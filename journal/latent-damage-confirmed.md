@@ -1,12 +1,20 @@
-# `HEAD` and a repeated `export` miss damage that no node has noticed (open)
+# `HEAD` and a repeated `export` missed damage that no node had noticed
 
 **Found by** an independent review of the read path.
 
-**Symptom.** The middle of every fragment of a cold video is overwritten, which exceeds the fault budget. No `GET` completes, but `HEAD` gets `200`, and a repeated `export` exits with 0. It keeps its file.
+**Symptom.** The middle of every fragment of a cold video is overwritten, which exceeds the fault budget. No `GET` completes, but `HEAD` gets `200`, and a repeated `export` exited with 0. It kept its file.
 
-**Cause.** Both check that enough fragments deliver the manifest, and read no other bytes. They fail only after a read or the scrubber has made the holders discard those fragments.
+**Cause.** Both checked that a replica or enough fragments deliver the manifest, and read no other bytes. They failed only after a read or the scrubber had made the holders discard those records.
 
-**Not fixed.** Only a read of the whole video shows such damage. That would make each `HEAD` cost a view, and each repeated export a full one, so it was not built.
-An export into an empty directory reads every byte.
+**Fix, for `export`.** It asks for `/v1/videos/{id}/verification`. The holders of a cold video read their fragments back, as before a release, so no shard is transferred.
+For a video with replicas, or with too few intact fragments, the node reads every chunk at background priority. Downloading each video again was rejected: it would make a resumed export
+as long as a new one, and add a view to the heat of every video.
 
-**Test.** `simulation.TestVideoWithLatentDamageInEveryFragmentIsNotConfirmed` is an expected failure.
+**Cost.** A repeated export makes the disks read 1.8 times the cold bytes and once the hot ones, and waits for one more round trip per cold video. A node of 0.3.0 lacks the path, and is asked with `HEAD`.
+Wrong fragments that pass their checksums are not found.
+
+**Open, for `HEAD`, `304` and `Stat`.** A build in which they read the whole video was tried. With 40 revalidations a second of 600 KB videos on links of 10 Mbit/s, and busy cores, 564 of 600 got `503`.
+A read-back on the holders would spare the links, but lets a request without a token or a body cost up to 3 GiB of disk reads, which no disk completes within the 4 s of a `HEAD`. It was not built.
+
+**Tests.** `e2e.TestRepeatedExportFindsLatentDamageInBothTiers`, `archive.TestRepeatedExportFailsForLatentDamage`, and `simulation.TestVerification*`.
+`simulation.TestVideoWithLatentDamageInEveryFragmentIsNotConfirmed` is the expected failure for `HEAD`.

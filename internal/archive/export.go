@@ -29,6 +29,8 @@ type Source interface {
 	// Download writes only verified bytes.
 	Download(ctx context.Context, id string, destination io.Writer) (int64, error)
 	Stat(ctx context.Context, id string) (client.Video, error)
+	// VerifyVideo fails unless the cluster can read every byte of the video.
+	VerifyVideo(ctx context.Context, id string) error
 }
 
 type exporter struct {
@@ -238,7 +240,7 @@ func (exporter exporter) exportVideo(ctx context.Context, id videoid.ID) (isNew 
 	path := getVideoPath(exporter.Directory, id)
 	if isNew = VerifyFile(path, id) != nil; isNew {
 		err = exporter.downloadFile(ctx, id, path)
-	} else if err = exporter.checkReadable(ctx, id); err != nil { // A lost video stays listed while any record of it is left.
+	} else if err = exporter.source.VerifyVideo(ctx, id.String()); err != nil { // A lost video stays listed while any record of it is left.
 		err = fmt.Errorf("the cluster does not serve it, so its file is kept: %w", err)
 	}
 	switch {

@@ -27,6 +27,8 @@ type Backend interface {
 	GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error)
 	// CheckVideo returns nil if the video is readable. It serves responses that have no video bytes.
 	CheckVideo(ctx context.Context, id videoid.ID) error
+	// VerifyVideo is CheckVideo, and also fails unless the disks deliver every byte of the video.
+	VerifyVideo(ctx context.Context, id videoid.ID) error
 	// RecordRead is called with the offsets of the bytes sent of each range, when that ends. It is cheap.
 	RecordRead(id videoid.ID, start, end int64)
 	// Upload reads body to io.EOF and returns once the video is durable.

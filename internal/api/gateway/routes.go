@@ -36,14 +36,15 @@ type route struct {
 func (server *Server) findRoute(path string) (route, bool) {
 	readMethods := []string{http.MethodGet, http.MethodHead}
 	videoName, isVideoPath := strings.CutPrefix(path, videoPathPrefix)
-	videoName, isManifestPath := strings.CutSuffix(videoName, manifestSuffix)
-	isVideoPath = isVideoPath && !strings.Contains(videoName, "/")
+	_, subpath, hasSubpath := strings.Cut(videoName, "/")
 	switch {
 	case path == videosPath:
 		return route{[]string{http.MethodPost}, kindUpload, server.handleUpload}, true
-	case isVideoPath && isManifestPath:
+	case isVideoPath && "/"+subpath == manifestSuffix:
 		return route{readMethods, kindOther, server.handleManifest}, true
-	case isVideoPath:
+	case isVideoPath && "/"+subpath == verificationSuffix:
+		return route{readMethods, kindOther, server.handleVerification}, true
+	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.handleDelete}, true
 	case path == "/v1/upload-urls" && len(server.options.UploadURLKey) > 0:
 		return route{[]string{http.MethodPost}, kindOther, server.handleUploadURL}, true

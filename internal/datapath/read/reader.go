@@ -85,6 +85,13 @@ func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
 	return reader.checkAfterWait(id, err)
 }
 
+// IsColdInRegion reports whether a candidate of this region answers with a commit marker instead of a replica.
+func (reader *Reader) IsColdInRegion(ctx context.Context, id videoid.ID) bool {
+	probe := reader.newStream(id, 0, true)
+	defer probe.Close()
+	return probe.locateChunk(ctx, 0) != nil && probe.route.IsCommitted
+}
+
 // checkAfterWait returns waitErr, unless the video was deleted during the wait.
 func (reader *Reader) checkAfterWait(id videoid.ID, waitErr error) error {
 	return cmp.Or(reader.CheckServable(id), waitErr)

@@ -1,0 +1,20 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+)
+
+const verificationSuffix = "/verification"
+
+// handleVerification needs the admin token, because it makes the disks read a whole video. It has no backendTimeout for the same reason.
+func (server *Server) handleVerification(request *http.Request) (response, error) {
+	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
+		return response{}, err
+	}
+	id, err := server.authenticateID([]byte(strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], verificationSuffix)))
+	if err != nil {
+		return response{}, err
+	}
+	return response{status: http.StatusNoContent}, server.options.Backend.VerifyVideo(request.Context(), id)
+}

@@ -1,0 +1,36 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+func TestVerificationOfColdVideoTransfersNoShard(t *testing.T) {
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold, gateway := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.getSpareNode(0)
+		cluster.limitLinks(32 << 10)
+		defer cluster.limitLinks(0)
+		startedAt := time.Now()
+		if err := cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, cold.id); err != nil || time.Since(startedAt) > time.Second {
+			t.Errorf("latency=%v err=%v", time.Since(startedAt), err)
+		}
+	})
+}
+
+func TestVerificationSucceedsWithinFaultBudget(t *testing.T) {
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold, gateway := cluster.createColdVideoOfSize(3*videoid.ChunkBytes), cluster.getSpareNode(0)
+		hot, err := cluster.uploadVideo(gateway, 2, 3*videoid.ChunkBytes)
+		cluster.requireSuccess(err)
+		time.Sleep(time.Second)
+		cluster.crashNodes(append(cluster.listRegionNodes(2), cluster.getHolders(0, 1)...)...)
+		for _, subject := range []*video{cold, hot} {
+			cluster.requireSuccess(cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, subject.id))
+		}
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Inspect) })
+		cluster.requireSuccess(cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, cold.id))
+	})
+}
