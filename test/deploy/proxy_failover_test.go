@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
@@ -114,7 +115,6 @@ func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
 	checkNewReads(t, map[string]string{"nginx": site.startPlainNginx(os.DevNull)})
 }
 
-// TestHAProxyMovesNewReadsOffAHungRegion shows an open bug: see journal/proxies-hung-nodes.md.
 func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 	t.Parallel()
 	var isHung atomic.Bool
@@ -126,23 +126,63 @@ func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 		}
 	}).startPlainHAProxy(os.DevNull)
 	waitUntilAtLeast(t, &checkCount, 30)
-	response, violation := (&http.Client{Timeout: 10 * time.Second}).Get(proxyURL + mockVideoPath)
-	if violation == nil {
-		_ = response.Body.Close()
+	response, err := (&http.Client{Timeout: 10 * time.Second}).Get(proxyURL + mockVideoPath)
+	testcluster.Require(t, err)
+	if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
+		t.Errorf("status=%d, expected 200", response.StatusCode)
 	}
 	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURL, testcluster.Video{ID: "A"}) })
-	knownbug.ExpectRace(t, violation) // The move of the read races with the health checks.
 }
 
-// TestNginxSendsNoUploadToAnIsolatedNode shows an open bug: see journal/proxies-hung-nodes.md.
 func TestNginxSendsNoUploadToAnIsolatedNode(t *testing.T) {
 	t.Parallel()
 	proxyURL := newNamingSite(t, "east", "/healthz/regions").startPlainNginx(os.DevNull, "400ms", "20s")
-	var violation error
 	if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", ""); strings.HasPrefix(nodeName, "east") {
-		violation = fmt.Errorf("an upload reached the isolated nodeName=%s", nodeName)
+		t.Errorf("an upload reached the isolated nodeName=%s", nodeName)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		regionsStatus, otherRegionStatus int
+		expectedRegion                   string
+	}{{200, 200, "east"}, {404, 200, "east"}, {503, 200, "central"}, {503, 503, "east"}} {
+		const target = "/v1/videos?expires=1&signature=a%2Fb"
+		proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			region, _, _ := strings.Cut(nodeName, "-")
+			if request.URL.Path == "/healthz/regions" {
+				writer.WriteHeader(testCase.regionsStatus)
+			} else if request.URL.Path == "/healthz" && region != "east" {
+				writer.WriteHeader(testCase.otherRegionStatus)
+			}
+			_, _ = io.WriteString(writer, region+request.Method+request.RequestURI+string(body))
+		}).startPlainNginx(os.DevNull, "400ms", "20s")
+		if actual := findAnsweringNode(t, http.MethodPost, proxyURL+target, ""); actual != testCase.expectedRegion+http.MethodPost+target {
+			t.Errorf("testCase=%+v actual=%q", testCase, actual)
+		}
+	}
+}
+
+func TestHAProxyMovesASlowReadOnlyOnceAmongNodesThatAnswer(t *testing.T) {
+	t.Parallel()
+	var readCount atomic.Int64
+	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == mockVideoPath {
+			readCount.Add(1)
+			wait.Sleep(request.Context(), 1500*time.Millisecond)
+		}
+	}).startPlainHAProxy(os.DevNull)
+	go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/healthz") })
+	// On a busy machine a node may answer nothing for 500 ms, which rightly moves the read again.
+	testcluster.WaitUntil(t, "a slow read reaches two nodes", func() error {
+		readCount.Store(0)
+		if _, err := fetchBody(proxyURL + mockVideoPath); err != nil || readCount.Load() != 2 {
+			return errors.Join(err, fmt.Errorf("readCount=%d", readCount.Load()))
+		}
+		return nil
+	})
 }
 
 func TestHAProxyServesAReadAtItsConnectionLimit(t *testing.T) {
