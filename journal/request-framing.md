@@ -21,10 +21,13 @@ The old check of `Content-Encoding` read only the first field line, so `identity
 (`transfer.go`), so no check of the parsed request can find either case.
 
 - The public listener already counted header bytes in a reader below `bufio`. That reader now records them, and
-  `checkFraming` scans the record. Plain reads never take this path.
+  `CheckFraming` scans the record. Plain reads never take this path.
 - The admin listener is `net/http`'s server, which offers no such hook. Moving it to the gateway's server would buffer
   profiles and lose the cancellation of requests. RFC 9112 allows processing such a request if the connection then closes,
   so it closes after every chunked or HTTP/1.0 request. An import is verified against the digest in its ID, so framing bytes
   cannot be stored. The importer sends `Content-Length`, and keeps its connections.
 
-The admin listener's missing `400` is open. Its expected failure is `admin.TestAdminListenerRefusesAmbiguousFraming`.
+A later review of the promises found that the admin listener still processed such a request, although the manual promises `400`. Its connections now pass their input
+through a scanner, above TLS, which skips each body and gives each header to the same check. To refuse every chunked request would have been simpler, but breaks `curl -T -`.
+The cost is a second parse of each header. Folded header lines get `400` too, and so may a valid request that is pipelined before an ambiguous one.
+The tests are `admin.TestAdminListenerRefusesAmbiguousFraming` and `FuzzFramingScanner`.

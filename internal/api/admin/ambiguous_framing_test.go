@@ -2,23 +2,26 @@ package admin
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func TestAdminListenerRefusesAmbiguousFraming(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = NewServer(Options{IsAdminToken: func(string) bool { return true }, Metrics: prometheus.NewRegistry()})
+	server.Listener = WrapListener(server.Listener)
 	server.Start()
 	defer server.Close()
 	for name, request := range map[string]string{
@@ -35,11 +38,47 @@ func TestAdminListenerRefusesAmbiguousFraming(t *testing.T) {
 			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 			testsupport.RequireSuccess(t, err)
 			defer response.Body.Close()
-			var violation error
-			if response.StatusCode != http.StatusBadRequest {
-				violation = fmt.Errorf("statusCode=%d, expected %d", response.StatusCode, http.StatusBadRequest)
+			if response.StatusCode != http.StatusBadRequest || !response.Close {
+				t.Errorf("statusCode=%d isClosed=%t, expected 400 and the end of the connection", response.StatusCode, response.Close)
 			}
-			knownbug.ExpectFailure(t, violation)
 		})
 	}
+}
+
+func TestAdminListenerWithTLSNamesItsScheme(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Listener = WrapListener(tls.NewListener(server.Listener, &tls.Config{}))
+	server.Start()
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	testsupport.RequireSuccess(t, err)
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusBadRequest || strings.Count(string(body), "HTTPS") != 1 {
+		t.Errorf("statusCode=%d body=%q", response.StatusCode, body)
+	}
+}
+
+// FuzzFramingScanner checks that no body and no size of reads hides a header, or is taken for one.
+func FuzzFramingScanner(f *testing.F) {
+	const ambiguousHeader = "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n"
+	f.Add("", uint8(0))
+	f.Add(ambiguousHeader, uint8(6))
+	f.Add("\n\n"+ambiguousHeader, uint8(255))
+	f.Fuzz(func(t *testing.T, body string, readBytes uint8) {
+		sized := fmt.Sprintf("GET / HTTP/1.1\nHost: a\n\nPOST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s\r\n", len(body), body)
+		for input, isAmbiguous := range map[string]bool{
+			sized + ambiguousHeader: true,
+			sized + "PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n" + body: false,
+			ambiguousHeader + body: true,
+		} {
+			var scanner framingScanner
+			for part := range slices.Chunk([]byte(input), int(readBytes)+1) {
+				scanner.scanInput(part)
+			}
+			if (scanner.violation.Load() != nil) != isAmbiguous {
+				t.Errorf("input=%q, expected isAmbiguous=%t", input, isAmbiguous)
+			}
+		}
+		new(framingScanner).scanInput([]byte(body)) // It must not panic.
+	})
 }

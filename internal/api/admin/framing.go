@@ -1,16 +1,26 @@
 package admin
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-// closeAmbiguousConnections ends the connection after each request that may have had ambiguous framing,
-// as RFC 9112, section 6.1 requires. A handler cannot tell which ones did: net/http discards the
-// Content-Length of a chunked request, and the Transfer-Encoding of an HTTP/1.0 request.
+// connectionKey is the context key of a request's net.Conn.
+type connectionKey struct{}
+
+// closeAmbiguousConnections refuses a request if its connection has received one with ambiguous framing (RFC 9112,
+// section 6.1). It also ends the connection after a chunked or an HTTP/1.0 request.
 func closeAmbiguousConnections(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if connection, isScanned := request.Context().Value(connectionKey{}).(*framingConn); isScanned {
+			if violation := connection.scanner.violation.Load(); violation != nil {
+				writer.Header().Set("Connection", "close")
+				httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("malformed request: %.200v", *violation))
+				return
+			}
+		}
 		if len(request.TransferEncoding) > 0 || !request.ProtoAtLeast(1, 1) {
 			writer.Header().Set("Connection", "close")
 		}

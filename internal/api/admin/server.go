@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -15,11 +17,14 @@ const (
 	maxHeaderBytes   = 16 << 10
 )
 
-// NewServer returns the server of the admin listener.
+// NewServer returns the server of the admin listener, which must come from WrapListener.
 func NewServer(options Options) *http.Server {
 	return &http.Server{
 		Handler:     limitHeaderSize(NewHandler(options)),
 		ReadTimeout: anonymousTimeout, WriteTimeout: anonymousTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
 	}
 }
 

@@ -32,7 +32,7 @@ func exchangeWithServer(t *testing.T, request string, readDelay time.Duration) (
 		server := NewServer(Options{IsAdminToken: func(token string) bool { return token == "admin" }, Metrics: prometheus.NewRegistry()})
 		defer server.Close()
 		listener := make(pipeListener)
-		go func() { _ = server.Serve(listener) }()
+		go func() { _ = server.Serve(WrapListener(listener)) }()
 		connection, accepted := net.Pipe()
 		listener <- accepted
 		_, err := io.WriteString(connection, request)

@@ -7,12 +7,12 @@ import (
 	"strings"
 )
 
-// checkFraming refuses a request whose end a proxy could locate elsewhere than this server does
+// CheckFraming refuses a request whose end a proxy could locate elsewhere than this server does
 // (RFC 9112, sections 2.2, 5.2 and 6.1). It needs the received bytes, from the request line on, because
 // http.ReadRequest unfolds lines and discards the fields that it does not use for framing.
 //
 // A line may end in a bare LF only if the request declares no body. Its connection is not reusable.
-func checkFraming(input []byte) (isReusable bool, err error) {
+func CheckFraming(input []byte) (isReusable bool, err error) {
 	var transferCodings []string
 	var isHTTP10, hasContentLength, hasBareLF bool
 	isRequestLine := true

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-// FuzzCheckFraming compares checkFraming with the fields that net/textproto finds in the same input.
+// FuzzCheckFraming compares CheckFraming with the fields that net/textproto finds in the same input.
 func FuzzCheckFraming(f *testing.F) {
 	for _, text := range commonRequests {
 		f.Add([]byte(text))
@@ -19,7 +19,7 @@ func FuzzCheckFraming(f *testing.F) {
 	f.Add([]byte("POST / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n"))
 	f.Add([]byte("POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		_, framingErr := checkFraming(input)
+		_, framingErr := CheckFraming(input)
 		request, err := parseGeneralRequest(bufio.NewReader(bytes.NewReader(input)))
 		if framingErr != nil || err != nil {
 			return

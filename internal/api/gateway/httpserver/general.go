@@ -72,7 +72,7 @@ func (connection *connection) readGeneralRequest() (*http.Request, int, string) 
 	buffered, _ := connection.reader.Peek(connection.reader.Buffered()) // Buffered bytes need no I/O.
 	input.isLimited, input.header, input.headerErr = true, bytes.Clone(buffered), nil
 	request, err := parseGeneralRequest(connection.reader)
-	isReusable, framingErr := checkFraming(input.header)
+	isReusable, framingErr := CheckFraming(input.header)
 	input.isLimited, input.header = false, nil
 	switch {
 	case err != nil && errors.Is(input.headerErr, errHeaderTooLarge):
