@@ -89,7 +89,10 @@ func replaceFile(path string, existing fs.FileInfo, write func(io.Writer) error)
 	if err == nil {
 		err = write(file)
 	}
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

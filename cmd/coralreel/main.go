@@ -30,7 +30,9 @@ func newUsageError(format string, arguments ...any) error {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	exitCode := executeCommand(ctx, newRootCommand())
+	root := newRootCommand()
+	exitAfterInterrupt(ctx, root, os.Args[1:])
+	exitCode := executeCommand(ctx, root)
 	stop()
 	os.Exit(exitCode)
 }
