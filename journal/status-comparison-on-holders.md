@@ -15,6 +15,7 @@ and a timeout discarded the inspections that it had made.
 - If calls are slow, the rounds that only save inspections are left out. The timeout is 20 s.
 - What is not compared gets a bound: a holder whose fragments differ counts as having none, and a video counts by its latest inspection.
   Differing replicas get none, because one may be a video's last.
+- A removal passes if that bound leaves every video readable, even if it cannot tell whether one is at risk.
 
 ## Options that lost
 

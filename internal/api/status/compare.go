@@ -103,7 +103,6 @@ func assessGroups(ctx context.Context, view peer.View, reports nodeReports, grou
 			break
 		}
 	}
-	resolveUpperBounds(healths)
 	return healths
 }
 

@@ -110,6 +110,7 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 		cluster.UnassessedGroups = max(cluster.UnassessedGroups, report.GroupCount-len(view.Groups))
 	}
 	healths := assessGroups(ctx, view, reports, listGroups(view.Map), nil)
+	resolveUpperBounds(healths)
 	isMachineCritical := cluster.addGroups(view, healths)
 	probes.Wait()
 	cluster.Links = links

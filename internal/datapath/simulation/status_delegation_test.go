@@ -172,3 +172,14 @@ func TestStatusAssessesGroupWhoseComparisonTimesOut(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+func TestRemovalNeedsOnlyBoundOfReadability(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.startWithoutRepair(coldLibrary{videoCount: 200, sizeBytes: 16, missingSlots: []int{5}}, coldLibrary{videoCount: 200, sizeBytes: 16})
+		cluster.failSteps(func(current step) bool { return isShardRequest(current) || isRequest(current, wire.DigestBuckets) })
+		dead := cluster.getHolder(8)
+		cluster.crashNodes(dead)
+		running := cluster.getProcess(cluster.getSpareNode(0))
+		cluster.requireSuccess(status.CheckRemoval(running.ctx, running.dataPath.Network.GetView, listNames(dead)))
+	})
+}
