@@ -25,4 +25,5 @@ which would break the promise of a prompt refusal. `TestRefusedUploadIsDeletedAf
 ## Open: the tombstone counts as a deleted video
 
 Dropping the replicas without a tombstone races with repair and with late writes, which bring them back. A second kind of tombstone changes the record format and the inventory digests,
-which a release of a rollback cannot read. Neither was built. `TestRefusedUploadIsNoDeletedVideo` is the expected failure.
+which a release of a rollback cannot read. Neither was built.
+Subtracting a count of refusals that each gateway keeps would be wrong after a crash or a lost disk, and too low while a tombstone is pending. `TestRefusedUploadIsNoDeletedVideo` is the expected failure.

@@ -57,28 +57,19 @@ func TestMonitoringMatchesRunningCluster(t *testing.T) {
 	cluster := admintest.Start(t, devcluster.Options{Settings: []string{"log.level=debug"}})
 	exerciseCluster(t, cluster)
 	_, nodeMetrics := cluster.CallAdmin(t, http.MethodGet, "/metrics", "", nil)
-	clusterMetrics := waitForClusterMetrics(t, cluster, "coralreel_cluster_unreachable_nodes 1", "coralreel_cluster_unreachable_controllers 1")
+	_, clusterMetrics := cluster.CallAdmin(t, http.MethodGet, "/v1/status/metrics", cluster.Token, nil)
 	exposition := nodeMetrics + clusterMetrics + fetchText(t, cluster.Controllers[0].MetricsURL)
 	t.Run("selectors", func(t *testing.T) { checkSelectors(t, exposition) })
 	t.Run("descriptions", func(t *testing.T) { checkDescriptions(t, exposition) })
 	t.Run("cardinality", func(t *testing.T) { checkCardinality(t, nodeMetrics+clusterMetrics) })
 	t.Run("controllers", func(t *testing.T) { checkControllerMetrics(t, cluster) })
+	for _, expected := range []string{"coralreel_cluster_unreachable_nodes 1", "coralreel_cluster_unreachable_controllers 1"} {
+		if !strings.Contains(clusterMetrics, expected+"\n") {
+			t.Errorf("the cluster's metrics lack %q:\n%s", expected, clusterMetrics)
+		}
+	}
 	cluster.Stop()
 	t.Run("logs", func(t *testing.T) { checkLogs(t, cluster) })
-}
-
-// waitForClusterMetrics polls, because a running process that answers late counts as unreachable in one collection.
-func waitForClusterMetrics(t *testing.T, cluster *admintest.Cluster, expectedSamples ...string) (exposition string) {
-	admintest.WaitUntil(t, func() error {
-		_, exposition = cluster.CallAdmin(t, http.MethodGet, "/v1/status/metrics", cluster.Token, nil)
-		for _, sample := range expectedSamples {
-			if !strings.Contains(exposition, sample+"\n") {
-				return fmt.Errorf("the cluster's metrics lack %q:\n%s", sample, exposition)
-			}
-		}
-		return nil
-	})
-	return exposition
 }
 
 // exerciseCluster takes a video through its life, with refused requests and failed processes.

@@ -62,7 +62,7 @@ func (cache *statusCache) getStatus(ctx context.Context, maxAge time.Duration) (
 func (options Options) collectStatus(ctx context.Context) (result Status) {
 	var calls sync.WaitGroup
 	var controlPlane membership.ControllerStatus
-	calls.Go(func() { controlPlane = options.Membership.GetControllerStatus(ctx) })
+	calls.Go(func() { controlPlane = options.Membership.ConfirmControllerStatus(ctx) })
 	// A map that arrives during a collection leaves the groups that it changes unassessed.
 	const maxAttemptCount = 3
 	for range maxAttemptCount {

@@ -30,11 +30,24 @@ type ControllerReport struct {
 
 // GetControllerStatus asks every controller for its state. It returns within 1.5 s.
 func (a *Agent) GetControllerStatus(ctx context.Context) ControllerStatus {
+	return a.collectControllerStatus(ctx, 1)
+}
+
+// ConfirmControllerStatus is GetControllerStatus for verdicts and alerts. It asks a silent controller twice, as the status does a node.
+func (a *Agent) ConfirmControllerStatus(ctx context.Context) ControllerStatus {
+	return a.collectControllerStatus(ctx, 2)
+}
+
+func (a *Agent) collectControllerStatus(ctx context.Context, maxAttemptCount int) ControllerStatus {
 	current := a.GetMap()
 	status := ControllerStatus{Controllers: make([]ControllerReport, len(current.Controllers))}
 	var requests sync.WaitGroup
 	for index, controller := range current.Controllers {
-		requests.Go(func() { status.Controllers[index] = a.requestReport(ctx, current, controller) })
+		requests.Go(func() {
+			for attempt := 0; attempt < maxAttemptCount && !status.Controllers[index].IsReachable; attempt++ {
+				status.Controllers[index] = a.requestReport(ctx, current, controller)
+			}
+		})
 	}
 	requests.Wait()
 	needsRecovery := false
