@@ -2,10 +2,12 @@ package blobstore
 
 import (
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -56,6 +58,10 @@ func (volume *volume) restoreBallast() error {
 	if ballast.hasSize(sizeBytes) {
 		return nil
 	}
+	// An attempt that cannot succeed would hold the last free space, and fail concurrent deletes.
+	if err := volume.checkAvailableBytes(sizeBytes + videoid.ChunkBytes); err != nil {
+		return err
+	}
 	temporaryName := ballastFileName + temporarySuffix
 	err := volume.preallocateFile(temporaryName, sizeBytes)
 	if err == nil {
@@ -72,10 +78,16 @@ func (volume *volume) restoreBallast() error {
 	return nil
 }
 
-// hasSpaceOnlyForTombstones reports false after an error, which the write that follows meets too.
+// checkAvailableBytes ignores an error of the measurement, which the write that follows meets too.
+func (directory directory) checkAvailableBytes(requiredBytes int64) error {
+	if usage, err := directory.fileSystem.GetDiskUsage(directory.path); err == nil && usage.AvailBytes < uint64(requiredBytes) {
+		return fmt.Errorf("availableBytes=%d requiredBytes=%d: %w", usage.AvailBytes, requiredBytes, syscall.ENOSPC)
+	}
+	return nil
+}
+
 func (volume *volume) hasSpaceOnlyForTombstones() bool {
-	usage, err := volume.fileSystem.GetDiskUsage(volume.path)
-	return err == nil && usage.AvailBytes < tombstoneOnlyBytes
+	return volume.checkAvailableBytes(tombstoneOnlyBytes) != nil
 }
 
 // commitWithBallast commits operations. Those that lacked space have released the ballast, and get a

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -274,8 +273,8 @@ func (database *database) compactGarbage(isShortOfSpace bool) error {
 
 // checkSpace precedes each call in which Pebble writes the MANIFEST, because it cannot survive a full disk then.
 func (database *database) checkSpace() error {
-	if usage, err := database.directory.fileSystem.GetDiskUsage(database.directory.path); err == nil && usage.AvailBytes < minCheckpointFreeBytes {
-		return fmt.Errorf("availableBytes=%d: %w", usage.AvailBytes, syscall.ENOSPC)
+	if err := database.directory.checkAvailableBytes(minCheckpointFreeBytes); err != nil {
+		return err
 	}
 	return database.directory.probeSpace(indexProbeName, minCheckpointFreeBytes)
 }

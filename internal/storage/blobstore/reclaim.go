@@ -109,6 +109,12 @@ func (volume *volume) updateSegmentFile(number uint32, update func(vfs.File) err
 // compactSegment moves the live records of a sealed segment to the end of the log, writes a checkpoint,
 // and only then unlinks the segment. Interrupted anywhere, it leaves at worst a second, dead copy.
 func (store *DiskStore) compactSegment(volume *volume, number uint32) error {
+	// A compaction that cannot finish frees nothing, and its copies take the space that deletes need.
+	if segment, _ := volume.index.getSegment(number); segment.LiveBytes > 0 && !segment.isDamaged {
+		if err := volume.checkAvailableBytes(segment.LiveBytes + minCheckpointFreeBytes); err != nil {
+			return err
+		}
+	}
 	compaction := segmentCompaction{store: store, volume: volume, number: number, dropTargets: map[uint32][]position{}}
 	if err := volume.withReopenedFile(fileName{number: number}, compaction.moveScannedRecords); err != nil && !errors.Is(err, errFileDamaged) {
 		return err
