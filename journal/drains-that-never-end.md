@@ -14,4 +14,5 @@ Letting the paused demoter release those replicas was rejected, because its batc
 
 A receiver that becomes full during its move keeps the slot, and the move waits until it has space. A slot lists one previous holder. A third node would remove the receiver from
 the list while it has the only copy of the fragments handed off so far, which makes those videos less durable. A second previous holder needs a new format of the map.
+Reversing the move needs none, but was not built: the handoff back frees the receiver's space, so the planner would choose it again, and the slot could move back and forth without end.
 `TestMoveLeavesReceiverThatHasBecomeFull` is an expected failure.

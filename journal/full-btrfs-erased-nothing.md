@@ -9,7 +9,7 @@ On a full btrfs of 300 MB, 13 of 14 deleted fragments stayed in their segment.
 Refusing to open was rejected, because the data of every release must open.
 
 **Still open** on ZFS, bcachefs, F2FS and NILFS2, for which nothing was built or run, and on a btrfs that is full before its segments are rewritten.
-A larger ballast only postpones the failure. Replace such a disk with one that has ext4 or XFS.
+A larger ballast only postpones the failure. Compacting the segment instead would pass the test, but needs more free blocks than the erasure that has just failed. Replace such a disk with one that has ext4 or XFS.
 
 **Cost.** The first start rewrites the segments of a btrfs volume. Its new files lose the checksums and compression of btrfs; the store has its own checksums.
 

@@ -49,6 +49,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 			}
 		},
 	}
+	raiseThreadLimit(len(storeOptions.FastDirectories) + len(storeOptions.CapacityDirectories))
 	if os.Getenv("GOGC") == "" {
 		storeOptions.SetGCPercent = debug.SetGCPercent
 	}
@@ -68,6 +69,12 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	process.metrics.MustRegister(blobstore.NewDiskCollector(store))
 	go store.RunProbes()
 	return store, nil
+}
+
+// raiseThreadLimit keeps Go from ending the process when many disks stall together, as behind one controller.
+func raiseThreadLimit(volumeCount int) {
+	const defaultThreadLimit, operationClassCount = 10_000, 3 // reads, writes and fsyncs
+	debug.SetMaxThreads(defaultThreadLimit + volumeCount*operationClassCount*diskmonitor.MaxPendingCount)
 }
 
 // recordOrigin records what this machine knows about lost writes: the operator's flag, and whether

@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -141,19 +142,30 @@ func listDiskChecks() []check {
 
 // detectFailedDisks names only the node if that does not list its failed disks, as one of release 0.2.0 does not.
 func detectFailedDisks(cluster *Cluster) (finding Finding) {
-	var names []string
+	var failedNames, openingNames, openingNodes []string
 	for index := range cluster.Nodes {
-		if node := &cluster.Nodes[index]; node.FailedVolumes > 0 {
-			diskNames := node.listDisksOrName(func(_ *Node, disk Disk) bool { return disk.State == DiskFailed })
-			names, finding.Nodes = append(names, diskNames...), append(finding.Nodes, node.Name)
+		node := &cluster.Nodes[index]
+		opening := node.selectDiskNames(func(_ *Node, disk Disk) bool { return disk.isOpening() })
+		if openingNames = append(openingNames, opening...); node.FailedVolumes > int64(len(opening)) {
+			diskNames := node.listDisksOrName(func(_ *Node, disk Disk) bool { return disk.State == DiskFailed && !disk.isOpening() })
+			failedNames, finding.Nodes = append(failedNames, diskNames...), append(finding.Nodes, node.Name)
+		} else if opening != nil {
+			openingNodes = append(openingNodes, node.Name)
 		}
 	}
-	if names != nil {
-		finding.Verdict, finding.Summary = VerdictDegraded, "A disk has failed: "+formatNames(names)+"."
+	finding.Nodes = append(finding.Nodes, openingNodes...)
+	if openingNames != nil {
+		finding.Verdict, finding.Summary = VerdictDegraded, "A disk is still opening: "+formatNames(openingNames)+"."
+		finding.FirstStep = "Wait, unless the kernel log shows errors for that disk: it may be rebuilding its index."
+	}
+	if failedNames != nil {
+		finding.Verdict, finding.Summary = VerdictDegraded, strings.TrimSpace("A disk has failed: "+formatNames(failedNames)+". "+finding.Summary)
 		finding.FirstStep = "'coralreel status --node " + finding.Nodes[0] + "' shows the error. Mount or replace that disk, and restart the node."
 	}
 	return finding
 }
+
+func (disk Disk) isOpening() bool { return disk.Failure == blobstore.ErrOpening.Error() }
 
 // listDisksOrName returns the names of the disks that match, or the node's name if none does.
 func (node *Node) listDisksOrName(matches func(*Node, Disk) bool) []string {

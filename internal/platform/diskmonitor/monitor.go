@@ -19,7 +19,7 @@ const (
 	// PollInterval is how often an operation that waits for another one checks for a stall.
 	PollInterval = StallTimeout / 8
 	// MaxPendingCount is the number of reads, or of writes, in progress from which a disk counts as stalled.
-	// Each occupies a thread, and Go ends a process that has 10,000.
+	// Each occupies a thread, and Go ends a process that exceeds its thread limit.
 	MaxPendingCount = 512
 
 	// A latency is the median of the last sampleCount operations, of which minSampleCount ended within maxSampleAge.

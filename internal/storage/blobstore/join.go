@@ -38,7 +38,7 @@ func (store *DiskStore) joinVolume(opened *opening) {
 	}
 	if !volume.isHealthy() { // Its placeholder reports the cause.
 		placeholder := store.volumes.Load().volumes[opened.volumeIndex]
-		if placeholder.failure.Swap(volume.failure.Load()) == &errOpening {
+		if placeholder.failure.Swap(volume.failure.Load()) == &ErrOpening {
 			placeholder.erasureDueSince.Store(volume.erasureDueSince.Load())
 		}
 	}
