@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients.
 
-**Cause.** The signal only canceled a context, which ends no write to a full pipe. `list`, `upload`, `delete` and the commands for operators had the same fault.
+**Cause.** The signal only canceled a context, which ends no write to a full pipe. `list`, `upload`, `delete` and commands such as `promote` and `routes` had the same fault.
 
 **Fix.** These commands exit with 1 at most 3 s after the signal has canceled their requests. A writer that fails on cancellation was considered, but an interrupted `upload` must still print its IDs.
 A failed `download -o` no longer syncs the temporary file that it is about to remove, so a slow disk does not delay that removal.

@@ -32,10 +32,12 @@ func (batch videoBatch) run(ctx context.Context) error {
 	defer cancel(nil)
 
 	failureCount := 0
+	var printErr error
 	for index, result := range batch.startWorkers(ctx, cancel, &workers) {
 		failure := <-result
-		if err := batch.printResult(index, failure); err != nil {
-			return fmt.Errorf("print result: %w", err)
+		if err := batch.printResult(index, failure); err != nil && printErr == nil {
+			printErr = fmt.Errorf("print result: %w", err)
+			cancel(printErr)
 		}
 		if failure != nil && batch.count == 1 {
 			return failure
@@ -48,7 +50,7 @@ func (batch videoBatch) run(ctx context.Context) error {
 		}
 	}
 	if failureCount == 0 {
-		return nil
+		return printErr
 	}
 	return errors.Join(context.Cause(ctx), fmt.Errorf("%d of %d %s failed", failureCount, batch.count, batch.noun))
 }

@@ -78,6 +78,10 @@ func chooseUploadConcurrency(fileCount int, totalBytes int64) int {
 }
 
 func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) (err error) {
+	// A lost terminal or a closed output must not kill the process before it has recorded the uploads in progress.
+	ctx, stop := notifyOnHangup(command.Context())
+	defer stop()
+	command.SetContext(ctx)
 	if command.Flags().Changed("concurrency") && flags.concurrency < 1 {
 		return newUsageError("--concurrency=%d must be at least 1", flags.concurrency)
 	}
@@ -109,6 +113,7 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 	defer progress.Close()
 
 	videos := make([]client.Video, len(files))
+	var printErr error // A later line would have the wrong position.
 	return videoBatch{
 		noun: "uploads", count: len(files), concurrency: cmp.Or(flags.concurrency, chooseUploadConcurrency(len(files), files.sumBytes())),
 		execute: func(ctx context.Context, index int) (err error) {
@@ -129,7 +134,13 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 			if failure != nil {
 				value = map[string]string{"file": files[index].name, "error": failure.Error()}
 			}
-			return flags.printLine(progress.wrapOutput(command.OutOrStdout()), value, videos[index].ID)
+			if printErr == nil {
+				printErr = flags.printLine(progress.wrapOutput(command.OutOrStdout()), value, videos[index].ID)
+			}
+			if printErr != nil && failure == nil {
+				fmt.Fprintf(progress.wrapOutput(command.ErrOrStderr()), "coralreel: stored, but not printed: file=%q id=%s\n", files[index].name, videos[index].ID)
+			}
+			return printErr
 		},
 		errorOutput: progress.wrapOutput(command.ErrOrStderr()),
 	}.run(command.Context())

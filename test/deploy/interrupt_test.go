@@ -3,9 +3,14 @@
 package deploy
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,5 +35,41 @@ func TestDownloadEndsOnSIGTERMWhileItsOutputIsBlocked(t *testing.T) {
 	testcluster.Require(t, errors.Join(err, command.Process.Signal(syscall.SIGTERM)))
 	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
 		t.Errorf("err=%v, expected exitCode=1", err)
+	}
+}
+
+func TestUploadReportsEveryStoredVideoAfterItsTerminalOrOutputCloses(t *testing.T) {
+	cluster := testcluster.Deploy(t, testcluster.Options{})
+	inputDirectory := t.TempDir()
+	for index := range 200 {
+		testcluster.Require(t, os.WriteFile(filepath.Join(inputDirectory, fmt.Sprint(index)), []byte("video"), 0o600))
+	}
+	var reported bytes.Buffer
+	for _, isHangup := range []bool{true, false} {
+		command := cluster.NewCommand("upload", "--concurrency", "16", inputDirectory)
+		reader, writer, err := os.Pipe()
+		if testcluster.Require(t, err); !isHangup {
+			testcluster.Require(t, reader.Close())
+		}
+		var stderr bytes.Buffer
+		command.Stdout, command.Stderr = writer, &stderr
+		testcluster.Require(t, errors.Join(command.Start(), writer.Close()))
+		if isHangup {
+			stdout := bufio.NewReader(reader)
+			_, err = stdout.Peek(1)
+			testcluster.Require(t, errors.Join(err, command.Process.Signal(syscall.SIGHUP)))
+			_, err = reported.ReadFrom(stdout)
+			testcluster.Require(t, errors.Join(err, reader.Close()))
+		}
+		// All uploads may finish before the hangup.
+		if err := command.Wait(); command.ProcessState.ExitCode() != 1 && (err != nil || !isHangup) {
+			t.Errorf("isHangup=%t err=%v, expected exitCode=1", isHangup, err)
+		}
+		reported.Write(stderr.Bytes())
+	}
+	for id := range strings.FieldsSeq(cluster.Run("list")) {
+		if !strings.Contains(reported.String(), id) {
+			t.Errorf("id=%s is stored, but was not reported", id)
+		}
 	}
 }
