@@ -282,6 +282,8 @@ type VerifiedFragments struct {
 	ID            videoid.ID
 	Slots         clustermap.SlotSet
 	IsLastRelease bool // No region keeps its replicas.
+	// RequestAgeMillis is the time since the request for a forced demotion. Releases up to 0.3.0 ignore it.
+	RequestAgeMillis int64
 }
 
 // ReleaseRequest asks a holder to drop replicas.

@@ -31,6 +31,7 @@ var ErrReleaseIncomplete = errors.New("the stripe was verified and replicas were
 // demotion is one video's progress through a batch. All slot sets refer to the batch's view.
 type demotion struct {
 	id          videoid.ID
+	requestedAt time.Time // Of a forced demotion.
 	isCommitted bool
 	isHandedOff bool // This node's replica is misplaced, and the acting primaries have taken it over.
 	hasReleased bool // A holder has dropped its replica, in any attempt.

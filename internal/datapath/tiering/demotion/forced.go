@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -28,14 +29,15 @@ const (
 
 // forcedRequest is shared by the callers that ask for one video before its batch starts.
 type forcedRequest struct {
-	id   videoid.ID
-	done chan struct{}
-	err  error // Valid once done is closed.
+	id          videoid.ID
+	requestedAt time.Time // Of the latest caller.
+	done        chan struct{}
+	err         error // Valid once done is closed.
 }
 
 // forcedQueue merges concurrent calls of Demote into batches. A call on an idle queue starts at once.
 type forcedQueue struct {
-	runBatch func(ids []videoid.ID) []error
+	runBatch func(ids []videoid.ID, requestTimes []time.Time) []error
 	workers  sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -46,7 +48,7 @@ type forcedQueue struct {
 	isClosed     bool
 }
 
-func newForcedQueue(runBatch func([]videoid.ID) []error) *forcedQueue {
+func newForcedQueue(runBatch func([]videoid.ID, []time.Time) []error) *forcedQueue {
 	return &forcedQueue{runBatch: runBatch, pendingByID: map[videoid.ID]*forcedRequest{}}
 }
 
@@ -54,6 +56,7 @@ func (queue *forcedQueue) addRequest(id videoid.ID) (*forcedRequest, error) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if request := queue.pendingByID[id]; request != nil {
+		request.requestedAt = time.Now()
 		return request, nil
 	}
 	if queue.isClosed {
@@ -62,7 +65,7 @@ func (queue *forcedQueue) addRequest(id videoid.ID) (*forcedRequest, error) {
 	if len(queue.pending) == maxQueuedForced {
 		return nil, fmt.Errorf("%w: maxQueuedForced=%d", wire.ErrOverloaded, maxQueuedForced)
 	}
-	request := &forcedRequest{id: id, done: make(chan struct{})}
+	request := &forcedRequest{id: id, requestedAt: time.Now(), done: make(chan struct{})}
 	queue.pending, queue.pendingByID[id] = append(queue.pending, request), request
 	queue.pendingBytes += id.GetSizeBytes()
 	if queue.workerCount < maxConcurrentBatches {
@@ -90,11 +93,11 @@ func (queue *forcedQueue) startBatchLocked() (batch []*forcedRequest) {
 
 func (queue *forcedQueue) runWorker(batch []*forcedRequest) {
 	for len(batch) > 0 {
-		ids := make([]videoid.ID, len(batch))
+		ids, requestTimes := make([]videoid.ID, len(batch)), make([]time.Time, len(batch))
 		for index, request := range batch {
-			ids[index] = request.id
+			ids[index], requestTimes[index] = request.id, request.requestedAt
 		}
-		for index, err := range queue.runBatch(ids) {
+		for index, err := range queue.runBatch(ids, requestTimes) {
 			batch[index].err = err
 			close(batch[index].done)
 		}
@@ -114,7 +117,7 @@ func (queue *forcedQueue) closeAndWait() {
 }
 
 // Demote makes a video cold now, whatever its heat, by the same steps as the policy's demotions.
-// The demotion continues if ctx ends first.
+// The demotion continues if ctx ends first, but ends no pin that is set after this call.
 func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 	if demoter.Network.GetView().IsDemotionPaused {
 		return ErrPaused
@@ -132,10 +135,10 @@ func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 }
 
 // demoteForced returns nil for each video that an inspection found cold after its demotion.
-func (demoter *Demoter) demoteForced(ids []videoid.ID) []error {
+func (demoter *Demoter) demoteForced(ids []videoid.ID, requestTimes []time.Time) []error {
 	videos := make([]*demotion, len(ids))
 	for index, id := range ids {
-		videos[index] = &demotion{id: id}
+		videos[index] = &demotion{id: id, requestedAt: requestTimes[index]}
 	}
 	for attemptCount, remaining := 0, videos; len(remaining) > 0; attemptCount++ {
 		if remaining = demoter.selectRetries(remaining, attemptCount); len(remaining) > 0 {
@@ -179,7 +182,10 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 		case isLastAttempt:
 			video.err = video.describeForcedFailure(ErrReplicasRemain)
 		default:
-			*video = demotion{id: video.id, isCommitted: locations.CommitMarkers != 0, resetSlots: video.resetSlots, hasReleased: video.hasReleased}
+			*video = demotion{
+				id: video.id, requestedAt: video.requestedAt, isCommitted: locations.CommitMarkers != 0,
+				resetSlots: video.resetSlots, hasReleased: video.hasReleased,
+			}
 			retried = append(retried, video)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
@@ -23,7 +24,7 @@ func TestForcedRequestsShareOneBatchAndKeepTheirOwnErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ids, resume := issueIDs(3, 1000), make(chan struct{})
 		var batches [][]videoid.ID
-		queue := newForcedQueue(func(batch []videoid.ID) []error {
+		queue := newForcedQueue(func(batch []videoid.ID, _ []time.Time) []error {
 			<-resume
 			batches = append(batches, batch)
 			errs := make([]error, len(batch))
@@ -61,7 +62,7 @@ func TestForcedRequestsShareOneBatchAndKeepTheirOwnErrors(t *testing.T) {
 func TestForcedQueueBoundsItsBatchesAndItsLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resume := make(chan struct{})
-		queue := newForcedQueue(func(batch []videoid.ID) []error {
+		queue := newForcedQueue(func(batch []videoid.ID, _ []time.Time) []error {
 			<-resume
 			return make([]error, len(batch))
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -38,6 +39,9 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 				request.Verified[position] = wire.VerifiedFragments{
 					ID: ids[position], Slots: locationsByVideo[target.Index].Fragments, IsLastRelease: videos[target.Index].neededSlots == 0,
 				}
+				if coordinator.isForced {
+					request.Verified[position].RequestAgeMillis = time.Since(videos[target.Index].requestedAt).Milliseconds()
+				}
 			}
 			return request
 		},
@@ -51,9 +55,12 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			dropped[target.Index] = dropped[target.Index].With(target.Slot)
 			videos[target.Index].hasReleased = true
 		}
-		if status == wire.StatusOK || status == wire.StatusMissing {
-			remaining[target.Index] = remaining[target.Index].Without(target.Slot)
+		isReleased := status == wire.StatusOK || status == wire.StatusMissing
+		if isReleased || status == wire.StatusDiskStalled { // A holder answers only once it has ended the pin.
 			videos[target.Index].resetSlots = videos[target.Index].resetSlots.With(target.Slot)
+		}
+		if isReleased {
+			remaining[target.Index] = remaining[target.Index].Without(target.Slot)
 		} else {
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
 		}
@@ -137,19 +144,34 @@ func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, r
 	ids, needsSave := make([]videoid.ID, len(request.Verified)), false
 	for index, verified := range request.Verified {
 		if ids[index] = verified.ID; request.ResetsHeat {
-			needsSave = demoter.Heat.ResetHeat(verified.ID) || needsSave
+			needsSave = demoter.Heat.ResetHeat(verified.ID, time.Duration(verified.RequestAgeMillis)*time.Millisecond) || needsSave
 			demoter.DropRebuilt(verified.ID)
 		}
 	}
-	statuses, err := demoter.releaseUnpinned(ctx, ids, request, origin.Epoch)
+	statuses, err := demoter.releaseUnlessStalled(ctx, ids, request, origin.Epoch)
 	// The save follows the release, which may free the space for it.
 	if err == nil && needsSave {
-		err = demoter.Heat.SavePins(ctx)
+		err = demoter.Local.RunUnlessStalled(func() error { return demoter.Heat.SavePins(ctx) })
 	}
 	if err != nil {
 		return nil, err
 	}
 	return &wire.StatusList{Statuses: statuses}, nil
+}
+
+// releaseUnlessStalled is releaseUnpinned, but answers wire.StatusDiskStalled instead of waiting for such a disk.
+func (demoter *Demoter) releaseUnlessStalled(
+	ctx context.Context, ids []videoid.ID, request *wire.ReleaseRequest, epoch clustermap.Epoch,
+) ([]wire.Status, error) {
+	var statuses []wire.Status
+	err := demoter.Local.RunUnlessStalled(func() (err error) {
+		statuses, err = demoter.releaseUnpinned(ctx, ids, request, epoch)
+		return err
+	})
+	if errors.Is(err, wire.ErrDiskStalled) {
+		return slices.Repeat([]wire.Status{wire.StatusDiskStalled}, len(ids)), nil
+	}
+	return statuses, err
 }
 
 // releaseUnpinned keeps each replica that was pinned after this node's vote, which voids the lease of that vote.

@@ -96,10 +96,16 @@ func (tracker *Tracker) reservePinsLocked(count int, now time.Time) {
 
 // ResetHeat ends the pin of a video and forgets its reads, including those that are yet to be reported. If they justified
 // replicas, it adds a record for the candidates that miss the demotion, and reports that SavePins must follow.
-func (tracker *Tracker) ResetHeat(id videoid.ID) (needsSave bool) {
+// It keeps a pin that was set within requestAge, and so after the demotion was requested.
+func (tracker *Tracker) ResetHeat(id videoid.ID, requestAge time.Duration) (needsSave bool) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	now := time.Now()
+	// A negative age comes from a wrong clock, which must not make a pin permanent.
+	pin := tracker.pins[id.GetHash()]
+	if pinAge := now.Sub(time.Unix(0, pin.Version)); pin.IsActive(now) && pinAge >= 0 && pinAge < requestAge {
+		return false
+	}
 	if needsSave = tracker.engine.IsInDemand(describeVideo(id), now); needsSave {
 		tracker.mergePinLocked(newPinRecord(id, tracker.getNextVersionLocked(id, now), 0, now.Add(heat.ExpiryTime*tracker.HalfLife)), now)
 	}

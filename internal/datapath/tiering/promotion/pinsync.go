@@ -140,7 +140,7 @@ func (promoter *Promoter) restorePinnedReplicas(group uint32, records []policy.P
 			switch {
 			case entry.HasReplica || !promoter.Heat.IsPinned(entry.ID):
 			case entry.IsDeleted:
-				promoter.Heat.ResetHeat(entry.ID)
+				promoter.Heat.ResetHeat(entry.ID, 0)
 			case entry.IsCommitted:
 				promoter.promotions.add(promoter.ctx, entry.ID, func() { promoter.restorePinnedReplica(entry.ID) })
 			}
