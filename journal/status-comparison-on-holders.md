@@ -30,6 +30,12 @@ and a timeout discarded the inspections that it had made.
 
 One more call inside the region. A status of an overloaded cluster takes up to 20 s more than its reports instead of 10 s, and the cluster as a whole may inspect more videos for it.
 
+## Runs
+
+With 9 nodes, one of them dead, and 125,000 uploads since, six of six statuses were `DEGRADED`, the last ones in 0.3 s.
+With 12 nodes and `bench prepare` saturating 4 cores, 10 of 11 statuses were `UNKNOWN` before. Afterwards 3 of 15 were, in two runs, each while disks stalled or requests failed.
+Two were `AT RISK` with 1 and 6 videos, which were not checked against their placements. A further one took over 30 s, after which late second attempts were dropped.
+
 ## Tests
 
 `TestStatusAssessesSaturatedBulkLoad`, `TestStatusAssessesBacklogAboveInspectionLimit`, and those of `status_delegation_test.go`.

@@ -99,7 +99,7 @@ func assessGroups(ctx context.Context, view peer.View, reports nodeReports, grou
 			health.isUnproved = health.isUnproved || health.hasUninspectedReplicas && isRemoved != nil
 			healths[group].add(health, 1)
 		}
-		if ctx.Err() != nil || !time.Now().Before(deadline) {
+		if ctx.Err() != nil || time.Until(deadline) < inventoryTimeout { // A late attempt would prove less than this one.
 			break
 		}
 	}

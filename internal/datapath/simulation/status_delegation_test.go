@@ -183,3 +183,21 @@ func TestRemovalNeedsOnlyBoundOfReadability(t *testing.T) {
 		cluster.requireSuccess(status.CheckRemoval(running.ctx, running.dataPath.Network.GetView, listNames(dead)))
 	})
 }
+
+// The comparison fails 2 s before its timeout of 20 s, which leaves no time for further summaries.
+func TestStatusStartsNoSecondAttemptNearItsTimeout(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.storeDemotionBacklog(100)
+		cluster.failSteps(func(current step) bool {
+			if isRequest(current, wire.Summarize) || isRequest(current, wire.CompareGroups) {
+				time.Sleep(9 * time.Second)
+			}
+			return isRequest(current, wire.CompareGroups)
+		})
+		startedAt := time.Now()
+		actual := cluster.collectStatus(cluster.getSpareNode(0))
+		if elapsed := time.Since(startedAt); elapsed > 21*time.Second || actual.UnassessedGroups+actual.AtRiskVideos != 0 {
+			t.Errorf("elapsed=%v unassessedGroups=%d atRiskVideos=%d", elapsed, actual.UnassessedGroups, actual.AtRiskVideos)
+		}
+	})
+}
