@@ -15,4 +15,7 @@
 **Tried.** The delay of 30 ms meets the limit, but was not kept. By its rules it cancels and repeats every read that crosses regions, and in an overload
 every hot read, each on a new TLS connection. A health check fast enough would remove working nodes at any short stall.
 
+The [count of each node's responses](proxies-hung-nodes.md) could spare the reads of working nodes at a delay of 30 ms. That was not run: HAProxy decides once per attempt,
+so a read whose node hangs just after answering another would wait for 10 minutes instead of 500 ms. The TLS handshake with a hung node also waits for `timeout connect`, which no such rule shortens.
+
 **Test.** `TestHAProxyHotReadsStayFastWithAHungNode`, which is expected to fail.

@@ -21,5 +21,8 @@ Twelve nodes on 2 cores of a busy shared machine, small videos, alternating runs
 
 Both runs of the first pair were worse than 0.3.0. The last three rows were meant to find the cause, but their noise exceeds any difference.
 
-**Tests.** Only `bench` shows the lack of cores.
+**Reproduced without cold reads.** Nine nodes on one core served 10,000 cached reads a second without a failure. At 90,000 the core was full at 37,000 a second,
+and 59% failed: the generator did not send 316,953, and 2 timed out. No node refused one. With nothing left to shed, no policy serves an open loop above the cores' rate.
+
+**Tests.** `TestHotReadsSurviveACPUOverload` is the expected failure.
 The budget has `health.TestHedgeBudgetAllowsABurstAndThenAShare` and `chunkfetch.TestOnlyHedgesThatLoseExhaustTheBudget`.

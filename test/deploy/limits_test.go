@@ -93,7 +93,7 @@ func exceedUploadLimit(t *testing.T, address, token string) {
 }
 
 func TestLimitsRefuseClearly(t *testing.T) {
-	const maxConnections, maxUploadCount = 700, 512
+	const maxConnections, maxUploadCount, maxPeakMiB = 700, 512, 200
 	cluster := testcluster.Deploy(t, testcluster.Options{Settings: []string{
 		fmt.Sprintf("http.max_connections = %d", maxConnections), `upload.max_bytes = "1MiB"`,
 	}})
@@ -139,6 +139,10 @@ func TestLimitsRefuseClearly(t *testing.T) {
 		testcluster.Require(t, connection.Close())
 	}
 	testcluster.WaitUntil(t, "the node serves again", func() error { return cluster.CheckVideo(node.URL, video) })
+
+	if peakMiB := node.ReadPeakMemoryMiB(); peakMiB > maxPeakMiB {
+		t.Errorf("before the uploads: peakMiB=%d maxPeakMiB=%d", peakMiB, maxPeakMiB)
+	}
 
 	exceedUploadLimit(t, node.Address, token)
 	stalledMiB := computeStalledMiB(maxConnections, maxUploadCount)

@@ -3,7 +3,10 @@
 package deploy
 
 import (
+	"bytes"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,13 +48,17 @@ func TestRotationUnderLoad(t *testing.T) {
 	expectOldTokens(http.StatusUnauthorized, http.StatusUnauthorized)
 
 	expectedCertificate := cluster.PrivateCA.IssueServerCertificate()
+	previousAdminCertificate := fetchCertificate(t, cluster, cluster.Nodes[0].AdminAddress)
 	runStep("renew")
-	connection, err := tls.Dial("tcp", cluster.Nodes[0].Address, cluster.PrivateCA.NewTLSConfig())
-	testcluster.Require(t, err)
-	if !connection.ConnectionState().PeerCertificates[0].Equal(expectedCertificate) {
+	if !fetchCertificate(t, cluster, cluster.Nodes[0].Address).Equal(expectedCertificate) {
 		t.Error("the public listener serves the previous certificate")
 	}
-	testcluster.Require(t, connection.Close())
+	renewedPEM, err := os.ReadFile(filepath.Join(cluster.Nodes[0].ConfigDirectory, "credentials", "listener.crt"))
+	testcluster.Require(t, err)
+	renewedBlock, _ := pem.Decode(renewedPEM)
+	if actual := fetchCertificate(t, cluster, cluster.Nodes[0].AdminAddress); actual.Equal(previousAdminCertificate) || !bytes.Equal(actual.Raw, renewedBlock.Bytes) {
+		t.Error("the admin listener does not serve the renewed certificate")
+	}
 
 	oldCredentials, err := secrets.LoadCredentials(filepath.Join(idleNode.ConfigDirectory, "credentials"))
 	testcluster.Require(t, err)
@@ -70,6 +77,35 @@ func TestRotationUnderLoad(t *testing.T) {
 	cluster.Run("cluster", "pause-demotion", "--yes")
 	load.finish()
 	checkCommandsOverTLS(t, cluster)
+}
+
+func TestBothListenersReloadASuppliedCertificate(t *testing.T) {
+	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true, SuppliesCertificate: true})
+	node, path := cluster.Nodes[1], cluster.PrivateCA.ServerPath
+	node.Kill()
+	node.ExtraArguments = []string{"--set", "admin.tls_certificate_file=" + path, "--set", "admin.tls_key_file=" + path}
+	cluster.Start(node)
+	cluster.WaitUntilHealthy()
+	expectedCertificate := cluster.PrivateCA.IssueServerCertificate()
+	node.Reload()
+	for _, address := range []string{node.Address, node.AdminAddress} {
+		if !fetchCertificate(t, cluster, address).Equal(expectedCertificate) {
+			t.Errorf("address=%s serves the previous certificate", address)
+		}
+	}
+}
+
+// fetchCertificate verifies a new connection to address, and returns its certificate.
+func fetchCertificate(t *testing.T, cluster *testcluster.Cluster, address string) *x509.Certificate {
+	configuration := cluster.PrivateCA.NewTLSConfig()
+	certificatesPEM, err := os.ReadFile(cluster.GetCAPath())
+	testcluster.Require(t, err)
+	configuration.RootCAs = configuration.RootCAs.Clone()
+	configuration.RootCAs.AppendCertsFromPEM(certificatesPEM)
+	connection, err := tls.Dial("tcp", address, configuration)
+	testcluster.Require(t, err)
+	defer connection.Close()
+	return connection.ConnectionState().PeerCertificates[0]
 }
 
 func restartControllers(cluster *testcluster.Cluster) {

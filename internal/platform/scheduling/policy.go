@@ -62,17 +62,23 @@ type dedicatedPolicy struct {
 	priorRate float64
 	// The samples to skip when it next slows its clients, and those that remain to be skipped.
 	backoffCount, skipCount int
+	// busyBackoffCount grows only while one thread is too few in every attempt, as with a disk that blocks it.
+	busyBackoffCount int
 }
 
 func (state *dedicatedPolicy) computeInterval(interval time.Duration, growth usage, requestCount int64,
 	elapsed time.Duration,
 ) time.Duration {
 	rate := float64(requestCount) / elapsed.Seconds()
+	if interval > 0 {
+		state.busyBackoffCount = 0
+	}
 	switch {
 	case state.priorRate == 0:
 		state.skipCount = max(state.skipCount-1, 0)
 	case interval == 0:
-		state.skipCount = busySkipCount
+		state.skipCount = max(state.busyBackoffCount, busySkipCount)
+		state.busyBackoffCount = min(4*state.skipCount, maxBackoffCount)
 	case rate < minRateShare*state.priorRate:
 		state.priorRate, state.skipCount = 0, max(state.backoffCount, 1)
 		state.backoffCount = min(4*state.skipCount, maxBackoffCount)

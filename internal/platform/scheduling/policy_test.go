@@ -17,11 +17,11 @@ func TestDedicatedPolicyCoalescesOnlyWhereThatIsHarmless(t *testing.T) {
 		minCount, maxCount  int
 	}{
 		"many cheap requests":   {3000, 2900, 0.5, sampleCount, 990, sampleCount},
-		"an occasional stall":   {3000, 3000, 0.5, 20, 880, 920},
+		"an occasional stall":   {3000, 3000, 0.5, 20, 900, 960},
 		"few requests":          {500, 500, 0.1, sampleCount, 0, 0},
 		"nearly a whole core":   {6000, 6000, 0.9, sampleCount, 0, 0},
 		"a closed loop":         {20_000, 2000, 0.6, sampleCount, 1, 15},
-		"a disk that blocks it": {3000, 3000, 0.5, 1, 1, sampleCount/3 + 1},
+		"a disk that blocks it": {3000, 3000, 0.5, 1, 1, 15},
 	} {
 		var state dedicatedPolicy
 		var interval time.Duration
