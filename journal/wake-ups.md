@@ -54,3 +54,4 @@ because repair then opened every bulk connection at once. Those are now paced to
 | Paced | 54 ms | 88 ms | 219 ms |
 
 That still misses 50 ms. The runs on [separate machines](runs-machines.md#a-region-lost-and-its-return) have the figures for one node each.
+The expected failure is `e2e.TestHotReadsStayFastWhenRegionReturns`: with 30 nodes on one busy core, hot p99 rose from 14 and 25 ms to 442 and 606 ms. No further fix was tried.

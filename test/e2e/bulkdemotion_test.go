@@ -39,13 +39,15 @@ const stepNotStarted, stepEncoded, stepCommitted, stepReleased = "not started", 
 // then loses a region and two machines at once. The policy's batches are too few to occupy every step at
 // that moment, so each node also coordinates forced demotions without a gap, which run the same steps.
 func TestRegionWipedDuringBulkDemotion(t *testing.T) {
-	c := startExclusiveCluster(t, 10, 9, "heat.half_life=1s", "cache.memory_bytes=0", "repair.bytes_per_second=1GiB")
+	c := startExclusiveCluster(t, 10, 9, "heat.half_life=1s", "cache.memory_bytes=0")
 	totals := map[string]int{}
 	var interrupted []video
+	var readCount, unavailableReadCount int64
 	for _, targets := range [][]string{
 		{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}, {"west", "central-4", "central-5"}, {"central", "west-0", "west-1"},
 	} {
 		load := killDuringBulkDemotion(c, targets)
+		readCount, unavailableReadCount = readCount+load.readCount.Load(), unavailableReadCount+load.unavailableReadCount.Load()
 		c.runDev("wipe", targets...)
 		verifyAndFetchPlacements(c, interrupted) // The previous wipe interrupted these, so they now depend on repair.
 		counts := map[string]int{}
@@ -69,12 +71,13 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 	}
 	c.expect(slices.ContainsFunc(interrupted, func(target video) bool { return len(target.content) > smallBytes }),
 		"no wipe interrupted the demotion of a real-size video")
+	c.expect(unavailableReadCount*1000 < readCount, "unavailableReadCount=%d, expected under 0.1%% of readCount=%d", unavailableReadCount, readCount)
 	c.expect(len(totals) == 4, "totals=%v, expected a wipe at each of the four steps", totals)
 }
 
 // killDuringBulkDemotion kills the nodes of targets, and returns the load once it has stopped.
 func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
-	const metric, backlogCount, measuredDuration = "coralreel_demotions_total", 2000, 3 * time.Second
+	const metric, backlogCount, measuredDuration = "coralreel_demotions_total", 8000, 3 * time.Second
 	c.waitForControllers()
 	c.changeCluster(nil, "pause-demotion")
 	victims := c.getNodes(targets...)
@@ -119,8 +122,8 @@ type demotionLoad struct {
 	cancel   func()
 	workers  sync.WaitGroup
 
-	areVictimsKilled     atomic.Bool
-	unavailableReadCount atomic.Int64
+	areVictimsKilled                atomic.Bool
+	readCount, unavailableReadCount atomic.Int64
 
 	videosMutex sync.Mutex
 	videos      []video         // Acknowledged.
@@ -183,12 +186,13 @@ func (load *demotionLoad) uploadVideo(sizeBytes int) (video, error) {
 	return added, err
 }
 
-// uploadAndRead accepts a read that overload sheds. Every video is read again after the wipe.
+// uploadAndRead counts the reads that get 503. Every video is read again after the wipe.
 func (load *demotionLoad) uploadAndRead() error {
 	if _, err := load.uploadVideo(smallBytes); err != nil || rand.IntN(uploadsPerRead) > 0 {
 		return err
 	}
 	err := readVideo(load.selectGateway(), load.selectVideoToRead())
+	load.readCount.Add(1)
 	if errors.Is(err, errUnavailable) {
 		load.unavailableReadCount.Add(1)
 	}

@@ -28,18 +28,22 @@ func TestThirtyNodes(t *testing.T) {
 // empty cluster have their own limit: they are 1% of these videos, and nothing in a library. It returns the videos.
 func checkColdStorageRatio(c cluster) []video {
 	const videoCount, sizeBytes, maxRatio, maxEmptyNodeBytes = 24, 8_300_000, 1.86, 80 << 10
+	// This limit includes the empty cluster. 24 of the 27 holders also keep a start shard, which is one of the 15 parts of a chunk.
+	const maxTotalRatio = 1.83 + 24.0/15*chunkBytes/sizeBytes
 	c.waitForRepair()
 	emptyBytes := c.getAllocatedBytes()
 	nodeBytes := emptyBytes / int64(len(c.getNodes()))
 	c.expect(nodeBytes <= maxEmptyNodeBytes, "an empty node has nodeBytes=%d, expected at most %d", nodeBytes, maxEmptyNodeBytes)
 	videos := c.demoteVideos(c.uploadVideos(videoCount, sizeBytes))
 	c.waitForRepair()
-	var ratio float64
+	var ratio, totalRatio float64
 	c.waitUntil(func() error {
-		ratio = float64(c.getAllocatedBytes()-emptyBytes) / (videoCount * sizeBytes)
-		return checkCondition(ratio <= maxRatio, "allocated bytes per uploaded byte: %.4f, expected at most %.4f", ratio, maxRatio)
+		totalBytes := c.getAllocatedBytes()
+		ratio, totalRatio = float64(totalBytes-emptyBytes)/(videoCount*sizeBytes), float64(totalBytes)/(videoCount*sizeBytes)
+		return checkCondition(ratio <= maxRatio && totalRatio <= maxTotalRatio,
+			"allocated bytes per uploaded byte: ratio=%.4f totalRatio=%.4f, expected at most %.4f and %.4f", ratio, totalRatio, maxRatio, maxTotalRatio)
 	})
-	c.Logf("allocated bytes per uploaded byte: %.4f; per empty node: %d", ratio, nodeBytes)
+	c.Logf("allocated bytes per uploaded byte: ratio=%.4f totalRatio=%.4f; per empty node: %d", ratio, totalRatio, nodeBytes)
 	return videos
 }
 
