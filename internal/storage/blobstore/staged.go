@@ -14,6 +14,9 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
+// maxUnsyncedBlobBytes keeps each fsync of a blob far below diskmonitor.StallTimeout, whatever the video's size.
+const maxUnsyncedBlobBytes = 32 << 20
+
 var errStagingEnded = fmt.Errorf("%w: the staged replica is already committed or aborted", ErrInvalid)
 
 // stagedReplica writes its blocks once, into a blob file that Commit publishes with a link record.
@@ -31,13 +34,15 @@ type stagedReplica struct {
 
 // blobWriter is an unpublished blob file. Its bytes count as pending on the volume.
 type blobWriter struct {
-	store        *DiskStore
-	volume       *volume
-	name         fileName
-	file         vfs.File
-	seed         uint32
-	pendingBytes int64
-	writesInline bool // on the caller's goroutine
+	store         *DiskStore
+	volume        *volume
+	name          fileName
+	file          vfs.File
+	seed          uint32
+	pendingBytes  int64
+	unsyncedBytes int
+	syncErr       error // Permanent, because a failed fsync may have lost pages that the next one does not report.
+	writesInline  bool  // on the caller's goroutine
 }
 
 // StageReplica implements Store.
@@ -90,7 +95,7 @@ func (store *DiskStore) createBlobOn(volume *volume) (*blobWriter, error) {
 
 func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 	volume, storedBytes := writer.volume, getStoredBytes(int64(len(data)))
-	if err := cmp.Or(volume.checkHealthy(), volume.checkWritable()); err != nil {
+	if err := cmp.Or(volume.checkHealthy(), volume.checkWritable(), writer.syncErr); err != nil {
 		return err
 	}
 	if !volume.space.admitBytes(storedBytes, writer.store.volumes.Load().measureFreeSpace(volume).replicaBytes) {
@@ -102,6 +107,12 @@ func (writer *blobWriter) writeBlocks(data []byte, offset int64) error {
 		stored := payload.appendBlocks(owner.Bytes()[:0], writer.seed+uint32(offset/blockBytes), start, min(start+transferBytes, len(data)))
 		if err := writer.writeStored(stored, getStoredBytes(offset+int64(start))); err != nil {
 			return volume.handleError(err)
+		}
+		if writer.unsyncedBytes += len(stored); writer.unsyncedBytes >= maxUnsyncedBlobBytes {
+			if writer.syncErr = volume.handleError(volume.runInterruptibly(writer.file.SyncData)); writer.syncErr != nil {
+				return writer.syncErr
+			}
+			writer.unsyncedBytes = 0
 		}
 	}
 	owner.Release()
