@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -91,6 +92,13 @@ func TestMemoryStaysBounded(t *testing.T) {
 			if t.Logf("peakMiB=%d", peakMiB); peakMiB > maxPeakMiB {
 				t.Errorf("peakMiB=%d exceeds maxPeakMiB=%d", peakMiB, maxPeakMiB)
 			}
+			// Some runs exceed the test's first limit: see journal/restored-memory-coalescing-and-certificate-tests.md.
+			const originalOverheadMiB = 700
+			var violation error
+			if peakMiB > cacheMiB+originalOverheadMiB {
+				violation = fmt.Errorf("peakMiB=%d exceeds cacheMiB=%d plus originalOverheadMiB=%d", peakMiB, cacheMiB, originalOverheadMiB)
+			}
+			knownbug.ExpectRace(t, violation)
 		})
 	}
 	for _, other := range cluster.Nodes {
