@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
@@ -35,6 +36,22 @@ func TestDemotionThatFailsAtReleaseKeepsReplicas(t *testing.T) {
 		var violation error
 		if err := cluster.demoteWithLostReleases(subject); err != nil && cluster.getRecords(cluster.getHolder(0), subject)&replicaRecord == 0 {
 			violation = fmt.Errorf("slot=0 has released its replica, although the demotion failed: %w", err)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestHolderThatMissedForcedDemotionReleasesNewReplica(t *testing.T) {
+	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
+		subject, absent := cluster.createHotVideo(), cluster.getHolder(4)
+		resume := cluster.pauseNode(absent)
+		time.Sleep(10 * time.Second)
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
+		resume()
+		time.Sleep(5 * time.Minute)
+		var violation error
+		if cluster.getRecords(absent, subject)&replicaRecord != 0 {
+			violation = fmt.Errorf("node=%s has a replica 5 min after its return", absent.name)
 		}
 		knownbug.ExpectFailure(t, violation)
 	})

@@ -1,37 +1,26 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-// Release 0.3.0 ends a pin only in the heat snapshot. The test models that by restoring the earlier value "pins".
+// Release 0.3.0 keeps and ends pins only in the heat snapshot, and discards the value blobstore.PinsValueName.
 func TestPinEndedDuringRollbackStaysEnded(t *testing.T) {
 	simulateWithHalfLife(t, pinTestHalfLife, func(cluster *cluster) {
-		subject, candidates := cluster.createPromotedVideo(), cluster.getHolders(0, 1, 2)
+		ended, pinned, candidates := cluster.createPromotedVideo(), cluster.createPromotedVideo(), cluster.getHolders(0, 1, 2)
 		time.Sleep(pinTestReleaseTime)
-		pinsByNode := map[*node][]byte{}
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(1), ended))
+		time.Sleep(pinTestReleaseTime) // The heat snapshot then lacks that pin.
 		for _, candidate := range candidates {
-			value, err := cluster.getDisk(candidate).GetValue("pins")
-			cluster.requireSuccess(err)
-			pinsByNode[candidate] = value
-		}
-		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(1), subject))
-		time.Sleep(pinTestReleaseTime) // The heat snapshot then lacks the pin.
-		cluster.requireReplicaCount(subject, 0)
-		for _, candidate := range candidates {
-			cluster.requireSuccess(cluster.getDisk(candidate).SetValue("pins", pinsByNode[candidate]))
+			cluster.requireSuccess(cluster.getDisk(candidate).SetValue(blobstore.PinsValueName, nil))
 		}
 		cluster.crashNodes(candidates...)
 		cluster.startNodes(candidates...)
 		time.Sleep(pinTestReleaseTime)
-		var violation error
-		if cluster.getRecords(candidates[0], subject)&replicaRecord != 0 {
-			violation = fmt.Errorf("node=%s has a replica of the demoted video", candidates[0].name)
-		}
-		knownbug.ExpectFailure(cluster.t, violation)
+		cluster.requireReplicaCount(ended, 0)
+		cluster.requireSuccess(cluster.checkPromotion(pinned))
 	})
 }

@@ -11,9 +11,10 @@ import (
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
 
-const pinsValueName = "pins"
+const pinsValueName = blobstore.PinsValueName
 
 // restorePins loads the pin records, which supersede the pins of the heat snapshot. Releases up to 0.3.0 have only the
 // latter, so a pinned replica without a record gets one of the lowest version.

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	snapshotName        = "heat"
+	snapshotName        = blobstore.HeatValueName
 	minSnapshotInterval = time.Minute
 	// maxReportAge is how long a report can be on its way, through every aggregator.
 	maxReportAge = 10 * time.Second
