@@ -17,5 +17,8 @@ A gateway also keeps to a named resolver that is only suspect, as the candidates
 For a kilobyte video, the first candidate proposes only at the second read, so the first one can still be rebuilt apart. A later range waits up to 280 ms for a resolver that is already suspect.
 A resolver that is silent for longer is still replaced. Nodes of 0.3.0 refuse the new method, and choose alone.
 
+**Measured.** With three copies of `TestCrossRegionTraffic` and 16 busy loops on two cores, 1 of 18 runs had a second rebuild before, and none of 36 after. That is too few to show a rate.
+One of those 36 still failed, with 0.683 bytes per byte against a limit of 0.669. The excess equals one hedged shard of one range, as for a starved holder that misses a ping. No fix for that was tried.
+
 **Tests.** `simulation.TestBurstWithLateCandidatesHasOneResolver` and `TestLateCandidateCausesNoSecondRebuild`.
 As an expected failure, the latter read through a gateway of another region, which no fix could have passed.
