@@ -5,22 +5,33 @@ An upload whose proxy gave up on a full link was stored too.
 
 **Cause.** The gateway sent each tombstone once, to holders that were stalled or unreachable for the same reason as the refusal. It never noticed a disconnect after the body.
 
-**Fix.** A refusal waits 250 ms for a durable tombstone. Otherwise its detail says so, and the gateway stores the ID and retries each second, also after a restart.
+**Fix.** A refusal waits 250 ms for a durable tombstone. Otherwise the gateway stores the ID and retries each second, also after a restart.
 A waiting upload whose client [has closed](half-close-refuses-waiting-upload.md) is aborted in the same way.
 
 **Cost.** A refusal takes up to 250 ms longer.
 
 **Tests.** `TestRefusedUploadIsDeletedOnceHoldersAnswer`, `TestAbandonedUploadOnFullLinkIsNotPublished` and `TestRequestWithBodyEndsAfterDisconnect`.
 
-## Open: the gateway cannot reach the replicas
+## The gateway cannot reach the replicas
 
-Regions that are cut off from the gateway list the video until the cut ends, and for good if the gateway's disks are lost first.
-The same holds if the gateway crashes before it has stored the ID.
+Regions that were cut off from the gateway listed a video that had got `503`, and for good if the gateway's disks were then lost.
 
-Take two runs in which the last message that makes a video readable has reached the other regions, and the gateway's region is then cut off and lost.
-In one the answers crossed before the cut, and the client got `201`. In the other they did not, and it got `503` within 5 s. The survivors have the same
-state in both, and must keep the video in the first. A further phase only moves that last message. The gateway could instead leave such a request without an answer until the cut ends,
-which would break the promise of a prompt refusal. `TestRefusedUploadIsDeletedAfterLossOfGateway` is the expected failure.
+**Cause.** The gateway claimed an outcome that it could not know. Take two runs in which the last message that makes a video readable has reached the other regions, and the gateway's region is then cut off and lost.
+In one the answers crossed before the cut, and the client got `201`. In the other they did not. The survivors have the same state in both, and must keep the video in the first.
+So they keep it in the second, and a further phase only moves that last message.
+
+**Fix.** Once it has sent the ID, a gateway refuses only if the candidates that store the tombstone are durable. A connected candidate with a stalled, full or failed disk counts among them:
+it is part of the fault budget, and pulls the tombstone when it recovers. Otherwise the gateway closes the connection without a response, within the same 5 s, and goes on deleting the video.
+An upload without a response could always be stored. Another error status would have read as a refusal.
+
+That alone would leave every upload of the first seconds after a cut without a response. So the ID is issued only after enough candidates have just answered:
+by staging the chunks, or else a ping. Only a fault in an upload's last round trip now leaves its outcome unknown.
+
+**Cost.** A video under 256 KiB takes two round trips between regions instead of one, like every larger one, and nine pings.
+`TestUploadDoesNotWaitForStalledDisk` assumed one round trip for it, which by the argument above allows no true refusal after a cut. It now assumes two, and gives the stalled disk the same margin.
+A proxy reports the closed connection as `502`. Its cause is only in the node's log and metrics.
+
+**Tests.** `simulation.TestUploadThatIsRefusedInCutIsNotListed`, `TestRefusedUploadIsDeletedAfterLossOfGateway` and `gateway.TestUploadWithUnknownOutcomeGetsNoResponse`.
 
 ## Open: the tombstone counts as a deleted video
 

@@ -16,15 +16,17 @@ import (
 
 // refuseUpload leaves four replicas of a refused upload, two of them in region 1. No tombstone arrives until the next
 // interceptor is set.
-func (cluster *cluster) refuseUpload(gateway *node) {
+func (cluster *cluster) refuseUpload(gateway *node) (isOutcomeKnown bool) {
 	cluster.t.Helper()
 	failing := cluster.getHolders(2, 5, 6, 7, 8)
 	cluster.failSteps(func(current step) bool {
 		return isRequest(current, wire.WriteReplica, failing...) || isRequest(current, wire.PutTombstones)
 	})
-	if _, err := cluster.uploadVideo(gateway, 1, smallVideoBytes); !errors.Is(err, upload.ErrNotDurable) {
+	_, err := cluster.uploadVideo(gateway, 1, smallVideoBytes)
+	if !errors.Is(err, upload.ErrNotDurable) {
 		cluster.t.Fatalf("err=%v, expected a refusal", err)
 	}
+	return !errors.Is(err, upload.ErrOutcomeUnknown)
 }
 
 func (cluster *cluster) checkNoVideoIsListed() error {
@@ -58,9 +60,11 @@ func TestRefusedUploadIsDeletedOnceHoldersAnswer(t *testing.T) {
 
 func TestRefusedUploadIsDeletedAfterLossOfGateway(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		cluster.refuseUpload(cluster.getSpareNode(0))
+		isOutcomeKnown := cluster.refuseUpload(cluster.getSpareNode(0))
 		cluster.wipeNodes(cluster.getSpareNode(0))
-		knownbug.ExpectFailure(cluster.t, cluster.checkNoVideoIsListed())
+		if err := cluster.checkNoVideoIsListed(); isOutcomeKnown {
+			cluster.requireSuccess(err)
+		}
 	})
 }
 

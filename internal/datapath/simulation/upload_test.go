@@ -85,7 +85,8 @@ func (cluster *cluster) requireUploadWithin(maxDuration time.Duration, sizeBytes
 func TestUploadDoesNotWaitForStalledDisk(t *testing.T) {
 	// Slot 0 is in the gateway's region, slot 3 forwards the first chunk, and slot 4 receives it.
 	for _, slot := range []int{0, 3, 4} {
-		for sizeBytes, networkTime := range map[int]time.Duration{smallVideoBytes: crossRegionRoundTrip, streamedVideoBytes: 2 * crossRegionRoundTrip} {
+		const networkTime = 2 * crossRegionRoundTrip // One precedes the ID: see journal/refused-upload-stayed-published.md.
+		for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
 			t.Run(fmt.Sprintf("slot=%d/sizeBytes=%d", slot, sizeBytes), func(t *testing.T) {
 				simulateScenario(t, func(cluster *cluster) {
 					cluster.waitUntilReady()

@@ -6,8 +6,8 @@
 // failed and skipped targets.
 //
 // The gateway's side is source.go (the body), groups.go (the group), transfer.go (chunks) and finish.go
-// (durability), which send through step.go and decide by plan.go. restart.go moves an upload to other targets, and
-// abort.go deletes a refused one. target.go is the receiving side.
+// (durability), which send through step.go and decide by plan.go. restart.go moves an upload to other targets,
+// abort.go deletes a failed one, and refusal.go decides whether that counts as refused. target.go is the receiving side.
 //
 // Invariant: an ID is revealed only after fsynced replicas, acknowledged under one version of the
 // group's slot list, satisfy the durability rule.
@@ -66,7 +66,7 @@ func NewUploader(options Options) (*Uploader, error) {
 // RetryAborts deletes the videos of refused uploads until ctx ends.
 func (uploader *Uploader) RetryAborts(ctx context.Context) { uploader.aborts.runLoops(ctx) }
 
-// Upload stores body, and returns its ID once it is durable. An error from body publishes nothing.
+// Upload stores body, and returns its ID once it is durable. Any error but ErrOutcomeUnknown publishes nothing.
 func (uploader *Uploader) Upload(ctx context.Context, body io.Reader, mediaType videoid.MediaType) (videoid.ID, error) {
 	id, err := uploader.storeVideo(ctx, body, mediaType)
 	if errors.Is(err, ErrNotDurable) || errors.Is(err, wire.ErrOverloaded) {
@@ -95,32 +95,39 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 		return videoid.ID{}, err
 	}
 	var id videoid.ID
-	err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
-		id, err = current.publishVideo(ctx, mediaType)
+	var undeletedIDs []videoid.ID
+	if err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
+		if id, err = current.publishVideo(ctx, mediaType); err != nil && id != (videoid.ID{}) && !uploader.aborts.abortUpload(id) {
+			undeletedIDs = append(undeletedIDs, id)
+		}
 		return err
-	})
-	return id, err
+	}); err == nil {
+		return id, nil
+	}
+	for _, undeletedID := range undeletedIDs {
+		if !confirmRefusal(uploader.Network.GetView(), undeletedID, source.readAt.Add(maxRefusalDelay)) {
+			return videoid.ID{}, fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)
+		}
+	}
+	return videoid.ID{}, err
 }
 
 func (uploader *Uploader) openSource(body io.Reader) *chunkSource {
 	return &chunkSource{body: body, buffers: &uploader.buffers, replayBudget: uploader.budget.replay}
 }
 
-// publishVideo sends the body, issues its ID, and makes the video durable under it.
+// publishVideo sends the body, issues its ID, and makes the video durable under it. It returns an issued ID even with an error.
 func (transfer *transfer) publishVideo(ctx context.Context, mediaType videoid.MediaType) (videoid.ID, error) {
 	var id videoid.ID
 	err := transfer.storeVideo(ctx, func() (videoid.ID, error) {
+		if err := transfer.checkCandidates(ctx); err != nil {
+			return id, err
+		}
 		id = transfer.uploader.Signer.Issue(videoid.Fields{
 			Group: transfer.group, Key: transfer.key, MediaType: mediaType, CreatedAt: time.Now(),
 			SizeBytes: transfer.source.sizeBytes, RootDigest: transfer.source.computeRootDigest(),
 		})
 		return id, nil
 	})
-	if err != nil && id != (videoid.ID{}) {
-		if !transfer.uploader.aborts.abortUpload(id) {
-			err = fmt.Errorf("%w; this node deletes any stored copy once it reaches its holder", err)
-		}
-		return videoid.ID{}, err
-	}
 	return id, err
 }

@@ -65,7 +65,7 @@ func newConnection(server *Server, accepted net.Conn, isRefused bool) *connectio
 func (connection *connection) run() {
 	defer connection.releaseResources()
 	defer func() {
-		if cause := recover(); cause != nil {
+		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
 			connection.server.options.Logger.Error("panic in HTTP handler", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()

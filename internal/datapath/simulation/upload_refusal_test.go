@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/datapath/upload"
+)
+
+// The gateway's region is cut off at each half of a round trip of an upload.
+func TestUploadThatIsRefusedInCutIsNotListed(t *testing.T) {
+	for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
+		for delay := crossRegionRoundTrip / 4; delay < 2*crossRegionRoundTrip; delay += crossRegionRoundTrip / 2 {
+			t.Run(fmt.Sprintf("sizeBytes=%d/delay=%v", sizeBytes, delay), func(t *testing.T) {
+				simulateScenario(t, func(cluster *cluster) {
+					cluster.waitUntilReady()
+					time.AfterFunc(delay, func() { cluster.isolateRegion(0) })
+					startedAt := time.Now()
+					_, uploadErr := cluster.uploadVideo(cluster.getSpareNode(0), 1, sizeBytes)
+					isRefused := uploadErr != nil && !errors.Is(uploadErr, upload.ErrOutcomeUnknown)
+					if duration := time.Since(startedAt); duration > 5*time.Second || delay < crossRegionRoundTrip && !isRefused {
+						cluster.t.Errorf("err=%v duration=%v, expected an end within 5 s, and a refusal after a cut in the first round trip", uploadErr, duration)
+					}
+					time.Sleep(deletionDelay)
+					ids, err := cluster.listVideos(cluster.getSpareNode(1), 10)
+					if cluster.requireSuccess(err); isRefused && len(ids) > 0 {
+						cluster.t.Errorf("videoCount=%d are listed after err=%v", len(ids), uploadErr)
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// A refusal promises that nothing is published. That holds until the gateway sends the ID, and again once the
+// tombstone is stored. In between, the outcome is unknown.
+
+// maxRefusalDelay is how long after the end of its body a failed upload waits for its tombstones.
+const maxRefusalDelay = 4500 * time.Millisecond
+
+// ErrOutcomeUnknown reports a failed upload that may be stored. It must not reach the client as a refusal.
+var ErrOutcomeUnknown = errors.New("the video may be stored until this node reaches its holders")
+
+// checkCandidates precedes the issue of an ID, so that an earlier fault gives a refusal and no unknown outcome. It pings
+// the candidates, unless enough targets have just staged the chunks.
+func (transfer *transfer) checkCandidates(ctx context.Context) error {
+	transfer.mutex.Lock()
+	staged := transfer.active &^ transfer.skipped
+	transfer.mutex.Unlock()
+	// If the group has changed during a slow upload, makeDurable may succeed with its new candidates.
+	if transfer.isDurable(staged) || !transfer.uploader.Network.GetView().IsUnchangedSince(transfer.group, transfer.view.Epoch) {
+		return nil
+	}
+	// As in awaitDurability, a candidate has reconnectionTimeout to reconnect, and the end of ctx stops no timely upload.
+	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
+		failures, isDurable := transfer.pingCandidates(context.WithoutCancel(ctx))
+		if isDurable {
+			return nil
+		}
+		if time.Since(startedAt) >= reconnectionTimeout {
+			transfer.updateState(func() { transfer.failures = failures })
+			return transfer.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
+		}
+	}
+}
+
+// pingCandidates reports whether the candidates that answer are durable. It returns the others with the transfer's failures.
+func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Failures, isDurable bool) {
+	view, failures, requests := transfer.view, transfer.getFailures(), map[clustermap.NodeIndex]*wire.PingRequest{}
+	var expected, answered clustermap.SlotSet
+	for slot := range view.GetCandidateSlots().All() {
+		node := transfer.getNode(slot)
+		if _, hasFailed := failures[node]; !hasFailed || view.IsResponsive(node) {
+			requests[node], expected = &wire.PingRequest{}, expected.With(slot)
+		}
+	}
+	for reply := range peer.Broadcast(ctx, view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout, WaitsUntilDown: true}) {
+		if slot, _ := view.FindSlot(transfer.group, reply.Node); reply.Err != nil {
+			expected = expected.Without(slot)
+			failures.SetStatus(reply.Node, peer.GetCallStatus(reply.Err))
+		} else {
+			answered = answered.With(slot)
+		}
+		if transfer.isDurable(answered) || !transfer.isDurable(expected) {
+			break
+		}
+	}
+	failures.AddUnresponsive(view, transfer.group, view.GetCandidateSlots()&^answered)
+	return failures, transfer.isDurable(answered)
+}
+
+// confirmRefusal reports whether the candidates that store the tombstone of id by deadline are durable. A connected
+// candidate with a faulty disk counts too: it is part of the fault budget, and pulls the tombstone when it recovers.
+func confirmRefusal(view peer.View, id videoid.ID, deadline time.Time) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(deadline), abortWaitTimeout))
+	defer cancel()
+	var answered clustermap.SlotSet
+	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: minWriteTimeout}) {
+		if status == wire.StatusOK || isPermanent(status) {
+			answered = answered.With(target.Slot)
+		}
+		stalled := view.GetStalledSlots(id.GetGroup(), view.GetResponsiveSlots(id.GetGroup(), view.GetCandidateSlots()))
+		if view.AreReplicasDurable(id.GetGroup(), answered|stalled) {
+			return true
+		}
+	}
+	return false
+}
