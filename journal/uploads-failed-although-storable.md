@@ -15,7 +15,18 @@ The answer to a renewal now says whether the target still has chunk 0.
 
 Reserving the declared size would cover a full group, but no restart. Spilling each body to the gateway's disk would cost every upload a write.
 
-**Cost.** A restarted upload crosses regions again. The first upload to unconnected targets takes another round trip. Targets of earlier releases return no chunks and report no loss,
-so the rolling restart that upgrades them can still fail a slow upload. A video above 32 MiB also still fails if its disks fill exactly at the seal.
+**Cost.** A restarted upload crosses regions again. The first upload to unconnected targets takes another round trip.
 
-The expected failure for full disks at the seal is `TestLargeUploadLeavesGroupThatIsFullAtSeal`.
+## Disks that fill exactly at the seal
+
+A failed commit discarded the staged chunks, so a video above 32 MiB had no source left. A target now keeps them under their lease if its disk is full, and the gateway reads them back.
+The tombstone of the first ID would free them, so it waits until the upload has ended. Until then a listing can show that ID.
+The tests are `TestLargeUploadLeavesGroupThatIsFullAtSeal` and `blobstore.TestStagedChunksOutlastCommitOnFullDisk`. It was not run on real processes.
+
+One run had 2 of 120 small uploads refused at a full group. That did not repeat in 2,880 simulated uploads with three of four groups full.
+
+## Open: the upgrade from 0.3.0
+
+Targets of earlier releases return no staged chunks, and lose them when they restart. So the rolling restart that upgrades them fails a slow upload whose chunks the gateway no longer has,
+which keeps 32 MiB for all uploads. No node of this release can get those bytes, unless every gateway spills its uploads to disk. That was not built for a single upgrade, in which 0.3.0 fails the upload too.
+`TestSlowUploadOutlastsRollingUpgrade` passes below that size, and is an expected failure above it.

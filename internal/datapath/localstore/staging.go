@@ -50,15 +50,19 @@ func (replica *StagedReplica) WriteChunk(index int, chunk []byte) error {
 
 // Seal stores the staged chunks as the replica of id, if they are exactly its bytes.
 func (replica *StagedReplica) Seal(id videoid.ID) error {
+	defer replica.Cancel()
+	return replica.commitChunks(id)
+}
+
+// commitChunks is Seal, except that the caller must call Cancel. Until then the chunks outlast wire.ErrDiskFull.
+func (replica *StagedReplica) commitChunks(id videoid.ID) error {
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	manifest, rootDigest := videoid.BuildManifest(replica.chunkDigests)
 	if len(replica.chunkDigests) != id.GetChunkCount() || rootDigest != id.GetRootDigest() {
-		replica.Cancel()
 		return fmt.Errorf("seal replica: video=%s stagedChunkCount=%d: %w", id.GetLabel(), len(replica.chunkDigests), videoid.ErrDigestMismatch)
 	}
 	if err := replica.local.checkDropFence(id.GetGroup()); err != nil {
-		replica.Cancel()
 		return err
 	}
 	defer replica.local.replicas.refreshVideo(id)

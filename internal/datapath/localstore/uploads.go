@@ -1,6 +1,7 @@
 package localstore
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,13 @@ func (table *uploadTable) endUpload(key UploadKey, now time.Time) *stagedUpload 
 	return upload
 }
 
+// retainUpload keeps the chunks of an ended upload until expiresAt.
+func (table *uploadTable) retainUpload(key UploadKey, upload *stagedUpload, expiresAt time.Time) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.active[key], upload.expiresAt = upload, expiresAt
+}
+
 // expireUploads ends and returns the uploads whose lease is over, and forgets those that ended long ago.
 func (table *uploadTable) expireUploads(now time.Time) (expired []*stagedUpload) {
 	table.mutex.Lock()
@@ -145,7 +153,7 @@ func (local *Store) RenewUpload(key UploadKey) (hasFirstChunk bool) {
 	return local.uploads.renewUpload(key, time.Now().Add(UploadLeaseDuration))
 }
 
-// SealUpload ends an upload, and stores its chunks as the replica of id.
+// SealUpload ends an upload, and stores its chunks as the replica of id. On a full disk they stay readable under their lease.
 func (local *Store) SealUpload(key UploadKey, id videoid.ID) error {
 	upload := local.uploads.endUpload(key, time.Now())
 	if upload == nil {
@@ -155,7 +163,12 @@ func (local *Store) SealUpload(key UploadKey, id videoid.ID) error {
 	if err != nil {
 		return err
 	}
-	return replica.Seal(id)
+	if err = replica.commitChunks(id); errors.Is(err, wire.ErrDiskFull) {
+		local.uploads.retainUpload(key, upload, time.Now().Add(UploadLeaseDuration))
+	} else {
+		replica.Cancel()
+	}
+	return err
 }
 
 // CancelUpload ends an upload, and frees its chunks.

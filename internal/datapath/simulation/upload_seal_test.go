@@ -3,10 +3,10 @@ package simulation
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestLargeUploadLeavesGroupThatIsFullAtSeal(t *testing.T) {
@@ -29,6 +29,8 @@ func TestLargeUploadLeavesGroupThatIsFullAtSeal(t *testing.T) {
 			return err
 		}
 		cluster.requireSuccess(uploadUntilFull(streamedVideoBytes))
-		knownbug.ExpectFailure(t, uploadUntilFull(unreplayableVideoBytes))
+		cluster.requireSuccess(uploadUntilFull(unreplayableVideoBytes))
+		time.Sleep(time.Second)
+		cluster.requireStagedCount(0)
 	})
 }

@@ -45,9 +45,14 @@ func (transfer *transfer) makeDurable(ctx context.Context, request wire.WriteRep
 	err := completion.awaitDurability(ctx, transfer.uploader.Network)
 	transfer.updateState(func() {
 		for node, status := range completion.failures {
-			transfer.failures.SetStatus(node, status)
+			if !isPermanent(transfer.failures[node]) { // After a map change, a fetch without a source would hide a full disk.
+				transfer.failures.SetStatus(node, status)
+			}
 		}
 	})
+	if err != nil {
+		transfer.retainFullTargets()
+	}
 	detached, payloadBytes := transfer.uploader.budget.detached, int64(0)
 	if len(request.Data) > maxInteractiveBytes { // The transport copies a shorter payload, and bounds such copies itself.
 		payloadBytes = videoid.ChunkBytes

@@ -101,6 +101,13 @@ func (transfer *transfer) suspendLocked() {
 	transfer.holders, transfer.active = transfer.holders|transfer.active, 0
 }
 
+// retainFullTargets makes holders of fullAtSeal, after the seal has failed. After a success, their leases end by themselves.
+func (transfer *transfer) retainFullTargets() {
+	if transfer.updateState(func() { transfer.holders |= transfer.fullAtSeal }); transfer.getHolders() != 0 {
+		transfer.watchTargets(time.Time{})
+	}
+}
+
 func (transfer *transfer) checkSuspendedLocked() error {
 	if transfer.holders != 0 {
 		return transfer.failures.WrapError(transfer.view.Map, ErrNotDurable)

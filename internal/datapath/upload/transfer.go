@@ -57,6 +57,8 @@ type transfer struct {
 	// seal is sent to each slot of unsealed once that has every chunk.
 	seal     *step
 	unsealed clustermap.SlotSet
+	// fullAtSeal holds the targets that keep every chunk, because their disks were full and source cannot repeat the body.
+	fullAtSeal clustermap.SlotSet
 	// A transfer can be suspended while isStreaming. Its holders then have every chunk that keptChunks lacks.
 	isStreaming bool
 	holders     clustermap.SlotSet
@@ -184,9 +186,15 @@ func (transfer *transfer) startChunk(ctx context.Context, index int, sent chunk)
 // startSeal sends seal to each target once that has every chunk. A dropped target reports its failure instead.
 // It returns the skipped targets.
 func (transfer *transfer) startSeal(seal step) (skipped clustermap.SlotSet) {
-	report := seal.handleOutcome
+	report, canReplay := seal.handleOutcome, transfer.source.canReplay()
 	seal.handleOutcome = func(received outcome) {
-		transfer.updateState(func() { transfer.endTargetLocked(received) })
+		transfer.updateState(func() {
+			if received.status == wire.StatusDiskFull && !canReplay && transfer.active.Has(received.slot) {
+				transfer.failures.SetStatus(transfer.getNode(received.slot), received.status)
+				transfer.active, transfer.fullAtSeal = transfer.active.Without(received.slot), transfer.fullAtSeal.With(received.slot)
+			}
+			transfer.endTargetLocked(received)
+		})
 		report(received)
 	}
 	transfer.updateState(func() { transfer.seal, transfer.unsealed, skipped = &seal, transfer.targets, transfer.skipped })

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -95,13 +96,19 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 		return videoid.ID{}, err
 	}
 	var id videoid.ID
-	var undeletedIDs []videoid.ID
-	if err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
-		if id, err = current.publishVideo(ctx, mediaType); err != nil && id != (videoid.ID{}) && !uploader.aborts.abortUpload(id) {
+	var undeletedIDs, retainedIDs []videoid.ID
+	err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
+		switch id, err = current.publishVideo(ctx, mediaType); {
+		case err == nil || id == videoid.ID{}:
+		case current.getHolders() != 0: // A tombstone would free the chunks that a successor reads.
+			retainedIDs = append(retainedIDs, id)
+		case !uploader.aborts.abortUpload(id):
 			undeletedIDs = append(undeletedIDs, id)
 		}
 		return err
-	}); err == nil {
+	})
+	undeletedIDs = append(undeletedIDs, slices.DeleteFunc(retainedIDs, uploader.aborts.abortUpload)...)
+	if err == nil {
 		return id, nil
 	}
 	for _, undeletedID := range undeletedIDs {

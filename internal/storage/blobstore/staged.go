@@ -269,8 +269,10 @@ func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 			return nil
 		})
 	}
-	staged.blob.close(err != nil)
-	staged.blob = nil
+	if staged.isAborted.Store(true); !errors.Is(err, ErrFull) {
+		staged.blob.close(err != nil)
+		staged.blob = nil
+	}
 	if err != nil {
 		return fmt.Errorf("commit staged replica: video=%s: %w", id.GetLabel(), err)
 	}

@@ -250,8 +250,8 @@ type Staged interface {
 	// ReadChunk returns a copy of the videoid.ChunkBytes that one WriteAt has stored at offset, or ErrNotFound.
 	ReadChunk(offset int64) ([]byte, error)
 	// Commit fsyncs and publishes the replica with profile 0. Its payload is the id.GetSizeBytes()
-	// written bytes, then trailer. The Staged is unusable afterwards, whatever the result.
+	// written bytes, then trailer. The Staged is unusable afterwards, except that after ErrFull ReadChunk works until Abort.
 	Commit(id videoid.ID, trailer []byte) error
-	// Abort frees the space, and does not wait for a write in progress. It does nothing after Commit or Abort.
+	// Abort frees the space, and does not wait for a write in progress. It does nothing if the space is committed or freed.
 	Abort()
 }

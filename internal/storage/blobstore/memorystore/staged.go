@@ -1,6 +1,7 @@
 package memorystore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -73,7 +74,13 @@ func (staged *stagedReplica) Commit(id videoid.ID, trailer []byte) error {
 	for offset, data := range pieces {
 		copy(payload[offset:], data)
 	}
-	return staged.store.Put([]blobstore.Record{{Key: blobstore.Key{ID: id}, Payload: append(payload, trailer...)}})[0]
+	err := staged.store.Put([]blobstore.Record{{Key: blobstore.Key{ID: id}, Payload: append(payload, trailer...)}})[0]
+	if errors.Is(err, blobstore.ErrFull) {
+		staged.mutex.Lock()
+		defer staged.mutex.Unlock()
+		staged.pieces = pieces
+	}
+	return err
 }
 
 // Abort implements blobstore.Staged.

@@ -93,6 +93,7 @@ func StageRecord(store blobstore.Store, record blobstore.Record) error {
 	if err != nil {
 		return err
 	}
+	defer staged.Abort()
 	return staged.Commit(record.ID, record.Payload[record.ID.GetSizeBytes():])
 }
 
