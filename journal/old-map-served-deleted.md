@@ -12,12 +12,21 @@ That ended the symptom. But an independent review then made 120 of 120 videos un
 - Two nodes per region had been added and not yet started. Every node with data was running.
 - A drained node was switched off, the status said `fault_budget_whole`, and a region plus two machines were lost.
 
-**Why no narrower rule works.** The budget applies to each group's candidates, so a restarted node must serve a group whatever other nodes are silent.
-Any of those may have taken one of the group's slots under a map that the restarted nodes never saw. Ignoring nodes without slots does not help, because slots are moving to the added nodes.
-The run with the move and the delete, and the run with neither, leave the restarted nodes [the same disks and messages](missed-deletions.md#an-old-map-what-cannot-be-closed), and the durability promise requires the video in the second.
-Requiring a durable set of the old candidates for each delete would separate the runs, but would refuse deletes with one region down after a machine was replaced, which is promised to work.
+**Why no fix keeps the other promises.** Let S be the four candidates that restart: one region's, and one more. Compare two runs.
+
+1. The cell's nodes outside the group fail, and an upload is acknowledged. S stops. The other five candidates, a region plus two machines, are lost, with the controllers' quorum. S restarts.
+2. The same until S stops. Then an outside node returns or is added, and takes the slot of the fourth node of S. The two running regions acknowledge a delete, and go silent. S restarts.
+
+S stopped before the runs diverge, and afterwards hears only from S, so it has the same disks and messages in both. It must serve the video in run 1, which has lost exactly the budget since its upload.
+So it serves it in run 2, whatever the rule at its start. A lease on the map does not help, because run 1 may last for any time without controllers.
+
+| Rule | Breaks |
+| --- | --- |
+| Count only silent nodes with a settled slot, which spares the unstarted and the drained ones | Run 1, whose outside nodes have slots in other groups. The same review showed this shape on 21 nodes, with 120 of 120 videos unreadable |
+| Acknowledge a delete only on a durable set of the former candidates too | Two connected regions must serve deletes, also after the fourth node was removed. S would still serve the same bytes, after a `503` that took effect |
+| Move no slot while a region is down | A group with one more failed machine could then neither be repaired nor take a delete until that region returns |
 
 **Still open.** It ends as soon as a node or a controller with the newer map connects.
 
 **Tests.** `TestOldMapServesNoDeletedVideo` and `TestOldMapWithoutTheAddedNodeServesNoDeletedVideo` are expected failures.
-`TestSilentNodesOutsideGroupDoNotBlockRestart` is the second run, and fails with the undone rule.
+`TestVideoUploadedAfterFailuresSurvivesBudgetAndRestart` is run 1. `TestSilentNodesOutsideGroupDoNotBlockRestart` fails with the undone rule.
