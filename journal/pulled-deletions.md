@@ -24,3 +24,10 @@ A peer of 0.2.0 or 0.3.0 answers a pull from its own cursor, so the confirmation
 
 **Tests.** `simulation.TestNodeThatNobodyCallsLearnsOfDeletion`, `TestNodeLearnsOfDeletionFromAnyOnePeer` and `TestPausedSenderConfirmsNothing`.
 `TestCachedVideoExpiresAfterMissedDeletion` and `TestTombstonesHandedOffDuringSyncAreNotMissed` now block the pull too, because they need a node that misses the deletion.
+
+## Open: a large backlog on a slow link
+
+A review suspected that a large pull never completes on a slow link. In the simulation it does, because a call does not expire while its connection carries a large message.
+But the node serves its cache until then. Each of its six remote senders sends the backlog, of up to 2.6 MB, so a link of about 1 MB/s can exceed the 5 s after a long cut.
+Emptying the cache whenever a pull is late would also do so under congestion, and add to it. Announcing the backlog's size first takes another exchange on the same full link. Neither was built.
+`TestBacklogOnSlowLinkMeetsDeletionDeadline` is the expected failure, and checks that the backlog arrives.

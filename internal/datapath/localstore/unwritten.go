@@ -88,7 +88,8 @@ func (local *Store) ApplyPulledTombstones(ids []videoid.ID) error {
 
 // putOrHide stops serving the groups of the videos that it can neither delete nor hide.
 func (local *Store) putOrHide(ids []videoid.ID) (errs []error, areHidden bool) {
-	errs = local.writeTombstones(ids)
+	errs, unannouncedIDs := local.tryWriteTombstones(ids)
+	local.OnDeletion(unannouncedIDs) // Caches may have got these videos from this node since the first announcement.
 	var failedIDs []videoid.ID
 	var exposedGroups []uint32
 	for index, id := range ids {

@@ -47,23 +47,31 @@ func (local *Store) DetectMisplacedRecords(entry blobstore.Entry) {
 
 // writeTombstones stores tombstones, which delete the videos' other records.
 func (local *Store) writeTombstones(ids []videoid.ID) []error {
+	errs, _ := local.tryWriteTombstones(ids)
+	return errs
+}
+
+// tryWriteTombstones is writeTombstones, and also returns the videos that had a live record and whose write failed.
+func (local *Store) tryWriteTombstones(ids []videoid.ID) (errs []error, unannouncedIDs []videoid.ID) {
 	wasLive := make([]bool, len(ids))
 	for index, id := range ids {
 		entry, err := local.Blobs.GetEntry(id)
 		wasLive[index] = err != nil || HasLiveRecord(entry)
 	}
-	errs := local.putMarkers(ids, blobstore.KindTombstone)
+	errs = local.putMarkers(ids, blobstore.KindTombstone)
 	// affectedIDs omits the tombstones whose write failed. Announcing one would make other nodes answer 410 from
 	// memory, and serve the video again after they restart.
 	var affectedIDs []videoid.ID
 	for index, id := range ids {
 		if wasLive[index] && errs[index] == nil {
 			affectedIDs = append(affectedIDs, id)
+		} else if wasLive[index] {
+			unannouncedIDs = append(unannouncedIDs, id)
 		}
 	}
 	local.logDeletion("tombstone", affectedIDs)
 	local.OnDeletion(affectedIDs)
-	return errs
+	return errs, unannouncedIDs
 }
 
 // HasLiveRecord reports whether a tombstone would delete anything of an entry.

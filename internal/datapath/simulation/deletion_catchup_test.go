@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -47,5 +50,48 @@ func TestRolledBackNodeGetsRecentDeletions(t *testing.T) {
 		if time.Sleep(time.Second); running.dataPath.CheckNotDeleted(subject.id) == nil {
 			cluster.fail(subject, "gateway=%s got no replay of the deletion", gateway.name)
 		}
+	})
+}
+
+// The holder gets the deletion only from repair, as after a gap.
+func TestFullHolderPurgesCachesOfPulledTombstone(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		holder := cluster.getHolder(0)
+		cluster.getProcess(holder).dataPath.Cache.Add(subject.id, 0, subject.content)
+		cluster.setInterceptor(func(current step) error {
+			if isWrite(current, holder) && current.write.Operation == memorystore.OperationPut {
+				return blobstore.ErrFull
+			}
+			if isRequest(current, wire.Announce, holder) || isResponse(current, wire.PullDeletions, holder) {
+				return errInjected
+			}
+			return nil
+		})
+		cluster.requireSuccess(cluster.deleteVideo(gateway, subject))
+		if !cluster.isCached(holder, subject) {
+			cluster.fail(subject, "holder=%s lost the cached video before it pulled the tombstone", holder.name)
+		}
+		cluster.getProcess(holder).dataPath.HandleRecovery(gateway.name)
+		time.Sleep(deletionDelay)
+		cluster.requireSuccess(cluster.checkNotCached(subject))
+	})
+}
+
+// The backlog must arrive in the end. Until then the gateway serves its cache: see journal/pulled-deletions.md.
+func TestBacklogOnSlowLinkMeetsDeletionDeadline(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		heal := cluster.isolateRegion(0)
+		cluster.crashNodes(cluster.getHolders(0, 1, 2)...) // They would announce the deletion once they pull it.
+		time.Sleep(2 * downTimeout)
+		cluster.announceOtherDeletions(cluster.getSpareNode(1), 4000)
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+		cluster.limitLinks(20 << 10)
+		heal()
+		time.Sleep(deletionDelay)
+		violation := cluster.checkNotCached(subject)
+		if time.Sleep(5 * time.Minute); cluster.getProcess(gateway).dataPath.CheckNotDeleted(subject.id) == nil {
+			cluster.fail(subject, "gateway=%s never got the backlog", gateway.name)
+		}
+		knownbug.ExpectFailure(cluster.t, violation)
 	})
 }
