@@ -17,6 +17,12 @@ Reserving the declared size would cover a full group, but no restart. Spilling e
 
 **Cost.** A restarted upload crosses regions again. The first upload to unconnected targets takes another round trip.
 
+## A group that was unwritable from the start
+
+An independent test of clients had about a third of its concurrent 8 MB uploads refused after their last byte, with a region down or full and one more node without a usable disk.
+Four or five targets remained, so the gateway counted on replacements that were down or full, and had no chunks left when they failed.
+It now starts again as soon as disk faults leave the targets short of the durability rule, if it finds other targets. The test is `TestLargeUploadLeavesGroupWithFullUnusedCandidates`.
+
 ## Disks that fill exactly at the seal
 
 A failed commit discarded the staged chunks, so a video above 32 MiB had no source left. A target now keeps them under their lease if its disk is full, and the gateway reads them back.

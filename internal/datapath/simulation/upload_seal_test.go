@@ -34,3 +34,19 @@ func TestLargeUploadLeavesGroupThatIsFullAtSeal(t *testing.T) {
 		cluster.requireStagedCount(0)
 	})
 }
+
+// The first chunk shows that the four other targets need the unused candidates, of which two are full too.
+func TestLargeUploadLeavesGroupWithFullUnusedCandidates(t *testing.T) {
+	simulateOneUsableGroup(t, func(cluster *cluster, _ []*node) {
+		gateway := cluster.getHolder(0)
+		view := cluster.getProcess(gateway).dataPath.Network.GetView()
+		for group := uint32(1); int(group) < cluster.groupCount; group++ {
+			for _, slot := range []int{2, 6, 7, 8} {
+				full := cluster.selectNodes(func(member *node) bool { return member.index == view.GetNode(group, slot) })[0]
+				cluster.getDisk(full).LimitStagedBytes(1)
+			}
+		}
+		_, err := cluster.uploadVideo(gateway, 1, unreplayableVideoBytes)
+		cluster.requireSuccess(err)
+	})
+}

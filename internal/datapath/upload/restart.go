@@ -78,8 +78,10 @@ func hasSeveralStalls(failures peer.Failures) bool {
 func (transfer *transfer) checkTargets(ctx context.Context) error {
 	transfer.mutex.Lock()
 	active, err := transfer.active, transfer.checkSuspendedLocked()
+	// Once disk faults have left too few targets, the unused candidates may have them too, which only the seal would show.
+	hasEnoughTargets := active.Count() >= minActiveCount && transfer.isDurable(transfer.targets&transfer.getWritableSlotsLocked())
 	transfer.mutex.Unlock()
-	if err != nil || active.Count() >= minActiveCount || time.Since(transfer.drawnAt) < renewalInterval {
+	if err != nil || hasEnoughTargets || time.Since(transfer.drawnAt) < renewalInterval {
 		return err
 	}
 	defer func() { transfer.drawnAt = time.Now() }()
