@@ -58,8 +58,8 @@ type confirmer struct {
 	pullCount      int
 	cursors        map[clustermap.NodeIndex]sourceCursor
 	disconnectedAt time.Time // When this node last lacked an answer from another region.
-	answeredAt     time.Time
-	isGapPending   bool // A log was too short, and no source has confirmed since.
+	answeredAt     time.Time // Zero until another region has answered this process.
+	isGapPending   bool      // A log was too short, and no source has confirmed since.
 }
 
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
@@ -175,6 +175,9 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		state.cursors[reply.Node] = cursor
 		state.offerHistory(reply.Node, int(pulled.HistoryCount))
 		if view.Nodes[reply.Node].Region == view.Region {
+			if pulled.IsBehind && state.answeredAt.IsZero() { // A node that starts in a cut fills its cache from such holders.
+				state.limitCoverage(getStartTime(pulled.UnconfirmedMillis))
+			}
 			continue
 		}
 		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind}
@@ -200,6 +203,14 @@ func (feed *Feed) extendCoverage(until time.Time) {
 	}
 }
 
+func (feed *Feed) limitCoverage(until time.Time) {
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	if until.Before(feed.coverage.until) {
+		feed.coverage.until = until
+	}
+}
+
 // handleGap empties the cache, because the log may lack deletions from before completeSince.
 func (feed *Feed) handleGap(completeSince time.Time) {
 	feed.mutex.Lock()
@@ -217,6 +228,7 @@ func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request 
 		IsBehind:             time.Since(feed.coverage.until) > maxConfirmationAge,
 		HistoryCount:         uint32(feed.countHistoryLocked()),
 		RegionalUptimeMillis: feed.regionalLogs.listUptimeMillis(),
+		UnconfirmedMillis:    time.Since(feed.coverage.until).Milliseconds(),
 	}
 	if request.IsForHistory {
 		response.Pending.IDs = feed.listHistoryLocked()

@@ -95,3 +95,24 @@ func TestBacklogOnSlowLinkMeetsDeletionDeadline(t *testing.T) {
 		knownbug.ExpectFailure(cluster.t, violation)
 	})
 }
+
+func TestNodeThatStartsInIsolationInheritsGapOfItsRegion(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		others := slices.Concat(cluster.listRegionNodes(1), cluster.listRegionNodes(2))
+		heal := cluster.isolateRegion(0)
+		time.Sleep(2 * downTimeout)
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+		time.Sleep(deletionDelay)
+		cluster.writeCheckpoints()
+		for _, restarted := range [][]*node{others, {gateway}} {
+			cluster.crashNodes(restarted...)
+			cluster.startNodes(restarted...)
+			time.Sleep(2 * downTimeout)
+		}
+		cluster.requireSuccess(cluster.readVideo(gateway, subject))
+		cluster.crashNodes(cluster.selectNodes(func(member *node) bool { return member.region == 0 && member != gateway })...)
+		heal()
+		time.Sleep(deletionDelay)
+		expectNoBytes(cluster, gateway, subject)
+	})
+}

@@ -438,6 +438,7 @@ type PulledDeletions struct {
 	// RegionalUptimeMillis has, for each of the responder's senders in its own region, how far back the responder has just
 	// pulled that sender's whole log. It is empty if that is unknown.
 	RegionalUptimeMillis []int64
+	UnconfirmedMillis    int64 // The time since the responder's last confirmation.
 }
 
 // CrossCheckRequest asks whether the caller's map, or any node's disk, is outdated.

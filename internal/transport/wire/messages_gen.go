@@ -2493,8 +2493,8 @@ func (z *PullDeletionsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PulledDeletions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Pending.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pending")
@@ -2508,6 +2508,7 @@ func (z *PulledDeletions) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.RegionalUptimeMillis {
 		o = msgp.AppendInt64(o, z.RegionalUptimeMillis[za0001])
 	}
+	o = msgp.AppendInt64(o, z.UnconfirmedMillis)
 	return
 }
 
@@ -2585,6 +2586,14 @@ func (z *PulledDeletions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnconfirmedMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnconfirmedMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2599,7 +2608,7 @@ func (z *PulledDeletions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PulledDeletions) Msgsize() (s int) {
-	s = 1 + z.Pending.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.RegionalUptimeMillis) * (msgp.Int64Size))
+	s = 1 + z.Pending.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.RegionalUptimeMillis) * (msgp.Int64Size)) + msgp.Int64Size
 	return
 }
 
