@@ -2,6 +2,8 @@ package upload
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -85,12 +87,19 @@ func (completion *completion) awaitDurability(ctx context.Context, network *peer
 			responsive := completion.view.GetResponsiveSlots(completion.group, completion.view.GetCandidateSlots())
 			completion.extendGracePeriod(&completion.progress.stepProgress)
 			completion.startReplacements(responsive)
-			if !completion.progress.canSucceed(responsive) {
+			if !completion.progress.canSucceed(responsive) || completion.hasOnlyUnreadyHolders() {
 				return completion.describeRefusal()
 			}
 		}
 	}
 	return nil
+}
+
+// hasOnlyUnreadyHolders reports whether refusalDeadline has passed with every target failed, and holders still catching up.
+func (completion *completion) hasOnlyUnreadyHolders() bool {
+	progress := completion.progress
+	return progress.acknowledged|progress.original == 0 && time.Since(progress.startedAt) >= refusalDeadline &&
+		slices.Contains(slices.Collect(maps.Values(completion.failures)), wire.StatusNotReady)
 }
 
 func (completion *completion) recordOutcome(received outcome) {
