@@ -110,6 +110,9 @@ func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error 
 		ranges = append(ranges, getPayloadRange(dead.position, dead.getSegmentBytes()))
 	}
 	return volume.updateSegmentFile(number, func(file vfs.File) error {
+		if err := volume.markBeforeErasure(number, file); err != nil {
+			return err
+		}
 		for _, dead := range ranges {
 			volume.pauseReclamation()
 			if err := volume.monitor.RunWrite(func() error { return zeroRange(file, dead) }); err != nil {

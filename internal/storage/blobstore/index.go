@@ -29,12 +29,13 @@ type index struct {
 	needsLocators bool // a group may lack its locatorTable
 	database      *database
 
-	version           uint64
-	checkpointVersion uint64
-	summary           summary
-	groups            map[uint32]*groupState
-	segments          map[uint32]*segmentState
-	replicas          map[videoid.ID]uint32 // every replica of the volume, with its blob number
+	version             uint64
+	checkpointVersion   uint64
+	unloggedDropVersion uint64 // the version of the last drop without a record in the log
+	summary             summary
+	groups              map[uint32]*groupState
+	segments            map[uint32]*segmentState
+	replicas            map[videoid.ID]uint32 // every replica of the volume, with its blob number
 	// suspects have a record here whose drops on other volumes are in progress. A checkpoint takes that
 	// record out of the tail, so it lists them for the reconciliation after a crash.
 	suspects                   map[videoid.ID]struct{}

@@ -13,6 +13,8 @@ func (index *index) applyOperations(operations []*operation) {
 	for _, op := range operations {
 		if op.at != (position{}) {
 			index.advanceLogEnd(&op.header, op.at)
+		} else {
+			index.unloggedDropVersion = index.version
 		}
 		index.tailRecordCount++
 		op.previous = *op.entry

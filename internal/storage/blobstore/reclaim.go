@@ -57,9 +57,10 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 	if err := volume.checkHealthy(); err != nil {
 		return err
 	}
-	if err := volume.auditSegmentFiles(); err != nil {
+	if err := store.auditSegmentFiles(volume); err != nil {
 		return err
 	}
+	volume.clearErasureMarks()
 	now := time.Now()
 	err := store.eraseDeadRecords(volume, now.Add(-volume.erasureDelay))
 	if err == nil {

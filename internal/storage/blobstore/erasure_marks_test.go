@@ -1,0 +1,54 @@
+package blobstore_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+)
+
+func TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart(t *testing.T) {
+	t.Parallel()
+	for _, payloadBytes := range []int{550, 70_000} {
+		var isFull atomic.Bool
+		harness := newDiskHarness(t, withEraseWithin(1), func(options *blobstore.Options) {
+			options.WrapFileSystem = func(base vfs.FS) vfs.FS {
+				return errorfs.Wrap(base, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if isFull.Load() && op.Kind == errorfs.OpCreate {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+			}
+		})
+		records := storetest.NewRecords(0, 30, blobstore.KindFragment, payloadBytes)
+		storetest.PutRecords(t, harness, records...)
+		path, _ := harness.LocateRecord(records[0].Key)
+		harness.restartWith(func() {})
+		isFull.Store(true)
+		harness.expectSuccess(harness.Evict([]blobstore.Key{records[0].Key}))
+		for restartCount := range 3 {
+			if restartCount > 0 {
+				harness.restartWith(func() { isFull.Store(restartCount == 1) })
+			}
+			if err := harness.ReclaimSpace(); !errors.Is(err, blobstore.ErrFull) {
+				harness.expectSuccess(err)
+			}
+			if count, hasBytes := harness.GetUsage().FragmentCount, harness.hasPayloadBytes(records[0]); count != int64(len(records)-1) || hasBytes {
+				t.Fatalf("payloadBytes=%d restartCount=%d: fragmentCount=%d hasBytes=%t", payloadBytes, restartCount, count, hasBytes)
+			}
+		}
+		if info, err := os.Stat(path); err == nil && info.Mode()&fs.ModeSticky != 0 {
+			t.Error("the segment is still marked, although the drop is logged")
+		}
+		storetest.ExpectRecords(t, harness, records[1:]...)
+	}
+}
