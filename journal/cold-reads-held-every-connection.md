@@ -6,11 +6,14 @@
 
 **Cause.** A connection above the limit was refused before its request was read.
 
-**Fix.** The node reads that request. If it has the video as a replica, or has cached both ends of each range, it serves it from a reserve of a quarter of the limit, and closes the connection.
+**Fix.** The node reads that request. If it has the video as a replica, or has cached every requested chunk, it serves it from a reserve of a quarter of the limit, and closes the connection.
 
 Ending a waiting cold read instead would truncate an admitted view, and a lower limit for cold reads would refuse later slices. Neither was built.
 
 **Cost.** Up to a quarter more connections, each for one request. A hot video that the node neither stores nor has cached still gets `503` there, because only another node knows its tier.
-`/healthz` does too, so a load balancer prefers other nodes.
+An independent review showed that checking only both ends of a range let cold views fill the reserve.
+
+**Open: `/healthz` gets `503` at the limit.** That rightly moves traffic off one full node, but once all are full, a load balancer sends no hot read either.
+Passing the check was not tried, because nginx would then send uploads to a node that refuses them. `TestHealthCheckPassesWhileColdReadsHoldEveryConnection` is the expected failure.
 
 **Tests.** `gateway.TestHotReadIsServedWhileColdReadsHoldEveryConnection` and `TestReserveForHotReadsIsBounded`.

@@ -16,6 +16,8 @@ once clients held all slots, 1,977 of 1,977 reads got `503` from a healthy clust
 Now a stick table counts each node's responses. A read moves a second time only off a node that has answered no request during those 500 ms, and at most 8 times, which outlasts the health checks.
 An overloaded node answers others, so it gets no more repetitions than before. With a region paused, 80 of 80 reads got `200`.
 The cost falls on idle nodes, where a slow read starts again for up to 4 s: single cold seeks on 2 Mbit/s took 1.5 to 8.4 s instead of 1.5 to 4.2 s. Ten at once took 15 to 25 s, against 24 to 52 s, in one run each.
+An independent review with disks delayed by 1.2 s saw views start after 7 to 8 s instead of 4 s. That stays open, because a wait of 10 minutes is worse: `TestHAProxyMovesASlowReadOnlyOnceAmongIdleNodes` is the expected failure.
+A verification reads a whole video, so it never moves.
 
 The same review found that the backend for an isolated region never moved a read, and ignored the routes. It now repeats the rules of the main backend.
 With those rules in a shared `defaults` section, HAProxy 2.6 moved no read.

@@ -39,6 +39,7 @@ func (batch videoBatch) run(ctx context.Context) error {
 			printErr = fmt.Errorf("print result: %w", err)
 			cancel(printErr)
 		}
+		reportedResultCount.Add(1)
 		if failure != nil && batch.count == 1 {
 			return failure
 		}

@@ -31,8 +31,7 @@ func newUsageError(format string, arguments ...any) error {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := newRootCommand()
-	exitAfterInterrupt(ctx, root, os.Args[1:])
-	exitCode := executeCommand(ctx, root)
+	exitCode := executeCommand(exitAfterInterrupt(ctx, root, os.Args[1:]), root)
 	stop()
 	os.Exit(exitCode)
 }

@@ -78,10 +78,6 @@ func chooseUploadConcurrency(fileCount int, totalBytes int64) int {
 }
 
 func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) (err error) {
-	// A lost terminal or a closed output must not kill the process before it has recorded the uploads in progress.
-	ctx, stop := notifyOnHangup(command.Context())
-	defer stop()
-	command.SetContext(ctx)
 	if command.Flags().Changed("concurrency") && flags.concurrency < 1 {
 		return newUsageError("--concurrency=%d must be at least 1", flags.concurrency)
 	}
@@ -135,7 +131,7 @@ func (flags *uploadFlags) runUpload(command *cobra.Command, arguments []string) 
 				value = map[string]string{"file": files[index].name, "error": failure.Error()}
 			}
 			if printErr == nil {
-				printErr = flags.printLine(progress.wrapOutput(command.OutOrStdout()), value, videos[index].ID)
+				printErr = flags.printLine(progress.wrapOutput(interruptibleWriter{uploadCtx, command.OutOrStdout()}), value, videos[index].ID)
 			}
 			if printErr != nil && failure == nil {
 				fmt.Fprintf(progress.wrapOutput(command.ErrOrStderr()), "coralreel: stored, but not printed: file=%q id=%s\n", files[index].name, videos[index].ID)

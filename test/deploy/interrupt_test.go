@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -70,6 +71,43 @@ func TestUploadReportsEveryStoredVideoAfterItsTerminalOrOutputCloses(t *testing.
 	for id := range strings.FieldsSeq(cluster.Run("list")) {
 		if !strings.Contains(reported.String(), id) {
 			t.Errorf("id=%s is stored, but was not reported", id)
+		}
+	}
+}
+
+func TestInterruptedUploadReportsTheIDsThatItsBlockedOutputCannotTake(t *testing.T) {
+	const fileCount = 80
+	cluster := testcluster.Deploy(t, testcluster.Options{})
+	inputDirectory := t.TempDir()
+	for index := range fileCount {
+		testcluster.Require(t, os.WriteFile(filepath.Join(inputDirectory, fmt.Sprint(index)), []byte("video"), 0o600))
+	}
+	reader, writer, err := os.Pipe()
+	testcluster.Require(t, err)
+	defer reader.Close()
+	_, err = unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, 4096)
+	var reported bytes.Buffer
+	command := cluster.NewCommand("upload", inputDirectory)
+	command.Stdout, command.Stderr = writer, &reported
+	testcluster.Require(t, errors.Join(err, command.Start(), writer.Close()))
+	defer time.AfterFunc(2*responseTimeout, func() { _ = command.Process.Kill() }).Stop()
+	var ids []string
+	testcluster.WaitUntil(t, "every file is stored", func() error {
+		output, err := cluster.TryRun("list")
+		if ids = strings.Fields(output); len(ids) < fileCount {
+			return errors.Join(err, fmt.Errorf("videoCount=%d", len(ids)))
+		}
+		return nil
+	})
+	testcluster.Require(t, command.Process.Signal(map[bool]os.Signal{false: syscall.SIGHUP, true: syscall.SIGTERM}[signal.Ignored(syscall.SIGHUP)]))
+	if err := command.Wait(); !command.ProcessState.Exited() {
+		t.Errorf("err=%v, expected an exit code", err)
+	}
+	_, err = reported.ReadFrom(reader)
+	testcluster.Require(t, err)
+	for _, id := range ids {
+		if !strings.Contains(reported.String(), id) {
+			t.Fatalf("id=%s is stored, but was not reported", id)
 		}
 	}
 }

@@ -290,3 +290,31 @@ func TestHAProxyHotReadsStayFastWithAHungNode(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// TestHAProxyMovesASlowReadOnlyOnceAmongIdleNodes shows an open bug: see journal/proxies-hung-nodes.md.
+func TestHAProxyMovesASlowReadOnlyOnceAmongIdleNodes(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, mockVideoPath) {
+			requestCount.Add(1)
+			wait.Sleep(request.Context(), 1500*time.Millisecond)
+		}
+	}).startPlainHAProxy(os.DevNull)
+	countRequests := func(path string) int64 {
+		testcluster.WaitUntil(t, "the request succeeds", func() error {
+			requestCount.Store(0)
+			_, err := fetchBody(proxyURL + path)
+			return err
+		})
+		return requestCount.Load()
+	}
+	if verificationCount := countRequests(mockVideoPath + "/verification"); verificationCount != 1 {
+		t.Errorf("verificationCount=%d, expected 1", verificationCount)
+	}
+	var violation error
+	if readCount := countRequests(mockVideoPath); readCount > 2 {
+		violation = fmt.Errorf("readCount=%d, expected at most 2", readCount)
+	}
+	knownbug.ExpectRace(t, violation) // A stalled HAProxy finds the response before it moves the read.
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // isHotRead reports whether request reads a video, or its manifest, of which this
-// node has a replica, or has cached the first and the last chunk of each requested range.
+// node has a replica, or has cached every requested chunk.
 func (server *Server) isHotRead(request *http.Request) bool {
 	name, isVideoPath := strings.CutPrefix(request.URL.Path, videoPathPrefix)
 	id, err := server.authenticateID([]byte(strings.TrimSuffix(name, manifestSuffix)))
@@ -22,8 +22,10 @@ func (server *Server) isHotRead(request *http.Request) bool {
 	tag := computeEntityTag(&id)
 	_, ranges, err := planRead(nil, &httpserver.ReadRequest{Range: request.Header.Get("Range"), IfRange: request.Header.Get("If-Range")}, &tag, id.GetSizeBytes())
 	for _, part := range ranges {
-		if firstChunk, lastChunk := part.getChunkIndexes(); !server.isCached(id, firstChunk) || !server.isCached(id, lastChunk) {
-			return false
+		for index, lastChunk := part.getChunkIndexes(); index <= lastChunk; index++ {
+			if !server.isCached(id, index) {
+				return false
+			}
 		}
 	}
 	return err == nil

@@ -3,11 +3,13 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -33,6 +35,23 @@ func TestHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
 	}
 	hot.expectEOF()
 	expectProblem(t, fixture.dialRaw(formatRequest("GET", coldPath)).readReply("GET"), http.StatusServiceUnavailable, "too many connections")
+
+	// A player has read the start of this cold video, and its index at the end.
+	coldID, content := videotest.GenerateVideo(2, 0, 3*videoid.ChunkBytes)
+	fixture.backend.chunks.Add(coldID, 0, content[:videoid.ChunkBytes])
+	fixture.backend.chunks.Add(coldID, 2, content[2*videoid.ChunkBytes:])
+	expectProblem(t, fixture.sendRequest("GET", videoPathPrefix+coldID.String(), nil), http.StatusServiceUnavailable, "too many connections")
+}
+
+// TestHealthCheckPassesWhileColdReadsHoldEveryConnection shows an open bug: see journal/cold-reads-held-every-connection.md.
+func TestHealthCheckPassesWhileColdReadsHoldEveryConnection(t *testing.T) {
+	fixture := startFixture(t, Options{MaxConnections: 1})
+	startBlockedRead(fixture, nil)
+	var violation error
+	if status := fixture.sendRequest("GET", healthPath, nil).StatusCode; status != http.StatusOK {
+		violation = fmt.Errorf("status=%d, so a load balancer sends no hot read", status)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestReserveForHotReadsIsBounded(t *testing.T) {
