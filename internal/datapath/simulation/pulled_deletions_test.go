@@ -66,9 +66,10 @@ func TestPausedSenderConfirmsNothing(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		sender := cluster.listRegionNodes(1)[slices.Index(cluster.listRegionNodes(0), gateway)]
 		others := cluster.selectNodes(func(member *node) bool { return member != gateway && member != sender })
-		cluster.addMessageFaults(1, 0, 0) // The sender stores no tombstone, because it would announce it.
+		cluster.addMessageFaults(1, 0, 0) // The sender pulls and stores no tombstone, because it would announce it.
 		cluster.failSteps(func(current step) bool {
-			return isRequest(current, wire.Announce, gateway, sender) || current.write != nil && current.process.node == sender
+			return isRequest(current, wire.Announce, gateway, sender) || isResponse(current, wire.Summarize, sender) ||
+				current.write != nil && current.process.node == sender
 		})
 		resumeGateway, resumeSender := cluster.pauseNode(gateway), cluster.pauseNode(sender)
 		time.Sleep(time.Second)
