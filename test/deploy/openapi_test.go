@@ -181,6 +181,7 @@ func (checker *apiChecker) checkVideoOperations() (id string) {
 	for _, operationID := range []string{"describeVideo", "readManifest", "checkHealth", "checkRegions", "getRoutes", "discoverNodes"} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}
+	checker.call("verifyVideo", http.StatusNoContent, apiCall{id: id})
 	return id
 }
 
