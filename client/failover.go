@@ -65,6 +65,10 @@ func (c *Client) executeRequest(ctx context.Context, set *endpointSet, r request
 		if err == nil {
 			return nil
 		}
+		// Each attempt starts the handler's work again, so the next one gets twice the time.
+		if r.handlerTime > 0 && errors.Is(err, errStalled) {
+			r.handlerTime += min(r.handlerTime+c.options.StallTimeout, max(fullLinkTimeout-r.handlerTime, 0))
+		}
 		err = f.prepareRetry(ctx, err)
 	}
 	return err

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// minVerifiedBytesPerSecond is the rate below which a verification counts as stalled.
+// minVerifiedBytesPerSecond is the rate below which the first attempt at a verification counts as stalled.
 const minVerifiedBytesPerSecond = 1 << 20
 
 // VerifyVideo returns nil once the cluster has read every byte of a video back from its disks. Unlike Stat, it so finds
@@ -20,7 +20,7 @@ func (c *Client) VerifyVideo(ctx context.Context, id string) error {
 	}
 	err = c.executeRequest(ctx, c.findRoute(ctx, parsedID, false), request{
 		method: http.MethodGet, path: getVideoPath(parsedID) + "/verification", header: c.newAuthorizedHeader(),
-		handlerTime: time.Duration(parsedID.GetSizeBytes()/minVerifiedBytesPerSecond) * time.Second,
+		handlerTime: time.Duration(parsedID.GetSizeBytes()) * time.Second / minVerifiedBytesPerSecond,
 	}, nil)
 	if errors.Is(err, ErrNotFound) { // Either the ID is invalid, or the node lacks the path.
 		_, err = c.Stat(ctx, id)
