@@ -5,17 +5,19 @@ and the loss of a region plus two machines destroyed 32 to 39 of 120 videos.
 
 **Cause.** A full disk cannot log a drop, so the drop changed only the index in memory. Erasure then punched the payload before any checkpoint had the drop. A restart loaded entries that pointed to holes.
 
-**Fix.** While any drop is in neither the log nor a checkpoint, erasure first sets the segment file's sticky bit and syncs it, which needs no space. The audit after a start verifies each such segment, and removes the erased records.
+**Fix.** While any drop is in neither the log nor a checkpoint, erasure first sets and syncs the sticky bits of `IDENTITY` and the segment, which needs no space. An opening volume verifies each such segment, and removes the erased records before it serves.
 The bit is cleared once every drop is durable.
 
 | Rejected | Reason |
 | --- | --- |
 | Remove unlogged drops, or erase only after a checkpoint | Nothing would free space on a full disk, so moves would not end and deleted bytes would stay |
 | Rebuild the index at the next start | It reads the whole volume before serving, and its checkpoints need space |
+| Verify in the background, as the first version did | The erased records counted until the audit reached them, and were then reported as corrupt |
+| Mark only the segments | Every start would read the inode of every segment before serving |
 | A marker file, or a rename | The first needs an inode, and the second hides the segment from earlier releases |
 
-**Cost.** Two fsyncs per such segment. After a restart on a disk that stayed full, the marked segments are read before reclamation resumes, and the erased records are reported as corrupt.
+**Cost.** Three fsyncs per such segment. After a restart on a disk that stayed full, the volume serves only once it has read the marked segments.
 
-**Limits.** The audit starts 1 s after the volume, and the records count until it reaches them. Earlier releases ignore the bit, so free space before a rollback.
+**Limits.** Earlier releases ignore the bit, so free space before a rollback.
 
 **Test.** `TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart`.

@@ -50,10 +50,10 @@ func (volume *volume) auditSegments(segments []uint32) {
 }
 
 // auditSegmentFiles reads one inode per segment, so it runs in the first round of reclamation and does not delay the start.
-func (store *DiskStore) auditSegmentFiles(volume *volume) error {
+func (volume *volume) auditSegmentFiles() error {
 	for ; len(volume.unauditedSegments) > 0 && !volume.isStoreClosed.Load(); volume.unauditedSegments = volume.unauditedSegments[1:] {
 		number := volume.unauditedSegments[0]
-		if needsCompaction, err := store.auditSegmentFile(volume, number); needsCompaction || errors.Is(err, fs.ErrNotExist) {
+		if needsCompaction, err := volume.needsCompaction(number); needsCompaction || errors.Is(err, fs.ErrNotExist) {
 			volume.markSegmentDamaged(number)
 		} else if err != nil {
 			return volume.handleError(err)
@@ -62,13 +62,10 @@ func (store *DiskStore) auditSegmentFiles(volume *volume) error {
 	return nil
 }
 
-// auditSegmentFile verifies a marked segment. It reports one that is shorter than the index says, or cannot be erased on a full disk.
-func (store *DiskStore) auditSegmentFile(volume *volume, number uint32) (needsCompaction bool, err error) {
+// needsCompaction reports a segment that is shorter than the index says, or cannot be erased on a full disk.
+func (volume *volume) needsCompaction(number uint32) (bool, error) {
 	name := fileName{number: number}.String()
 	info, err := volume.fileSystem.Stat(volume.getPath(name))
-	if err == nil && hasErasureMark(info) {
-		err = store.verifyMarkedSegment(volume, number)
-	}
 	if err != nil {
 		return false, err
 	}

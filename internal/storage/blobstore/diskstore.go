@@ -94,7 +94,7 @@ func (store *DiskStore) newVolume(volumeIndex int) *volume {
 	return &volume{
 		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, buffers: &store.buffers, metrics: store.metrics,
 		onFailure: store.startFailureHandler, failed: make(chan struct{}), workers: &store.workers, isStoreClosed: &store.isClosed,
-		erasureDelay: store.options.drawErasureDelay(), markedSegments: map[uint32]struct{}{},
+		erasureDelay: store.options.drawErasureDelay(), markedFiles: map[string]struct{}{},
 	}
 }
 

@@ -110,7 +110,7 @@ func (volume *volume) eraseSegment(number uint32, snapshot *segmentState) error 
 		ranges = append(ranges, getPayloadRange(dead.position, dead.getSegmentBytes()))
 	}
 	return volume.updateSegmentFile(number, func(file vfs.File) error {
-		if err := volume.markBeforeErasure(number, file); err != nil {
+		if err := volume.markBeforeErasure(number); err != nil {
 			return err
 		}
 		for _, dead := range ranges {

@@ -11,11 +11,24 @@ import (
 
 // A full disk can neither log a drop nor write a checkpoint until erasure has freed space. A restart in between loads an
 // index that lists the erased records. So their segment is marked first, and the next start verifies its records.
-// The mark is the file's sticky bit, which needs no space and has no other meaning.
+// The mark is the file's sticky bit, which needs no space and has no other meaning. The identity file is marked too,
+// so that a start of any other volume need not read the inode of every segment.
 
-func hasErasureMark(info vfs.FileInfo) bool { return info.Mode()&fs.ModeSticky != 0 }
+// loadErasureMark adds name to markedFiles if its file is marked.
+func (volume *volume) loadErasureMark(name string) (isMarked bool, err error) {
+	info, err := volume.fileSystem.Stat(volume.getPath(name))
+	if isMarked = err == nil && info.Mode()&fs.ModeSticky != 0; isMarked {
+		volume.markedFiles[name] = struct{}{}
+	}
+	return isMarked, err
+}
 
-func setErasureMark(file vfs.File, isMarked bool) error {
+func (volume *volume) setErasureMark(name string, isMarked bool) error {
+	file, err := volume.openForUpdate(name)
+	if err != nil {
+		return err
+	}
+	defer closeQuietly(file)
 	info, err := file.Stat()
 	if err != nil || file.Fd() == vfs.InvalidFd {
 		return err
@@ -38,43 +51,69 @@ func (index *index) hasUnloggedDrops() bool {
 }
 
 // markBeforeErasure must follow the selection of the dead ranges.
-func (volume *volume) markBeforeErasure(number uint32, file vfs.File) error {
+func (volume *volume) markBeforeErasure(number uint32) error {
 	if !volume.index.hasUnloggedDrops() {
 		return nil
 	}
-	volume.markedSegments[number] = struct{}{}
-	return setErasureMark(file, true)
+	for _, name := range []string{identityFileName, fileName{number: number}.String()} {
+		volume.markedFiles[name] = struct{}{}
+		if err := volume.setErasureMark(name, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (volume *volume) clearErasureMarks() {
-	for number := range volume.markedSegments {
+	for name := range volume.markedFiles {
 		if volume.index.hasUnloggedDrops() || volume.isStoreClosed.Load() {
 			return
 		}
-		// A mark that remains costs one verification.
-		_ = volume.updateSegmentFile(number, func(file vfs.File) error { return setErasureMark(file, false) })
-		delete(volume.markedSegments, number)
+		_ = volume.setErasureMark(name, false) // A mark that remains costs one verification.
+		delete(volume.markedFiles, name)
 	}
 }
 
-// verifyMarkedSegment removes the erased records of a segment from the index.
-func (store *DiskStore) verifyMarkedSegment(volume *volume, number uint32) error {
-	var keys []Key
-	if err := volume.withReopenedFile(fileName{number: number}, func(file *sharedFile) error {
-		return newScanner(volume.codec, file, position{Segment: number}).scanRecords(func(record *header, _ position) error {
-			if record.action == actionPut && record.getInlineBytes() > 0 {
-				keys = append(keys, record.Key)
-			}
-			return nil
-		})
-	}); err != nil {
+// verifyMarkedSegments removes the erased records from the index of a volume that is not serving yet.
+func (volume *volume) verifyMarkedSegments(segments []uint32) error {
+	if isMarked, err := volume.loadErasureMark(identityFileName); !isMarked {
 		return err
 	}
-	for _, err := range store.VerifyAll(keys) {
-		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDeleted) {
-			return fmt.Errorf("verify segment=%d: %w: %w", number, ErrUnavailable, err)
+	for _, number := range segments {
+		isMarked, err := volume.loadErasureMark(fileName{number: number}.String())
+		if isMarked {
+			err = volume.dropErasedRecords(number)
+		}
+		if err != nil {
+			return fmt.Errorf("verify segment=%d: %w", number, err)
 		}
 	}
-	volume.markedSegments[number] = struct{}{}
 	return nil
+}
+
+// dropErasedRecords logs nothing, so the segment stays marked until the next checkpoint.
+func (volume *volume) dropErasedRecords(number uint32) error {
+	file, err := volume.files.openFile(fileName{number: number})
+	if err != nil {
+		return err
+	}
+	defer file.release()
+	records := newScanner(volume.codec, file, position{Segment: number})
+	return records.scanRecords(func(record *header, at position) error {
+		if volume.isStoreClosed.Load() {
+			return errClosed
+		}
+		if record.action != actionPut || record.getInlineBytes() == 0 {
+			return nil
+		}
+		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
+		if err := payload.verifyBlocks(records, volume.buffers); !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		entry, err := volume.index.appendEntry(nil, &record.ID)
+		if indexed, isFound := entry.findRecord(record.Kind, record.Fragment); isFound && indexed.position == at {
+			volume.index.applyOperations([]*operation{{header: newDropHeader(record.Key, at), entry: &entry}})
+		}
+		return err
+	})
 }

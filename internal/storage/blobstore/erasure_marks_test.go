@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -38,6 +39,9 @@ func TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart(t *testing.T) {
 		for restartCount := range 3 {
 			if restartCount > 0 {
 				harness.restartWith(func() { isFull.Store(restartCount == 1) })
+				if count := harness.GetUsage().FragmentCount; count != int64(len(records)-1) {
+					t.Fatalf("payloadBytes=%d restartCount=%d: fragmentCount=%d before the first reclamation", payloadBytes, restartCount, count)
+				}
 			}
 			if err := harness.ReclaimSpace(); !errors.Is(err, blobstore.ErrFull) {
 				harness.expectSuccess(err)
@@ -46,8 +50,12 @@ func TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart(t *testing.T) {
 				t.Fatalf("payloadBytes=%d restartCount=%d: fragmentCount=%d hasBytes=%t", payloadBytes, restartCount, count, hasBytes)
 			}
 		}
-		if info, err := os.Stat(path); err == nil && info.Mode()&fs.ModeSticky != 0 {
-			t.Error("the segment is still marked, although the drop is logged")
+		harness.restartWith(func() {}) // Close writes a checkpoint.
+		harness.expectSuccess(harness.ReclaimSpace())
+		for _, path := range []string{path, filepath.Join(filepath.Dir(path), "IDENTITY")} {
+			if info, err := os.Stat(path); err == nil && info.Mode()&fs.ModeSticky != 0 {
+				t.Errorf("path=%q is still marked, although a checkpoint has the drop", path)
+			}
 		}
 		storetest.ExpectRecords(t, harness, records[1:]...)
 	}

@@ -145,6 +145,7 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 		if checkpointErr := volume.writeCheckpoint(); err == nil {
 			err = checkpointErr
 		}
+		volume.clearErasureMarks() // An idle volume has no further round.
 	}
 	if err == nil && isIdle {
 		volume.checkpointMutex.Lock()

@@ -57,7 +57,7 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 	if err := volume.checkHealthy(); err != nil {
 		return err
 	}
-	if err := store.auditSegmentFiles(volume); err != nil {
+	if err := volume.auditSegmentFiles(); err != nil {
 		return err
 	}
 	volume.clearErasureMarks()

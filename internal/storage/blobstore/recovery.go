@@ -139,6 +139,9 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 		return result, err
 	}
 	volume.auditSegments(segments)
+	if err := volume.verifyMarkedSegments(segments); err != nil {
+		return result, err
+	}
 	if err := volume.dropReplicasWithoutBlob(blobs); err != nil {
 		return result, err
 	}

@@ -53,7 +53,7 @@ type volume struct {
 
 	// Owned by reclaimSpace.
 	unauditedSegments []uint32
-	markedSegments    map[uint32]struct{} // audited, and with an erasure mark
+	markedFiles       map[string]struct{} // the names of the files with an erasure mark
 	burstStartedAt    time.Time
 	pacingDeadline    time.Time // zero in an unpaced round
 
