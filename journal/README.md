@@ -115,6 +115,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A burst of multi-range reads deadlocked a gateway](multi-range-deadlock.md)
 - [A changed move made healthy holders withhold their fragments](moving-slots-stopped-serving.md)
 - [A client without a token held admin connections](admin-write-timeout.md)
+- [A controller in a restart loop blocked mark-downs and removals](restarting-controller-blocked-repair.md)
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
 - [A drain made the client repeat its uploads](upload-check-on-another-node.md)
@@ -129,27 +130,36 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A former leader with a stalled disk kept claiming to lead](stalled-leader-claimed-quorum.md)
 - [A frozen or slow volume blocked its node's start](slow-volume-blocked-start.md)
 - [A full copy-on-write volume erased nothing](full-btrfs-erased-nothing.md)
+- [A full node kept deleted videos in its cache](evicted-video-stayed-cached.md)
 - [A gateway waited for a silent parent in a fan-out tree](silent-parent.md)
-- [A half-close ends an upload that waits (open)](half-close-refuses-waiting-upload.md)
+- [A half-close ended an upload or a later slice that waited](half-close-refuses-waiting-upload.md)
 - [A half-close truncated an admitted view](half-close-truncated-view.md)
 - [A handoff exceeded the repair rate](handoff-bursts.md)
+- [A hangup lost the IDs of uploads in progress](hangup-duplicated-uploads.md)
+- [A holder takes any number of large fragments at once (open)](concurrent-large-fragments.md)
+- [A holder that missed a `demote` keeps its new replica (open)](missed-forced-demotion.md)
 - [A large hot library made the status unknown](status-of-large-hot-library.md)
+- [A late candidate made a burst rebuild a video twice](second-resolver.md)
 - [A move dropped a replica before its new holder had one](replica-dropped-without-copy.md)
 - [A move ended before its new holder had saved its state](move-ended-with-unsaved-state.md)
 - [A moving slot's duplicates hid missing fragments](moving-slot-duplicates.md)
 - [A node index from a newer map crashed a candidate](node-index-from-newer-map.md)
 - [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
 - [A node that nobody calls served deleted videos](pulled-deletions.md)
+- [A node that started in an isolated region kept deleted videos](isolated-start-kept-deleted-videos.md)
+- [A node that was rolled back got no replay of deletions](rolled-back-node-got-no-replay.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
-- [A pin that ended during a rollback returns with the upgrade (open)](rollback-restores-ended-pin.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
 - [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
 - [A read that had waited was answered after its video's deletion](read-answered-after-deletion.md)
 - [A recovered panic would have blocked a chunk until a restart](panic-leaked-flight-and-window.md)
 - [A refused or abandoned upload stayed published](refused-upload-stayed-published.md)
 - [A refused upload was reset if its client paused](refused-upload-reset.md)
+- [A removal among old copies lost newer videos](removal-among-old-copies.md)
 - [A removal ignored a lost region](removal-ignored-lost-region.md)
 - [A removal relied on heartbeats instead of records](removal-ignored-records.md)
+- [A removal through an older node skipped the check](removal-through-older-node.md)
+- [A repeated export failed on slow disks](verification-timed-out-on-slow-disks.md)
 - [A replaced controller evicted its replacement](replaced-controller-returned.md)
 - [A replica followed a forced demotion](replica-after-forced-demotion.md)
 - [A restart cleared the alert for overdue erasure](restart-cleared-erasure-alert.md)
@@ -160,6 +170,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A returning region fetched a video twice](returning-region-fetches-twice.md)
 - [A rollback to 0.2.0 with a failed disk counts as a lost machine (open)](rollback-with-failed-disk.md)
 - [A shortage failed volumes until a restart](shortage-failed-volumes.md)
+- [A silent download failed only after 11 minutes](silent-download-waited-eleven-minutes.md)
 - [A silent holder cost a large range four round trips](silent-shard-holder.md)
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
@@ -170,6 +181,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An export removed tombstones](export-removed-tombstones.md)
 - [An export succeeded although the cluster had lost videos](export-missed-lost-videos.md)
 - [An import failed while a node was down](import-needed-active-machines.md)
+- [An interrupted `demote` ended the pins of a later `promote`](demotion-ended-later-pin.md)
 - [An overload fails hot reads (open)](overload-fails-hot-reads.md)
 - [An upload's refusal took minutes](late-upload-refusal.md)
 - [At the connection limit, the `503` could precede its request](refusal-before-request.md)
@@ -181,8 +193,10 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Ctrl-C on a pipeline stored a truncated video](interrupted-pipeline.md)
 - [Declarations of a whole or a partial body](declared-upload-parts.md)
 - [Demoting a large video exceeded the memory bound](large-video-encoding-memory.md)
+- [Drained nodes that were switched off counted as a mass failure](drained-nodes-blocked-mark-downs.md)
 - [Drains that never ended](drains-that-never-end.md)
 - [Durable videos counted as at risk](false-at-risk.md)
+- [Erased fragments counted again after a restart](erased-fragments-counted-again.md)
 - [Evicted records returned beside their tombstones](evicted-records-returned.md)
 - [Fragments of a former slot counted for the new one](former-slot-fragments.md)
 - [Fragments of uncommitted stripes hid missing ones](uncommitted-fragments.md)
@@ -193,6 +207,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Latency and congestion at scale: not fixed](open-latency-at-scale.md)
 - [Listings omitted the groups of a newer map](listing-omitted-new-groups.md)
 - [Listings trusted nodes that were still being repaired](listing-trusted-unrepaired-nodes.md)
+- [Maintenance took the space that deletes need](maintenance-took-space-of-deletes.md)
 - [Nodes of a larger region missed deletions](unequal-regions-miss-deletions.md)
 - [Nodes that restart on an old map can serve deleted videos](old-map-served-deleted.md)
 - [Nodes with absent volumes formed a tombstone quorum](quorum-of-absent-volumes.md)
@@ -205,8 +220,10 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One failed sample ended the scheduling monitor](scheduling-monitor-ended.md)
 - [One failed write counted as a dead disk](failed-write-counted-as-dead-disk.md)
 - [One hung node blocked a whole Go client](client-http2.md)
+- [One late answer made a running controller unreachable](late-controller-counted-unreachable.md)
+- [One node could not compare the records of a large or busy cluster](status-comparison-on-holders.md)
 - [One rebuilt disk kept a copied cluster from serving](rebuilt-disk-blocked-copies.md)
-- [One restart emptied every cache: not fixed](one-restart-emptied-every-cache.md)
+- [One restart emptied every cache](one-restart-emptied-every-cache.md)
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
@@ -215,36 +232,48 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Pending aborts made a gateway refuse every upload](pending-aborts-blocked-gateway.md)
 - [Pins and heat were lost, and `demote` could leave a pin](lost-pins-and-heat.md)
 - [Reads outlived their clients](reads-outlived-their-clients.md)
+- [Reclamation fell behind writes](reclamation-fell-behind-writes.md)
 - [Releases came later than the idle timeout](release-after-idle-timeout.md)
 - [Revalidations filled the links, and trusted another node's cache](revalidation-filled-link.md)
 - [Rotation skipped a process directory that is a symbolic link](rotation-skipped-symbolic-links.md)
 - [Safe to stop with a certificate that no peer trusts](untrusted-certificate-safe-to-stop.md)
+- [Slots did not return to a node whose disk had recovered](slots-did-not-return.md)
+- [Stalled disks could exceed the thread limit](stalled-disks-exceed-thread-limit.md)
 - [The Go client took a full link for a stall](client-full-link.md)
 - [The Go client waited 200 ms for a hung node](client-hedge.md)
 - [The cache expired chunks that were seconds old](cache-expired-new-chunks.md)
 - [The dashboard named wrong causes](dashboard-wrong-causes.md)
+- [The fsync of a large upload counted as a stalled disk](large-upload-counted-as-stall.md)
 - [The load generator's failover test failed by chance](uncounted-failover.md)
 - [The proxies kept using a draining node](proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies-hung-nodes.md)
 - [The repair queue counted deleted videos](stale-repair-queue.md)
 - [The scrubber skipped the headers of replicas](scrub-skipped-replica-headers.md)
+- [The status advised replacing a disk that was still opening](opening-disk-reported-as-failed.md)
 - [The status compares records](status-by-records.md)
 - [The status omitted the controllers' disks](status-omitted-controller-disks.md)
 - [The status waited twice for a paused node](status-waits-twice.md)
+- [The status's bound omitted videos of holders under repair](status-bound-omitted-videos.md)
+- [The stored pins broke a rollback to 0.3.0](rollback-restores-ended-pin.md)
+- [Three checks of demotion had been loosened](restored-demotion-tests.md)
+- [Three loosened tests are restored, and one is not](restored-memory-coalescing-and-certificate-tests.md)
 - [Traffic hid a missing replica](traffic-hides-missing-replica.md)
 - [Two slow disks failed the reads of a video with four healthy replicas](slow-local-replicas.md)
 - [Uploads failed although the cluster could store them](uploads-failed-although-storable.md)
 - [Verification read the page cache](scrub-read-page-cache.md)
+- [Waiting cold reads kept hot reads out](cold-reads-held-every-connection.md)
 - [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
 - [`--check` accepted configurations that could not start](check-accepted-unstartable-configurations.md)
 - [`Client.List` kept its first admin URLs](client-list-endpoints.md)
-- [`HEAD` and a repeated `export` miss damage that no node has noticed (open)](latent-damage-confirmed.md)
+- [`HEAD` and a repeated `export` missed damage that no node had noticed](latent-damage-confirmed.md)
 - [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](unreadable-video-confirmed.md)
 - [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
 - [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
 - [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)
 - [`demote` left a replica on a holder that had recovered](demote-skipped-recovered-holder.md)
 - [`demote` released the replicas, and then failed as unsafe](failed-demote-released-replicas.md)
+- [`demote` waited for a stalled disk, and failed after its releases](release-on-stalled-disk.md)
+- [`download` ignored SIGTERM while its output was blocked](blocked-output-ignored-sigterm.md)
 - [`init --add` gave an HTTPS cluster a plain HTTP node](added-node-scheme.md)
 - [`upload --resume` trusted its file](resume-verification.md)
 - [`upload` and `download` used other files than those named](command-line-paths.md)
