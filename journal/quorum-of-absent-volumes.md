@@ -16,21 +16,8 @@ An unsynced node of an earlier release does not count for this rule.
 
 **Tests.** `TestNodesWithAbsentVolumesFormNoQuorum`, `TestOldCopiesWaitForSilentPreviousHolder`.
 
-## A regression: failed fast disks stopped a cluster
+## Still open: an absent disk that has only replicas
 
-**Found by** an independent review of this fix. Six candidates that started with newly failed fast disks blocked their group, although every fragment and tombstone was intact. A start could not see what an absent disk held.
-
-**Fix.** `STATE` lists each fast volume that has no tombstone. A start keeps its values without such a volume, and the summary says that no tombstone is absent.
-A tombstone that overflows to a fast volume withdraws the entry from every `STATE` before its acknowledgement.
-
-The node still counts as unsynced until it has caught up, so the entry matters only when every candidate answers. Counting it as synced was rejected, because a stalled or failed capacity disk keeps an outdated entry,
-and one such node could then complete a quorum. Listings ignore the entry, because hot videos may be only on the absent disks.
-For the same reason the status counts such a group as unassessed. The first version of this fix left it `DEGRADED`, with unreadable hot videos.
-
-**Limits.** Six newly failed capacity disks still block their group, since they may have its only tombstones.
-A deleted video is served, as in 0.3.0, while every disk that has its tombstone is a failed fast disk, if no holder could write any `STATE` on a capacity disk between the delete and its stop.
-That loses every copy of the tombstone, and the remaining disks equal those of a run without the delete. Refusing such tombstones would close it, but would fail deletes with a region and one disk down.
-
-**Cost.** An overflowing tombstone writes `STATE` on every volume. One field in `STATE` and one in the summary, both of which earlier releases ignore.
-
-**Tests.** `TestValuesSurviveStartWithoutVolumeOfReplicas`, `TestAbsentFastVolumeIsAwaitedUntilItReturns`, `TestAbsentFastVolumeWithTombstoneClearsValues`, `TestGroupIsUnassessedWhileFailedFastVolumesMayHideVideos`, `TestColdVideosAreServedAfterStartWithFailedFastDisks`.
+A running node that loses such a disk stays synced. A starting node cannot see what the disk held, so six candidates that start with newly failed fast disks block their group, which is one fault beyond the budget.
+A fix that listed such volumes in `STATE` was undone, because it [served deleted videos](overflowed-tombstones.md).
+`TestValuesSurviveStartWithoutVolumeOfReplicas` is the expected failure.

@@ -118,7 +118,6 @@ func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, reque
 		summaries[index] = local.SummarizeGroup(group, time.UnixMilli(request.UnixMillis))
 		local.excludeStalledRecords(&summaries[index], group, time.UnixMilli(request.UnixMillis))
 		summaries[index].HasAllVolumes = !hasFailedVolume || local.Groups.areFailedVolumesRebuilt(group)
-		summaries[index].HasAllTombstoneVolumes = hasFailedVolume && local.Groups.hasAllTombstoneVolumes(group)
 		summaries[index].LacksVideos = !wasComplete || !local.Groups.isComplete(group) || local.Blobs.GetResponsiveInventory() != nil
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}

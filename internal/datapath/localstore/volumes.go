@@ -47,7 +47,7 @@ func (table *GroupTable) saveAndRemoveValue(name string) {
 	}
 }
 
-// isStoreIncomplete reports whether the stored flags rely on a volume that is not open.
+// isStoreIncomplete reports whether the stored flags rely on a volume that is still opening.
 func (table *GroupTable) isStoreIncomplete() bool {
 	value, err := table.store.GetValue(blobstore.IncompleteValueName)
 	return err != nil || value != nil
@@ -57,14 +57,6 @@ func (table *GroupTable) isStoreIncomplete() bool {
 func (table *GroupTable) hasJoinedCopy() bool {
 	value, _ := table.store.GetValue(blobstore.IncompleteValueName) // Only a closed store fails.
 	return string(value) == blobstore.JoinedCopyValue
-}
-
-// hasAllTombstoneVolumes reports whether only the absence of volumes without tombstones keeps group from being synced.
-func (table *GroupTable) hasAllTombstoneVolumes(group uint32) bool {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	value, _ := table.store.GetValue(blobstore.IncompleteValueName) // Only a closed store fails.
-	return string(value) == blobstore.NoTombstonesAbsentValue && table.isSyncedLocked(group)
 }
 
 // releaseLateVolumes ends the reliance on late volumes once the other volumes have the tombstones of every slot. It needs the mutex.

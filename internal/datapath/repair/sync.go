@@ -99,18 +99,12 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 func (repairer *Repairer) discountOldDisk(source answer) wire.Summary {
 	hasOldDisk := repairer.Local.Sequences.ObserveSequence(source.node, source.summary.DiskSequence)
 	source.summary.IsSynced = source.summary.IsSynced && !hasOldDisk
-	source.summary.HasAllTombstoneVolumes = source.summary.HasAllTombstoneVolumes && !hasOldDisk
 	return source.summary
 }
 
 // HasTombstoneQuorum reports whether the nodes in pulled must include a holder of every acknowledged tombstone that still exists.
 func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) bool {
-	summaries := make(map[clustermap.NodeIndex]wire.Summary, len(pulled))
-	for node, summary := range pulled {
-		summary.HasAllVolumes = summary.HasAllVolumes || summary.HasAllTombstoneVolumes
-		summaries[node] = summary
-	}
-	return hasRecordQuorum(clusterMap, group, summaries, func(summary wire.Summary) bool { return summary.IsSynced })
+	return hasRecordQuorum(clusterMap, group, pulled, func(summary wire.Summary) bool { return summary.IsSynced })
 }
 
 // hasRecordQuorum reports whether the nodes in summaries must include a holder of every acknowledged record that still exists. isComplete

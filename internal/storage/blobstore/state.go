@@ -31,10 +31,9 @@ type nodeState struct {
 	copyMutex      sync.Mutex // guards the storedState of the members
 }
 
-// loadDocument finds the members in set, and reports whether there are any. There are neither members nor values unless each missing
-// one can be among the lateCount volumes that are still opening, or a failed fast volume without tombstones.
-func (state *nodeState) loadDocument(set *volumeSet, lateCount int) (hasMembers bool) {
-	volumes := set.listHealthy()
+// loadDocument finds the members among volumes, and reports whether there are any. If more of them are missing than the
+// lateCount volumes that are still opening, there are neither members nor values.
+func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembers bool) {
 	var documents []*stateDocument
 	var tokens []string
 	for _, volume := range volumes {
@@ -56,8 +55,7 @@ func (state *nodeState) loadDocument(set *volumeSet, lateCount int) (hasMembers 
 			members, missing = append(members, volume), slices.Delete(missing, index, index+1)
 		}
 	}
-	failedFast := slices.DeleteFunc(slices.Clone(set.volumes[:set.fastCount]), func(fast *volume) bool { return fast.isHealthy() || fast.isOpening() })
-	if len(missing) > lateCount+min(len(failedFast), countWithoutTombstones(missing)) || len(members) == 0 {
+	if len(missing) > lateCount || len(members) == 0 {
 		return false
 	}
 	document := newest.cloneDocument()
@@ -266,8 +264,7 @@ func (state *nodeState) writeCopies(next *stateDocument) (full []*volume, err er
 	state.document.Store(&current)
 	document.Sequence, document.Members = current.Sequence, nil
 	for _, member := range *state.members.Load() {
-		hasNoTombstones := member.Class == classFast && member.index.getUsage().RecordCounts[KindTombstone] == 0
-		document.Members = append(document.Members, memberEntry{member.getID(), state.getStoredVersion(member), hasNoTombstones})
+		document.Members = append(document.Members, memberEntry{member.getID(), state.getStoredVersion(member)})
 	}
 	isWritten := false
 	for _, volume := range state.listHealthyMembers() {
@@ -293,19 +290,14 @@ func (state *nodeState) writeCopies(next *stateDocument) (full []*volume, err er
 
 // GetValue implements Store.
 func (store *DiskStore) GetValue(name string) ([]byte, error) {
-	set, err := store.getVolumes()
+	_, err := store.getVolumes()
 	if err == nil && name == LostVolumeValueName && store.state.hasLostVolume() {
 		return []byte{1}, nil
 	}
 	if err != nil || store.state.hasLostRecords() {
 		return nil, err
 	}
-	document := store.state.document.Load()
-	if name == IncompleteValueName && len(document.Awaited) > 0 && countWithoutTombstones(document.Awaited) == len(document.Awaited) &&
-		!document.HasJoinedCopy && !slices.ContainsFunc(set.volumes, (*volume).isOpening) {
-		return []byte(NoTombstonesAbsentValue), nil
-	}
-	return slices.Clone(document.Values[name]), nil
+	return slices.Clone(store.state.document.Load().Values[name]), nil
 }
 
 // SetValue implements Store.

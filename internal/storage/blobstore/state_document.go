@@ -23,17 +23,6 @@ type memberEntry struct {
 	// VolumeID is empty for a member of a document of release 0.3.0 or earlier, which only its Token identifies.
 	VolumeID string `json:"volume_id,omitempty"`
 	stateVersion
-	// HasNoTombstones is set only for a fast volume, which gets a tombstone only if no capacity volume can store it.
-	HasNoTombstones bool `json:"has_no_tombstones,omitempty"`
-}
-
-func countWithoutTombstones(entries []memberEntry) (entryCount int) {
-	for _, entry := range entries {
-		if entry.HasNoTombstones {
-			entryCount++
-		}
-	}
-	return entryCount
 }
 
 // stateDocument is stored on every member: the volumes that serve together. The newest copy is valid if each of its
@@ -105,7 +94,7 @@ func findNewestDocument(documents []*stateDocument) *stateDocument {
 	return nil
 }
 
-// awaitMembers records that the values also describe the volumes of entries, which are not open.
+// awaitMembers records that the values also describe the volumes of entries, which are still opening.
 func (document *stateDocument) awaitMembers(entries []memberEntry) {
 	value := document.Values[IncompleteValueName]
 	if len(document.Awaited) == 0 {

@@ -1,7 +1,6 @@
 package blobstore
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
@@ -11,10 +10,6 @@ import (
 type stampCounter struct {
 	commitCount        atomic.Uint64
 	stampedCommitCount uint64 // guarded by nodeState.mutex
-}
-
-func (state *nodeState) hasStoredState(member *volume) bool {
-	return state.getStoredVersion(member) != stateVersion{}
 }
 
 // renewStamp rewrites the state file of a member that has committed a tombstone. A backup without that tombstone then has an
@@ -29,13 +24,5 @@ func (state *nodeState) renewStamp(member *volume) {
 	member.stamp.stampedCommitCount = member.stamp.commitCount.Load()
 	document := state.document.Load()
 	// The tombstone is durable, so a full or stalled disk must not fail the delete. The next SetValue renews the stamp.
-	if member.Class == classFast {
-		// No copy may keep HasNoTombstones. A new token removes those that are too full for a write.
-		if full, err := state.writeCopies(document); err == nil && slices.ContainsFunc(full, state.hasStoredState) {
-			state.replaceToken(*state.members.Load(), document.cloneDocument())
-			_ = state.saveToken() // The next mutation repeats it.
-		}
-		return
-	}
 	_ = diskmonitor.WaitUnlessStalled(member.stateWriter.Submit(func() { _ = state.writeCopy(member, document) }), member.checkWritable)
 }

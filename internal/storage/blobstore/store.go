@@ -20,14 +20,10 @@ const (
 	// describe. The caller removes it.
 	ReturnedValueName = "returned-volume"
 	// IncompleteValueName is a value that the store sets while the other values also describe a volume that is still
-	// opening, or a fast one without tombstones that has failed to open.
-	// The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
+	// opening. The store removes it when that volume has joined intact, and the caller once it no longer relies on it.
 	IncompleteValueName = "incomplete"
 	// JoinedCopyValue replaces the removal of IncompleteValueName if every such volume has joined intact, but one is a copy.
 	JoinedCopyValue = "joined-copy"
-	// NoTombstonesAbsentValue is the value of IncompleteValueName if each such volume has failed, and had no tombstone when it
-	// last served with the others.
-	NoTombstonesAbsentValue = "no-tombstones-absent"
 	// LostVolumeValueName is a value that the store sets when a volume with records fails. The caller removes it.
 	LostVolumeValueName = "lost-volume"
 )

@@ -352,8 +352,6 @@ type Summary struct {
 	FragmentIndexes clustermap.SlotSet
 	HasAllVolumes   bool // No volume that has failed or is still opening may hold a record of the group.
 	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
-	// HasAllTombstoneVolumes means that the node has started without volumes that had no tombstone, and was synced before.
-	HasAllTombstoneVolumes bool
 }
 
 // SummarizeRequest asks for summaries.
