@@ -106,11 +106,18 @@ func partitionNodes(m *clustermap.Map, nodes regionNodes, firstCell, cellCount i
 // whether a cell was full. If all are, the nodes start a new cell, which gets
 // groups once it has enough machines. Splitting a cell instead would move about
 // half of its slots, because every group draws its holders from the whole cell.
-func joinCells(current, next *clustermap.Map, added regionNodes) (hasFullCell bool) {
+func joinCells(current, next *clustermap.Map, added regionNodes, rebuiltRegion int) (hasFullCell bool) {
+	cellWeights := make([][clustermap.RegionCount]float64, current.GetCellCount())
+	for _, node := range current.Nodes {
+		if isStaying(node) {
+			cellWeights[node.Cell][node.Region] += float64(node.Weight)
+		}
+	}
 	for region, nodes := range added {
 		loads := make([]cellLoad, current.GetCellCount())
 		for cell := range loads {
-			loads[cell] = cellLoad{cell: cell, machineWeights: make(map[int]float64)}
+			requiredWeight := slices.Min(slices.Delete(slices.Clone(cellWeights[cell][:]), region, region+1))
+			loads[cell] = cellLoad{cell: cell, requiredWeight: requiredWeight, machineWeights: make(map[int]float64)}
 		}
 		for _, group := range current.Groups {
 			loads[group.Cell].groupCount++
@@ -120,8 +127,18 @@ func joinCells(current, next *clustermap.Map, added regionNodes) (hasFullCell bo
 				loads[node.Cell].addNode(node)
 			}
 		}
-		for _, index := range sortByDescendingWeight(next, nodes) {
+		nodes = sortByDescendingWeight(next, nodes)
+		var replaced []clustermap.NodeIndex
+		if region == rebuiltRegion {
+			replaced = matchRemovedNodes(current, next, region, nodes)
+		}
+		for rank, index := range nodes {
 			node := &next.Nodes[index]
+			if rank < len(replaced) {
+				node.Cell = current.Nodes[replaced[rank]].Cell
+				loads[node.Cell].addNode(*node)
+				continue
+			}
 			openLoads := slices.DeleteFunc(slices.Clone(loads), func(load cellLoad) bool { return load.isFull(next.Width) })
 			hasFullCell = hasFullCell || len(openLoads) < len(loads)
 			if len(openLoads) == 0 {
@@ -135,12 +152,38 @@ func joinCells(current, next *clustermap.Map, added regionNodes) (hasFullCell bo
 	return hasFullCell
 }
 
+// matchRemovedNodes returns the former nodes of a rebuilt region, parallel to added, which is in descending order of weight.
+// It returns none if that pairing would give a cell a lighter node or fewer machines.
+func matchRemovedNodes(current, next *clustermap.Map, region int, added []clustermap.NodeIndex) (removed []clustermap.NodeIndex) {
+	for index, node := range current.Nodes {
+		if node.Region == region && isStaying(node) {
+			removed = append(removed, clustermap.NodeIndex(index))
+		}
+	}
+	removed = sortByDescendingWeight(current, removed)
+	removedByCell, addedByCell := map[int][]clustermap.NodeIndex{}, map[int][]clustermap.NodeIndex{}
+	for rank, index := range removed {
+		if rank >= len(added) || next.Nodes[added[rank]].Weight < current.Nodes[index].Weight {
+			return nil
+		}
+		cell := current.Nodes[index].Cell
+		removedByCell[cell], addedByCell[cell] = append(removedByCell[cell], index), append(addedByCell[cell], added[rank])
+	}
+	for cell := range removedByCell {
+		if countMachines(next, addedByCell[cell]) < countMachines(current, removedByCell[cell]) {
+			return nil
+		}
+	}
+	return removed
+}
+
 // cellLoad is the active capacity of one region of a cell.
 type cellLoad struct {
 	cell           int
 	nodeCount      int
 	groupCount     float64
 	weight         float64
+	requiredWeight float64 // the cell's least weight in another region, which bounds its data
 	machineWeights map[int]float64
 }
 
@@ -166,9 +209,9 @@ func (l *cellLoad) canFillMachines(width int) bool {
 }
 
 // computeCost ranks the cell for a node on machine; the lowest cost wins. A
-// cell that lacks machines comes first. Otherwise the cost is the capacity per
-// group, with that machine counted twice to spread its nodes over the cells. A
-// cell without groups comes last.
+// cell that lacks machines comes first, then one below its requiredWeight. Otherwise
+// the cost is the capacity per group, with that machine counted twice to spread its
+// nodes over the cells. A cell without groups comes last.
 func (l *cellLoad) computeCost(machine, width int) float64 {
 	if l.groupCount == 0 {
 		return math.Inf(1)
@@ -176,6 +219,9 @@ func (l *cellLoad) computeCost(machine, width int) float64 {
 	machineWeight, hasMachine := l.machineWeights[machine]
 	if missingCount := width + 1 - len(l.machineWeights); missingCount > 0 && !hasMachine {
 		return -float64(missingCount)
+	}
+	if l.weight < l.requiredWeight {
+		return -l.requiredWeight / (l.requiredWeight + l.weight + machineWeight) // in (-1, 0)
 	}
 	return (l.weight + machineWeight) / l.groupCount
 }

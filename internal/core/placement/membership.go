@@ -33,7 +33,7 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	if hasFullCell {
 		createCells(next, added, current.GetCellCount())
 	} else {
-		hasFullCell = joinCells(current, next, added)
+		hasFullCell = joinCells(current, next, added, rebuiltRegion)
 	}
 	if hasDepartures {
 		if err := checkSpareMachines(next); err != nil {
