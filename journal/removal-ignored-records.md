@@ -10,7 +10,7 @@ It refuses unless every video stays readable and listed, and enough candidates a
 The controller commits only if no other node was removed since; otherwise the check runs again.
 No check can tell a stopped node from a destroyed one, so after a real loss beyond the fault budget the operator passes `--accept-data-loss`.
 
-**Limits.** A node of release 0.3.0 or older does not report that it is being repaired. Two gaps were closed later:
+**Limits.** Three gaps were closed later: [older nodes that are being repaired](removal-trusted-replaced-older-nodes.md),
 [old copies](removal-among-old-copies.md), and [a request to an older node](removal-through-older-node.md).
 
 **Cost.** A plan and its application each take about as long as a status, and a refusal takes 15 s.

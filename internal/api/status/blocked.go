@@ -47,9 +47,9 @@ func detectBlockedGroups(cluster *Cluster) Finding {
 	if cluster.UnreadableVideos > 0 || cluster.UnwritableGroups == cluster.UploadGroups {
 		finding.Verdict = VerdictUnavailable
 	}
-	// In an unassessed group, the unreachable candidates alone prevent the quorum.
+	// A confirmation completes the copies. In the other unassessed groups, the unreachable candidates alone prevent the quorum.
 	copies := cluster.selectNodeNames(func(node *Node) bool { return node.IsUnconfirmedCopy })
-	if len(copies) > 0 && cluster.UnassessedGroups < cluster.BlockedGroups {
+	if len(copies) > 0 && cluster.UnassessedGroups-cluster.incompleteGroupCount < cluster.BlockedGroups {
 		finding.FirstStep = fmt.Sprintf("The directories of %s are copies. If each was made after its node last stopped, "+
 			"run 'coralreel cluster confirm-copies'. Otherwise %s.", formatNames(copies), alternative)
 	}

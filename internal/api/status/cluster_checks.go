@@ -37,6 +37,8 @@ func (cluster *Cluster) listUnreachableRegions() (names []string) {
 // serving, so what fails through this node says nothing about the cluster.
 func (cluster *Cluster) isIsolated() bool { return len(cluster.listUnreachableRegions()) > 1 }
 
+const restoreHoldersStep = "Stop no node and wipe no disk. Bring back the unreachable nodes and the failed volumes with their data."
+
 func detectUnreadableVideos(cluster *Cluster) Finding {
 	if cluster.UnreadableVideos == 0 || cluster.isIsolated() {
 		return Finding{}
@@ -47,7 +49,7 @@ func detectUnreadableVideos(cluster *Cluster) Finding {
 			cluster.ReportedBy),
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
-		finding.FirstStep = "Stop no node and wipe no disk. Bring back the unreachable nodes and the failed volumes with their data."
+		finding.FirstStep = restoreHoldersStep
 	}
 	return finding
 }
@@ -90,6 +92,11 @@ func detectUnassessedGroups(cluster *Cluster) Finding {
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
 		finding.FirstStep = "Stop no node. Ask a node of another region, in case this one is cut off."
+		if cluster.incompleteGroupCount > cluster.BlockedGroups {
+			finding.FirstStep = restoreHoldersStep
+		} else if cluster.incompleteGroupCount == cluster.UnassessedGroups {
+			finding.FirstStep = "" // That of detectBlockedGroups applies.
+		}
 	}
 	return finding
 }

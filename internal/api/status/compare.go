@@ -75,9 +75,7 @@ func assessGroups(ctx context.Context, view peer.View, reports nodeReports, grou
 		videoHealths := map[uint32]groupHealth{}
 		var differing []wire.ComparedGroup
 		for group, holders := range collectHolders(ctx, view, groups, reports) {
-			if healths[group] = holders.markFaults(reports); isRemoved != nil {
-				healths[group].silentCandidates = holders.markRemovals(reports, isRemoved)
-			}
+			healths[group] = holders.assessHolders(reports, isRemoved)
 			var compared *wire.ComparedGroup
 			if videoHealths[group], compared = holders.assessSummaries(reports, healths[group].silentCandidates); compared != nil {
 				differing = append(differing, *compared)
@@ -104,6 +102,16 @@ func assessGroups(ctx context.Context, view peer.View, reports nodeReports, grou
 		}
 	}
 	return healths
+}
+
+// assessHolders completes the holders for a status or a removal, and returns a health without any video.
+func (group *groupHolders) assessHolders(reports nodeReports, isRemoved map[clustermap.NodeIndex]bool) groupHealth {
+	health := group.markFaults(reports)
+	if isRemoved != nil {
+		health.silentCandidates = group.markRemovals(reports, isRemoved)
+		health.lacksUpgradedQuorum = !group.hasVideoQuorum(reports, nodeReport.isLegacy)
+	}
+	return health
 }
 
 // assessSummaries runs the first step of a comparison. It also returns the input of the others, if the group needs them.

@@ -85,6 +85,7 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 			health.silentCandidates = health.silentCandidates.Without(member.slot)
 		}
 	}
+	health.lacksVideoQuorum = !group.hasVideoQuorum(reports, nodeReport.isRepairingLegacy)
 	return health
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -45,16 +46,24 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 	groups := slices.DeleteFunc(listGroups(view.Map), func(group uint32) bool {
 		return !slices.ContainsFunc(view.Groups[group].Slots, func(slot clustermap.Slot) bool { return isRemoved[slot.Node] || isRemoved[slot.Previous] })
 	})
-	healths := assessGroups(ctx, view, reports, groups, isRemoved)
+	return checkRemainingRecords(view.Map, reports, groups, assessGroups(ctx, view, reports, groups, isRemoved))
+}
+
+func checkRemainingRecords(clusterMap *clustermap.Map, reports nodeReports, groups []uint32, healths []groupHealth) error {
 	for _, group := range groups {
 		switch health := healths[group]; {
 		case health.possiblyLostCount > 0:
 			return fmt.Errorf("the other reachable nodes of group %d show too few records of %s", group, formatQuantity(health.possiblyLostCount, "video"))
-		case !view.IsWithinFaultBudget(group, health.silentCandidates):
-			return explainIncompleteCandidates(view.Map, reports, group, health.silentCandidates)
+		case !clusterMap.IsWithinFaultBudget(group, health.silentCandidates):
+			return explainIncompleteCandidates(clusterMap, reports, group, health.silentCandidates)
 		case health.isUnproved:
 			return fmt.Errorf("the records of group %d could not be compared", group)
 		}
+	}
+	// This refusal comes last, because it implies that every known video stays readable.
+	if index := slices.IndexFunc(groups, func(group uint32) bool { return healths[group].lacksUpgradedQuorum }); index >= 0 {
+		return fmt.Errorf("every known video stays readable, but an unreachable node or disk of group %d may have the last replica of another, "+
+			"because nodes of release 0.3.0 or older do not report an unfinished repair (upgrade them, or start the unreachable nodes)", groups[index])
 	}
 	return nil
 }
@@ -92,7 +101,7 @@ func (group *groupHolders) markRemovals(reports nodeReports, isRemoved map[clust
 		if !member.isPrevious {
 			answered = answered.With(member.slot)
 		}
-		if member.summary.IsSynced && !member.summary.LacksVideos {
+		if repair.HasAllVideos(*member.summary) {
 			complete = complete.With(member.slot)
 		}
 	}

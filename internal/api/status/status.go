@@ -38,9 +38,11 @@ type Cluster struct {
 	UnreadableVideos int `json:"unreadable_videos"`
 	// BlockedGroups have running holders that cannot catch up, and so do not serve them. Their records count as missing.
 	BlockedGroups int `json:"blocked_groups"`
-	// UnassessedGroups have more than a region plus two machines of their candidates unreachable, or records that
-	// could not be compared. They may hold videos that no count includes.
+	// UnassessedGroups have more than a region plus two machines of their candidates unreachable or being repaired,
+	// or records that could not be compared. They may hold videos that no count includes.
 	UnassessedGroups int `json:"unassessed_groups"`
+	// incompleteGroupCount is the part of UnassessedGroups that would be assessed if its reachable candidates were complete.
+	incompleteGroupCount int
 	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have a working disk with free space.
 	UploadGroups     int `json:"upload_groups,omitempty"`
 	UnwritableGroups int `json:"unwritable_groups"`
@@ -182,6 +184,9 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 		}
 		if health.isUnproved || !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
+		} else if health.lacksVideoQuorum {
+			cluster.UnassessedGroups++
+			cluster.incompleteGroupCount++
 		}
 		for _, machine := range health.criticalMachines {
 			isMachineCritical[machine] = true

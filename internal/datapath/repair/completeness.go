@@ -63,17 +63,24 @@ func (repairer *Repairer) completeGroups(ctx context.Context) (areComplete bool)
 	return len(table.ListIncompleteGroups()) == 0
 }
 
+// HasAllVideos reports whether the sender of summary has accounted for every video that was acknowledged from its slot.
+func HasAllVideos(summary wire.Summary) bool { return summary.IsSynced && !summary.LacksVideos }
+
+// HasVideoQuorum reports whether the nodes in summaries must have a record of every video of group that still exists.
+func HasVideoQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary) bool {
+	return hasRecordQuorum(clusterMap, group, summaries, HasAllVideos)
+}
+
 func (repairer *Repairer) isSlotComplete(ctx context.Context, round *summaryRound, group uint32) bool {
 	view, summaries := round.view, map[clustermap.NodeIndex]wire.Summary{}
 	for _, answer := range round.answers[group] {
 		summaries[answer.node] = repairer.discountOldDisk(answer)
 	}
-	isComplete := func(summary wire.Summary) bool { return summary.IsSynced && !summary.LacksVideos }
 	ownSlot, _ := view.FindSlot(group, view.Self)
 	sources := round.answers[group]
-	if previous := view.Groups[group].Slots[ownSlot].Previous; isComplete(summaries[previous]) && repairer.Local.Groups.IsIntact(group) {
+	if previous := view.Groups[group].Slots[ownSlot].Previous; HasAllVideos(summaries[previous]) && repairer.Local.Groups.IsIntact(group) {
 		sources = []answer{{previous, summaries[previous]}}
-	} else if !hasRecordQuorum(view.Map, group, summaries, isComplete) {
+	} else if !HasVideoQuorum(view.Map, group, summaries) {
 		return false
 	}
 	summaries[view.Self] = repairer.Local.SummarizeGroup(group, round.takenAt)

@@ -68,14 +68,27 @@ func TestStatusInspectsOnlySurplusOfHotLibrary(t *testing.T) {
 		cluster.requireCounts(gateway, videoCount, 0)
 
 		// The primaries' digests stay equal, so only the third candidate's list shows subject.
-		cluster.failSteps(func(current step) bool { return exceedsLimit(current) || current.write != nil })
+		cluster.failSteps(func(current step) bool {
+			if exceedsLimit(current) {
+				t.Errorf("requestBytes=%d of an inspection exceeds the limit", current.requestBytes)
+			}
+			return exceedsLimit(current) || current.write != nil
+		})
 		cluster.requireRecords(cluster.getHolder(2), subject, replicaRecord)
 		for _, holder := range cluster.getHolders(1, 3, 4, 6, 7) {
 			cluster.loseRecord(holder, subject, localstore.GetReplicaKey(subject.id))
 		}
-		cluster.requireCounts(gateway, videoCount, 1)
+		// Five primaries have lost a record, which the stopped sixth may have, so the counts are not proved complete.
+		requireAtRiskCount := func(expectedCount int) {
+			actual := cluster.collectStatus(gateway)
+			if actual.DegradedVideos != videoCount || actual.AtRiskVideos != expectedCount || actual.UnassessedGroups != 1 || actual.IsFaultBudgetWhole {
+				t.Errorf("degradedVideos=%d atRiskVideos=%d unassessedGroups=%d isFaultBudgetWhole=%t, expected %d, %d, 1 and false",
+					actual.DegradedVideos, actual.AtRiskVideos, actual.UnassessedGroups, actual.IsFaultBudgetWhole, videoCount, expectedCount)
+			}
+		}
+		requireAtRiskCount(1)
 
 		cluster.crashNodes(cluster.listRegionNodes(2)...)
-		cluster.requireCounts(gateway, videoCount, videoCount)
+		requireAtRiskCount(videoCount)
 	})
 }
