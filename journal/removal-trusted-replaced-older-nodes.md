@@ -13,3 +13,9 @@ This refusal is checked last, and says that every known video stays readable.
 **Cost.** Until enough of its groups' candidates are upgraded, the removal of a dead holder and `rebuild-region` need `--accept-data-loss`.
 
 **Tests.** `TestVerdictsAreNeverSaferThanUnreachableRecords` and `TestVideoQuorumKeepsProvableVerdicts`.
+
+## Open: an upgrade while the last holder is stopped
+
+An upgraded node still trusts older peers when it declares its own slot complete. If the five are upgraded one at a time after the sixth has stopped, its removal is accepted.
+Distrusting them would keep every once-replaced node incomplete beside one dead node, so listings would fail within the fault budget.
+This is from reading the code, and `TestVideoQuorumExcludesReplacedLegacyNodes` is the expected failure.

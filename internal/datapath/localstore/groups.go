@@ -51,6 +51,8 @@ type storedGroups struct {
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// WasIntactWhenCopied means that the disks are a copy of ones that had accounted for every loss, and have lost no volume since.
 	WasIntactWhenCopied bool `json:"was_intact_when_copied,omitempty"`
+	// TracksLosses is set by every save. Releases up to 0.3.0 omit it, together with LossGroups and LacksVideos.
+	TracksLosses bool `json:"tracks_losses,omitempty"`
 }
 
 // GroupTable holds the persistent SlotState of each slot, and which groups this process may serve.
@@ -134,6 +136,7 @@ func loadGroups(store blobstore.Store) (storedGroups, error) {
 }
 
 func saveGroups(store blobstore.Store, stored storedGroups) error {
+	stored.TracksLosses = true
 	value, err := json.Marshal(stored)
 	if err == nil {
 		err = store.SetValue(groupStateName, value)
@@ -148,6 +151,12 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 	stored, err := loadGroups(store)
 	if err != nil {
 		return nil, err
+	}
+	if !stored.TracksLosses && !stored.IsOriginal { // The repair of a loss may be unfinished.
+		for group, state := range stored.Slots {
+			state.LacksVideos = true
+			stored.Slots[group] = state
+		}
 	}
 	table := &GroupTable{store: store, drops: drops, stored: stored, onIncomplete: wait.NewTrigger()}
 	table.stopServing()
