@@ -6,6 +6,14 @@
 
 **Fix.** A release carries the age of its request, and a candidate keeps a pin that is younger. Dropping the queued requests of a departed caller would not have covered a running batch.
 
-**Cost.** One appended field, which nodes of 0.3.0 ignore. A `demote` that a `promote` overtakes fails.
+An independent review of that fix found two more forms:
 
-**Test.** `simulation.TestAbandonedDemotionKeepsLaterPin`.
+- A candidate that lacked the later pin recorded the demotion under the current time, which superseded the pin at the next exchange. The record now has the time of the request.
+- A release that waited in a paused node's socket counted as new. The node now derives the time in transit from the age of its own lease, so no clocks are compared, and a release with an unknown lease ends no pin.
+  The lease's age alone was not enough, because a retry gets a lease that is younger than the pin.
+
+The derived time is a lower bound. It misses the shorter of two delays, if both the commit and the release of one attempt are late at one candidate.
+
+**Cost.** Two appended fields, which nodes of 0.3.0 ignore. A `demote` that a `promote` overtakes fails.
+
+**Tests.** `simulation.TestAbandonedDemotionKeepsLaterPin`, `simulation.TestAbandonedDemotionKeepsLaterPinThatThirdCandidateLacks` and `simulation.TestDelayedReleaseKeepsLaterPin`.

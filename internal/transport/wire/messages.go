@@ -291,6 +291,8 @@ type ReleaseRequest struct {
 	Lease      uint64
 	Verified   []VerifiedFragments
 	ResetsHeat bool
+	// CommitAgeMillis is the time since the sender requested Lease. Releases up to 0.3.0 ignore it.
+	CommitAgeMillis int64
 }
 
 // Heat is the demand for one video since the previous report.

@@ -3359,8 +3359,8 @@ func (z *RecordList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Lease)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Verified)))
 	for za0001 := range z.Verified {
@@ -3371,6 +3371,7 @@ func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.ResetsHeat)
+	o = msgp.AppendInt64(o, z.CommitAgeMillis)
 	return
 }
 
@@ -3424,6 +3425,14 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CommitAgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CommitAgeMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3442,7 +3451,7 @@ func (z *ReleaseRequest) Msgsize() (s int) {
 	for za0001 := range z.Verified {
 		s += z.Verified[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 

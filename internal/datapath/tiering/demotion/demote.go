@@ -56,6 +56,8 @@ type coordinator struct {
 	view     peer.View
 	isForced bool // Release whatever the heat, and reset it.
 	leases   map[clustermap.NodeIndex]uint64
+
+	commitStartedAt time.Time // Precedes the issue of leases.
 }
 
 // recordFailure counts and logs the reason for which a video kept its replicas, if there is one.
@@ -143,6 +145,7 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 	if coordinator.isForced {
 		probeStalledCandidates(view, videos)
 	}
+	coordinator.commitStartedAt = time.Now()
 	batch := peer.Batch[wire.IDList, wire.CommitResponse, wire.Vote]{
 		Method: wire.Commit, IDs: listIDs(videos), BuildRequest: peer.BuildIDList,
 		GetSlots: func(index int) clustermap.SlotSet {

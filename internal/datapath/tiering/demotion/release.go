@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 		BuildRequest: func(node clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.ReleaseRequest {
 			request := &wire.ReleaseRequest{
 				Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets)),
+				CommitAgeMillis: time.Since(coordinator.commitStartedAt).Milliseconds(),
 			}
 			for position, target := range targets {
 				request.Verified[position] = wire.VerifiedFragments{
@@ -144,7 +146,7 @@ func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, r
 	ids, needsSave := make([]videoid.ID, len(request.Verified)), false
 	for index, verified := range request.Verified {
 		if ids[index] = verified.ID; request.ResetsHeat {
-			needsSave = demoter.Heat.ResetHeat(verified.ID, time.Duration(verified.RequestAgeMillis)*time.Millisecond) || needsSave
+			needsSave = demoter.Heat.ResetHeat(verified.ID, demoter.estimateRequestAge(request, verified)) || needsSave
 			demoter.DropRebuilt(verified.ID)
 		}
 	}
@@ -157,6 +159,17 @@ func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, r
 		return nil, err
 	}
 	return &wire.StatusList{Statuses: statuses}, nil
+}
+
+// estimateRequestAge adds the time in transit to RequestAgeMillis. That is at least the lease's age on this node's clock,
+// minus CommitAgeMillis. A request with an unknown lease counts as older than every pin.
+func (demoter *Demoter) estimateRequestAge(request *wire.ReleaseRequest, verified wire.VerifiedFragments) time.Duration {
+	leaseAge, isKnown := demoter.Local.FindLeaseAge(request.Lease)
+	if !isKnown {
+		return math.MaxInt64
+	}
+	transitMillis := max(leaseAge.Milliseconds()-request.CommitAgeMillis, 0)
+	return time.Duration(verified.RequestAgeMillis+transitMillis) * time.Millisecond
 }
 
 // releaseUnlessStalled is releaseUnpinned, but answers wire.StatusDiskStalled instead of waiting for such a disk.

@@ -45,8 +45,8 @@ func newPinRecord(id videoid.ID, version, untilUnixMillis int64, expiry time.Tim
 	}
 }
 
-func (tracker *Tracker) getNextVersionLocked(id videoid.ID, now time.Time) int64 {
-	return max(now.UnixNano(), tracker.pins[id.GetHash()].Version+1)
+func (tracker *Tracker) getNextVersionLocked(id videoid.ID, requestedAt time.Time) int64 {
+	return max(requestedAt.UnixNano(), tracker.pins[id.GetHash()].Version+1)
 }
 
 func (tracker *Tracker) mergePinLocked(record policy.PinRecord, now time.Time) {
@@ -108,7 +108,8 @@ func (tracker *Tracker) ResetHeat(id videoid.ID, requestAge time.Duration) (need
 		return false
 	}
 	if needsSave = tracker.engine.IsInDemand(describeVideo(id), now); needsSave {
-		tracker.mergePinLocked(newPinRecord(id, tracker.getNextVersionLocked(id, now), 0, now.Add(heat.ExpiryTime*tracker.HalfLife)), now)
+		version := tracker.getNextVersionLocked(id, now.Add(-requestAge)) // Below that of a later pin which only other candidates have.
+		tracker.mergePinLocked(newPinRecord(id, version, 0, now.Add(heat.ExpiryTime*tracker.HalfLife)), now)
 	}
 	tracker.resetHeatLocked(id.GetHash(), now)
 	return needsSave
