@@ -18,6 +18,9 @@ func (node *Node) VerifyVideo(ctx context.Context, id videoid.ID) error {
 	}
 	// Only a read also finds the replicas, the fragments of moving slots, and the intact shards of damaged fragments.
 	for chunkRange := range wire.SplitVideo(id) {
+		if err := ctx.Err(); err != nil { // The read of a local replica ignores ctx.
+			return err
+		}
 		span, err := node.resolver.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
 		if err != nil {
 			return fmt.Errorf("read firstChunk=%d chunkCount=%d: %w", chunkRange.First, chunkRange.Count, err)

@@ -8,6 +8,9 @@ import (
 )
 
 func (backend *memoryBackend) VerifyVideo(ctx context.Context, id videoid.ID) error {
+	if hook := backend.onReadChunk.Load(); hook != nil {
+		return (*hook)(ctx, 0)
+	}
 	return backend.CheckVideo(ctx, id)
 }
 

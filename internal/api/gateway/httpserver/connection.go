@@ -38,7 +38,7 @@ type connection struct {
 	isRefused    bool
 	stalledEntry stalledEntry
 	handler      handlerState
-	readCtx      context.Context // of each ServeRead, and of each request with a body
+	readCtx      context.Context // of each ServeRead, and of each handlerGeneral
 	cancelReads  context.CancelCauseFunc
 
 	stream         net.Conn // accepted, or the layers above it

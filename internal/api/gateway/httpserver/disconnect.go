@@ -26,7 +26,7 @@ type handlerKind int
 const (
 	handlerUnwatched handlerKind = iota // no request, or one that completes without its client
 	handlerRead
-	handlerWithBody
+	handlerGeneral // a request with a body, or a GET or HEAD outside ServeRead
 )
 
 // handlerState is what a connection shares with the scan.

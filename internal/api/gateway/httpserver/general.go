@@ -46,11 +46,11 @@ func (connection *connection) serveGeneralRequest() {
 			body.source = newChunkedBody(connection.reader, request.Trailer)
 		}
 		ctx := connection.server.ctx
-		if !body.isComplete {
+		if !body.isComplete || request.Method == http.MethodGet || request.Method == http.MethodHead {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithCancel(connection.readCtx)
 			defer cancel()
-			connection.handler.setKind(handlerWithBody)
+			connection.handler.setKind(handlerGeneral)
 			defer connection.handler.setKind(handlerUnwatched)
 		}
 		request = request.WithContext(ctx)
@@ -136,7 +136,7 @@ func (body *requestBody) Read(buffer []byte) (int, error) {
 		body.needsContinue = false
 		connection.writer.WriteText([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 		connection.writer.flush()
-		connection.handler.setKind(handlerWithBody)
+		connection.handler.setKind(handlerGeneral)
 	}
 	connection.handler.mutex.Lock()
 	defer connection.handler.mutex.Unlock()

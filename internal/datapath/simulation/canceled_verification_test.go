@@ -1,0 +1,28 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// A primary that has the video in its cache verifies it without a call, which would have noticed the cancellation.
+func TestCanceledVerificationStopsReadingLocalReplica(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, primary := cluster.createHotVideo(), cluster.getProcess(cluster.getHolder(0)).dataPath
+		for chunkRange := range wire.SplitVideo(subject.id) {
+			span, err := primary.Demoter.Local.ReadReplica(chunkRange)
+			cluster.requireSuccess(err)
+			chunkfetch.AddToCache(primary.Cache, chunkRange, span)
+			span.Release()
+		}
+		ctx, cancel := context.WithCancel(cluster.ctx)
+		cancel()
+		if err := primary.VerifyVideo(ctx, subject.id); !errors.Is(err, context.Canceled) {
+			t.Errorf("err=%v, expected context.Canceled", err)
+		}
+	})
+}
