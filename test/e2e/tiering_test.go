@@ -80,13 +80,17 @@ func checkCrossRegionTraffic(c cluster) {
 	})
 	c.expect(rangeBytes < readRatio*sizeBytes/4, "a range of 1000 bytes sent %v bytes across regions", rangeBytes)
 
-	var burstRatio float64
+	var burstRatio, hedgeRatio float64
 	largeRebuildCount := c.measureMetric("coralreel_rebuilds_total", func() {
-		burstRatio = c.measureMetric(crossRegionMetric, func() { readBurst(c, videos[1], 1) }) / sizeBytes
+		hedgeRatio = c.measureMetric("coralreel_extra_shard_bytes_total", func() {
+			burstRatio = c.measureMetric(crossRegionMetric, func() { readBurst(c, videos[1], 1) }) / sizeBytes
+		}) / sizeBytes
 	})
 	c.expect(largeRebuildCount == 3, "largeRebuildCount=%v, expected one per region, however many chunks", largeRebuildCount)
-	c.Logf("cross-region bytes per byte of a burst through every node: %.4f", burstRatio)
-	c.expect(burstRatio < 3*readRatio*1.15, "burstRatio=%.3f, expected one rebuild per region at %.3f", burstRatio, readRatio)
+	c.Logf("cross-region bytes per byte of a burst through every node: %.4f, with hedges of %.4f", burstRatio, hedgeRatio)
+	// A holder that waits for a core is hedged. On a fake clock, simulation.TestBurstRequestsExtraShardsOnlyForLateHolder bounds that exactly.
+	c.expect(burstRatio-hedgeRatio < 3*readRatio*1.15, "burstRatio=%.3f hedgeRatio=%.3f, expected one rebuild per region at %.3f", burstRatio, hedgeRatio, readRatio)
+	c.expect(burstRatio < 3*0.45, "burstRatio=%.3f, expected at most 0.45 per region", burstRatio)
 	small := c.demoteVideos(c.uploadVideos(1, smallBytes))[0]
 	rebuildCount := c.measureMetric("coralreel_rebuilds_total", func() { readBurst(c, small, 10) })
 	c.expect(rebuildCount == 3, "rebuildCount=%v, expected one per region", rebuildCount)

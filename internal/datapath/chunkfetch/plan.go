@@ -82,6 +82,8 @@ type Plan struct {
 	FailedHealth health.State
 	// HedgeBudget, unless it is nil, pays for each hedge of a request that is late, but not yet overdue.
 	HedgeBudget *health.HedgeBudget
+	// RemoteRequestCount is the number of sources outside LocalRegion that Advance has asked.
+	RemoteRequestCount int
 
 	received               clustermap.SlotSet
 	hasReplied, hasFailure [clustermap.RegionCount]bool
@@ -124,6 +126,9 @@ func (plan *Plan) Advance(now time.Duration, peers Peers, asked []int) (_ []int,
 			} else if isNeeded && plan.tryChargeHedge(&expected, source) {
 				source.state, source.sentAt, asked = statePending, now, append(asked, index)
 				plan.addToForecast(&expected, source, now, peers)
+				if int(source.Region) != plan.LocalRegion {
+					plan.RemoteRequestCount++
+				}
 			}
 		}
 	}

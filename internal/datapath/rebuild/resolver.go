@@ -92,7 +92,7 @@ type Resolver struct {
 	assignments recentTable[assignment]
 	views       recentTable[viewProgress]
 
-	rebuildCount, redirectCount prometheus.Counter
+	rebuildCount, redirectCount, extraShardBytes prometheus.Counter
 }
 
 // NewResolver returns a Resolver that works until ctx ends, and registers its handlers.
@@ -102,8 +102,9 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 	}
 	resolver := &Resolver{
 		Options: options, ctx: ctx, trees: newFanOutTable(), window: admission.NewWindow(), hotWindow: admission.NewWindow(),
-		rebuildCount:  newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
-		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
+		rebuildCount:    newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
+		redirectCount:   newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
+		extraShardBytes: newCounter("coralreel_extra_shard_bytes_total", "Shard bytes requested from other regions beyond a rebuild's minimum."),
 	}
 	resolver.flights.RetentionBudgetBytes = retentionBudgetBytes
 	// A slow or paused client may still come for what was read ahead.

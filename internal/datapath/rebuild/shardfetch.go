@@ -38,7 +38,11 @@ func (search *search) fetchShards(ctx context.Context, requiredCount int) (*shar
 	if search.priority != wire.PriorityBackground && search.Batcher.IsBatched(view, search.chunkRange.ID) {
 		run = search.runInBatches
 	}
-	switch err := run(ctx, fetch); {
+	err := run(ctx, fetch)
+	if extraCount := fetch.Plan.RemoteRequestCount - max(requiredCount-view.Width, 0); extraCount > 0 {
+		search.extraShardBytes.Add(float64(int64(extraCount) * search.getShardBytes()))
+	}
+	switch {
 	case err != nil:
 		return &fetch.shardSet, err
 	case fetch.isDeleted:

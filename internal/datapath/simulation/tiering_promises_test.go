@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -45,17 +43,8 @@ func TestIdleVideoIsReleasedByItsTimeout(t *testing.T) {
 	}
 }
 
-func (cluster *cluster) countDemotions() (demotionCount float64) {
-	for _, member := range cluster.listRunningNodes() {
-		families, err := cluster.getProcess(member).dataPath.Demoter.Registerer.(prometheus.Gatherer).Gather()
-		cluster.requireSuccess(err)
-		for _, family := range families {
-			if family.GetName() == "coralreel_demotions_total" {
-				demotionCount += family.GetMetric()[0].GetCounter().GetValue()
-			}
-		}
-	}
-	return demotionCount
+func (cluster *cluster) countDemotions() float64 {
+	return cluster.sumCounter("coralreel_demotions_total")
 }
 
 func TestRacingCoordinatorsCountOneDemotion(t *testing.T) {
