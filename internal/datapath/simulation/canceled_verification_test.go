@@ -11,7 +11,9 @@ import (
 
 // A primary that has the video in its cache verifies it without a call, which would have noticed the cancellation.
 func TestCanceledVerificationStopsReadingLocalReplica(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
+	settings := getScenarioSettings()
+	settings.cacheBytes = 16 << 20
+	runSimulation(t, settings, func(cluster *cluster) {
 		subject, primary := cluster.createHotVideo(), cluster.getProcess(cluster.getHolder(0)).dataPath
 		for chunkRange := range wire.SplitVideo(subject.id) {
 			span, err := primary.Demoter.Local.ReadReplica(chunkRange)
