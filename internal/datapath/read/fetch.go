@@ -148,7 +148,9 @@ func (stream *stream) askResolvers(ctx context.Context, call chunkfetch.Call) (a
 	// The candidate may have named a node that has just stopped. Only the first reader risks a second rebuild.
 	call.StopsIfSuspect = route.HasResolver && route.RepeatedEnd == 0 && stream.id.GetChunkCount() == 1
 	hasDeadline := stream.priority == wire.PriorityNew
-	for resolvers := listResolvers(call.View, group, route, stream.lateResolver); len(resolvers) > 0; resolvers = resolvers[1:] {
+	// Another resolver duplicates no fetch for a request that begins beyond every earlier one.
+	isShared := stream.deadline.IsZero() || route.MayBeHot || call.Request.Range.First < max(route.RepeatedEnd, 1)
+	for resolvers := listResolvers(call.View, group, route, stream.lateResolver, isShared); len(resolvers) > 0; resolvers = resolvers[1:] {
 		answer = stream.askResolver(ctx, call, resolvers, hasDeadline)
 		if chunkfetch.IsFinal(answer.Err) || ctx.Err() != nil {
 			break
@@ -205,7 +207,7 @@ func askParent(ctx context.Context, call chunkfetch.Call, parent clustermap.Node
 
 // listResolvers returns the nodes to resolve a video, in order: the one that a candidate has named, this
 // region's candidates, and this node. Gateways that agree on the first healthy one share one rebuild.
-func listResolvers(view peer.View, group uint32, route chunkfetch.Route, lateResolver clustermap.NodeIndex) []clustermap.NodeIndex {
+func listResolvers(view peer.View, group uint32, route chunkfetch.Route, lateResolver clustermap.NodeIndex, isShared bool) []clustermap.NodeIndex {
 	resolvers := make([]clustermap.NodeIndex, 0, clustermap.CandidateCount+2)
 	addResolver := func(node clustermap.NodeIndex) {
 		if !slices.Contains(resolvers, node) {
@@ -222,8 +224,8 @@ func listResolvers(view peer.View, group uint32, route chunkfetch.Route, lateRes
 	if index := slices.Index(resolvers, lateResolver); index >= 0 {
 		resolvers = append(slices.Delete(resolvers, index, index+1), lateResolver)
 	}
-	// Other readers share the named resolver, and on busy cores a suspect node has usually only waited for one.
-	isShared := route.HasResolver && resolvers[0] == route.Resolver
+	// A shared resolver is kept, because on busy cores a suspect node has usually only waited for one.
+	isShared = isShared && route.HasResolver && resolvers[0] == route.Resolver
 	if state := view.GetHealth(resolvers[0]); state >= health.Unresponsive || state == health.Suspect && !isShared {
 		slices.SortStableFunc(resolvers, func(left, right clustermap.NodeIndex) int {
 			return cmp.Compare(view.GetHealth(left), view.GetHealth(right))

@@ -25,7 +25,9 @@ func (stream *stream) runHedgedCall(
 	hedge, chunkRange, delay := call, call.Request.Range, resolverHedgeDelay
 	hedge.Request.IsHedge, hedge.Request.CanJoinTree, hedge.HedgeDelay = true, false, resolverHedgeDelay
 	isLocalStart := chunkRange.First == 0 && chunkRange.Count == 1 && call.Request.IsCommitted && stream.reader.HasStartShards(stream.id)
-	if isLocalStart {
+	if isLocalStart && call.View.GetHealth(resolver) != health.Responsive {
+		delay = 0
+	} else if isLocalStart {
 		delay = min(delay, health.DetectionDelay+call.View.GetLink(resolver).GetLatencyLimit(videoid.ChunkBytes))
 	}
 	raceCtx, endRace := context.WithCancel(ctx)
