@@ -18,6 +18,7 @@ The bit is cleared once every drop is durable.
 
 **Cost.** Three fsyncs per such segment. After a restart on a disk that stayed full, the volume serves only once it has read the marked segments.
 
-**Limits.** Earlier releases ignore the bit, so free space before a rollback.
+**Rollback.** Earlier releases ignore the bit, and an independent review lost 14 to 16 of 64 videos after a rollback to 0.3.0. So a marked volume also has a hard link in `index/` whose name Pebble rejects.
+This release hides it from Pebble, and earlier ones rebuild the index. A file system that refuses even the link keeps that risk, so roll back no node whose disk is full.
 
-**Test.** `TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart`.
+**Tests.** `TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart`, `TestEarlierReleaseCannotOpenIndexThatListsErasedRecords`.

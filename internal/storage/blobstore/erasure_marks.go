@@ -14,6 +14,12 @@ import (
 // The mark is the file's sticky bit, which needs no space and has no other meaning. The identity file is marked too,
 // so that a start of any other volume need not read the inode of every segment.
 
+// Releases up to 0.3.0 ignore the marks. Pebble rejects a directory that has rollbackMarkerName, so they rebuild the index instead.
+const (
+	rollbackMarkerName = "marker.unlogged-drops"
+	rollbackMarkerPath = indexDirectoryName + "/" + rollbackMarkerName
+)
+
 // loadErasureMark adds name to markedFiles if its file is marked.
 func (volume *volume) loadErasureMark(name string) (isMarked bool, err error) {
 	info, err := volume.fileSystem.Stat(volume.getPath(name))
@@ -61,13 +67,22 @@ func (volume *volume) markBeforeErasure(number uint32) error {
 			return err
 		}
 	}
-	return nil
+	// A hard link needs no inode. The erasure proceeds if the link exists or is impossible, because nothing else frees space.
+	if isLinked := volume.fileSystem.Link(volume.getPath(lockFileName), volume.getPath(rollbackMarkerPath)) == nil; !isLinked {
+		return nil
+	}
+	indexDirectory := volume.directory
+	indexDirectory.path = volume.getPath(indexDirectoryName)
+	return indexDirectory.syncEntries()
 }
 
 func (volume *volume) clearErasureMarks() {
 	for name := range volume.markedFiles {
 		if volume.index.hasUnloggedDrops() || volume.isStoreClosed.Load() {
 			return
+		}
+		if name == identityFileName && volume.removeFile(rollbackMarkerPath) != nil {
+			continue // The next round repeats it.
 		}
 		_ = volume.setErasureMark(name, false) // A mark that remains costs one verification.
 		delete(volume.markedFiles, name)

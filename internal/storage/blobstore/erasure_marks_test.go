@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -16,20 +17,26 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
 )
 
+// newFillableDiskHarness returns a harness that can create no file while the flag is set.
+func newFillableDiskHarness(t *testing.T) (*harness, *atomic.Bool) {
+	var isFull atomic.Bool
+	harness := newDiskHarness(t, withEraseWithin(1), func(options *blobstore.Options) {
+		options.WrapFileSystem = func(base vfs.FS) vfs.FS {
+			return errorfs.Wrap(base, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if isFull.Load() && op.Kind == errorfs.OpCreate {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+	})
+	return harness, &isFull
+}
+
 func TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart(t *testing.T) {
 	t.Parallel()
 	for _, payloadBytes := range []int{550, 70_000} {
-		var isFull atomic.Bool
-		harness := newDiskHarness(t, withEraseWithin(1), func(options *blobstore.Options) {
-			options.WrapFileSystem = func(base vfs.FS) vfs.FS {
-				return errorfs.Wrap(base, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if isFull.Load() && op.Kind == errorfs.OpCreate {
-						return syscall.ENOSPC
-					}
-					return nil
-				}))
-			}
-		})
+		harness, isFull := newFillableDiskHarness(t)
 		records := storetest.NewRecords(0, 30, blobstore.KindFragment, payloadBytes)
 		storetest.PutRecords(t, harness, records...)
 		path, _ := harness.LocateRecord(records[0].Key)
@@ -59,4 +66,31 @@ func TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart(t *testing.T) {
 		}
 		storetest.ExpectRecords(t, harness, records[1:]...)
 	}
+}
+
+func TestEarlierReleaseCannotOpenIndexThatListsErasedRecords(t *testing.T) {
+	t.Parallel()
+	harness, isFull := newFillableDiskHarness(t)
+	records := storetest.NewRecords(0, 30, blobstore.KindFragment, 70_000)
+	storetest.PutRecords(t, harness, records...)
+	path, _ := harness.LocateRecord(records[0].Key)
+	openIndex := func() error {
+		database, err := pebble.Open(filepath.Join(filepath.Dir(path), "index"), &pebble.Options{ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		return database.Close()
+	}
+	harness.restartWith(func() {})
+	isFull.Store(true)
+	harness.expectSuccess(harness.Evict([]blobstore.Key{records[0].Key}))
+	_ = harness.ReclaimSpace() // The compaction that follows the erasure has no space.
+	harness.restartWith(func() {
+		if isFull.Store(false); openIndex() == nil {
+			t.Error("the index opens, although it lists an erased record")
+		}
+	})
+	harness.restartWith(func() {}) // Close writes a checkpoint.
+	harness.expectSuccess(harness.ReclaimSpace())
+	harness.restartWith(func() { harness.expectSuccess(openIndex()) })
 }

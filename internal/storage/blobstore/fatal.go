@@ -61,7 +61,8 @@ func (indexFileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil
 
 // List implements vfs.FS.
 func (fileSystem indexFileSystem) List(name string) ([]string, error) {
-	return waitForResources(fileSystem.logger.database, name, func() ([]string, error) { return fileSystem.FS.List(name) })
+	names, err := waitForResources(fileSystem.logger.database, name, func() ([]string, error) { return fileSystem.FS.List(name) })
+	return slices.DeleteFunc(names, func(entry string) bool { return entry == rollbackMarkerName }), err
 }
 
 // Open implements vfs.FS.
