@@ -13,3 +13,15 @@ The runs are too short for a steady state, and below the peak, which was not mea
 
 The host starved the guest in the first and third small run of 0.3.0, so only its second is comparable. Neither size shows a cost beyond the noise.
 Near saturation on two shared cores, [two runs](overload-fails-hot-reads.md) had a hot p99 of 160 ms against 70 ms; that is unexplained.
+
+The same method at 4c409d2, after the fixes that add [a vote on the resolver](second-resolver.md) and [a round trip to small uploads](refused-upload-stayed-published.md):
+
+| Small, 48,000 reads/s | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Seconds that the guest's cores waited for the host | 2, 1, 2 | 1,377, 1, 70 |
+| CPU µs per read | 69.1, 68.3, 73.9 | 128.7, 66.2, 86.6 |
+| Hot p99, ms | 6.6, 7.4, 6.8 | failed, 6.8, 8.1 |
+| Cold p99, ms | 145, 145, 148 | failed, 148, 150 |
+| Upload p50, ms | 95, 95, 95 | failed, 182, 182 |
+
+Only the second run of the fixed code had an idle host. Its one clear cost is the second round trip of an upload under 256 KiB.
