@@ -26,6 +26,8 @@ func TestAdminListenerRefusesAmbiguousFraming(t *testing.T) {
 	defer server.Close()
 	for name, request := range map[string]string{
 		"chunked with length": "GET /metrics HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		"asterisk form":       "OPTIONS * HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		"chunked asterisk":    "OPTIONS * HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
 		"chunked in HTTP 1.0": "GET /metrics HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,6 +22,7 @@ func NewServer(options Options) *http.Server {
 	return &http.Server{
 		Handler:     limitHeaderSize(NewHandler(options)),
 		ReadTimeout: anonymousTimeout, WriteTimeout: anonymousTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		DisableGeneralOptionsHandler: true, // "OPTIONS *" would bypass closeAmbiguousConnections.
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connection)
 		},
