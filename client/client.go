@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
 const (
@@ -98,7 +99,7 @@ func New(options Options) (*Client, error) {
 	if options.RootCAs != nil && options.Transport != nil {
 		return nil, errors.New("create client: RootCAs has no effect on a supplied Transport: set only one of them")
 	}
-	options.Token = trimInput(options.Token)
+	options.Token = textinput.TrimText(options.Token)
 	if strings.ContainsFunc(options.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("create client: the token contains a space or a character that is not printable ASCII")
 	}
@@ -157,9 +158,4 @@ func (c *Client) Close() {
 	if c.ownedTransport != nil {
 		c.ownedTransport.CloseIdleConnections()
 	}
-}
-
-// trimInput removes the white space and byte order mark that copied text has.
-func trimInput(text string) string {
-	return strings.TrimSpace(strings.TrimPrefix(strings.TrimSpace(text), "\uFEFF"))
 }

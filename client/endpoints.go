@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
+	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
 // avoidancePeriod is how long other endpoints are preferred to one that failed.
@@ -35,7 +36,7 @@ type endpointSet struct {
 func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 	set := &endpointSet{operationCount: new(atomic.Uint32)}
 	for _, address := range addresses {
-		baseURL, err := endpointurl.Parse(trimInput(address), c.options.RootCAs != nil)
+		baseURL, err := endpointurl.Parse(textinput.TrimText(address), c.options.RootCAs != nil)
 		if err != nil {
 			return nil, err
 		}

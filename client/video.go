@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/textinput"
 )
 
 const videosPath = "/v1/videos"
@@ -34,7 +35,7 @@ func ParseID(text string) (Video, error) {
 }
 
 func parseID(text string) (videoid.ID, error) {
-	text = trimInput(text)
+	text = textinput.TrimText(text)
 	// The rest of this function would discard all but one of them, as a directory, an extension or a query.
 	if hasSeveralIDs(text) {
 		return videoid.ID{}, fmt.Errorf("%w %.20q: it has several IDs; pass each separately", ErrInvalidID, text)

@@ -17,6 +17,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/textinput"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
 )
 
@@ -96,14 +97,14 @@ func (flags *targetFlags) resolve() (target, error) {
 	}
 	isRemote := len(resolved.Endpoints)+len(resolved.AdminEndpoints) > 0
 	if isRemote && flags.directory == "" {
-		resolved.Token = strings.TrimSpace(cmp.Or(flags.token, os.Getenv(config.TokenVariable)))
+		resolved.Token = textinput.TrimText(cmp.Or(flags.token, os.Getenv(config.TokenVariable)))
 		return resolved, nil
 	}
 	local, err := readLocalTarget(resolveDirectory(flags.directory))
 	if err != nil {
 		return target{}, err
 	}
-	local.Token = cmp.Or(strings.TrimSpace(flags.token), local.Token)
+	local.Token = cmp.Or(textinput.TrimText(flags.token), local.Token)
 	if len(resolved.Endpoints) > 0 {
 		local.Endpoints, local.AdminEndpoints = resolved.Endpoints, orderAdminURLs(local.Nodes, resolved.Endpoints)
 	}
@@ -126,7 +127,7 @@ func (flags *targetFlags) resolveAdmin() (target, error) {
 func parseEndpoints(arguments []string, hasCA bool) ([]string, error) {
 	var endpoints []string
 	for _, argument := range arguments {
-		endpoint := strings.TrimSpace(argument)
+		endpoint := textinput.TrimText(argument)
 		if endpoint == "" {
 			continue
 		}

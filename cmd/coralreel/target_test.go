@@ -43,6 +43,8 @@ func TestTargetResolution(t *testing.T) {
 		{server.URL, "--endpoint a:1,HTTPS://b/ --admin-endpoint c:2,localhost:3", "[https://a:1 https://b] [https://c:2 http://localhost:3] variable"},
 		{server.URL, "--token flag", "wrong token"},
 		{"", "--endpoint ftp://a", "invalid endpoint"},
+		{"", "--token \uFEFFflag", "[http://local:2] flag"},
+		{"\uFEFF" + server.URL, "--token \uFEFFvariable", "[http://discovered:2] variable"},
 		{"", "--dir absent", "no local cluster"},
 	}
 	for _, testCase := range testCases {

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"crypto/x509"
 	"fmt"
 	"os"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
 )
@@ -16,8 +19,23 @@ func trustCAFile(path string) error {
 	if err != nil {
 		return fmt.Errorf("read --ca-file or $%s: %w", config.CAFileVariable, err)
 	}
+	certificatesPEM, hasByteOrderMark := bytes.CutPrefix(certificatesPEM, []byte("\uFEFF"))
 	if !x509.NewCertPool().AppendCertsFromPEM(certificatesPEM) {
 		return fmt.Errorf("read --ca-file or $%s: path=%q has no PEM certificate", config.CAFileVariable, path)
 	}
+	if hasByteOrderMark { // crypto/x509 would skip the first certificate.
+		if path, err = createMemoryFile(certificatesPEM); err != nil {
+			return fmt.Errorf("copy --ca-file or $%s without its byte order mark: %w", config.CAFileVariable, err)
+		}
+	}
 	return os.Setenv("SSL_CERT_FILE", path)
+}
+
+// createMemoryFile returns a path that has content until the process exits.
+func createMemoryFile(content []byte) (path string, err error) {
+	descriptor, err := unix.MemfdCreate("ca", unix.MFD_CLOEXEC)
+	if err == nil {
+		_, err = unix.Write(descriptor, content)
+	}
+	return fmt.Sprintf("/proc/self/fd/%d", descriptor), err
 }
