@@ -28,6 +28,8 @@ also those of a volume that joins later. Nodes that have logged them do not forw
 **Cost.** Up to 40 KB per volume to each neighbor after a crash.
 
 **Limits.** While all those nodes stay down there is no fix: the others cannot tell this from an outage without a delete, and the loss exceeds the fault budget.
-The announcement is also lost if every holder completes a checkpoint between the tombstone and the crash.
+The announcement is also lost if every holder completes a checkpoint between the tombstone and the crash. That stays open, and no fix was coded.
+The checkpoint would have to keep the order of tombstones, which changes its format; or wait for the announcement, which lets a cut block reclamation.
+The expected failures are `TestDeletionReachesCachesWhileEveryHolderStaysDown` and `TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt`.
 
 **Tests.** `simulation.TestDeletionOutlivesEveryNodeThatLoggedIt` and `blobstore.TestLatestTombstonesAreListedAfterCrash`.

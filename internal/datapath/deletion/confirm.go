@@ -57,24 +57,28 @@ type confirmer struct {
 	senders        []clustermap.NodeIndex
 	pullCount      int
 	cursors        map[clustermap.NodeIndex]sourceCursor
-	disconnectedAt time.Time // When this node last lacked an answer from another region.
-	answeredAt     time.Time // Zero until another region has answered this process.
-	isGapPending   bool      // A log was too short, and no source has confirmed since.
+	disconnectedAt time.Time                          // When this node last lacked an answer from another region.
+	answeredAt     time.Time                          // Zero until another region has answered this process.
+	resumedAt      time.Time                          // When this process last resumed from a pause.
+	silentAt       map[clustermap.NodeIndex]time.Time // When each sender in this region last missed a pull.
+	isGapPending   bool                               // A log was too short, and no source has confirmed since.
 }
 
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
 func (feed *Feed) runConfirmations(ctx context.Context) {
-	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]sourceCursor{}}
-	previous := feed.Clock.GetInstant()
+	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]sourceCursor{}, silentAt: map[clustermap.NodeIndex]time.Time{}}
+	previous, idleSince := feed.Clock.GetInstant(), time.Now()
 	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = time.Until(time.Now().Truncate(pullInterval).Add(pullInterval)) {
 		now := feed.Clock.GetInstant()
 		if clock.GetSuspendedTime(previous, now) > pullInterval { // The monotonic clock, which measures the coverage, has stood still.
 			feed.handleGap(time.Now())
 		}
 		previous = now
+		state.detectPause(idleSince.Add(pullInterval))
 		if view := feed.Network.GetView(); view.Nodes[view.Self].State != clustermap.StateRemoved {
 			state.confirmLog(ctx, view)
 		}
+		idleSince = time.Now()
 	}
 }
 
@@ -186,6 +190,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		}
 		reports = append(reports, report)
 	}
+	state.detectPause(sentAt.Add(announceTimeout))
 	return reports
 }
 

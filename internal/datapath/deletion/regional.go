@@ -1,6 +1,7 @@
 package deletion
 
 import (
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -8,7 +9,8 @@ import (
 
 // After a cut between all regions, every source is behind. A durable tombstone outlasts the loss of a region plus two
 // machines, so any two regions have it, unless they lack over maxMissingLogCount logs. A node and its source each judge
-// their own region by their senders in it, whose logs they have just pulled.
+// their own region by their senders in it, whose logs they have just pulled. The senders need not be holders, and have the
+// deletions only by the flood. So a log counts only from when both its node and the one that pulls it have run without a pause.
 
 const maxMissingLogCount = 2
 
@@ -31,6 +33,13 @@ func countMissingLogs(completeSince []time.Time, since time.Time) (missingCount 
 	return missingCount
 }
 
+// detectPause follows a wait that should have ended by deadline.
+func (state *confirmer) detectPause(deadline time.Time) {
+	if time.Since(deadline) > pullInterval {
+		state.resumedAt = time.Now()
+	}
+}
+
 // recordRegionalLogs follows a pull from all senders that began at startedAt, and returns regionalLogs.completeSince.
 func (state *confirmer) recordRegionalLogs(view peer.View, startedAt time.Time) []time.Time {
 	logs := regionalLogs{pulledAt: startedAt}
@@ -38,11 +47,12 @@ func (state *confirmer) recordRegionalLogs(view peer.View, startedAt time.Time) 
 		if view.Nodes[sender].Region != view.Region {
 			continue
 		}
-		completeSince := time.Now()
-		if cursor := state.cursors[sender]; !cursor.pulledAt.Before(startedAt) {
-			completeSince = cursor.completeSince
+		cursor := state.cursors[sender]
+		if cursor.pulledAt.Before(startedAt) {
+			state.silentAt[sender] = time.Now()
 		}
-		logs.completeSince = append(logs.completeSince, completeSince)
+		startTimes := []time.Time{cursor.completeSince, state.silentAt[sender], state.resumedAt}
+		logs.completeSince = append(logs.completeSince, slices.MaxFunc(startTimes, time.Time.Compare))
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()

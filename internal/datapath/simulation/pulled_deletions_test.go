@@ -168,16 +168,7 @@ func TestDeletionOutlivesItsGatewayAndEveryHolder(t *testing.T) {
 // No running node has heard of the deletion, so only the stored tombstones have it.
 func TestDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
-		unaware := cluster.selectNodes(func(member *node) bool { return len(cluster.currentMap.GetNodeGroups(member.index)) == 0 })
-		holders := cluster.getHolders(0, 1, 2, 3, 4, 5, 6, 7, 8)
-		cluster.failSteps(func(current step) bool {
-			return isRequest(current, wire.Announce, unaware...) || isRequest(current, wire.PullDeletions, holders...)
-		})
-		cluster.requireSuccess(cluster.deleteVideo(holders[0], subject))
-		cluster.crashNodes(holders...)
-		time.Sleep(time.Second)
-		cluster.setInterceptor(nil)
-		cluster.startNodes(holders...)
+		cluster.startNodes(cluster.deleteAndCrashHolders(subject)...)
 		time.Sleep(2 * deletionDelay)
 		if err := cluster.checkNotCached(subject); err != nil {
 			cluster.fail(subject, "%v", err)
