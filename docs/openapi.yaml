@@ -38,6 +38,7 @@ paths:
         "413": {description: The body exceeds upload.max_bytes or the limit of its URL, content: *problem}
         "415": {description: The body is a multipart form or is encoded, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {description: The upload failed in its last round trip and may be stored, content: *problem}
     get:
       operationId: listVideos
       tags: [admin]

@@ -21,17 +21,16 @@ In one the answers crossed before the cut, and the client got `201`. In the othe
 So they keep it in the second, and a further phase only moves that last message.
 
 **Fix.** Once it has sent the ID, a gateway refuses only if the candidates that store the tombstone are durable. A connected candidate with a stalled, full or failed disk counts among them:
-it is part of the fault budget, and pulls the tombstone when it recovers. Otherwise the gateway closes the connection without a response, within the same 5 s, and goes on deleting the video.
-An upload without a response could always be stored. Another error status would have read as a refusal.
+it is part of the fault budget, and pulls the tombstone when it recovers. Otherwise the gateway [answers `504`](closed-upload-was-resent.md), within the same 5 s, and goes on deleting the video.
+At least three nodes must [have stored it](refusal-without-tombstone.md).
 
-That alone would leave every upload of the first seconds after a cut without a response. So the ID is issued only after enough candidates have just answered:
+That alone would leave every upload of the first seconds after a cut with an unknown outcome. So the ID is issued only after enough candidates have just answered:
 by staging the chunks, or else a ping. Only a fault in an upload's last round trip now leaves its outcome unknown.
 
 **Cost.** A video under 256 KiB takes two round trips between regions instead of one, like every larger one, and nine pings.
 `TestUploadDoesNotWaitForStalledDisk` assumed one round trip for it, which by the argument above allows no true refusal after a cut. It now assumes two, and gives the stalled disk the same margin.
-A proxy reports the closed connection as `502`. Its cause is only in the node's log and metrics.
 
-**Tests.** `simulation.TestUploadThatIsRefusedInCutIsNotListed`, `TestRefusedUploadIsDeletedAfterLossOfGateway` and `gateway.TestUploadWithUnknownOutcomeGetsNoResponse`.
+**Tests.** `simulation.TestUploadThatIsRefusedInCutIsNotListed`, `TestRefusedUploadIsDeletedAfterLossOfGateway` and `gateway.TestUploadWithUnknownOutcomeGetsGatewayTimeout`.
 
 ## Open: the tombstone counts as a deleted video
 

@@ -114,7 +114,7 @@ func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
 	return load
 }
 
-// demotionLoad uploads and reads through nodes that survive. Any failure but 503 fails the test.
+// demotionLoad uploads and reads through nodes that survive. Any failure but 503 and 504 fails the test.
 type demotionLoad struct {
 	cluster  cluster
 	gateways []devcluster.NodeState
@@ -144,7 +144,7 @@ func startDemotionLoad(c cluster, victims []devcluster.NodeState) *demotionLoad 
 func (load *demotionLoad) startWorker(action func() error) {
 	load.workers.Go(func() {
 		for load.ctx.Err() == nil {
-			if err := action(); err != nil && !errors.Is(err, errUnavailable) {
+			if err := action(); err != nil && !isRetryable(err) {
 				load.cluster.Error(err)
 				return
 			}

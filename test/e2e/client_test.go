@@ -34,8 +34,9 @@ const (
 
 var (
 	// A node closes a connection without a first request after 10 s, and net/http does not repeat a POST that meets that.
-	httpClient     = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, IdleConnTimeout: 5 * time.Second}}
-	errUnavailable = errors.New("status=503")
+	httpClient        = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, IdleConnTimeout: 5 * time.Second}}
+	errUnavailable    = errors.New("status=503")
+	errOutcomeUnknown = errors.New("status=504")
 )
 
 type video struct {
@@ -75,10 +76,13 @@ func sendRequest(method, url string, body []byte, headers ...string) (response, 
 	return response{status: received.StatusCode, header: received.Header, body: data}, err
 }
 
-// checkStatus wraps errUnavailable for an unexpected 503.
+// checkStatus wraps errUnavailable for an unexpected 503, and errOutcomeUnknown for 504.
 func (r response) checkStatus(expectedStatus int) error {
 	if r.status == http.StatusServiceUnavailable && expectedStatus != r.status {
 		return fmt.Errorf("%w: %s", errUnavailable, r.body)
+	}
+	if r.status == http.StatusGatewayTimeout {
+		return fmt.Errorf("%w: %s", errOutcomeUnknown, r.body)
 	}
 	return checkCondition(r.status == expectedStatus, "status=%d, expected %d: %.200q", r.status, expectedStatus, r.body)
 }
@@ -117,10 +121,14 @@ func callAdmin[Result any](c cluster, method, path, body string) (result Result)
 	return result
 }
 
-// retryUnavailable repeats action while it gets 503, as clients are told to. Any other error is final.
+func isRetryable(err error) bool {
+	return errors.Is(err, errUnavailable) || errors.Is(err, errOutcomeUnknown)
+}
+
+// retryUnavailable repeats action while it gets 503 or 504, as clients are told to. Any other error is final.
 func retryUnavailable(action func() error) error {
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		if err := action(); !errors.Is(err, errUnavailable) || time.Now().After(deadline) {
+		if err := action(); !isRetryable(err) || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/upload"
 )
 
 // requestError is an error of the client, with the status that reports it.
@@ -29,6 +30,9 @@ func getErrorStatus(err error) int {
 	}
 	if errors.Is(err, videoid.ErrDeleted) {
 		return http.StatusGone
+	}
+	if errors.Is(err, upload.ErrOutcomeUnknown) { // 503 promises that nothing is published.
+		return http.StatusGatewayTimeout
 	}
 	return http.StatusServiceUnavailable
 }

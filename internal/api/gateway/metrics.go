@@ -86,7 +86,7 @@ func (metrics *metrics) countRequest(kind requestKind, status int) {
 
 // countFailure ignores the errors that the client caused: an invalid request, a deleted video, or its own disconnection.
 func (metrics *metrics) countFailure(kind requestKind, err error) {
-	if getErrorStatus(err) != http.StatusServiceUnavailable || errors.Is(err, context.Canceled) {
+	if getErrorStatus(err) < http.StatusInternalServerError || errors.Is(err, context.Canceled) {
 		return
 	}
 	reason := wire.GetStatus(err)

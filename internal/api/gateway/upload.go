@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -36,10 +35,6 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 		return response{}, err
 	}
 	id, err := server.options.Backend.Upload(request.Context(), buffered, mediaType)
-	if errors.Is(err, upload.ErrOutcomeUnknown) { // An error status would promise that nothing is published.
-		server.metrics.countFailure(kindUpload, err)
-		panic(http.ErrAbortHandler)
-	}
 	if clientError, ok := errors.AsType[*requestError](err); ok {
 		return response{}, clientError
 	} else if err != nil {

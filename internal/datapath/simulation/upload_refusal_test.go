@@ -33,3 +33,19 @@ func TestUploadThatIsRefusedInCutIsNotListed(t *testing.T) {
 		}
 	}
 }
+
+// The blocked replica writes complete later, and the gateway may not live to delete them.
+func TestRefusalNeedsStoredTombstones(t *testing.T) {
+	for _, stalledRegionCount := range []int{2, 3} {
+		t.Run(fmt.Sprintf("stalledRegionCount=%d", stalledRegionCount), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				cluster.waitUntilReady()
+				defer cluster.stallDisks(cluster.selectNodes(func(member *node) bool { return member.region < stalledRegionCount })...)()
+				_, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, smallVideoBytes)
+				if isUnknown := stalledRegionCount == 3; !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) != isUnknown {
+					cluster.t.Errorf("err=%v, expected a failure with isUnknown=%t", err, isUnknown)
+				}
+			})
+		})
+	}
+}

@@ -28,7 +28,7 @@ const (
 	RuleNotRepaired    Rule = "not_repaired"    // degraded_videos did not return to 0.
 	RuleFalseVerdict   Rule = "false_verdict"   // The status was safer than the placement of a video.
 	RuleRemovedHealthy Rule = "removed_healthy" // A removed node passed its health check.
-	RuleInvalidFailure Rule = "invalid_failure" // A failure other than 503 with Retry-After.
+	RuleInvalidFailure Rule = "invalid_failure" // A failure other than 503 with Retry-After, or 504 for an upload.
 )
 
 // Violation is an event that breaks a rule.
@@ -125,7 +125,8 @@ func (c *checker) checkEvent(event Event) {
 	}
 	isOfVideo := c.videos[event.Video] != nil && (event.Status == http.StatusNotFound || event.Status == http.StatusGone)
 	isUnavailable := event.Status == http.StatusServiceUnavailable && event.HasRetryAfter
-	if event.Status >= http.StatusMultipleChoices && !isOfVideo && !isUnavailable {
+	hasUnknownOutcome := event.Operation == OperationUpload && event.Status == http.StatusGatewayTimeout
+	if event.Status >= http.StatusMultipleChoices && !isOfVideo && !isUnavailable && !hasUnknownOutcome {
 		c.addViolation(RuleInvalidFailure, event, "expected success, or 503 with Retry-After")
 	}
 	switch event.Operation {
