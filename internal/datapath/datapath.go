@@ -182,8 +182,8 @@ func (node *Node) Run() {
 // HandleMapChange must be called after each new map is installed.
 func (node *Node) HandleMapChange(previous *clustermap.Map) {
 	view := node.Network.GetView()
+	node.closeCacheIfRemoved() // FollowMap may wait for a disk.
 	node.Local.Groups.FollowMap(view)
-	node.closeCacheIfRemoved()
 	node.feed.HandleMapChange()
 	// Most changes to a large cluster concern other cells.
 	if slices.ContainsFunc(view.GetNodeGroups(view.Self), func(group uint32) bool {
