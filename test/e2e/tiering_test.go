@@ -58,7 +58,8 @@ func TestDemotionIsCountedOnceWhenHolderReturns(t *testing.T) {
 	})
 }
 
-func TestCrossRegionTraffic(t *testing.T) { checkCrossRegionTraffic(startCluster(t, 4, 4)) }
+// The limits describe a cluster without late nodes. Beside other clusters, an upload skips some, and repair sends their replicas again.
+func TestCrossRegionTraffic(t *testing.T) { checkCrossRegionTraffic(startExclusiveCluster(t, 4, 4)) }
 
 // checkCrossRegionTraffic moves enough bytes for heartbeats and inventory comparisons to be under 3% of them.
 func checkCrossRegionTraffic(c cluster) {
