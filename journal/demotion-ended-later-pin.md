@@ -12,7 +12,8 @@ An independent review of that fix found two more forms:
 - A release that waited in a paused node's socket counted as new. The node now derives the time in transit from the age of its own lease, so no clocks are compared, and a release with an unknown lease ends no pin.
   The lease's age alone was not enough, because a retry gets a lease that is younger than the pin.
 
-The derived time is a lower bound. It misses the shorter of two delays, if both the commit and the release of one attempt are late at one candidate.
+**Still open.** The derived time is a lower bound. If both the commit and the release are late at one candidate, a pin that follows the request within the shorter delay still ends.
+An upper bound could make a `demote` fail just after a `promote`. `simulation.TestDemotionWithDelayedCommitAndReleaseKeepsLaterPin` is the expected failure.
 
 **Cost.** Two appended fields, which nodes of 0.3.0 ignore. A `demote` that a `promote` overtakes fails.
 

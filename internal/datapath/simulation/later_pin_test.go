@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -66,4 +67,19 @@ func TestDelayedReleaseKeepsLaterPin(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDemotionWithDelayedCommitAndReleaseKeepsLaterPin(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject := cluster.createHotVideo()
+		cluster.delaySteps(3*time.Second, func(current step) bool { return isRequest(current, wire.Commit) || isRequest(current, wire.Release) })
+		ctx, cancel := context.WithTimeout(cluster.ctx, time.Second)
+		defer cancel()
+		if err := cluster.getProcess(cluster.getSpareNode(0)).dataPath.Demoter.Demote(ctx, subject.id); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("err=%v, expected a timeout", err)
+		}
+		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(t, cluster.checkPromotion(subject))
+	})
 }
