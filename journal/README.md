@@ -117,6 +117,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A client without a token held admin connections](admin-write-timeout.md)
 - [A controller in a restart loop blocked mark-downs and removals](restarting-controller-blocked-repair.md)
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
+- [A deleted video was served without the fast disks that had its tombstones](overflowed-tombstones.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
 - [A drain made the client repeat its uploads](upload-check-on-another-node.md)
 - [A drain waited for a full node outside the move](drain-with-full-primary.md)
@@ -146,12 +147,15 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A node index from a newer map crashed a candidate](node-index-from-newer-map.md)
 - [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
 - [A node that nobody calls served deleted videos](pulled-deletions.md)
+- [A node that pauses during a status delays it by more than 3 s](pause-during-status.md)
 - [A node that started in an isolated region kept deleted videos](isolated-start-kept-deleted-videos.md)
 - [A node that was rolled back got no replay of deletions](rolled-back-node-got-no-replay.md)
+- [A node that was upgraded during its repair counted as complete](upgrade-during-repair.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
 - [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
 - [A read that had waited was answered after its video's deletion](read-answered-after-deletion.md)
+- [A rebuilt region gave a cell too little capacity](rebuilt-region-undersized-cell.md)
 - [A recovered panic would have blocked a chunk until a restart](panic-leaked-flight-and-window.md)
 - [A refused or abandoned upload stayed published](refused-upload-stayed-published.md)
 - [A refused upload was reset if its client paused](refused-upload-reset.md)
@@ -159,6 +163,8 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A removal ignored a lost region](removal-ignored-lost-region.md)
 - [A removal relied on heartbeats instead of records](removal-ignored-records.md)
 - [A removal through an older node skipped the check](removal-through-older-node.md)
+- [A removal trusted replaced nodes of an older release](removal-trusted-replaced-older-nodes.md)
+- [A removed node served a cached video after it had reported its removal](removed-node-served-cache-hit.md)
 - [A repeated export failed on slow disks](verification-timed-out-on-slow-disks.md)
 - [A replaced controller evicted its replacement](replaced-controller-returned.md)
 - [A replica followed a forced demotion](replica-after-forced-demotion.md)
@@ -175,6 +181,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
 - [A trailer with a bare LF was accepted](trailer-bare-lf.md)
+- [A verification continued after its client had left](verification-outlived-its-client.md)
 - [A viral video whose start was cached queued behind cold reads](viral-slices-behind-cold-reads.md)
 - [A volume was identified once, and then used by path](volumes-used-by-path.md)
 - [Admin commands asked an isolated node instead of the given ones](admin-commands-ignored-endpoints.md)
@@ -183,11 +190,13 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An import failed while a node was down](import-needed-active-machines.md)
 - [An interrupted `demote` ended the pins of a later `promote`](demotion-ended-later-pin.md)
 - [An overload fails hot reads (open)](overload-fails-hot-reads.md)
+- [An upload was refused although no node had its tombstone](refusal-without-tombstone.md)
 - [An upload's refusal took minutes](late-upload-refusal.md)
 - [At the connection limit, the `503` could precede its request](refusal-before-request.md)
 - [Busy cores made cold reads hedge healthy holders](hedges-on-busy-cores.md)
 - [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
 - [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
+- [Commands refused a token with a byte order mark](byte-order-mark-in-target.md)
 - [Compaction and erasure delayed hot reads](unpaced-reclamation.md)
 - [Crashes and full disks discarded a node's state](state-copies-apart.md)
 - [Ctrl-C on a pipeline stored a truncated video](interrupted-pipeline.md)
@@ -208,6 +217,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Listings omitted the groups of a newer map](listing-omitted-new-groups.md)
 - [Listings trusted nodes that were still being repaired](listing-trusted-unrepaired-nodes.md)
 - [Maintenance took the space that deletes need](maintenance-took-space-of-deletes.md)
+- [New requests waited for a resolver that was already suspect](suspect-resolver-delayed-reads.md)
 - [Nodes of a larger region missed deletions](unequal-regions-miss-deletions.md)
 - [Nodes that restart on an old map can serve deleted videos](old-map-served-deleted.md)
 - [Nodes with absent volumes formed a tombstone quorum](quorum-of-absent-volumes.md)
@@ -227,6 +237,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
 - [Pending aborts made a gateway refuse every upload](pending-aborts-blocked-gateway.md)
@@ -252,9 +263,11 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The status advised replacing a disk that was still opening](opening-disk-reported-as-failed.md)
 - [The status compares records](status-by-records.md)
 - [The status omitted the controllers' disks](status-omitted-controller-disks.md)
+- [The status omitted the videos of a stopped last holder](status-omitted-videos-of-stopped-holder.md)
 - [The status waited twice for a paused node](status-waits-twice.md)
 - [The status's bound omitted videos of holders under repair](status-bound-omitted-videos.md)
 - [The stored pins broke a rollback to 0.3.0](rollback-restores-ended-pin.md)
+- [The traffic test failed for one hedged shard](traffic-test-counted-hedges.md)
 - [Three checks of demotion had been loosened](restored-demotion-tests.md)
 - [Three loosened tests are restored, and one is not](restored-memory-coalescing-and-certificate-tests.md)
 - [Traffic hid a missing replica](traffic-hides-missing-replica.md)
@@ -267,6 +280,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`Client.List` kept its first admin URLs](client-list-endpoints.md)
 - [`HEAD` and a repeated `export` missed damage that no node had noticed](latent-damage-confirmed.md)
 - [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](unreadable-video-confirmed.md)
+- [`OPTIONS *` bypassed the admin listener's framing check](options-asterisk-bypassed-framing-check.md)
 - [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
 - [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
 - [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)
@@ -278,6 +292,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`upload --resume` trusted its file](resume-verification.md)
 - [`upload` and `download` used other files than those named](command-line-paths.md)
 - [confirm-copies ignored a volume that opened late](late-copy-was-not-confirmed.md)
+- [curl repeated an upload whose connection was closed](closed-upload-was-resent.md)
 - [etcd used credentials that the controller had not accepted](etcd-read-unvalidated-credentials.md)
 - [nginx delayed a range, and never renewed a date](nginx-cache-fill.md)
 - [nginx marked errors cacheable, and hid the age of a video](nginx-response-headers.md)
