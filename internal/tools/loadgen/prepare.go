@@ -200,10 +200,11 @@ func (batch Batch) forEachVideo(ctx context.Context, jobName string, videos []Vi
 }
 
 func isTransient(err error) bool {
-	return isConnectionError(err) || getStatus(err) == http.StatusServiceUnavailable
+	status := getStatus(err)
+	return isConnectionError(err) || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
 }
 
-// retryTransient repeats action after a connection error or a 503, with exponential backoff.
+// retryTransient repeats action after a connection error, a 503 or a 504, with exponential backoff.
 func retryTransient(ctx context.Context, action func() error) error {
 	for retryCount := 0; ; retryCount++ {
 		err := action()
