@@ -152,8 +152,8 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 	if err != nil {
 		return nil, err
 	}
-	if !stored.TracksLosses && !stored.IsOriginal { // The repair of a loss may be unfinished.
-		for group, state := range stored.Slots {
+	for group, state := range stored.Slots {
+		if !stored.TracksLosses && (!stored.IsOriginal || state.MoveVersion != 0) { // A repair or a move may be unfinished.
 			state.LacksVideos = true
 			stored.Slots[group] = state
 		}
