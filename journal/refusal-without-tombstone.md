@@ -11,6 +11,8 @@ Requiring the faults to be within the budget would also have ended the refusals 
 
 **Cost.** With more than six faulty disks in its group, an upload can get `504` instead of `503`.
 
-**Limit.** A refused video still stays if all nodes that stored its tombstone, and the gateway, are lost before any faulty disk recovers.
+**Limit.** A refused video still stays if all nodes that stored its tombstone, and the gateway, are lost before any faulty disk recovers,
+and the other nodes crash, which discards the deletion from their memory. That is beyond the fault budget. The only known fix is the `504` during a stall of two regions that is rejected above.
+The expected failure is `simulation.TestRefusedUploadIsDeletedAfterLossOfEveryTombstone`.
 
-**Test.** `simulation.TestRefusalNeedsStoredTombstones`.
+**Tests.** `simulation.TestRefusalNeedsStoredTombstones`, `TestUploadWithoutTombstonesHasUnknownOutcome` and `TestRefusedUploadIsDeletedAfterLossOfGateway`.

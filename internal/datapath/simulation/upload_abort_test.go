@@ -58,13 +58,50 @@ func TestRefusedUploadIsDeletedOnceHoldersAnswer(t *testing.T) {
 	}
 }
 
+// Nothing would delete this video after the loss of its gateway.
+func TestUploadWithoutTombstonesHasUnknownOutcome(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		if cluster.refuseUpload(cluster.getSpareNode(0)) {
+			t.Error("the upload was refused without a tombstone, expected ErrOutcomeUnknown")
+		}
+	})
+}
+
+// refuseUploadAndWipeNodes requires a refusal while the disks of regions 0 and 1 stall, and then wipes the gateway and
+// lostNodes. Only region 2 stores the tombstone. The blocked replica writes complete afterwards, and a crash of
+// every node discards the deletion logs.
+func (cluster *cluster) refuseUploadAndWipeNodes(lostNodes ...*node) {
+	cluster.t.Helper()
+	cluster.waitUntilReady()
+	gateway, stalled, resumeAt := cluster.getSpareNode(0), cluster.getHolders(0, 1, 2, 3, 4, 5), time.Now().Add(10*time.Second)
+	cluster.setInterceptor(func(current step) error {
+		if isWrite(current, stalled...) {
+			if time.Sleep(time.Until(resumeAt)); !isReplicaWrite(current) {
+				return errInjected
+			}
+		}
+		return nil
+	})
+	if _, err := cluster.uploadVideo(gateway, 1, smallVideoBytes); !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) {
+		cluster.t.Fatalf("err=%v, expected a refusal with a known outcome", err)
+	}
+	cluster.wipeNodes(append(lostNodes, gateway)...)
+	time.Sleep(time.Until(resumeAt) + time.Second)
+	cluster.crashNodes(cluster.listNodes()...)
+}
+
 func TestRefusedUploadIsDeletedAfterLossOfGateway(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		isOutcomeKnown := cluster.refuseUpload(cluster.getSpareNode(0))
-		cluster.wipeNodes(cluster.getSpareNode(0))
-		if err := cluster.checkNoVideoIsListed(); isOutcomeKnown {
-			cluster.requireSuccess(err)
-		}
+		cluster.refuseUploadAndWipeNodes()
+		cluster.requireSuccess(cluster.checkNoVideoIsListed())
+	})
+}
+
+// See journal/refusal-without-tombstone.md.
+func TestRefusedUploadIsDeletedAfterLossOfEveryTombstone(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.refuseUploadAndWipeNodes(cluster.getHolders(6, 7, 8)...)
+		knownbug.ExpectFailure(t, cluster.checkNoVideoIsListed())
 	})
 }
 
