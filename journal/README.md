@@ -117,6 +117,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A client without a token held admin connections](admin-write-timeout.md)
 - [A controller in a restart loop blocked mark-downs and removals](restarting-controller-blocked-repair.md)
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
+- [A delayed pin outlives a later demotion](delayed-pin-outlives-demotion.md)
 - [A deleted video was served without the fast disks that had its tombstones](overflowed-tombstones.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
 - [A drain made the client repeat its uploads](upload-check-on-another-node.md)
@@ -150,6 +151,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A node that pauses during a status delays it by more than 3 s](pause-during-status.md)
 - [A node that started in an isolated region kept deleted videos](isolated-start-kept-deleted-videos.md)
 - [A node that was rolled back got no replay of deletions](rolled-back-node-got-no-replay.md)
+- [A node that was upgraded during a move counted as complete](upgrade-during-move.md)
 - [A node that was upgraded during its repair counted as complete](upgrade-during-repair.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
@@ -193,6 +195,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An upload was refused although no node had its tombstone](refusal-without-tombstone.md)
 - [An upload's refusal took minutes](late-upload-refusal.md)
 - [At the connection limit, the `503` could precede its request](refusal-before-request.md)
+- [Behind HAProxy, a verification outlives its client](haproxy-keeps-abandoned-verification.md)
 - [Busy cores made cold reads hedge healthy holders](hedges-on-busy-cores.md)
 - [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
 - [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
@@ -237,6 +240,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Open: listings fail if a stopped cluster is upgraded without one node](stopped-upgrade-blocks-listing.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
@@ -281,6 +285,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`HEAD` and a repeated `export` missed damage that no node had noticed](latent-damage-confirmed.md)
 - [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](unreadable-video-confirmed.md)
 - [`OPTIONS *` bypassed the admin listener's framing check](options-asterisk-bypassed-framing-check.md)
+- [`bench prepare` ended at the first `504`](bench-prepare-ended-at-504.md)
 - [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
 - [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
 - [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)

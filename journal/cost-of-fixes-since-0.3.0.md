@@ -25,3 +25,12 @@ The same method at 4c409d2, after the fixes that add [a vote on the resolver](se
 | Upload p50, ms | 95, 95, 95 | failed, 182, 182 |
 
 Only the second run of the fixed code had an idle host. Its one clear cost is the second round trip of an upload under 256 KiB.
+
+| Real size, 600 reads/s (c965103) | 0.3.0 | Fixed |
+| --- | --- | --- |
+| Seconds that the guest's cores waited for the host | 3, 1, 406 | 0, 341, 91 |
+| GB per CPU-second | 1.4, 1.8, 1.3 | 1.5, 1.1, 1.3 |
+| Hot p99, ms | 12.7, 11.8, 14.3 | 12.4, 17.9, 13.6 |
+| Cold p99, ms | 21.5, 15.0, 24.1 | 19.5, 36.9, 19.5 |
+
+The median CPU time per read is 1.02 times that of 0.3.0, which is within the noise.
