@@ -6,6 +6,6 @@
 
 **Cause.** Only the Go client removed the mark, and admin requests do not go through it.
 
-**Fix.** The commands trim tokens and endpoints with the client's function. crypto/x509 gets a copy in memory of a CA file without the mark.
+**Fix.** The commands trim tokens and endpoints with the client's function. crypto/x509 gets a copy in memory of a CA file without its marks, of which a concatenated bundle has several.
 
 **Tests.** `TestTargetResolution` and `TestCAFileMayHaveByteOrderMark`.

@@ -15,15 +15,15 @@ import (
 // system's certificate directories. crypto/x509 reads SSL_CERT_FILE at the first handshake, and would
 // silently ignore a missing or malformed file.
 func trustCAFile(path string) error {
-	certificatesPEM, err := os.ReadFile(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read --ca-file or $%s: %w", config.CAFileVariable, err)
 	}
-	certificatesPEM, hasByteOrderMark := bytes.CutPrefix(certificatesPEM, []byte("\uFEFF"))
+	certificatesPEM := bytes.ReplaceAll(content, []byte("\uFEFF"), nil)
 	if !x509.NewCertPool().AppendCertsFromPEM(certificatesPEM) {
 		return fmt.Errorf("read --ca-file or $%s: path=%q has no PEM certificate", config.CAFileVariable, path)
 	}
-	if hasByteOrderMark { // crypto/x509 would skip the first certificate.
+	if len(certificatesPEM) < len(content) { // crypto/x509 would skip each certificate that follows a mark.
 		if path, err = createMemoryFile(certificatesPEM); err != nil {
 			return fmt.Errorf("copy --ca-file or $%s without its byte order mark: %w", config.CAFileVariable, err)
 		}

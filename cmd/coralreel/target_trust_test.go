@@ -1,7 +1,7 @@
 package main
 
 import (
-	"crypto/x509"
+	"bytes"
 	"encoding/pem"
 	"net/http/httptest"
 	"os"
@@ -17,10 +17,13 @@ func TestCAFileMayHaveByteOrderMark(t *testing.T) {
 	defer server.Close()
 	path := filepath.Join(t.TempDir(), "ca.crt")
 	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
-	testsupport.RequireSuccess(t, os.WriteFile(path, append([]byte("\uFEFF"), certificatePEM...), 0o600))
-	testsupport.RequireSuccess(t, trustCAFile(path))
-	trustedPEM, err := os.ReadFile(os.Getenv("SSL_CERT_FILE"))
-	if testsupport.RequireSuccess(t, err); !x509.NewCertPool().AppendCertsFromPEM(trustedPEM) {
-		t.Errorf("trustedPEM=%q has no certificate", trustedPEM)
+	markedPEM := append([]byte("\uFEFF"), certificatePEM...)
+	for _, fileCount := range []int{1, 2} { // A bundle is a concatenation of files.
+		testsupport.RequireSuccess(t, os.WriteFile(path, bytes.Repeat(markedPEM, fileCount), 0o600))
+		testsupport.RequireSuccess(t, trustCAFile(path))
+		trustedPEM, err := os.ReadFile(os.Getenv("SSL_CERT_FILE"))
+		if testsupport.RequireSuccess(t, err); !bytes.Equal(trustedPEM, bytes.Repeat(certificatePEM, fileCount)) {
+			t.Errorf("fileCount=%d trustedPEM=%q, expected every certificate and no byte order mark", fileCount, trustedPEM)
+		}
 	}
 }
