@@ -145,6 +145,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A move dropped a replica before its new holder had one](replica-dropped-without-copy.md)
 - [A move ended before its new holder had saved its state](move-ended-with-unsaved-state.md)
 - [A moving slot's duplicates hid missing fragments](moving-slot-duplicates.md)
+- [A new volume had no ballast in its first second](new-volume-lacked-ballast.md)
 - [A node index from a newer map crashed a candidate](node-index-from-newer-map.md)
 - [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
 - [A node that nobody calls served deleted videos](pulled-deletions.md)
@@ -200,6 +201,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
 - [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
 - [Commands refused a token with a byte order mark](byte-order-mark-in-target.md)
+- [Commit markers and drops take the space of deletes (open)](commit-markers-take-ballast.md)
 - [Compaction and erasure delayed hot reads](unpaced-reclamation.md)
 - [Crashes and full disks discarded a node's state](state-copies-apart.md)
 - [Ctrl-C on a pipeline stored a truncated video](interrupted-pipeline.md)

@@ -10,7 +10,7 @@ The deletes of each volume there depend on one page of ballast, and two other wr
 | A compaction copied records until the disk was full, and could then neither write its checkpoint nor unlink the segment | It starts only with space for the live records and the checkpoint | `TestCompactionThatCannotFinishLeavesSpaceForDeletes` |
 | Every 3 s the volume allocated its ballast again, and only then found that no space remained | It measures the free space first | `TestBallastIsNotAllocatedFromLastFreeSpace` |
 
-Both are shown in package tests. The failure on processes did not recur before the fix either, so it is not proved that one of them caused it.
+Both are shown in package tests. The failure on processes had [another cause](new-volume-lacked-ballast.md).
 
 **Limits.** Both checks use `statfs`, which does not show every quota. A damaged segment is compacted regardless, because its records may only need to be dropped.
 

@@ -17,10 +17,9 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
-// The free space holds the first step of the compaction, which is 512 records, but not the second.
-func TestCompactionThatCannotFinishLeavesSpaceForDeletes(t *testing.T) {
-	t.Parallel()
-	const freeBytes = 512 * 651
+// newFillableHarness returns a store without maintenance, and a function that takes the free space of its disks.
+func newFillableHarness(t *testing.T) (*harness, func()) {
+	t.Helper()
 	controlPath := t.TempDir() + "/control"
 	testsupport.RequireSuccess(t, os.WriteFile(controlPath, nil, 0o600))
 	control, err := diskfault.OpenControl(controlPath)
@@ -31,14 +30,24 @@ func TestCompactionThatCannotFinishLeavesSpaceForDeletes(t *testing.T) {
 		options.WrapFileSystem = func(base vfs.FS) vfs.FS { return control.WrapFileSystem(base, directories) }
 	})
 	harness.StopMaintenance()
+	return harness, func() {
+		for diskIndex := range harness.listDirectories() {
+			control.SetFault(diskIndex, diskfault.Fault{Kind: diskfault.KindFull})
+		}
+	}
+}
+
+// The free space holds the first step of the compaction, which is 512 records, but not the second.
+func TestCompactionThatCannotFinishLeavesSpaceForDeletes(t *testing.T) {
+	t.Parallel()
+	const freeBytes = 512 * 651
+	harness, fillDisks := newFillableHarness(t)
 	records := storetest.NewRecords(0, 1500, blobstore.KindFragment, 550)
 	storetest.PutRecords(t, harness, records...)
 	harness.expectSuccess(harness.Drop(storetest.ListKeys(records[1024:])))
 	paddingPath := harness.options.CapacityDirectories[0] + "/padding"
 	harness.expectSuccess(os.WriteFile(paddingPath, make([]byte, freeBytes), 0o600))
-	for diskIndex := range harness.listDirectories() {
-		control.SetFault(diskIndex, diskfault.Fault{Kind: diskfault.KindFull})
-	}
+	fillDisks()
 	harness.expectSuccess(harness.GetFileSystem().Remove(paddingPath))
 
 	storetest.ExpectError(t, harness.ReclaimSpace(), blobstore.ErrFull)
@@ -53,6 +62,8 @@ func TestBallastIsNotAllocatedFromLastFreeSpace(t *testing.T) {
 			isCreated.CompareAndSwap(false, op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "BALLAST"))
 			return nil
 		}))
+		harness.restartWith(func() {}) // A new volume allocates its ballast when it opens, and any other in its first maintenance.
+		isCreated.Store(false)
 		for index, availableBytes := range []uint64{4096, 1 << 30} {
 			harness.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: availableBytes})
 			if time.Sleep(time.Minute + time.Millisecond); isCreated.Load() != (index > 0) {

@@ -1,0 +1,10 @@
+# Commit markers and drops take the space of deletes (open)
+
+**Found** by a package test, during the search for [another cause](new-volume-lacked-ballast.md) of refused deletes. It was not shown on processes.
+
+**Cause.** The released ballast is free space to every writer of small records. On a nearly empty volume it is one page: 60 commit markers, or the drops and erasures of 10 videos, left no space for a tombstone.
+The ballast grows with the volume's records, and matters only after other files have taken the reserve.
+
+**Not fixed.** No fix was tried. Refusing those records on such a disk would keep a full node from releasing replicas, which is how it regains space.
+
+**Test.** `TestCommitMarkersLeaveBallastToDeletes`, an expected failure.
