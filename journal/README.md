@@ -278,6 +278,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Three loosened tests are restored, and one is not](restored-memory-coalescing-and-certificate-tests.md)
 - [Traffic hid a missing replica](traffic-hides-missing-replica.md)
 - [Two slow disks failed the reads of a video with four healthy replicas](slow-local-replicas.md)
+- [Two unexplained violations in recorded histories (open)](unexplained-history-violations.md)
 - [Uploads failed although the cluster could store them](uploads-failed-although-storable.md)
 - [Verification read the page cache](scrub-read-page-cache.md)
 - [Waiting cold reads kept hot reads out](cold-reads-held-every-connection.md)
