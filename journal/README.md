@@ -117,6 +117,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A client without a token held admin connections](admin-write-timeout.md)
 - [A controller in a restart loop blocked mark-downs and removals](restarting-controller-blocked-repair.md)
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
+- [A corrupt record header discards a node's pins (open)](corrupt-header-discards-pins.md)
 - [A delayed pin outlives a later demotion](delayed-pin-outlives-demotion.md)
 - [A deleted video was served without the fast disks that had its tombstones](overflowed-tombstones.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
@@ -197,6 +198,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An upload's refusal took minutes](late-upload-refusal.md)
 - [At the connection limit, the `503` could precede its request](refusal-before-request.md)
 - [Behind HAProxy, a verification outlives its client](haproxy-keeps-abandoned-verification.md)
+- [Bulk uploads and deletes beside a full node became slow (open)](full-node-slows-bulk-deletes.md)
 - [Busy cores made cold reads hedge healthy holders](hedges-on-busy-cores.md)
 - [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
 - [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
@@ -278,7 +280,6 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Three loosened tests are restored, and one is not](restored-memory-coalescing-and-certificate-tests.md)
 - [Traffic hid a missing replica](traffic-hides-missing-replica.md)
 - [Two slow disks failed the reads of a video with four healthy replicas](slow-local-replicas.md)
-- [Two unexplained violations in recorded histories (open)](unexplained-history-violations.md)
 - [Uploads failed although the cluster could store them](uploads-failed-although-storable.md)
 - [Verification read the page cache](scrub-read-page-cache.md)
 - [Waiting cold reads kept hot reads out](cold-reads-held-every-connection.md)
