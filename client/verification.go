@@ -12,7 +12,7 @@ import (
 const minVerifiedBytesPerSecond = 1 << 20
 
 // VerifyVideo returns nil once the cluster has read every byte of a video back from its disks. Unlike Stat, it so finds
-// damage that no node has noticed. It needs the admin token. With a node of release 0.3.0 or earlier, it equals Stat.
+// damage that no node has noticed. It needs the upload token. With a node of release 0.3.0 or earlier, it equals Stat.
 func (c *Client) VerifyVideo(ctx context.Context, id string) error {
 	parsedID, err := parseID(id)
 	if err != nil {

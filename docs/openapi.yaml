@@ -174,6 +174,7 @@ paths:
       operationId: verifyVideo
       tags: [video]
       summary: Read the whole video back from the disks, without sending it
+      security: [{uploadToken: []}, {adminToken: []}]
       responses:
         "204": {description: A replica or enough fragments are intact}
         "401": {$ref: "#/components/responses/Unauthorized"}

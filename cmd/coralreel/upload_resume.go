@@ -145,14 +145,13 @@ func (log *resumeLog) uploadOnce(ctx context.Context, file uploadFile, contentTy
 	return video, nil
 }
 
-// confirmVideo fails unless the cluster serves the recorded video. To upload it again instead
+// confirmVideo fails unless the cluster can read every byte of the recorded video. To upload it again instead
 // would undo a takedown, or duplicate a video that is only unreachable.
 func (log *resumeLog) confirmVideo(ctx context.Context, id videoid.ID) (client.Video, error) {
-	video, err := log.cluster.Stat(ctx, id.String())
-	if err != nil {
-		err = fmt.Errorf("its recorded video is not readable; to upload it again, delete its lines from %q: %w", log.file.Name(), err)
+	if err := log.cluster.VerifyVideo(ctx, id.String()); err != nil {
+		return client.Video{}, fmt.Errorf("its recorded video is not readable; to upload it again, delete its lines from %q: %w", log.file.Name(), err)
 	}
-	return video, err
+	return client.ParseID(id.String())
 }
 
 // Close makes the recorded uploads durable.

@@ -20,6 +20,12 @@ func TestRepeatedExportFindsLatentDamageInBothTiers(t *testing.T) {
 	directory := t.TempDir()
 	c.runCommand("export", directory)
 	c.runCommand("export", directory)
+	c.damageAllSegments()
+	output, err := c.tryCommand("export", directory)
+	c.expect(err != nil && strings.Contains(output, "2 failed"), "output=%q err=%v, expected 2 failed videos", output, err)
+}
+
+func (c cluster) damageAllSegments() {
 	for _, node := range c.getNodes() {
 		c.requireSuccess(filepath.WalkDir(c.getDataDirectory(node.Name), func(path string, _ fs.DirEntry, _ error) error {
 			if extension := filepath.Ext(path); extension != ".segment" && extension != ".blob" {
@@ -28,8 +34,6 @@ func TestRepeatedExportFindsLatentDamageInBothTiers(t *testing.T) {
 			return damageEveryMebibyte(path)
 		}))
 	}
-	output, err := c.tryCommand("export", directory)
-	c.expect(err != nil && strings.Contains(output, "2 failed"), "output=%q err=%v, expected 2 failed videos", output, err)
 }
 
 // damageEveryMebibyte ignores a segment that compaction has removed.

@@ -7,9 +7,9 @@ import (
 
 const verificationSuffix = "/verification"
 
-// handleVerification needs the admin token, because it makes the disks read a whole video. It has no backendTimeout for the same reason.
+// handleVerification needs a token, because it makes the disks read a whole video. It has no backendTimeout for the same reason.
 func (server *Server) handleVerification(request *http.Request) (response, error) {
-	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
+	if err := checkToken(request, server.options.IsUploadToken, "upload"); err != nil {
 		return response{}, err
 	}
 	id, err := server.authenticateID([]byte(strings.TrimSuffix(request.URL.Path[len(videoPathPrefix):], verificationSuffix)))

@@ -18,7 +18,9 @@ func TestVerificationStatuses(t *testing.T) {
 	fixture := startFixture(t, Options{})
 	videoPath, _ := fixture.addVideo(10)
 	path := videoPath + verificationSuffix
-	expectProblem(t, fixture.sendRequest("GET", path, nil, uploadAuthorization), 401, "admin token")
+	expectProblem(t, fixture.sendRequest("GET", path, nil), 401, "upload token")
+	expectProblem(t, fixture.sendRequest("GET", path, nil, uploadAuthorization+"a"), 401, "upload token")
+	expectStatus(t, fixture.sendRequest("GET", path, nil, uploadAuthorization), 204)
 	expectProblem(t, fixture.sendRequest("GET", videoPath+"a"+verificationSuffix, nil, adminAuthorization), 404, "invalid video ID")
 	expectProblem(t, fixture.sendRequest("DELETE", path, nil, adminAuthorization), 405, "DELETE")
 	expectStatus(t, fixture.sendRequest("GET", path, nil, adminAuthorization), 204, "Cache-Control: no-store")
