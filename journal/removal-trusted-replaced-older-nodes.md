@@ -14,8 +14,17 @@ This refusal is checked last, and says that every known video stays readable.
 
 **Tests.** `TestVerdictsAreNeverSaferThanUnreachableRecords` and `TestVideoQuorumKeepsProvableVerdicts`.
 
-## Open: an upgrade while the last holder is stopped
+## An upgrade while the last holder is stopped
 
-An upgraded node still trusts older peers when it declares its own slot complete. If the five are upgraded one at a time after the sixth has stopped, its removal is accepted.
-Distrusting them would keep every once-replaced node incomplete beside one dead node, so listings would fail within the fault budget.
-This is from reading the code, and `TestVideoQuorumExcludesReplacedLegacyNodes` is the expected failure.
+**Found by** reading the code. An upgraded node trusted older peers when it declared its own slot complete. If the five were upgraded one at a time after the sixth had stopped, its removal was accepted.
+
+**Fix.** A slot that is complete only by the state or the answers of an older release is stored in `unverified_groups`, and its summary lacks `IsVerified`, as an older node's does.
+The status and a removal count neither. The mark passes to whichever node relies on such a slot, and survives a move and a copy. A failed disk of such a node counts as unreachable even after its rebuild.
+A rollback discards the list, and the next upgrade derives it again from `is_original`.
+
+**Rejected.** Distrusting older peers for listings too: every once-replaced node would stay incomplete beside one dead node, so [listings would fail](stopped-upgrade-blocks-listing.md) within the fault budget.
+
+**Cost.** An unverified node asks its candidates for summaries once more per round. If most candidates were once copied or replaced, and a node or disk is absent throughout the upgrade,
+the status stays `UNKNOWN` and no node is safe to stop until it returns, is replaced or is removed.
+
+**Tests.** `TestVideoQuorumExcludesReplacedLegacyNodes`, `TestVideoQuorumExcludesUnverifiedRebuildOfFailedVolume` and `TestUpgradeWithoutLastHolderKeepsGroupUnassessed`.

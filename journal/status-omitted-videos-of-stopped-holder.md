@@ -14,8 +14,17 @@ may be silent or incomplete. Otherwise the group is unassessed, and the first st
 
 **Tests.** `TestVerdictsAreNeverSaferThanUnreachableRecords` and `TestVideoQuorumKeepsProvableVerdicts`.
 
-## Open: older nodes with empty repair queues
+## Older nodes with empty repair queues
 
-A node of 0.3.0 or older does not report `LacksVideos`, so it counts as incomplete only while it is unsynced or has a repair queue. The queue empties once it has every reachable video.
-Counting all older nodes, as a [removal](removal-trusted-replaced-older-nodes.md) does, would give `UNKNOWN` for any one stopped node during an upgrade.
-`TestStatusCoversReplacedLegacyNodesWithEmptyQueues` is the expected failure.
+A node of 0.3.0 or older does not report `LacksVideos`, so it counted as incomplete only while it was unsynced or had a repair queue. The queue empties once it has every reachable video.
+
+**Fix.** The status counts only verified slots, as a [removal](removal-trusted-replaced-older-nodes.md) does. No narrower rule is sound:
+[the answers are the same](stopped-upgrade-blocks-listing.md#open-a-listing-cannot-be-right-in-both-histories) whether or not a video is hidden.
+
+**Cost.** Until about half of a group's candidates are upgraded, a stopped one gives `UNKNOWN` instead of `DEGRADED`. A proved `AT RISK` keeps its verdict.
+
+**Limit.** If such a group made every node unsafe to stop, one failed disk would block the upgrade that ends the state. So while an older node runs, the known videos decide that, as they did before.
+A restart cannot harm a hidden video, of which the running nodes have no replica and no commit marker.
+
+**Tests.** `TestStatusCoversReplacedLegacyNodesWithEmptyQueues`, and `TestVerdictsAreNeverSaferThanUnreachableRecords` without its exception.
+`TestStoppedNodeAmongLegacyNodesBlocksRemovalButNoRestart` replaces the case of `TestVideoQuorumKeepsProvableVerdicts` that required the bug.

@@ -109,7 +109,6 @@ func (group *groupHolders) assessHolders(reports nodeReports, isRemoved map[clus
 	health := group.markFaults(reports)
 	if isRemoved != nil {
 		health.silentCandidates = group.markRemovals(reports, isRemoved)
-		health.lacksUpgradedQuorum = !group.hasVideoQuorum(reports, nodeReport.isLegacy)
 	}
 	return health
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -85,7 +86,9 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 			health.silentCandidates = health.silentCandidates.Without(member.slot)
 		}
 	}
-	health.lacksVideoQuorum = !group.hasVideoQuorum(reports, nodeReport.isRepairingLegacy)
+	summaries := group.getCandidateSummaries(reports)
+	health.lacksPresumedQuorum = !repair.HasPresumedVideoQuorum(group.clusterMap, group.number, summaries)
+	health.lacksVideoQuorum = !repair.HasVideoQuorum(group.clusterMap, group.number, summaries)
 	return health
 }
 

@@ -1,14 +1,12 @@
 package status
 
 import (
-	"errors"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -39,6 +37,7 @@ func assessFaults(clusterMap *clustermap.Map, getFaults func(holder) holderFault
 		summary, report := &wire.Summary{IsSynced: !faults.isLegacy || !faults.hasFailedVolume}, nodeReport{CanCompareGroups: !faults.isLegacy}
 		if !faults.isLegacy {
 			summary.LacksVideos, summary.HasAllVolumes = isEmpty || isHidden, !faults.hasFailedVolume
+			summary.IsVerified, summary.HasFailedVolume = true, faults.hasFailedVolume
 		}
 		if hasReplica && !isHidden {
 			summary.Hot, summary.HotCount, outcome.hasReachableReplica = wire.Digest{Count: 1, Sum: 1}, 1, true
@@ -110,8 +109,7 @@ func TestVerdictsAreNeverSaferThanUnreachableRecords(t *testing.T) {
 			if outcome.removalErr == nil {
 				t.Fatal("the removal was accepted, although every replica is unreachable")
 			}
-			// See TestStatusCoversReplacedLegacyNodesWithEmptyQueues.
-			if isKnownIssue := replaced.isLegacy && replaced.hasEmptyQueue; outcome.cluster.UnassessedGroups == 0 && !isKnownIssue {
+			if outcome.cluster.UnassessedGroups == 0 {
 				t.Fatal("unassessedGroups=0, although every replica is unreachable")
 			}
 		}))
@@ -129,7 +127,6 @@ func TestVideoQuorumKeepsProvableVerdicts(t *testing.T) {
 		"rebuilt region and two stopped machines": {holderFaults{}, map[int]holderFaults{0: stopped, 3: stopped, 6: replaced, 7: replaced, 8: replaced}, false},
 		"eight replaced nodes, all reachable":     {replaced, map[int]holderFaults{0: {}}, true},
 		"legacy nodes, all reachable":             {holderFaults{isLegacy: true}, nil, false},
-		"legacy nodes and a stopped one":          {holderFaults{isLegacy: true}, map[int]holderFaults{0: stopped}, true},
 	} {
 		outcome := assessFaults(clusterMap, func(member holder) holderFaults {
 			if faults, isListed := testCase.faultsBySlot[member.slot]; isListed {
@@ -150,9 +147,21 @@ func TestStatusCoversReplacedLegacyNodesWithEmptyQueues(t *testing.T) {
 	if outcome.hasReachableReplica || !outcome.hasUnreachableReplica {
 		t.Fatalf("hasReachableReplica=%t hasUnreachableReplica=%t", outcome.hasReachableReplica, outcome.hasUnreachableReplica)
 	}
-	var violation error
 	if outcome.cluster.UnassessedGroups == 0 {
-		violation = errors.New("unassessedGroups=0, although every replica is unreachable")
+		t.Error("unassessedGroups=0, although every replica is unreachable")
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// These answers are also those of a group with a second video, whose last replica is on the stopped node.
+func TestStoppedNodeAmongLegacyNodesBlocksRemovalButNoRestart(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 4)
+	outcome := assessFaults(clusterMap, func(member holder) holderFaults { return holderFaults{isStopped: member.slot == 0, isLegacy: true} })
+	cluster := &outcome.cluster
+	if cluster.UnassessedGroups != 1 || cluster.Videos != 1 || outcome.removalErr == nil {
+		t.Errorf("unassessedGroups=%d videos=%d removalErr=%v", cluster.UnassessedGroups, cluster.Videos, outcome.removalErr)
+	}
+	cluster.addNodes(clusterMap, []clustermap.NodeIndex{0, 1}, nodeReports{0: {}, 1: {}}, map[int]bool{clusterMap.Nodes[0].Machine: true})
+	if critical, other := cluster.Nodes[0], cluster.Nodes[1]; critical.IsSafeToStop || !other.IsSafeToStop {
+		t.Errorf("isSafeToStop=%t on a critical machine, and isSafeToStop=%t on another", critical.IsSafeToStop, other.IsSafeToStop)
+	}
 }

@@ -61,9 +61,9 @@ func checkRemainingRecords(clusterMap *clustermap.Map, reports nodeReports, grou
 		}
 	}
 	// This refusal comes last, because it implies that every known video stays readable.
-	if index := slices.IndexFunc(groups, func(group uint32) bool { return healths[group].lacksUpgradedQuorum }); index >= 0 {
+	if index := slices.IndexFunc(groups, func(group uint32) bool { return healths[group].lacksVideoQuorum }); index >= 0 {
 		return fmt.Errorf("every known video stays readable, but an unreachable node or disk of group %d may have the last replica of another, "+
-			"because nodes of release 0.3.0 or older do not report an unfinished repair", groups[index])
+			"because release 0.3.0 or older, which its other holders run or ran, records no unfinished repair", groups[index])
 	}
 	return nil
 }

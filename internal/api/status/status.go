@@ -43,6 +43,10 @@ type Cluster struct {
 	UnassessedGroups int `json:"unassessed_groups"`
 	// incompleteGroupCount is the part of UnassessedGroups that would be assessed if its reachable candidates were complete.
 	incompleteGroupCount int
+	// unverifiedGroupCount is the part of UnassessedGroups that would be assessed if its reachable candidates were verified.
+	unverifiedGroupCount int
+	// restartableGroupCount is the part of UnassessedGroups whose known videos decide which nodes are safe to stop.
+	restartableGroupCount int
 	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have a working disk with free space.
 	UploadGroups     int `json:"upload_groups,omitempty"`
 	UnwritableGroups int `json:"unwritable_groups"`
@@ -142,7 +146,11 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 	for _, name := range clusterMap.Regions {
 		cluster.Regions = append(cluster.Regions, Region{Name: name})
 	}
-	isDurable := cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == 0
+	if reports.hasLegacyNode() {
+		// The upgrade that verifies these groups needs restarts, which affect no replica or commit marker of an omitted video.
+		cluster.restartableGroupCount = cluster.unverifiedGroupCount
+	}
+	isDurable := cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == cluster.restartableGroupCount
 	viewRates := map[string]float64{}
 	for _, member := range members {
 		node := clusterMap.Nodes[member]
@@ -184,9 +192,12 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 		}
 		if health.isUnproved || !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
-		} else if health.lacksVideoQuorum {
+		} else if health.lacksPresumedQuorum {
 			cluster.UnassessedGroups++
 			cluster.incompleteGroupCount++
+		} else if health.lacksVideoQuorum {
+			cluster.UnassessedGroups++
+			cluster.unverifiedGroupCount++
 		}
 		for _, machine := range health.criticalMachines {
 			isMachineCritical[machine] = true

@@ -47,6 +47,8 @@ type storedGroups struct {
 	SyncedFormerGroups []uint32 `json:"synced_former_groups,omitempty"`
 	// LossGroups lists, ascending, the groups of which the node may have lost records that it has not yet accounted for.
 	LossGroups []uint32 `json:"loss_groups,omitempty"`
+	// UnverifiedGroups lists, ascending, the groups in which a repair that release 0.3.0 or older ran, here or on a peer, may be unfinished.
+	UnverifiedGroups []uint32 `json:"unverified_groups,omitempty"`
 	// IsReplaced means that the node may also have lost records of groups that only a newer map than its own assigns to it.
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// WasIntactWhenCopied means that the disks are a copy of ones that had accounted for every loss, and have lost no volume since.
@@ -108,7 +110,9 @@ func MarkCopied(store blobstore.Store) error {
 		lacksVideos := state.LacksVideos || state.IsSynced && stored.hasLoss(group)
 		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, LacksVideos: lacksVideos, MoveVersion: state.MoveVersion}
 	}
-	copied := storedGroups{Version: groupStateVersion, Slots: stored.Slots, IsReplaced: true, WasIntactWhenCopied: wasIntact}
+	copied := storedGroups{
+		Version: groupStateVersion, Slots: stored.Slots, UnverifiedGroups: stored.UnverifiedGroups, IsReplaced: true, WasIntactWhenCopied: wasIntact,
+	}
 	return clearValuesIfFull(store, saveGroups(store, copied))
 }
 
@@ -131,6 +135,10 @@ func loadGroups(store blobstore.Store) (storedGroups, error) {
 	}
 	if stored.Version != groupStateVersion {
 		return stored, fmt.Errorf("load group state: formatVersion=%d expectedFormatVersion=%d", stored.Version, groupStateVersion)
+	}
+	if !stored.TracksLosses && !stored.IsOriginal {
+		stored.UnverifiedGroups = slices.AppendSeq(slices.Clone(stored.SyncedFormerGroups), maps.Keys(stored.Slots))
+		slices.Sort(stored.UnverifiedGroups)
 	}
 	return stored, nil
 }
@@ -208,6 +216,7 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	table.continued.Store(&continued)
 	table.ready.Store(&ready)
 	table.epoch, table.groups = view.Epoch, groups
+	table.stored.UnverifiedGroups = slices.DeleteFunc(slices.Clone(groups), table.stored.isVerified)
 	lossGroups := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return !table.stored.IsReplaced && !table.stored.hasLoss(group) })
 	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) ||
 		!slices.Equal(lossGroups, table.stored.LossGroups) {
@@ -411,7 +420,8 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 	if len(groups) == 0 || table.isRemoved || table.generation != observation.generation {
 		return
 	}
-	slots, ready, lossGroupCount := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load()), len(table.stored.LossGroups)
+	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
+	lossGroupCount, unverifiedCount := len(table.stored.LossGroups), len(table.stored.UnverifiedGroups)
 	for _, group := range groups {
 		if slices.Contains(observation.fencedGroups, group) {
 			continue
@@ -428,7 +438,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		}
 	}
 	table.ready.Store(&ready)
-	if !maps.Equal(slots, table.stored.Slots) || len(table.stored.LossGroups) != lossGroupCount {
+	if !maps.Equal(slots, table.stored.Slots) || len(table.stored.LossGroups) != lossGroupCount || len(table.stored.UnverifiedGroups) != unverifiedCount {
 		table.stored.Slots = slots
 		table.saveLocked()
 	}

@@ -113,12 +113,14 @@ func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
 func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, request *wire.SummarizeRequest) (*wire.SummarizeResponse, error) {
 	summaries, hasFailedVolume := make([]wire.Summary, len(request.Groups)), local.hasFailedVolume()
 	for index, group := range request.Groups {
-		wasComplete := local.Groups.isComplete(group)
+		before := local.Groups.GetCompleteness(group)
 		isFenced := local.checkDropFence(group) != nil
 		summaries[index] = local.SummarizeGroup(group, time.UnixMilli(request.UnixMillis))
 		local.excludeStalledRecords(&summaries[index], group, time.UnixMilli(request.UnixMillis))
 		summaries[index].HasAllVolumes = !hasFailedVolume || local.Groups.areFailedVolumesRebuilt(group)
-		summaries[index].LacksVideos = !wasComplete || !local.Groups.isComplete(group) || local.Blobs.GetResponsiveInventory() != nil
+		after := local.Groups.GetCompleteness(group)
+		summaries[index].LacksVideos = !before.IsPresumedComplete || !after.IsPresumedComplete || local.Blobs.GetResponsiveInventory() != nil
+		summaries[index].IsVerified, summaries[index].HasFailedVolume = before.IsVerified && after.IsVerified, hasFailedVolume
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{Summaries: summaries, HasUnsavedState: local.Groups.HasUnsavedState()}, nil

@@ -1,12 +1,10 @@
 package repair
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -18,9 +16,21 @@ func TestVideoQuorumExcludesReplacedLegacyNodes(t *testing.T) {
 	for _, slot := range slots[2:] {
 		summaries[slot.Node] = wire.Summary{IsSynced: true}
 	}
-	var violation error
 	if HasVideoQuorum(clusterMap, 0, summaries) {
-		violation = errors.New("slot=1 may become complete without the stopped holder of the last replica")
+		t.Error("slot=1 may become complete without the stopped holder of the last replica")
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// Every node answers, and the failed volume of slot 0 was rebuilt from the other candidates.
+func TestVideoQuorumExcludesUnverifiedRebuildOfFailedVolume(t *testing.T) {
+	clusterMap := placementtest.CreateMap(t, 3, 4)
+	for _, isVerified := range []bool{false, true} {
+		summaries := map[clustermap.NodeIndex]wire.Summary{}
+		for slot, holders := range clusterMap.Groups[0].Slots {
+			summaries[holders.Node] = wire.Summary{IsSynced: true, HasAllVolumes: true, HasFailedVolume: slot == 0, IsVerified: slot == 0 && isVerified}
+		}
+		if hasQuorum := HasVideoQuorum(clusterMap, 0, summaries); hasQuorum != isVerified {
+			t.Errorf("isVerified=%t: hasQuorum=%t", isVerified, hasQuorum)
+		}
+	}
 }

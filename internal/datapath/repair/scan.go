@@ -54,7 +54,8 @@ func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound, p
 		buckets = append(buckets, scan.buckets...)
 		if group := view.Groups[scan.group]; group.Slots[scan.slot].Previous != clustermap.NoNode {
 			end := placement.MoveEnd{Group: scan.group, Slot: scan.slot, Version: group.Version}
-			if moveStarts[end] = cmp.Or(previousStarts[end], round.takenAt); scan.err == nil && !scan.mayLackRecentUpload(moveStarts[end]) {
+			moveStarts[end] = cmp.Or(previousStarts[end], round.takenAt)
+			if scan.err == nil && !scan.mayLackRecentUpload(moveStarts[end]) && !scan.mayPreviousHolderHaveLastReplica() {
 				moveEnds = append(moveEnds, end)
 			}
 		}
@@ -140,6 +141,16 @@ func (scan *groupScan) mayLackRecentUpload(moveStartedAt time.Time) bool {
 	return round.view.GetPrimarySlots().Has(scan.slot) && slices.ContainsFunc(round.answers[scan.group], func(answer answer) bool {
 		return answer.summary.HotCount > answer.summary.Hot.Count && (isNewMove || ownCount < answer.summary.HotCount)
 	})
+}
+
+// mayPreviousHolderHaveLastReplica reports whether a video may exist only on the slot's silent previous holder. After the end of the move,
+// no listing, status or removal would take that node into account.
+func (scan *groupScan) mayPreviousHolderHaveLastReplica() bool {
+	view, summaries := scan.round.view, scan.repairer.indexSummaries(scan.round.answers[scan.group])
+	previous := view.Groups[scan.group].Slots[scan.slot].Previous
+	_, hasAnswered := summaries[previous]
+	return !hasAnswered && view.GetCandidateSlots().Has(scan.slot) && view.Nodes[previous].State != clustermap.StateRemoved &&
+		!HasVideoQuorum(view.Map, scan.group, summaries)
 }
 
 func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {

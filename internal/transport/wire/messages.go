@@ -354,6 +354,9 @@ type Summary struct {
 	FragmentIndexes clustermap.SlotSet
 	HasAllVolumes   bool // No volume that has failed or is still opening may hold a record of the group.
 	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
+	// IsVerified means that LacksVideos relies on no state or answer of release 0.3.0 or older, which reports no unfinished repair.
+	IsVerified      bool
+	HasFailedVolume bool // HasAllVolumes then relies on a repair, as LacksVideos does.
 }
 
 // SummarizeRequest asks for summaries.

@@ -4057,8 +4057,8 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendBool(o, z.IsSynced)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4083,6 +4083,8 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.FragmentIndexes))
 	o = msgp.AppendBool(o, z.HasAllVolumes)
 	o = msgp.AppendBool(o, z.LacksVideos)
+	o = msgp.AppendBool(o, z.IsVerified)
+	o = msgp.AppendBool(o, z.HasFailedVolume)
 	return
 }
 
@@ -4299,6 +4301,22 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsVerified, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVerified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFailedVolume, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFailedVolume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4313,7 +4331,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
