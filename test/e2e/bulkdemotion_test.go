@@ -114,7 +114,7 @@ func killDuringBulkDemotion(c cluster, targets []string) *demotionLoad {
 	return load
 }
 
-// demotionLoad uploads and reads through nodes that survive. Any failure but 503 and 504 fails the test.
+// demotionLoad uploads and reads through nodes that survive. Any failure but 503, or 504 for an upload, fails the test.
 type demotionLoad struct {
 	cluster  cluster
 	gateways []devcluster.NodeState

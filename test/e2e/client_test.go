@@ -36,7 +36,7 @@ var (
 	// A node closes a connection without a first request after 10 s, and net/http does not repeat a POST that meets that.
 	httpClient        = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: concurrency, IdleConnTimeout: 5 * time.Second}}
 	errUnavailable    = errors.New("status=503")
-	errOutcomeUnknown = errors.New("status=504")
+	errOutcomeUnknown = errors.New("the outcome of an upload is unknown")
 )
 
 type video struct {
@@ -76,13 +76,10 @@ func sendRequest(method, url string, body []byte, headers ...string) (response, 
 	return response{status: received.StatusCode, header: received.Header, body: data}, err
 }
 
-// checkStatus wraps errUnavailable for an unexpected 503, and errOutcomeUnknown for 504.
+// checkStatus wraps errUnavailable for an unexpected 503.
 func (r response) checkStatus(expectedStatus int) error {
 	if r.status == http.StatusServiceUnavailable && expectedStatus != r.status {
 		return fmt.Errorf("%w: %s", errUnavailable, r.body)
-	}
-	if r.status == http.StatusGatewayTimeout {
-		return fmt.Errorf("%w: %s", errOutcomeUnknown, r.body)
 	}
 	return checkCondition(r.status == expectedStatus, "status=%d, expected %d: %.200q", r.status, expectedStatus, r.body)
 }
@@ -125,7 +122,7 @@ func isRetryable(err error) bool {
 	return errors.Is(err, errUnavailable) || errors.Is(err, errOutcomeUnknown)
 }
 
-// retryUnavailable repeats action while it gets 503 or 504, as clients are told to. Any other error is final.
+// retryUnavailable repeats action while it gets 503, or an upload gets 504, as clients are told to. Any other error is final.
 func retryUnavailable(action func() error) error {
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
 		if err := action(); !isRetryable(err) || time.Now().After(deadline) {
@@ -144,8 +141,12 @@ func (c cluster) forEach(count int, action func(index int) error) {
 	c.requireSuccess(actions.Wait())
 }
 
+// tryUpload wraps errOutcomeUnknown for 504, which no other request may get.
 func (c cluster) tryUpload(node devcluster.NodeState, content []byte) (video, error) {
 	received, err := c.tryRequest(http.StatusCreated, http.MethodPost, node.URL+"/v1/videos", content)
+	if received.status == http.StatusGatewayTimeout {
+		err = fmt.Errorf("%w: %w", errOutcomeUnknown, err)
+	}
 	var result struct{ ID string }
 	if err == nil {
 		err = json.Unmarshal(received.body, &result)
