@@ -106,7 +106,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 		return fragment
 	})
 	batch.IsSufficient = isSufficient
-	for target, status := range batch.Scatter(ctx, view, GetBulkOptions()) {
+	for target, status := range scatterFragments(ctx, view, batch) {
 		if encoding := &encodings[target.Index]; status == wire.StatusOK {
 			encoding.Stored = encoding.Stored.With(target.Slot)
 		} else {
@@ -170,7 +170,7 @@ func SelectFragments(ids []videoid.ID, stripes []*erasure.Stripe) func(peer.Targ
 func (replicator *Replicator) PutFragments(ctx context.Context, view peer.View, ids []videoid.ID,
 	getSlots func(index int) clustermap.SlotSet, getFragment func(peer.Target) wire.Fragment,
 ) []clustermap.SlotSet {
-	return peer.CollectAcknowledgements(replicator.newFragmentBatch(ids, getSlots, getFragment).Scatter(ctx, view, GetBulkOptions()), len(ids))
+	return peer.CollectAcknowledgements(scatterFragments(ctx, view, replicator.newFragmentBatch(ids, getSlots, getFragment)), len(ids))
 }
 
 func (replicator *Replicator) newFragmentBatch(ids []videoid.ID,

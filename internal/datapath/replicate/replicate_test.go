@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,6 +36,7 @@ type testEnvironment struct {
 	slowSlots  clustermap.SlotSet // Their holders answer after slowDelay.
 	lastErr    error              // Of a fetch of the video's last chunk.
 	fetchCount atomic.Int32
+	slowPeer   rpc.Peer // If set, it stands for the holders of slowSlots.
 }
 
 const slowDelay = 3 * time.Second
@@ -80,7 +82,7 @@ func (environment *testEnvironment) FetchInBackground(
 func (environment *testEnvironment) GetPeer(name string) rpc.Peer {
 	node, _ := environment.clusterMap.FindNode(name)
 	if slot, _ := environment.clusterMap.FindSlot(0, node); environment.slowSlots.Has(slot) {
-		return testPeer(slowDelay)
+		return cmp.Or[rpc.Peer](environment.slowPeer, testPeer(slowDelay))
 	}
 	return testPeer(0)
 }

@@ -190,8 +190,9 @@ func (connection *connection) close(cause error) error {
 }
 
 // receiveMessages passes messages to target until the connection ends, closes the socket and returns the cause.
-func (connection *connection) receiveMessages(target receiver) error {
-	input := decoder{bodies: &connection.transport.buffers.bodies}
+func (connection *connection) receiveMessages(target receiver, admitRequest func(*message) bool) error {
+	input := decoder{bodies: &connection.transport.buffers.bodies, admitRequest: admitRequest}
+	defer input.releaseBudgets()
 	err := connection.session.socket.runReadLoop(func() error { return connection.decodeAvailable(&input, target) })
 	err = connection.close(err)
 	_ = connection.session.socket.Close() // err already explains the end of the connection

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
@@ -58,8 +60,9 @@ type header struct {
 // message is a received header and the whole body.
 type message struct {
 	header
-	body  []byte
-	owner *buffer.Buffer
+	body   []byte
+	owner  *buffer.Buffer
+	budget *semaphore.Weighted // in which messageBytes are reserved, or nil
 }
 
 func (header *header) appendTo(buffer []byte) []byte {
@@ -91,14 +94,19 @@ func parseHeader(encoded *[headerBytes]byte) (header, error) {
 type partialMessage struct {
 	message
 	offset int
+	// discardedBytes is the length of a refused message beyond body, which each of its payloads overwrites.
+	discardedBytes int
 }
 
-func (partial *partialMessage) getRemainingBytes() int { return len(partial.body) - partial.offset }
+func (partial *partialMessage) getRemainingBytes() int {
+	return len(partial.body) + partial.discardedBytes - partial.offset
+}
 
 // decoder reassembles messages from a byte stream. The reader fills getBuffer and calls advance,
 // so a payload is copied once, straight into the body that the receiver will own.
 type decoder struct {
 	bodies        *buffer.Pool
+	admitRequest  func(*message) bool // nil admits every request
 	encodedHeader [headerBytes]byte
 	headerOffset  int // headerBytes while a payload is being read
 	current       partialMessage
@@ -112,6 +120,9 @@ type decoder struct {
 func (decoder *decoder) getBuffer() []byte {
 	if decoder.headerOffset < headerBytes {
 		return decoder.encodedHeader[decoder.headerOffset:]
+	}
+	if decoder.current.discardedBytes > 0 {
+		return decoder.current.body[:decoder.payloadEnd-decoder.current.offset]
 	}
 	return decoder.current.body[decoder.current.offset:decoder.payloadEnd]
 }
@@ -131,7 +142,7 @@ func (decoder *decoder) advance(byteCount int) (completed message, isComplete bo
 	ended := decoder.current
 	decoder.current, decoder.headerOffset = partialMessage{}, 0
 	if ended.getRemainingBytes() == 0 {
-		return ended.message, ended.frameType != frameAbort, nil
+		return ended.message, ended.frameType != frameAbort && ended.discardedBytes == 0, nil
 	}
 	if decoder.partials == nil {
 		decoder.partials = make(map[uint64]partialMessage)
@@ -173,8 +184,12 @@ func (decoder *decoder) startMessage(parsed header) error {
 		return fmt.Errorf("%w: partialBytes=%d messageBytes=%d", errProtocol, decoder.partialBytes, parsed.messageBytes)
 	}
 	decoder.current = partialMessage{message: message{header: parsed}}
+	hasHandler := parsed.frameType == frameRequest && parsed.method != methodCancel
+	if hasHandler && decoder.admitRequest != nil && !decoder.admitRequest(&decoder.current.message) {
+		decoder.current.discardedBytes = parsed.messageBytes - maxPayloadBytes
+	}
 	if parsed.messageBytes > 0 {
-		decoder.current.owner = decoder.bodies.Get(parsed.messageBytes)
+		decoder.current.owner = decoder.bodies.Get(parsed.messageBytes - decoder.current.discardedBytes)
 		decoder.current.body = decoder.current.owner.Bytes()
 	}
 	return nil
@@ -189,10 +204,19 @@ func (decoder *decoder) resumeMessage(parsed header) error {
 	decoder.partialBytes -= len(partial.body)
 	if parsed.frameType == frameAbort {
 		partial.owner.Release()
+		partial.releaseBudget()
 		partial = partialMessage{message: message{header: parsed}}
 	}
 	decoder.current = partial
 	return nil
+}
+
+// releaseBudgets ends the reservations of the incomplete messages at the end of the stream.
+func (decoder *decoder) releaseBudgets() {
+	decoder.current.releaseBudget()
+	for _, partial := range decoder.partials {
+		partial.releaseBudget()
+	}
 }
 
 // isReadingLargeMessage reports whether a message that spans TLS records has arrived in part.

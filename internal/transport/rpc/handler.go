@@ -23,11 +23,13 @@ type runningHandler struct {
 func (source *inbound) startHandler(request message) {
 	transport := source.transport
 	if source.session.version == Version1 && source.peer.isRefused.Load() {
+		request.releaseBudget()
 		source.sendError(request.callID, errUnsupportedRelease)
 		return
 	}
 	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
 		transport.handlerCount.Add(-1)
+		request.releaseBudget()
 		source.sendError(request.callID, errOverloaded)
 		return
 	}
@@ -50,6 +52,7 @@ func (handler *runningHandler) run() {
 		Peer: source.peer.name, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body,
 		Owner: request.owner, Response: response, Cancellation: &handler.Cancellation,
 	})
+	request.releaseBudget()
 	response.AppendPayload(body, nil)
 	source.handlerMutex.Lock()
 	delete(source.handlers, request.callID)

@@ -65,7 +65,7 @@ func newOutbound(owner *peer, class Class, now instant) *outbound {
 func (target *outbound) run() {
 	target.transport.metrics.connections.Inc()
 	defer target.transport.metrics.connections.Dec()
-	target.handleFailure(target.receiveMessages(target))
+	target.handleFailure(target.receiveMessages(target, nil))
 }
 
 // addCallLocked takes over body, enqueues the request, and reports whether it is part of a burst.
@@ -118,7 +118,13 @@ func (target *outbound) handleMessage(incoming message) error {
 		if incoming.callID == releaseCheckCallID {
 			return target.peer.refuse()
 		}
-		target.completeCall(incoming.callID, Response{Epoch: incoming.epoch, Err: &RemoteError{Message: string(incoming.body)}})
+		var err error = &RemoteError{Message: string(incoming.body)}
+		if err.Error() == errRequestBudget.Error() {
+			err = errRequestBudget
+			target.dropMessage(incoming.callID)
+			target.flush()
+		}
+		target.completeCall(incoming.callID, Response{Epoch: incoming.epoch, Err: err})
 	case framePong:
 		return target.handlePong(instant(incoming.callID), incoming.epoch)
 	default:

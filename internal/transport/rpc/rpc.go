@@ -41,7 +41,7 @@ var (
 	ErrPeerDown = errors.New("peer is down")
 	// ErrUnknownPeer reports that Options.Resolve has no route to the peer.
 	ErrUnknownPeer = errors.New("peer is unknown")
-	// ErrQueueFull reports that too many calls or bytes are outstanding on the connection.
+	// ErrQueueFull reports that too many calls or bytes are outstanding on the connection, or at the peer.
 	ErrQueueFull = errors.New("send queue is full")
 	// ErrInvalidRequest reports a Request field that is out of range.
 	ErrInvalidRequest = errors.New("invalid request")

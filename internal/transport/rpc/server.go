@@ -101,7 +101,7 @@ func (source *inbound) run() {
 	transport.metrics.connections.Inc()
 	defer transport.metrics.connections.Dec()
 	defer context.AfterFunc(transport.networkContext, func() { _ = source.close(ErrClosed) })()
-	if err := source.receiveMessages(source); errors.Is(err, errProtocol) {
+	if err := source.receiveMessages(source, source.admitRequest); errors.Is(err, errProtocol) {
 		transport.options.Logger.Warn("inbound RPC connection failed", "peer", source.peer.name, "error", err)
 	}
 	source.cancelHandlers()

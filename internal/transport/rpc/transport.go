@@ -33,6 +33,8 @@ type Transport struct {
 	stopNetwork, stopHandlers      context.CancelFunc
 	goroutines                     sync.WaitGroup
 
+	requestBudget *semaphore.Weighted // of requestBudgetBytes
+
 	handlerCount atomic.Int32
 	probeCount   atomic.Int32        // dials to peers that are down
 	outageProbes *semaphore.Weighted // those of them after a longOutage
@@ -57,6 +59,7 @@ func NewTransport(options Options) *Transport {
 		incarnation:       rand.Uint64() | 1,
 		metrics:           newMetrics(options.Registerer),
 		preconnectTrigger: wait.NewTrigger(),
+		requestBudget:     semaphore.NewWeighted(requestBudgetBytes),
 		outageProbes:      semaphore.NewWeighted(maxOutageProbeCount),
 		peersByName:       make(map[string]*peer),
 	}
