@@ -1,11 +1,9 @@
 package localstore
 
 import (
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
-	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -22,7 +20,7 @@ func (local *Store) RunUnlessStalled(write func() error) error {
 		case err := <-outcome:
 			return err
 		case <-poll.C:
-			if slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.IsStalled }) {
+			if local.Blobs.GetResponsiveInventory() != nil { // Every late write polls, so this must need no system call.
 				return wire.ErrDiskStalled
 			}
 			poll.Reset(stallPollInterval)

@@ -20,7 +20,7 @@ type stalledStore struct {
 	resumed chan struct{}
 }
 
-func (store stalledStore) ListDisks() []blobstore.Disk { return []blobstore.Disk{{IsStalled: true}} }
+func (store stalledStore) GetResponsiveInventory() blobstore.Inventory { return store.Store }
 
 func (store stalledStore) Put(records []blobstore.Record) []error {
 	<-store.resumed

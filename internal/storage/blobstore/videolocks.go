@@ -1,74 +1,72 @@
 package blobstore
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
-// videoLocks locks sets of videos by ID.GetHash. A set is taken all at once, so there is no lock order,
-// and there are no stripes, so unrelated batches share a group commit and never wait for each other.
-// A waiting call reserves its videos against later calls, which could otherwise starve it.
+// videoLocks locks sets of videos by ID.GetHash. A request joins the FIFO queues of all its videos at once, so there is
+// neither a lock order nor starvation, and a release wakes only the requests that it unblocks. There are no stripes, so
+// unrelated batches share a group commit and never wait for each other.
 type videoLocks struct {
-	mutex      sync.Mutex
-	released   sync.Cond
-	lockedAt   map[uint64]time.Time
-	reservedBy map[uint64]uint64 // the lowest ticket that waits for a hash
-	lastTicket uint64
+	mutex   sync.Mutex
+	owners  map[uint64]*lockRequest   // the head of each queue
+	waiters map[uint64][]*lockRequest // the rest of it, if any
+}
+
+type lockRequest struct {
+	blockedCount int // of the queues in which it is a waiter
+	unblocked    sync.Cond
+	lockedAt     time.Time // zero until lockVideos returns
 }
 
 func newVideoLocks() *videoLocks {
-	locks := &videoLocks{lockedAt: map[uint64]time.Time{}, reservedBy: map[uint64]uint64{}}
-	locks.released.L = &locks.mutex
-	return locks
+	return &videoLocks{owners: map[uint64]*lockRequest{}, waiters: map[uint64][]*lockRequest{}}
 }
 
 // lockVideos leaves out the videos whose lock holder fails checkHolder, and returns those errors by hash.
 func (locks *videoLocks) lockVideos(hashes []uint64, checkHolder func(lockedAt time.Time) error) (skipped map[uint64]error) {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	locks.lastTicket++
-	ticket := locks.lastTicket
-	for index := 0; index < len(hashes); index++ {
-		lockedAt, isLocked := locks.lockedAt[hashes[index]]
-		if !isLocked && !locks.isReservedBefore(hashes[index], ticket) || skipped[hashes[index]] != nil {
-			continue
-		}
-		var err error
-		if isLocked {
-			err = checkHolder(lockedAt)
-		}
-		if err == nil {
-			locks.reserveVideos(hashes, ticket)
-			waitForBroadcast(&locks.released)
-			index = -1
-		} else if skipped == nil {
-			skipped = map[uint64]error{hashes[index]: err}
-		} else {
-			skipped[hashes[index]] = err
-		}
-	}
-	now := time.Now()
+	request := &lockRequest{unblocked: sync.Cond{L: &locks.mutex}}
 	for _, hash := range hashes {
-		if skipped[hash] == nil {
-			locks.lockedAt[hash] = now
-		}
-		if locks.reservedBy[hash] == ticket {
-			delete(locks.reservedBy, hash)
+		if owner, queue := locks.owners[hash], locks.waiters[hash]; owner == nil {
+			locks.owners[hash] = request
+		} else if isDuplicate := owner == request || len(queue) > 0 && queue[len(queue)-1] == request; !isDuplicate {
+			locks.waiters[hash] = append(queue, request)
+			request.blockedCount++
 		}
 	}
+	for request.blockedCount > 0 {
+		if skipped == nil {
+			skipped = map[uint64]error{}
+		}
+		if locks.skipStalledVideos(request, hashes, checkHolder, skipped); request.blockedCount > 0 {
+			waitForBroadcast(&request.unblocked)
+		}
+	}
+	request.lockedAt = time.Now()
 	return skipped
 }
 
-func (locks *videoLocks) isReservedBefore(hash, ticket uint64) bool {
-	owner, isReserved := locks.reservedBy[hash]
-	return isReserved && owner < ticket
+// skipStalledVideos removes request from the queues whose lock holder fails checkHolder, and adds those errors to skipped.
+func (locks *videoLocks) skipStalledVideos(request *lockRequest, hashes []uint64, checkHolder func(time.Time) error, skipped map[uint64]error) {
+	for _, hash := range hashes {
+		if skipped[hash] != nil || locks.owners[hash].lockedAt.IsZero() {
+			continue
+		}
+		if err := checkHolder(locks.owners[hash].lockedAt); err != nil {
+			skipped[hash] = err
+			locks.setWaiters(hash, slices.DeleteFunc(locks.waiters[hash], func(waiter *lockRequest) bool { return waiter == request }))
+			request.blockedCount--
+		}
+	}
 }
 
-func (locks *videoLocks) reserveVideos(hashes []uint64, ticket uint64) {
-	for _, hash := range hashes {
-		if !locks.isReservedBefore(hash, ticket) {
-			locks.reservedBy[hash] = ticket
-		}
+func (locks *videoLocks) setWaiters(hash uint64, queue []*lockRequest) {
+	if locks.waiters[hash] = queue; len(queue) == 0 {
+		delete(locks.waiters, hash)
 	}
 }
 
@@ -76,9 +74,17 @@ func (locks *videoLocks) unlockVideos(hashes []uint64, skipped map[uint64]error)
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
 	for _, hash := range hashes {
-		if skipped[hash] == nil {
-			delete(locks.lockedAt, hash)
+		switch owner, queue := locks.owners[hash], locks.waiters[hash]; {
+		case skipped[hash] != nil:
+		case owner == nil || owner.lockedAt.IsZero(): // An earlier duplicate in hashes has released it.
+		case len(queue) == 0:
+			delete(locks.owners, hash)
+		default:
+			locks.owners[hash] = queue[0]
+			locks.setWaiters(hash, queue[1:])
+			if queue[0].blockedCount--; queue[0].blockedCount == 0 {
+				queue[0].unblocked.Signal()
+			}
 		}
 	}
-	locks.released.Broadcast()
 }
