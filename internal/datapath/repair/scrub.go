@@ -16,7 +16,7 @@ import (
 const (
 	// scrubCursorName holds the binary ID of the last verified video, so that restarts do not starve
 	// the end of the cycle.
-	scrubCursorName    = "scrub"
+	scrubCursorName    = blobstore.ScrubValueName
 	cursorSaveInterval = 10 * time.Minute
 	// scrubCycleShare finishes a cycle early, which leaves a margin for downtime and growth.
 	scrubCycleShare = 0.75

@@ -20,8 +20,8 @@ const (
 	maxTotalValueBytes = 11 << 20
 )
 
-// nodeState holds the values of GetValue and SetValue. They describe the members, so they vanish when a member's
-// records are lost, and neither while a former member stays away nor when it returns.
+// nodeState holds the values of GetValue and SetValue. Most describe the members, so they vanish when a member's
+// records are lost (see dependsOnRecords), and neither while a former member stays away nor when it returns.
 type nodeState struct {
 	mutex    sync.Mutex // held while the files are written
 	members  atomic.Pointer[[]*volume]
@@ -32,7 +32,7 @@ type nodeState struct {
 }
 
 // loadDocument finds the members among volumes, and reports whether there are any. If more of them are missing than the
-// lateCount volumes that are still opening, there are neither members nor values.
+// lateCount volumes that are still opening, there are neither members nor dependent values.
 func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembers bool) {
 	var documents []*stateDocument
 	var tokens []string
@@ -55,10 +55,12 @@ func (state *nodeState) loadDocument(volumes []*volume, lateCount int) (hasMembe
 			members, missing = append(members, volume), slices.Delete(missing, index, index+1)
 		}
 	}
+	document := newest.cloneDocument()
 	if len(missing) > lateCount || len(members) == 0 {
+		document.deleteDependentValues()
+		state.document.Store(&stateDocument{PreviousTokens: tokens, Values: document.Values})
 		return false
 	}
-	document := newest.cloneDocument()
 	document.awaitMembers(missing)
 	state.document.Store(document)
 	state.members.Store(&members)
@@ -116,7 +118,7 @@ func (state *nodeState) recordMembershipLocked(set *volumeSet) error {
 func (state *nodeState) cloneWithoutLosses() *stateDocument {
 	document := state.document.Load().cloneDocument()
 	if state.hasLostRecords() {
-		document.Values, document.Awaited = map[string][]byte{}, nil
+		document.deleteDependentValues()
 	}
 	if state.hasLostVolume() {
 		document.Values[LostVolumeValueName] = []byte{1}
@@ -148,12 +150,12 @@ func (state *nodeState) addMember(joined *opening, set *volumeSet, publish func(
 	return nil
 }
 
-// resetValues durably clears the values.
+// resetValues durably clears the values that depend on the records.
 func (state *nodeState) resetValues() error {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	document := state.document.Load().cloneDocument()
-	document.Values, document.Awaited = nil, nil
+	document.deleteDependentValues()
 	state.replaceToken(state.listHealthyMembers(), document)
 	return state.saveToken()
 }
@@ -179,8 +181,8 @@ func (state *nodeState) replaceToken(members []*volume, document *stateDocument)
 func (state *nodeState) saveToken() error {
 	document := state.document.Load()
 	full, err := state.writeCopies(document)
-	if _, hasLostVolume := document.Values[LostVolumeValueName]; len(document.Values) == 0 || len(document.Values) == 1 && hasLostVolume {
-		err = ignoreFull(err) // Without any copy there are no values either.
+	if !document.hasClaims() {
+		err = ignoreFull(err) // Without any copy there are no claims either.
 	} else if err == nil && len(full) > 0 {
 		for _, volume := range full {
 			state.setStoredState(volume, nil)
@@ -294,7 +296,7 @@ func (store *DiskStore) GetValue(name string) ([]byte, error) {
 	if err == nil && name == LostVolumeValueName && store.state.hasLostVolume() {
 		return []byte{1}, nil
 	}
-	if err != nil || store.state.hasLostRecords() {
+	if err != nil || dependsOnRecords(name) && store.state.hasLostRecords() {
 		return nil, err
 	}
 	return slices.Clone(store.state.document.Load().Values[name]), nil

@@ -226,12 +226,12 @@ type Store interface {
 	ListGroups() []uint32
 	// GetResponsiveInventory leaves out the records of stalled volumes. It returns nil if no volume is stalled.
 	GetResponsiveInventory() Inventory
-	// GetValue returns a value, or nil if it is absent. All values vanish when a volume with more than replicas fails or
-	// one is first found missing, and when a tombstone is found corrupt.
+	// GetValue returns a value, or nil if it is absent. DeleteDependentValues applies when a volume with more than
+	// replicas fails or one is first found missing, and when a tombstone is found corrupt.
 	GetValue(name string) ([]byte, error)
 	// SetValue durably stores a small value. An empty value removes the name.
 	SetValue(name string, value []byte) error
-	// ClearValues durably removes all values, and needs no free space.
+	// ClearValues durably applies DeleteDependentValues. Without free space it removes the other values from the disks too.
 	ClearValues() error
 	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage

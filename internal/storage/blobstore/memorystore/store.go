@@ -235,7 +235,7 @@ func (store *Store) discardRecord(key blobstore.Key, isCorruptCopy func(record) 
 			isRemoved = store.removeRecord(key)
 		}
 		if isRemoved && key.Kind == blobstore.KindTombstone {
-			clear(store.values)
+			blobstore.DeleteDependentValues(store.values)
 		}
 	})
 	if isRemoved && store.options.OnLoss != nil {
@@ -304,7 +304,7 @@ func (store *Store) ClearValues() error {
 	if store.hasCrashed {
 		return errCrashed
 	}
-	clear(store.values)
+	blobstore.DeleteDependentValues(store.values)
 	return nil
 }
 

@@ -77,7 +77,7 @@ func (store *Store) ListDisks() (disks []blobstore.Disk) {
 	return disks
 }
 
-// FailVolume loses a volume's records, and all values unless it had only replicas. It stays failed after Clone.
+// FailVolume loses a volume's records, and the dependent values unless it had only replicas. It stays failed after Clone.
 func (store *Store) FailVolume(volumeIndex int) {
 	store.mutex.Lock()
 	store.volumes[volumeIndex] = volumeFailed
@@ -86,7 +86,7 @@ func (store *Store) FailVolume(volumeIndex int) {
 	})
 	losesValues := store.removeMatches(func(stored record) bool { return stored.volumeIndex == volumeIndex })
 	if losesValues {
-		clear(store.values)
+		blobstore.DeleteDependentValues(store.values)
 	}
 	if losesReplicas || losesValues {
 		store.values[blobstore.LostVolumeValueName] = []byte{1}
