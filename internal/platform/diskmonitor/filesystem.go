@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // WrapFileSystem returns fileSystem with its operations counted as those of the monitored disk.
@@ -112,7 +114,9 @@ func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *monitoredFile) Preallocate(offset, length int64) error {
-	return f.monitor.RunWrite(func() error { return f.File.Preallocate(offset, length) })
+	return f.monitor.RunWrite(func() error {
+		return fsutil.RetryOnEINTR(func() error { return f.File.Preallocate(offset, length) })
+	})
 }
 
 func (f *monitoredFile) Sync() error {
@@ -122,5 +126,13 @@ func (f *monitoredFile) Sync() error {
 
 func (f *monitoredFile) SyncData() error {
 	defer f.monitor.beginOperation(&f.monitor.syncs).end(true)
-	return f.File.SyncData()
+	return fsutil.RetryOnEINTR(f.File.SyncData)
+}
+
+func (f *monitoredFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = fsutil.RetryOnEINTR(func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
 }

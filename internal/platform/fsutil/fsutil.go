@@ -1,4 +1,4 @@
-// Package fsutil has the operations on directories that package os lacks.
+// Package fsutil has the operations on files and directories that package os lacks.
 package fsutil
 
 import (

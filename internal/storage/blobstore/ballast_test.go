@@ -72,3 +72,16 @@ func TestBallastIsNotAllocatedFromLastFreeSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestVolumeWithoutStateKeepsItsBallast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		harness := newDiskHarness(t)
+		directory := harness.options.CapacityDirectories[0]
+		storetest.PutRecords(t, harness, storetest.NewRecords(0, 9, blobstore.KindFragment, 1<<20)...)
+		time.Sleep(10 * time.Second)
+		harness.restartWith(func() { harness.expectSuccess(os.Remove(directory + "/STATE")) })
+		if ballastBytes := measureAllocatedBytes(t, directory+"/BALLAST"); ballastBytes < 8192 {
+			t.Errorf("ballastBytes=%d, expected at least 8192", ballastBytes)
+		}
+	})
+}

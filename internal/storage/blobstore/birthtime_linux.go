@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // documentStamp is part of every document. A document is replaced by a new file at each write, so a copy has
@@ -51,7 +53,9 @@ func (directory directory) getFileTimes(name string) (birthTime, modificationTim
 // getFileTimes returns nanoseconds since 1970, or zeros if the kernel cannot tell the birth time.
 func getFileTimes(path string) (birthTime, modificationTime int64, err error) {
 	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status); isOutOfResources(err) {
+	if err := fsutil.RetryOnEINTR(func() error {
+		return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &status)
+	}); isOutOfResources(err) {
 		return 0, 0, err
 	} else if err != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return 0, 0, nil

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // Formatting refuses btrfs, but earlier releases did not. An erasure there needs free space, unless the segment
@@ -44,9 +46,11 @@ func withInodeFlags(path string, use func(descriptor int, flags uint32) error) e
 		return err
 	}
 	defer closeQuietly(file)
-	flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
-	if err != nil {
-		return err
-	}
-	return use(int(file.Fd()), flags)
+	return fsutil.RetryOnEINTR(func() error {
+		flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS)
+		if err != nil {
+			return err
+		}
+		return use(int(file.Fd()), flags)
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // A full disk can neither log a drop nor write a checkpoint until erasure has freed space. A restart in between loads an
@@ -43,8 +45,8 @@ func (volume *volume) setErasureMark(name string, isMarked bool) error {
 	if isMarked {
 		mode |= syscall.S_ISVTX
 	}
-	if err := syscall.Fchmod(int(file.Fd()), mode); err != nil { // The volume stays healthy, and erases after its next checkpoint.
-		return fmt.Errorf("%w: fchmod mode=%o: %w", ErrFull, mode, err)
+	if err := fsutil.RetryOnEINTR(func() error { return syscall.Fchmod(int(file.Fd()), mode) }); err != nil {
+		return fmt.Errorf("%w: fchmod mode=%o: %w", ErrFull, mode, err) // The volume stays healthy, and erases after its next checkpoint.
 	}
 	return file.Sync()
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 const zfsSuperMagic = 0x2fc12fc1
@@ -13,7 +15,7 @@ func checkFileSystemType(path string) error { return checkFileSystemMagic(getFil
 
 func getFileSystemMagic(path string) uint32 {
 	var status unix.Statfs_t
-	_ = unix.Statfs(path, &status) // The first write reports an error of the path.
+	_ = fsutil.RetryOnEINTR(func() error { return unix.Statfs(path, &status) }) // The first write reports an error of the path.
 	return uint32(status.Type)
 }
 

@@ -1,7 +1,13 @@
 package blobstore
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
+)
 
 func punchHole(descriptor uintptr, offset, length int64) error {
-	return unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	return fsutil.RetryOnEINTR(func() error {
+		return unix.Fallocate(int(descriptor), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 var errAlreadyOpen = errors.New("the disk is already open, under another configured path or in another process")
@@ -17,7 +19,7 @@ type hostFileSystem struct{ vfs.FS }
 // GetDiskUsage implements vfs.FS. No bytes are available on a file system that is short of inodes.
 func (hostFileSystem) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	var status unix.Statfs_t
-	err := unix.Statfs(path, &status)
+	err := fsutil.RetryOnEINTR(func() error { return unix.Statfs(path, &status) })
 	if status.Files > 0 && status.Ffree < reservedInodeCount { // Files is 0 if inodes are unlimited.
 		status.Bavail = 0
 	}
@@ -32,7 +34,9 @@ func (hostFileSystem) Lock(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	if err := fsutil.RetryOnEINTR(func() error {
+		return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	}); err != nil {
 		if errors.Is(err, unix.EAGAIN) {
 			err = errAlreadyOpen
 		}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // maxWriteBytes bounds the buffer of a commit. It holds the fragment of a mean video.
@@ -241,7 +243,7 @@ func (volume *volume) writeAndSync(file vfs.File, path string, data []byte, offs
 		return nil
 	}
 	var status syscall.Stat_t
-	if err := syscall.Fstat(int(file.Fd()), &status); err != nil || status.Nlink > 0 {
+	if err := fsutil.RetryOnEINTR(func() error { return syscall.Fstat(int(file.Fd()), &status) }); err != nil || status.Nlink > 0 {
 		return err
 	}
 	return fmt.Errorf("path=%q: %w", path, errFileDamaged)
@@ -262,7 +264,7 @@ func (log *segmentLog) undoWrite(writeErr error) error {
 	info, err := log.file.Stat()
 	if err == nil && info.Size() > int64(log.end.Offset) {
 		log.unsyncedSegment.Store(log.end.Segment)
-		err = syscall.Ftruncate(int(log.file.Fd()), int64(log.end.Offset))
+		err = fsutil.RetryOnEINTR(func() error { return syscall.Ftruncate(int(log.file.Fd()), int64(log.end.Offset)) })
 	}
 	if err != nil {
 		return log.volume.markFailed(errors.Join(writeErr, err))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // pageEvicter is a file without a descriptor that has a page cache of its own, as in a disk model.
@@ -23,7 +24,7 @@ func evictPages(file vfs.File) error {
 		evicter.EvictPages()
 	}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED)
+		return fsutil.RetryOnEINTR(func() error { return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) })
 	}
 	return nil
 }

@@ -61,8 +61,10 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 		return result, err
 	} else if isFound {
 		volume.storedState = document
-	} else if err := volume.restoreBallast(); err != nil && !isOutOfSpace(err) { // A new volume can fill before its first maintenance.
-		return result, fmt.Errorf("allocate the ballast: %w", err)
+	} else if volume.checkExists(ballastFileName) != nil { // A new volume can fill before its first maintenance.
+		if err := volume.restoreBallast(); err != nil && !isOutOfSpace(err) {
+			return result, fmt.Errorf("allocate the ballast: %w", err)
+		}
 	}
 	if volume.isCopy {
 		indexErr = errVolumeCopied

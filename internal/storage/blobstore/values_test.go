@@ -24,7 +24,9 @@ func TestLossOfRecordsKeepsIndependentValues(t *testing.T) {
 			disk.SetDeadDirectory("/data/capacity")
 			storetest.ExpectError(harness.t, harness.Verify(tombstones[0].Key), blobstore.ErrUnavailable)
 		},
-		"missing volume": func(harness *harness, _ *diskmodel.FileSystem) { harness.restartWithRename("/data/capacity", "/unmounted") },
+		"missing volume": func(harness *harness, _ *diskmodel.FileSystem) {
+			harness.restartWithRename("/data/capacity", "/unmounted")
+		},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			disk, harness := diskmodel.New(), newMemoryHarness(t)
