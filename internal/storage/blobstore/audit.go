@@ -21,6 +21,8 @@ var errVolumeCopied = errors.New("the files of the volume were copied or restore
 type checkpointDocument struct {
 	FormatVersion int      `json:"format_version"`
 	LogEnd        position `json:"log_end"`
+	// SegmentEnds has the size of each segment with live records.
+	SegmentEnds []position `json:"segment_ends,omitempty"`
 }
 
 func (directory directory) hasCopiedDocument() (bool, error) {
@@ -31,13 +33,11 @@ func (directory directory) hasCopiedDocument() (bool, error) {
 
 // checkCheckpointIsLatest fails if Pebble has loaded an older checkpoint, as it does if the end of its MANIFEST is
 // corrupt. Compaction may have removed the drops that followed that checkpoint.
-func (volume *volume) checkCheckpointIsLatest() error {
-	var latest checkpointDocument
-	isFound, err := volume.readOptionalDocument(checkpointFileName, &latest)
-	if logEnd := volume.index.summary.LogEnd; isFound && logEnd.isBefore(latest.LogEnd) {
+func (volume *volume) checkCheckpointIsLatest(latest checkpointDocument) error {
+	if logEnd := volume.index.summary.LogEnd; logEnd.isBefore(latest.LogEnd) {
 		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", errIndexCorrupt, logEnd, latest.LogEnd)
 	}
-	return err
+	return nil
 }
 
 // auditSegments compares the names of the segment files with the index, and submits all segments to reclamation.

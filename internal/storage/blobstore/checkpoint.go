@@ -60,6 +60,7 @@ func encodeDigests(digests *[BucketCount]Digest) (encoded []byte) {
 type checkpoint struct {
 	version                    uint64
 	logEnd                     position
+	segmentEnds                []position
 	tailRecordCount, tailBytes int64
 	metadata                   map[string][]byte   // 'c', 'd' and 's' keys
 	changes                    map[uint32][]change // per group
@@ -83,6 +84,9 @@ func (index *index) captureCheckpoint() *checkpoint {
 		}
 	}
 	for number, segment := range index.segments {
+		if segment.LiveBytes > 0 {
+			captured.segmentEnds = append(captured.segmentEnds, position{number, uint32(segment.SizeBytes)})
+		}
 		switch {
 		case segment.isRemoved:
 			captured.metadata[string(encodeNumberKey(prefixSegment, number))] = nil
@@ -157,7 +161,7 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
 	}
-	if err := index.database.directory.writeDocument(checkpointFileName, checkpointDocument{formatVersion, captured.logEnd}); err != nil {
+	if err := index.database.directory.writeDocument(checkpointFileName, checkpointDocument{formatVersion, captured.logEnd, captured.segmentEnds}); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
 	index.mutex.Lock()
@@ -165,6 +169,7 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	index.checkpointVersion = captured.version
 	index.tailRecordCount -= captured.tailRecordCount
 	index.tailBytes -= captured.tailBytes
+	index.sealedTailEnds = slices.DeleteFunc(index.sealedTailEnds, func(end position) bool { return !captured.logEnd.isBefore(end) })
 	for number, persisted := range captured.changes {
 		group := index.groups[number]
 		group.changes = append([]change(nil), group.changes[len(persisted):]...)

@@ -27,11 +27,13 @@ func TestTornTailLosesOnlyTheLastRecord(t *testing.T) {
 	t.Parallel()
 	for _, keptBytes := range []int64{1, blobstore.HeaderBytes - 1, blobstore.HeaderBytes, 4500} {
 		harness, records := newDiskHarness(t), storetest.NewRecords(0, 3, blobstore.KindFragment, 5000)
-		harness.putSeparately(records)
+		harness.putSeparately(records[:2])
 		harness.expectSuccess(harness.SetValue("name", []byte("value")))
+		harness.putSeparately(records[2:])
 		path, offset := harness.LocateRecord(records[2].Key)
-		harness.restartWith(func() {
+		harness.restartWith(func() { // A crash can tear only a record that no state file or checkpoint follows.
 			harness.removeIndexes()
+			harness.expectSuccess(os.Remove(harness.options.CapacityDirectories[0] + "/CHECKPOINT"))
 			harness.expectSuccess(os.Truncate(path, offset+keptBytes))
 		})
 		harness.expectMissing(records[2])

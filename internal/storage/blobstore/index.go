@@ -44,6 +44,7 @@ type index struct {
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint
 	tailBytes                 int64
+	sealedTailEnds            []position // see listTailEnds
 
 	// Work for reclamation. It is not persisted: Open derives it again.
 	deadBlobs       []deadRecord

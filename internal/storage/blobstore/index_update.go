@@ -25,6 +25,9 @@ func (index *index) applyOperations(operations []*operation) {
 
 func (index *index) advanceLogEnd(record *header, at position) {
 	end := int64(at.Offset) + record.getRecordBytes()
+	if previous := index.summary.LogEnd; previous.Segment != at.Segment {
+		index.sealedTailEnds = append(index.sealedTailEnds, previous)
+	}
 	index.summary.LogEnd = position{Segment: at.Segment, Offset: uint32(end)}
 	index.tailBytes += record.getRecordBytes()
 	if record.action == actionLink {

@@ -127,8 +127,12 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	if err := volume.index.loadCheckpoint(); err != nil {
 		return result, err
 	}
+	var latest checkpointDocument
+	if _, err := volume.readOptionalDocument(checkpointFileName, &latest); err != nil {
+		return result, err
+	}
 	if !isRebuild {
-		if err := volume.checkCheckpointIsLatest(); err != nil {
+		if err := volume.checkCheckpointIsLatest(latest); err != nil {
 			return result, err
 		}
 	}
@@ -136,12 +140,15 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	if err != nil {
 		return result, err
 	}
-	replay := replayer{volume: volume, blobs: blobs}
+	replay, replayStart := replayer{volume: volume, blobs: blobs}, volume.index.summary.LogEnd
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
 	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
+	isTruncated := volume.detectTruncation(latest, replayStart)
+	replay.hasLostRecords = replay.hasLostRecords || isTruncated
+	volume.index.alignWithCheckpointFile(latest, isTruncated)
 	volume.auditSegments(segments)
 	if err := volume.verifyMarkedSegments(segments); err != nil {
 		return result, err

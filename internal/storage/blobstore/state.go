@@ -245,7 +245,9 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 		if !state.isTokenUnsaved.Load() && volume.hasSpaceOnlyForTombstones() {
 			return syscall.ENOSPC
 		}
-		err := volume.writeDocument(stateFileName, document)
+		ownCopy := *document
+		ownCopy.TailEnds = volume.index.listTailEnds()
+		err := volume.writeDocument(stateFileName, &ownCopy)
 		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
 			err = errors.Join(err, volume.removeFile(stateFileName+temporarySuffix))
 		}

@@ -38,6 +38,8 @@ type stateDocument struct {
 	Awaited []memberEntry `json:"awaited,omitempty"`
 	// HasJoinedCopy means that a volume which has left Awaited is a copy. It has no meaning while Awaited is empty.
 	HasJoinedCopy bool `json:"has_joined_copy,omitempty"`
+	// TailEnds is index.listTailEnds of the volume that has this copy. Releases up to 0.3.0 omit it.
+	TailEnds []position `json:"tail_ends,omitempty"`
 }
 
 // getID identifies the volume by its secret, without revealing that.
