@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// abortsValueName names the stored queue, which is the concatenation of its IDs. The name has the format's version.
-	abortsValueName = "pending-aborts-v1"
+	// abortsValueName names the stored queue, which is the concatenation of its IDs.
+	abortsValueName = blobstore.AbortsValueName
 	// A gateway with maxPendingAborts starts no transfer to a group that has a pending abort.
 	maxPendingAborts = 2048
 	// abortWaitTimeout is how long a refusal waits for its tombstone. It keeps the refusal within 5 s.
