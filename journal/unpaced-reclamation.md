@@ -18,6 +18,9 @@ Measured with stores on one core and tmpfs, a reader that takes half of that cor
 the small mix, on 30 nodes and 4 cores at 20,000 reads/s, had 3, 16 and 7 of 22 windows over 50 ms before, and 13, 5 and 17 after. The host was overloaded,
 and the generator itself lagged by 26 to 1,700 ms at p99, so those runs show nothing.
 
+Giving idle volumes the random delay of busy ones was tried too. It passes the package's tests, but frees space up to a minute later, and compactions that outlast the delay still overlap.
+Its effect on reads was not measured, so it was not kept.
+
 **Cost.** Compaction and erasure take up to five times as long.
 
 **Tests.** `TestReclamationPausesBetweenSteps`, `TestHoldersEraseAtDifferentTimes`. `TestHoldersWithoutWritesCompactAtDifferentTimes` is the expected failure.
