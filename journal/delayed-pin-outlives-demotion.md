@@ -1,4 +1,4 @@
-# A delayed pin outlives a later demotion
+# A delayed pin outlived a later demotion
 
 **Found by** an independent test of the clients. Release 0.3.0 has it too.
 
@@ -7,10 +7,6 @@ They use fast-tier space until the pin ends, or `demote` is repeated.
 
 **Cause.** The first pin request waited in the node's socket. The node versions a pin with the time at which it handles it, so the pin superseded the demotion's record, and spread to the other candidates.
 
-**Open.** No fix was coded, because none is both small and safe:
+**Fix.** The request carries [its coordinator's version](pin-versions.md); that entry lists the cost. An age in the request would omit the time in the socket, and a lease would need another round trip.
 
-- A version from the sender's clock would let a slow clock lose an acknowledged pin to an earlier demotion, which is worse.
-- An age in the request omits the time in the socket.
-- A lease, as in [a release](demotion-ended-later-pin.md), measures that time. It needs another round trip before each pin, and a path for older peers.
-
-**Test.** `simulation.TestDemotionEndsEarlierPinThatArrivesLater`, an expected failure.
+**Test.** `simulation.TestDemotionEndsEarlierPinThatArrivesLater`.

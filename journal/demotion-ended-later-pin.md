@@ -4,7 +4,7 @@
 
 **Cause.** A demotion continues without its caller, and each of its releases ended whichever pin it met.
 
-**Fix.** A release carries the age of its request, and a candidate keeps a pin that is younger. Dropping the queued requests of a departed caller would not have covered a running batch.
+**First fix.** A release carries the age of its request, and a candidate keeps a pin that is younger. Dropping the queued requests of a departed caller would not have covered a running batch.
 
 An independent review of that fix found two more forms:
 
@@ -12,9 +12,9 @@ An independent review of that fix found two more forms:
 - A release that waited in a paused node's socket counted as new. The node now derives the time in transit from the age of its own lease, so no clocks are compared, and a release with an unknown lease ends no pin.
   The lease's age alone was not enough, because a retry gets a lease that is younger than the pin.
 
-**Still open.** The derived time is a lower bound. If both the commit and the release are late at one candidate, a pin that follows the request within the shorter delay still ends.
-An upper bound could make a `demote` fail just after a `promote`. `simulation.TestDemotionWithDelayedCommitAndReleaseKeepsLaterPin` is the expected failure.
+**Second fix.** The derived time was a lower bound, so a pin still ended if both the commit and the release were late at one candidate.
+[One version per request](pin-versions.md) has replaced all of these ages.
 
-**Cost.** Two appended fields, which nodes of 0.3.0 ignore. A `demote` that a `promote` overtakes fails.
+**Cost.** A `demote` that a `promote` overtakes fails.
 
-**Tests.** `simulation.TestAbandonedDemotionKeepsLaterPin`, `simulation.TestAbandonedDemotionKeepsLaterPinThatThirdCandidateLacks` and `simulation.TestDelayedReleaseKeepsLaterPin`.
+**Tests.** `simulation.TestDemotionWithDelayedCommitAndReleaseKeepsLaterPin`, `simulation.TestAbandonedDemotionKeepsLaterPin`, `simulation.TestAbandonedDemotionKeepsLaterPinThatThirdCandidateLacks` and `simulation.TestDelayedReleaseKeepsLaterPin`.

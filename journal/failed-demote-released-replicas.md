@@ -10,7 +10,8 @@
 
 **Open.** A candidate that fails between its marker and its release still makes `demote` fail after other releases. The stripe is verified then, and the error now says
 that the release is incomplete, and no longer that the demotion is unsafe (`TestIncompleteReleaseIsReportedAndRepeatable`). Six holders cannot drop atomically, and a further
-round before the release would only move that interval. Only a promotion could undo the drops, and it can fail too. `TestDemotionThatFailsAtReleaseKeepsReplicas` is the expected failure.
+round before the release would only move that interval. Only a promotion could undo the drops, and it can fail too. [Versions](pin-versions.md) order requests, and do not make one atomic.
+`TestDemotionThatFailsAtReleaseKeepsReplicas` is the expected failure.
 
 **Tests.** `TestForcedDemotionWaitsForRequiredCandidate` and `TestForcedDemotionWithoutRegionalMajorityKeepsReplicas`.
 The majority implies a durable marker, so the mutation guard of that check uses `TestPolicyKeepsReplicasUntilCommitMarkerIsDurable`.

@@ -1,9 +1,15 @@
-# A holder that missed a `demote` keeps its new replica (open)
+# A holder that missed a `demote` kept its new replica
 
 **Found by** an independent test of the clients. With one slow disk or paused node, `demote` exits with 0, and that node keeps its replicas after it has recovered.
 
 **Cause.** It applies the ordinary policy, which keeps a new replica for two half-lives. Only the demotion of a pinned or watched video leaves a record for an absent holder.
 
-**Not fixed.** No fix was tried. A record of each demotion would not fit the state file during an import. The replica costs only space on the fast tier, until the policy releases it.
+**Fix.** A candidate also records a demotion if another candidate of its region is absent, or if its own release is late or stalled. The exchange of pins delivers the record.
+A replica that was stored before its holder learned of the demotion is kept only by later reads, and neither by its age nor by the node's recent start.
 
-**Test.** `simulation.TestHolderThatMissedForcedDemotionReleasesNewReplica`, an expected failure.
+**Cost.** A record takes 33 bytes of the state file for 16 half-lives. `demote` does not wait for its fsync, which follows within 5 s.
+
+**Open.** A record of each demotion would not fit the state file during an import with a node down, so a node with 24,576 pin records adds none of these.
+The absent holder then keeps its replica until the policy releases it.
+
+**Tests.** `simulation.TestHolderThatMissedForcedDemotionReleasesNewReplica`. `simulation.TestHolderThatMissedDemotionReleasesReplicaWithManyPinRecords` is the expected failure.

@@ -62,6 +62,7 @@ func (e *Engine) decideRelease(video Video, replica Replica, now time.Time) deci
 	switch {
 	case e.isPinned(video, now):
 		return decisionPinned
+	case replica.IsDemoted: // Only reads since the demotion keep it.
 	case e.convertTime(now) < startupTime:
 		return decisionStartup
 	case e.countHalfLives(replica.StoredAt, now) < max(minResidenceTime, maxResidenceTime/e.pressure.priceFactor):

@@ -43,6 +43,7 @@ type Video struct {
 type Replica struct {
 	StoredAt    time.Time // when it was written, or the process start
 	IsCommitted bool      // the video has a committed stripe
+	IsDemoted   bool      // it was stored before a forced demotion
 }
 
 // Config holds the parameters of an Engine. A zero field takes its default.

@@ -26,7 +26,7 @@ type PinRecord struct {
 	Key    uint64 // Video.Key
 	Group  uint32
 	Bucket uint8 // With Group and Key, it finds the video's ID in a store.
-	// Version is the Unix time of the operation in nanoseconds, or more if that does not exceed the previous record's.
+	// Version is the Unix time in nanoseconds at which the coordinator took the request, or more if its clock is behind an earlier version.
 	Version         int64
 	UntilUnixMillis int64 // The end of the pin, or 0 for a demotion.
 	// ExpiryUnixSeconds is when neither this record nor any that it supersedes has an effect.

@@ -38,15 +38,6 @@ func (local *Store) IssueLease() uint64 {
 	return table.lastLease
 }
 
-// FindLeaseAge returns the time since lease was issued. An expired lease may be unknown.
-func (local *Store) FindLeaseAge(lease uint64) (age time.Duration, isKnown bool) {
-	table := local.leases
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	issuedAt, isKnown := table.issuedAt[lease]
-	return table.clock.GetElapsed(issuedAt), isKnown
-}
-
 func (table *leaseTable) isValid(lease uint64) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

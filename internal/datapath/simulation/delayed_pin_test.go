@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -34,6 +33,6 @@ func TestDemotionEndsEarlierPinThatArrivesLater(t *testing.T) {
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 		cluster.requireSuccess(cluster.checkNotPinned(subject))
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, cluster.checkNotPinned(subject))
+		cluster.requireSuccess(cluster.checkNotPinned(subject))
 	})
 }

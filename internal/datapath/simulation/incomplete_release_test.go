@@ -49,10 +49,8 @@ func TestHolderThatMissedForcedDemotionReleasesNewReplica(t *testing.T) {
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 		resume()
 		time.Sleep(5 * time.Minute)
-		var violation error
 		if cluster.getRecords(absent, subject)&replicaRecord != 0 {
-			violation = fmt.Errorf("node=%s has a replica 5 min after its return", absent.name)
+			t.Errorf("node=%s has a replica 5 min after its return", absent.name)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

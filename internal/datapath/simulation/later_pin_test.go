@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -80,6 +79,6 @@ func TestDemotionWithDelayedCommitAndReleaseKeepsLaterPin(t *testing.T) {
 		}
 		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, cluster.checkPromotion(subject))
+		cluster.requireSuccess(cluster.checkPromotion(subject))
 	})
 }

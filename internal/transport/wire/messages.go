@@ -19,7 +19,7 @@ import (
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
 //msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk FindUploadRequest FindUploadResponse
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
-//msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
+//msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest PinResponse Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
 //msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
 //msgp:vartuple PullDeletionsRequest PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
@@ -269,6 +269,7 @@ type Vote struct {
 	KeepsReplica bool  // The node's policy still needs the replica.
 	IsReleased   bool  // The node has recently dropped its replica for a request with IsLastRelease.
 	AgeMillis    int64 // Of the replica, or of that release.
+	PinVersion   int64 // Of the latest pin or forced demotion that the node knows.
 }
 
 // CommitResponse answers a Commit request.
@@ -279,11 +280,12 @@ type CommitResponse struct {
 
 // VerifiedFragments lists the slots whose fragments were verified after the lease was issued.
 type VerifiedFragments struct {
-	ID            videoid.ID
-	Slots         clustermap.SlotSet
-	IsLastRelease bool // No region keeps its replicas.
-	// RequestAgeMillis is the time since the request for a forced demotion. Releases up to 0.3.0 ignore it.
-	RequestAgeMillis int64
+	ID                 videoid.ID
+	Slots              clustermap.SlotSet
+	IsLastRelease      bool // No region keeps its replicas.
+	Reserved           int64
+	PinVersion         int64 // Of a forced demotion. Releases up to 0.3.0 omit and ignore it.
+	HasAbsentCandidate bool  // A candidate of the receiver's region gets no such request.
 }
 
 // ReleaseRequest asks a holder to drop replicas.
@@ -291,8 +293,6 @@ type ReleaseRequest struct {
 	Lease      uint64
 	Verified   []VerifiedFragments
 	ResetsHeat bool
-	// CommitAgeMillis is the time since the sender requested Lease. Releases up to 0.3.0 ignore it.
-	CommitAgeMillis int64
 }
 
 // Heat is the demand for one video since the previous report.
@@ -313,6 +313,13 @@ type HeatReport struct {
 type PinRequest struct {
 	IDs            []videoid.ID
 	DurationMillis int64
+	Version        int64 // See policy.PinRecord. Releases up to 0.3.0 omit and ignore it.
+}
+
+// PinResponse extends StatusList, with which releases up to 0.3.0 answer.
+type PinResponse struct {
+	Statuses           []Status
+	SupersedingVersion int64 // The highest version that has kept a pin of the request from applying, or 0.
 }
 
 // Inventory selects one set of a node's records in a group.

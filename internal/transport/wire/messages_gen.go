@@ -2277,13 +2277,14 @@ func (z NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0001])[:])
 	}
 	o = msgp.AppendInt64(o, z.DurationMillis)
+	o = msgp.AppendInt64(o, z.Version)
 	return
 }
 
@@ -2329,6 +2330,14 @@ func (z *PinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2343,7 +2352,84 @@ func (z *PinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PinResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Statuses)))
+	for za0001 := range z.Statuses {
+		o = msgp.AppendUint8(o, uint8(z.Statuses[za0001]))
+	}
+	o = msgp.AppendInt64(o, z.SupersedingVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Statuses")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Statuses) >= int(zb0002) {
+			z.Statuses = (z.Statuses)[:zb0002]
+		} else {
+			z.Statuses = make([]Status, zb0002)
+		}
+		for za0001 := range z.Statuses {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Statuses", za0001)
+					return
+				}
+				z.Statuses[za0001] = Status(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SupersedingVersion, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupersedingVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinResponse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Statuses) * (msgp.Uint8Size)) + msgp.Int64Size
 	return
 }
 
@@ -3359,8 +3445,8 @@ func (z *RecordList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Lease)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Verified)))
 	for za0001 := range z.Verified {
@@ -3371,7 +3457,6 @@ func (z *ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.ResetsHeat)
-	o = msgp.AppendInt64(o, z.CommitAgeMillis)
 	return
 }
 
@@ -3425,14 +3510,6 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CommitAgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CommitAgeMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3451,7 +3528,7 @@ func (z *ReleaseRequest) Msgsize() (s int) {
 	for za0001 := range z.Verified {
 		s += z.Verified[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize
 	return
 }
 
@@ -4338,12 +4415,14 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VerifiedFragments) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.Slots))
 	o = msgp.AppendBool(o, z.IsLastRelease)
-	o = msgp.AppendInt64(o, z.RequestAgeMillis)
+	o = msgp.AppendInt64(o, z.Reserved)
+	o = msgp.AppendInt64(o, z.PinVersion)
+	o = msgp.AppendBool(o, z.HasAbsentCandidate)
 	return
 }
 
@@ -4384,9 +4463,25 @@ func (z *VerifiedFragments) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RequestAgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Reserved, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RequestAgeMillis")
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PinVersion, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PinVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasAbsentCandidate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAbsentCandidate")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4406,20 +4501,21 @@ func (z *VerifiedFragments) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VerifiedFragments) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBool(o, z.HasReplica)
 	o = msgp.AppendBool(o, z.KeepsReplica)
 	o = msgp.AppendBool(o, z.IsReleased)
 	o = msgp.AppendInt64(o, z.AgeMillis)
+	o = msgp.AppendInt64(o, z.PinVersion)
 	return
 }
 
@@ -4476,6 +4572,14 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PinVersion, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PinVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4490,7 +4594,7 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Vote) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -48,6 +48,8 @@ const (
 	StatusStripeNotDurable
 	// StatusDiskStalled means that the disk which the operation needs does not answer. It keeps its records.
 	StatusDiskStalled
+	// StatusSuperseded means that a forced demotion has a higher version than the pin.
+	StatusSuperseded
 
 	statusCount
 )
@@ -69,6 +71,7 @@ var (
 	ErrCorrupt          = errors.New("the holder's bytes failed verification")
 	ErrLeaseExpired     = errors.New("the lease has expired")
 	ErrNotCommitted     = errors.New("the holder lacks the commit marker")
+	ErrSuperseded       = errors.New("a concurrent demotion has ended the pin")
 	ErrStripeNotDurable = errors.New("too few fragments are stored and verified for a durable stripe")
 )
 
@@ -97,6 +100,7 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusLeaseExpired:     {"lease_expired", ErrLeaseExpired},
 		StatusNotCommitted:     {"not_committed", ErrNotCommitted},
 		StatusStripeNotDurable: {"stripe_not_durable", ErrStripeNotDurable},
+		StatusSuperseded:       {"superseded", ErrSuperseded},
 	}
 }
 

@@ -31,7 +31,7 @@ var ErrReleaseIncomplete = errors.New("the stripe was verified and replicas were
 // demotion is one video's progress through a batch. All slot sets refer to the batch's view.
 type demotion struct {
 	id          videoid.ID
-	requestedAt time.Time // Of a forced demotion.
+	pinVersion  int64 // The policy.PinRecord.Version of a forced demotion.
 	isCommitted bool
 	isHandedOff bool // This node's replica is misplaced, and the acting primaries have taken it over.
 	hasReleased bool // A holder has dropped its replica, in any attempt.
@@ -56,8 +56,6 @@ type coordinator struct {
 	view     peer.View
 	isForced bool // Release whatever the heat, and reset it.
 	leases   map[clustermap.NodeIndex]uint64
-
-	commitStartedAt time.Time // Precedes the issue of leases.
 }
 
 // recordFailure counts and logs the reason for which a video kept its replicas, if there is one.
@@ -145,7 +143,6 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 	if coordinator.isForced {
 		probeStalledCandidates(view, videos)
 	}
-	coordinator.commitStartedAt = time.Now()
 	batch := peer.Batch[wire.IDList, wire.CommitResponse, wire.Vote]{
 		Method: wire.Commit, IDs: listIDs(videos), BuildRequest: peer.BuildIDList,
 		GetSlots: func(index int) clustermap.SlotSet {
@@ -168,6 +165,10 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		if vote.HasReplica {
 			video.replicas = video.replicas.With(target.Slot)
 		}
+		// A version from the future shows a wrong clock, which must not make a pin permanent.
+		if coordinator.isForced && vote.PinVersion > max(video.pinVersion, time.Now().UnixNano()) {
+			video.pinVersion = vote.PinVersion + 1
+		}
 		if vote.KeepsReplica && !coordinator.isForced {
 			video.neededSlots |= view.GetRegionSlots(target.Slot / view.Width)
 		}
@@ -187,7 +188,7 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 	response := &wire.CommitResponse{Votes: make([]wire.Vote, len(request.IDs)), Lease: demoter.Local.IssueLease()}
 	for index, id := range request.IDs {
 		replica, hasReplica := demoter.Local.FindReplica(id)
-		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica}
+		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica, PinVersion: demoter.Heat.GetPinVersion(id)}
 		if hasReplica && view.IsActingPrimary(id.GetGroup()) {
 			vote.KeepsReplica = !demoter.Heat.ShouldRelease(replica, now)
 		} else if hasReplica {

@@ -138,7 +138,7 @@ func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 func (demoter *Demoter) demoteForced(ids []videoid.ID, requestTimes []time.Time) []error {
 	videos := make([]*demotion, len(ids))
 	for index, id := range ids {
-		videos[index] = &demotion{id: id, requestedAt: requestTimes[index]}
+		videos[index] = &demotion{id: id, pinVersion: requestTimes[index].UnixNano()}
 	}
 	for attemptCount, remaining := 0, videos; len(remaining) > 0; attemptCount++ {
 		if remaining = demoter.selectRetries(remaining, attemptCount); len(remaining) > 0 {
@@ -183,7 +183,7 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 			video.err = video.describeForcedFailure(ErrReplicasRemain)
 		default:
 			*video = demotion{
-				id: video.id, requestedAt: video.requestedAt, isCommitted: locations.CommitMarkers != 0,
+				id: video.id, pinVersion: video.pinVersion, isCommitted: locations.CommitMarkers != 0,
 				resetSlots: video.resetSlots, hasReleased: video.hasReleased,
 			}
 			retried = append(retried, video)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -35,14 +34,15 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 		BuildRequest: func(node clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.ReleaseRequest {
 			request := &wire.ReleaseRequest{
 				Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets)),
-				CommitAgeMillis: time.Since(coordinator.commitStartedAt).Milliseconds(),
 			}
 			for position, target := range targets {
 				request.Verified[position] = wire.VerifiedFragments{
 					ID: ids[position], Slots: locationsByVideo[target.Index].Fragments, IsLastRelease: videos[target.Index].neededSlots == 0,
 				}
 				if coordinator.isForced {
-					request.Verified[position].RequestAgeMillis = time.Since(videos[target.Index].requestedAt).Milliseconds()
+					video, verified := videos[target.Index], &request.Verified[position]
+					verified.PinVersion = video.pinVersion
+					verified.HasAbsentCandidate = view.GetRegionCandidates(target.Slot/view.Width)&^video.markers != 0
 				}
 			}
 			return request
@@ -146,11 +146,16 @@ func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, r
 	ids, needsSave := make([]videoid.ID, len(request.Verified)), false
 	for index, verified := range request.Verified {
 		if ids[index] = verified.ID; request.ResetsHeat {
-			needsSave = demoter.Heat.ResetHeat(verified.ID, demoter.estimateRequestAge(request, verified)) || needsSave
+			needsSave = demoter.Heat.ResetHeat(verified.ID, verified.PinVersion) || needsSave
 			demoter.DropRebuilt(verified.ID)
 		}
 	}
 	statuses, err := demoter.releaseUnlessStalled(ctx, ids, request, origin.Epoch)
+	for index, status := range statuses {
+		if request.ResetsHeat && (request.Verified[index].HasAbsentCandidate || status == wire.StatusLeaseExpired || status == wire.StatusDiskStalled) {
+			demoter.Heat.RecordDemotion(ids[index])
+		}
+	}
 	// The save follows the release, which may free the space for it.
 	if err == nil && needsSave {
 		err = demoter.Local.RunUnlessStalled(func() error { return demoter.Heat.SavePins(ctx) })
@@ -159,17 +164,6 @@ func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, r
 		return nil, err
 	}
 	return &wire.StatusList{Statuses: statuses}, nil
-}
-
-// estimateRequestAge adds the time in transit to RequestAgeMillis. That is at least the lease's age on this node's clock,
-// minus CommitAgeMillis. A request with an unknown lease counts as older than every pin.
-func (demoter *Demoter) estimateRequestAge(request *wire.ReleaseRequest, verified wire.VerifiedFragments) time.Duration {
-	leaseAge, isKnown := demoter.Local.FindLeaseAge(request.Lease)
-	if !isKnown {
-		return math.MaxInt64
-	}
-	transitMillis := max(leaseAge.Milliseconds()-request.CommitAgeMillis, 0)
-	return time.Duration(verified.RequestAgeMillis+transitMillis) * time.Millisecond
 }
 
 // releaseUnlessStalled is releaseUnpinned, but answers wire.StatusDiskStalled instead of waiting for such a disk.

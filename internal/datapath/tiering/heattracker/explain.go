@@ -49,13 +49,9 @@ func (tracker *Tracker) handleExplain(_ context.Context, _ peer.Origin, request 
 	}
 	view := tracker.Network.GetView()
 	replica, hasReplica := tracker.Local.FindReplica(request.IDs[0])
-	var policyReplica *policy.Replica
-	if hasReplica {
-		policyReplica = new(describeReplica(replica))
-	}
 	document, err := json.Marshal(RegionExplanation{
 		Region: view.Regions[view.Region], Node: view.Nodes[view.Self].Name,
-		HasReplica: hasReplica, Policy: tracker.explainVideo(request.IDs[0], policyReplica),
+		HasReplica: hasReplica, Policy: tracker.explainVideo(request.IDs[0], replica, hasReplica),
 	})
 	return &wire.Document{JSON: document}, err
 }

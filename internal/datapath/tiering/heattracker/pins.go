@@ -1,13 +1,13 @@
 package heattracker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/heat"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -45,8 +45,20 @@ func newPinRecord(id videoid.ID, version, untilUnixMillis int64, expiry time.Tim
 	}
 }
 
-func (tracker *Tracker) getNextVersionLocked(id videoid.ID, requestedAt time.Time) int64 {
-	return max(requestedAt.UnixNano(), tracker.pins[id.GetHash()].Version+1)
+// GetPinVersion returns the version of a video's latest pin or forced demotion, or 0.
+func (tracker *Tracker) GetPinVersion(id videoid.ID) int64 {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	return tracker.getVersionLocked(id.GetHash())
+}
+
+func (tracker *Tracker) getVersionLocked(key uint64) int64 {
+	return max(tracker.pins[key].Version, tracker.resets[key].version)
+}
+
+// resolveVersionLocked makes a request with version 0, as from a release up to 0.3.0, the latest one.
+func (tracker *Tracker) resolveVersionLocked(key uint64, version int64, now time.Time) int64 {
+	return cmp.Or(version, max(now.UnixNano(), tracker.getVersionLocked(key)+1))
 }
 
 func (tracker *Tracker) mergePinLocked(record policy.PinRecord, now time.Time) {
@@ -61,32 +73,38 @@ func (tracker *Tracker) mergePinLocked(record policy.PinRecord, now time.Time) {
 }
 
 // PinVideos keeps the replicas of ids for duration. It returns once the pins are fsynced, and no release that
-// began without them is in progress.
-func (tracker *Tracker) PinVideos(ctx context.Context, ids []videoid.ID, duration time.Duration) error {
+// began without them is in progress. supersedingVersion is the highest version that has kept a pin from applying, or 0.
+func (tracker *Tracker) PinVideos(ctx context.Context, ids []videoid.ID, duration time.Duration, version int64) (supersedingVersion int64, err error) {
 	unlock, err := tracker.LockVideos(ctx, ids)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	err = tracker.addPins(ids, duration)
+	supersedingVersion, err = tracker.addPins(ids, duration, version)
 	if unlock(); err != nil {
-		return err
+		return 0, err
 	}
-	return tracker.SavePins(ctx)
+	return supersedingVersion, tracker.SavePins(ctx)
 }
 
-func (tracker *Tracker) addPins(ids []videoid.ID, duration time.Duration) error {
+func (tracker *Tracker) addPins(ids []videoid.ID, duration time.Duration, requestVersion int64) (supersedingVersion int64, err error) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	now := time.Now()
 	until := now.Add(duration)
 	tracker.reservePinsLocked(len(ids), now)
 	for _, id := range ids {
-		tracker.mergePinLocked(newPinRecord(id, tracker.getNextVersionLocked(id, now), until.UnixMilli(), until), now)
-		if _, isStored := tracker.pins[id.GetHash()]; !isStored {
-			return fmt.Errorf("pin video=%s: too many videos are pinned: maxPinCount=%d", id.GetLabel(), policy.MaxPinCount)
+		key := id.GetHash()
+		version, storedVersion := tracker.resolveVersionLocked(key, requestVersion, now), tracker.getVersionLocked(key)
+		if version < storedVersion || version == storedVersion && tracker.isDemotedLocked(key) {
+			supersedingVersion = max(supersedingVersion, storedVersion)
+			continue
+		}
+		tracker.mergePinLocked(newPinRecord(id, version, until.UnixMilli(), until), now)
+		if _, isStored := tracker.pins[key]; !isStored {
+			return 0, fmt.Errorf("pin video=%s: too many videos are pinned: maxPinCount=%d", id.GetLabel(), policy.MaxPinCount)
 		}
 	}
-	return nil
+	return supersedingVersion, nil
 }
 
 func (tracker *Tracker) reservePinsLocked(count int, now time.Time) {
@@ -95,41 +113,19 @@ func (tracker *Tracker) reservePinsLocked(count int, now time.Time) {
 	}
 }
 
-// ResetHeat ends the pin of a video and forgets its reads, including those that are yet to be reported. If they justified
-// replicas, it adds a record for the candidates that miss the demotion, and reports that SavePins must follow.
-// It keeps a pin that was set within requestAge, and so after the demotion was requested.
-func (tracker *Tracker) ResetHeat(id videoid.ID, requestAge time.Duration) (needsSave bool) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	now := time.Now()
-	// A negative age comes from a wrong clock, which must not make a pin permanent.
-	pin := tracker.pins[id.GetHash()]
-	if pinAge := now.Sub(time.Unix(0, pin.Version)); pin.IsActive(now) && pinAge >= 0 && pinAge < requestAge {
-		return false
-	}
-	if needsSave = tracker.engine.IsInDemand(describeVideo(id), now); needsSave {
-		version := tracker.getNextVersionLocked(id, now.Add(-requestAge)) // Below that of a later pin which only other candidates have.
-		tracker.mergePinLocked(newPinRecord(id, version, 0, now.Add(heat.ExpiryTime*tracker.HalfLife)), now)
-	}
-	tracker.resetHeatLocked(id.GetHash(), now)
-	return needsSave
-}
-
-func (tracker *Tracker) resetHeatLocked(key uint64, now time.Time) {
-	tracker.engine.Reset(policy.Video{Key: key})
-	tracker.resetAt[key] = now
-}
-
 // mergePeerPinsLocked also resets the heat of each video whose demotion this node has missed.
 func (tracker *Tracker) mergePeerPinsLocked(records []policy.PinRecord, now time.Time) {
 	tracker.reservePinsLocked(len(records), now)
 	for _, record := range records {
 		stored := tracker.pins[record.Key]
-		_, isReset := tracker.resetAt[record.Key]
-		// Each candidate records a demotion under its own version. A second reset would discard the reads since the first.
-		isReset = isReset || stored.IsDemotion() && record.Version-stored.Version < int64(maxReportAge)
+		isReset := now.Sub(tracker.resets[record.Key].appliedAt) <= maxReportAge && tracker.isDemotedLocked(record.Key)
+		// A second reset would discard the reads since the first.
+		isReset = isReset || stored.IsDemotion() && record.Version-stored.Version < int64(maxReportAge) // See resolveVersionLocked.
 		if record.IsDemotion() && record.Version > stored.Version && !isReset {
-			tracker.resetHeatLocked(record.Key, now)
+			tracker.resetHeatLocked(record.Key, record.Version, now)
+		}
+		if reset, hasReset := tracker.resets[record.Key]; hasReset && reset.version >= record.Version {
+			record.Version, record.UntilUnixMillis = reset.version, 0 // That demotion may have needed no record so far.
 		}
 		tracker.mergePinLocked(record, now)
 	}

@@ -11,7 +11,7 @@ import (
 func (tracker *Tracker) PredictRetention(replica localstore.Replica, now time.Time) time.Duration {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.engine.PredictRetention(describeVideo(replica.ID), describeReplica(replica), now, tracker.GetEvaluationInterval())
+	return tracker.engine.PredictRetention(describeVideo(replica.ID), tracker.describeReplicaLocked(replica), now, tracker.GetEvaluationInterval())
 }
 
 // IsReleaseUrgent returns policy.Engine.IsReleaseUrgent.

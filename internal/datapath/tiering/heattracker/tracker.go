@@ -5,7 +5,6 @@ package heattracker
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"sync"
 	"time"
 
@@ -47,7 +46,7 @@ type Tracker struct {
 
 	mutex       sync.Mutex
 	engine      *policy.Engine
-	resetAt     map[uint64]time.Time // By ID.GetHash. Reads before a reset may be reported after it.
+	resets      map[uint64]heatReset // By ID.GetHash.
 	savedAt     time.Time
 	isChanged   bool
 	pins        policy.PinTable // The engine has the active ones.
@@ -63,7 +62,7 @@ func Open(options Options) *Tracker {
 	now := time.Now()
 	tracker := &Tracker{
 		Options: options, snapshotInterval: max(options.HalfLife/4, minSnapshotInterval),
-		resetAt: map[uint64]time.Time{}, savedAt: now,
+		resets: map[uint64]heatReset{}, savedAt: now,
 		pins: policy.PinTable{}, videoLocks: map[uint64]chan struct{}{}, pinWriter: semaphore.NewWeighted(1),
 	}
 	leadTime := min(releaseLeadIntervals*tracker.GetEvaluationInterval(), options.HalfLife)
@@ -97,8 +96,9 @@ func describeVideo(id videoid.ID) policy.Video {
 	return policy.Video{Key: id.GetHash(), SizeBytes: id.GetSizeBytes(), CreatedAt: id.GetCreatedAt()}
 }
 
-func describeReplica(replica localstore.Replica) policy.Replica {
-	return policy.Replica{StoredAt: replica.StoredAt, IsCommitted: replica.IsCommitted}
+func (tracker *Tracker) describeReplicaLocked(replica localstore.Replica) policy.Replica {
+	reset, isReset := tracker.resets[replica.ID.GetHash()]
+	return policy.Replica{StoredAt: replica.StoredAt, IsCommitted: replica.IsCommitted, IsDemoted: isReset && !replica.StoredAt.After(reset.appliedAt)}
 }
 
 // RecordHeat adds reported reads, and returns the videos that qualify for replicas in this region.
@@ -109,7 +109,7 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 	tracker.isChanged = true
 	for index := range entries {
 		entry := &entries[index]
-		if resetAt, isReset := tracker.resetAt[entry.ID.GetHash()]; isReset && now.Sub(resetAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
+		if reset, isReset := tracker.resets[entry.ID.GetHash()]; isReset && now.Sub(reset.appliedAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
 			continue
 		}
 		video := describeVideo(entry.ID)
@@ -125,13 +125,17 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 func (tracker *Tracker) ShouldRelease(replica localstore.Replica, now time.Time) bool {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.engine.ShouldRelease(describeVideo(replica.ID), describeReplica(replica), now)
+	return tracker.engine.ShouldRelease(describeVideo(replica.ID), tracker.describeReplicaLocked(replica), now)
 }
 
-func (tracker *Tracker) explainVideo(id videoid.ID, replica *policy.Replica) policy.Explanation {
+func (tracker *Tracker) explainVideo(id videoid.ID, replica localstore.Replica, hasReplica bool) policy.Explanation {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.engine.Explain(describeVideo(id), replica, time.Now())
+	var policyReplica *policy.Replica
+	if hasReplica {
+		policyReplica = new(tracker.describeReplicaLocked(replica))
+	}
+	return tracker.engine.Explain(describeVideo(id), policyReplica, time.Now())
 }
 
 func (tracker *Tracker) getViewRate(id videoid.ID) float64 {
@@ -145,7 +149,7 @@ func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
 	now := time.Now()
 	// Replicas that have overflowed to the capacity disk count as pressure too.
 	tracker.engine.ObservePressure(usage.ReplicaBytes, int64(fastTierBudget*float64(usage.Fast.LimitBytes)), now)
-	maps.DeleteFunc(tracker.resetAt, func(_ uint64, resetAt time.Time) bool { return now.Sub(resetAt) > maxReportAge })
+	tracker.removeOldResetsLocked(now)
 	isSnapshotDue := now.Sub(tracker.savedAt) > tracker.snapshotInterval
 	tracker.mutex.Unlock()
 	if isSnapshotDue {

@@ -141,7 +141,12 @@ func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []i
 		if err := ctx.Err(); err != nil {
 			return append(errs, slices.Repeat([]error{&PinError{Causes: []error{err}}}, len(batch)+len(ids))...)
 		}
-		errs = append(errs, promoter.pinBatch(ctx, batch, regions, duration)...)
+		batchErrs, supersedingVersion := promoter.pinBatch(ctx, batch, regions, duration, time.Now().UnixNano())
+		// This node's clock may be behind. Only a concurrent request can supersede the second version too.
+		if supersedingVersion != 0 && ctx.Err() == nil {
+			batchErrs, _ = promoter.pinBatch(ctx, batch, regions, duration, supersedingVersion+1)
+		}
+		errs = append(errs, batchErrs...)
 	}
 	return errs
 }
@@ -153,10 +158,16 @@ func selectPrimaries(view peer.View, group uint32, region int) clustermap.SlotSe
 	return slots | view.SelectSlots(group, view.GetRegionCandidates(region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
 }
 
-func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) []error {
+func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration,
+	version int64,
+) (errs []error, supersedingVersion int64) {
 	view := promoter.Network.GetView()
-	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
-		Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
+	batch := peer.Batch[wire.PinRequest, wire.PinResponse, wire.Status]{
+		Method: wire.Pin, IDs: ids,
+		GetResults: func(_ clustermap.NodeIndex, response *wire.PinResponse) []wire.Status {
+			supersedingVersion = max(supersedingVersion, response.SupersedingVersion)
+			return response.Statuses
+		},
 		GetSlots: func(index int) (slots clustermap.SlotSet) {
 			for _, region := range regions {
 				slots |= selectPrimaries(view, ids[index].GetGroup(), region)
@@ -164,7 +175,7 @@ func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, region
 			return slots
 		},
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.PinRequest {
-			return &wire.PinRequest{IDs: ids, DurationMillis: duration.Milliseconds()}
+			return &wire.PinRequest{IDs: ids, DurationMillis: duration.Milliseconds(), Version: version}
 		},
 	}
 	outcomes := make([][clustermap.RegionCount]regionOutcome, len(ids))
@@ -177,26 +188,36 @@ func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, region
 			outcome.err = status.GetError()
 		}
 	}
-	errs := make([]error, len(ids))
+	errs = make([]error, len(ids))
 	for index := range ids {
 		errs[index] = combineOutcomes(view.Map, regions, outcomes[index])
 	}
-	return errs
+	return errs, supersedingVersion
 }
 
-func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
-	if err := promoter.Heat.PinVideos(ctx, request.IDs, time.Duration(request.DurationMillis)*time.Millisecond); err != nil {
+func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.PinResponse, error) {
+	supersedingVersion, err := promoter.Heat.PinVideos(ctx, request.IDs, time.Duration(request.DurationMillis)*time.Millisecond, request.Version)
+	if err != nil {
 		promoter.Failures.RecordFailure(failurelog.Promotion, err)
-		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
+		return &wire.PinResponse{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
-	return promoter.Local.AcknowledgeWrites(request.IDs, promoter.restoreReplicas(ctx, request.IDs), origin.Epoch), nil
+	statuses := promoter.Local.AcknowledgeWrites(request.IDs, promoter.restoreReplicas(ctx, request.IDs), origin.Epoch).Statuses
+	return &wire.PinResponse{Statuses: statuses, SupersedingVersion: supersedingVersion}, nil
 }
 
-// restoreReplicas gives this node a replica of each video, and records the failures.
+// restoreReplicas gives this node a replica of each video whose pin no demotion has superseded, and records the failures.
 func (promoter *Promoter) restoreReplicas(ctx context.Context, ids []videoid.ID) []error {
-	errs := promoter.Replicator.RestoreReplicas(ctx, &wire.RestoreRequest{IDs: ids, Source: clustermap.NoNode, IsPromotion: true})
-	for _, err := range errs {
+	errs := slices.Repeat([]error{wire.ErrSuperseded}, len(ids))
+	request, indexes := &wire.RestoreRequest{Source: clustermap.NoNode, IsPromotion: true}, make([]int, 0, len(ids))
+	for index, id := range ids {
+		if !promoter.Heat.IsDemoted(id) {
+			request.IDs, indexes = append(request.IDs, id), append(indexes, index)
+		}
+	}
+	for position, err := range promoter.Replicator.RestoreReplicas(ctx, request) {
 		promoter.Failures.RecordFailure(failurelog.Promotion, err)
+		promoter.Heat.RecordDemotion(request.IDs[position]) // One may have overtaken the copy.
+		errs[indexes[position]] = err
 	}
 	return errs
 }
