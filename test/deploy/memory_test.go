@@ -5,6 +5,7 @@ package deploy
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
@@ -25,6 +27,8 @@ const (
 	largeVideoBytes = 60_000_000
 	// uploadBytes is three times what a node may buffer of an upload.
 	uploadBytes = 3*uploadBufferKiB<<10 - 1
+	// On busy cores the measurement outlasts the 30 s after which an upload without progress gets 408.
+	withheldBytes, keepAliveInterval = 32, 10 * time.Second
 )
 
 // The bounds of docs/deployment.md#memory-and-limits.
@@ -109,16 +113,21 @@ func TestMemoryStaysBounded(t *testing.T) {
 	}
 }
 
-// stallClients leaves the uploads one byte short and the readers without reading, all at the same time. A client that
+// stallClients leaves the uploads a few bytes short and the readers without reading, all at the same time. A client that
 // gets 503 tries again, so all of them hold the node's memory while whileStalled runs. Then every upload must succeed.
 func stallClients(t *testing.T, node *testcluster.Process, token string, videos []testcluster.Video, whileStalled func()) {
 	var writers sync.WaitGroup
 	content := testcluster.GenerateContent(uploadBytes)
+	stallCtx, endStall := context.WithCancel(t.Context())
+	defer endStall()
 	uploads, readers := make([]net.Conn, *uploadCount), make([]net.Conn, *stalledReaderCount)
 	startUpload := func(index int) {
 		upload := sendRaw(t, node.Address, formatUploadHeader(token, fmt.Sprintf("Content-Length: %d", uploadBytes)))
 		uploads[index] = upload
-		writers.Go(func() { _, _ = upload.Write(content[1:]) }) // The response reports a failure.
+		writers.Go(func() {
+			_, _ = upload.Write(content[withheldBytes:]) // The response reports a failure.
+			go sendWithheldBytes(stallCtx, upload, content[:withheldBytes])
+		})
 	}
 	getOffset := func(index int) int {
 		return index / len(videos) * 37 % (largeVideoBytes/videoid.ChunkBytes - 8) * videoid.ChunkBytes
@@ -141,15 +150,25 @@ func stallClients(t *testing.T, node *testcluster.Process, token string, videos 
 		return isUploadShed(t, uploads[index])
 	})
 	whileStalled()
-	for _, upload := range uploads {
-		_, _ = upload.Write(content[:1])
-	}
+	endStall()
 	for index, upload := range uploads {
+		testcluster.Require(t, upload.SetReadDeadline(time.Now().Add(responseTimeout)))
 		response, err := http.ReadResponse(bufio.NewReader(upload), nil)
 		if testcluster.Require(t, err); response.StatusCode != http.StatusCreated {
-			t.Errorf("uploadIndex=%d status=%d, expected 201", index, response.StatusCode)
+			body, _ := io.ReadAll(response.Body)
+			t.Errorf("uploadIndex=%d status=%d body=%.300q, expected 201", index, response.StatusCode, body)
 		}
 	}
+}
+
+// sendWithheldBytes completes an upload when stallCtx ends. Until then it sends one byte per keepAliveInterval, but never the last.
+func sendWithheldBytes(stallCtx context.Context, upload net.Conn, withheld []byte) {
+	_ = upload.SetWriteDeadline(time.Time{})
+	for ; len(withheld) > 1 && wait.Sleep(stallCtx, keepAliveInterval); withheld = withheld[1:] {
+		_, _ = upload.Write(withheld[:1])
+	}
+	<-stallCtx.Done()
+	_, _ = upload.Write(withheld)
 }
 
 // retryShedClients restarts the clients for which isShed is true, until there is none. Each pass must admit one.
