@@ -14,7 +14,7 @@ A gateway also keeps to a named resolver that is only suspect, as the candidates
 | A resolver that depends only on the ID | Not built: nearly every cold byte would take one more transfer and digest |
 
 **Cost.** A cold view starts one local round trip later, and its candidate sends two small calls then and every 2 s. The shedder's lookup latency includes that round trip.
-For a kilobyte video, the first candidate proposes only at the second read, so the first one can still be rebuilt apart. A shared or later range of a request waits up to 280 ms for a resolver that is [already suspect](suspect-resolver-delayed-reads.md).
+An exception for kilobyte videos was [later removed](small-video-had-two-resolvers.md). A shared or later range of a request waits up to 280 ms for a resolver that is [already suspect](suspect-resolver-delayed-reads.md).
 A resolver that is silent for longer is still replaced. Nodes of 0.3.0 refuse the new method, and choose alone.
 
 **Measured.** With three copies of `TestCrossRegionTraffic` and 16 busy loops on two cores, 1 of 18 runs had a second rebuild before, and none of 36 after. That is too few to show a rate.

@@ -56,6 +56,8 @@ type Latency struct {
 	Minimum time.Duration
 	// Limit is the latency above which a request is late.
 	Limit time.Duration
+	// SlowNodeLimit is the time for which a request to a slow node is still counted on.
+	SlowNodeLimit time.Duration
 	// AllowsSlowStart says that Limit includes the further round trips of a connection in slow start. Even that delivers
 	// its first bytes at once, so a node that is silent for much longer than the region's first reply took is late.
 	AllowsSlowStart bool
@@ -142,7 +144,10 @@ func (plan *Plan) addToForecast(expected *forecast, source *Source, now time.Dur
 	if latency.silenceLimit > 0 && peers.GetSilenceDuration(source.Node) > elapsed-latency.Minimum/2 {
 		limit = min(limit, latency.silenceLimit)
 	}
-	isOnTime := peerHealth == health.Responsive && elapsed < limit && !peers.IsSlow(source.Node)
+	if peers.IsSlow(source.Node) {
+		limit = min(limit, latency.SlowNodeLimit)
+	}
+	isOnTime := peerHealth == health.Responsive && elapsed < limit
 	switch {
 	case isOnTime:
 		expected.onTime |= source.Parts

@@ -36,17 +36,13 @@ func getArbiter(view peer.View, id videoid.ID) clustermap.NodeIndex {
 
 // agreeOnResolver returns the node that rebuilds a cold video for this region.
 func (resolver *Resolver) agreeOnResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {
-	isFirstCandidate, now, isProposer := view.GetNode(id.GetGroup(), view.Region*view.Width) == view.Self, time.Now(), false
+	now, isProposer := time.Now(), false
 	current := resolver.updateAgreement(id, func(state *agreement) {
 		if state.pending != nil {
 			return
 		}
 		if !state.hasResolver || !canResolve(view, state.resolver) {
 			*state = agreement{hasResolver: true, resolver: resolver.selectResolver(view, origin, id)}
-			// A proposal costs about as much as a small video's rebuild, and most cold videos are read once.
-			if isFirstCandidate && id.GetSizeBytes() <= videoid.SmallBytes {
-				return
-			}
 		}
 		if state.sharedAt == 0 && view.Self != getArbiter(view, id) {
 			state.pending = make(chan struct{})

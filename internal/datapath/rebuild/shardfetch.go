@@ -17,6 +17,10 @@ import (
 // initialCongestionWindowBytes is what Linux sends in the first round trip of a new or idle connection.
 const initialCongestionWindowBytes = 10 * 1400
 
+// slowNeighborLimit delays the hedge of a slow local holder for a range of several chunks. One short pause makes a holder
+// slow, and each hedge sends a shard of the range across regions.
+const slowNeighborLimit = 20 * time.Millisecond
+
 // computeSlowStartLatency returns the latency of a response on such a connection, which doubles its bytes in each round trip.
 func computeSlowStartLatency(sizeBytes int64, roundTrip time.Duration) time.Duration {
 	return roundTrip * time.Duration(bits.Len64(uint64(sizeBytes/initialCongestionWindowBytes+1)))
@@ -71,6 +75,9 @@ func (search *search) planShards(requiredCount int, seed uint64, waitTime time.D
 			latency.Limit, latency.AllowsSlowStart = slowStartLimit, search.priority != wire.PriorityBackground && region != view.Region
 		}
 		plan.Latencies[region] = latency
+	}
+	if search.chunkRange.Count > 1 {
+		plan.Latencies[view.Region].SlowNodeLimit = slowNeighborLimit
 	}
 	return plan
 }

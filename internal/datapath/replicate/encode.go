@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -44,7 +45,8 @@ func (replicator *Replicator) handleEncode(
 		case !view.IsUnchangedSince(id.GetGroup(), origin.Epoch):
 			encodings[index].Status = wire.StatusStale
 		default:
-			slots := view.GetResponsiveSlots(id.GetGroup(), regionSlots&^assumed[index])
+			// An unresponsive holder gets its grace period, because the repair of its fragment would cross regions.
+			slots := view.SelectSlots(id.GetGroup(), regionSlots&^assumed[index], health.Unresponsive, view.Width)
 			tasks, taskIndexes = append(tasks, EncodeTask{ID: id, Slots: slots}), append(taskIndexes, index)
 		}
 	}
