@@ -66,7 +66,8 @@ func (t *Table) RemoveKey(key uint64) {
 // follow the number of recently read videos, not the size of the library.
 func (t *Table) insertEntry(added entry, now Time) {
 	if len(t.entries) == t.maxEntryCount {
-		if index, score := t.sampleColdestEntry(now); score <= added.getEvictionScore(now) {
+		// A part of a view competes as a whole one, because its other parts can only add to an entry.
+		if index, score := t.sampleColdestEntry(now); score <= max(1, added.getEvictionScore(now)) {
 			t.replaceEntry(index, added)
 		}
 		return
