@@ -9,4 +9,6 @@ The count is not transactional. It can miss a video whose coordinator crashes, o
 
 Test: `TestRacingCoordinatorsCountOneDemotion`.
 
-The missed count in a race is open. Its expected failure is `TestDemotionIsCountedIfSecondCoordinatorDropsLowestReplica`.
+The missed count in a race is open. Letting the second coordinator count, when the other holders report recent releases, was tried. It passed the test, but then one
+`demote` counted twice if the lowest holder's commit was 2 or 3 s late: the first attempt counted without that holder, and the retry with it. The votes do not say whether
+a release was counted, and a further round for a metric was not built. Its expected failure is `TestDemotionIsCountedIfSecondCoordinatorDropsLowestReplica`.

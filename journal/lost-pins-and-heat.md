@@ -23,6 +23,11 @@ A record has the video's hash and bucket instead of its ID: with IDs, full table
 That limit also rules out a copy of each pin in the other regions, so a region that loses all three candidates' disks loses the pin.
 A crash still loses the views since the last snapshot, at most a quarter of a half-life or one minute. The node then keeps its replicas for two half-lives.
 
+Neither has a small fix, and none was coded:
+
+- Copies of a pin in the other regions need a region in each record, a new stored format, up to three times the records, and an exchange between regions. A repeated `promote` restores the pin.
+- A snapshot rewrites the state file on every volume, with up to 262,144 entries. One per minute would be 30 times the default rate, and would still lose a minute. Only an fsynced log of views loses none.
+
 ## Cost
 
 A promotion, and the demotion of a pinned or watched video, rewrite the state file of three nodes per region. Concurrent ones share a write.

@@ -18,4 +18,6 @@ Those reads now take 215 to 250 ms after a pause, and 365 to 520 ms after a cut.
 **Tests.** `chunkfetch.TestPlanHedgesASilentHolderButNoneInSlowStart` and `simulation.TestSilentHolderCostsALargeRangeOneRoundTrip`.
 
 **Open.** `TestSilentHolderAddsAtMostOneRoundTrip` is the expected failure: 218 ms, against 93 ms without the fault.
+A silence shows only after one round trip and a margin, and the hedge takes another, so only a spare shard in the first requests can meet the limit.
+That was tried, and passed the test. It was not kept: every rebuild then fetches 7 remote shards instead of 6, and `TestBurstRequestsExtraShardsOnlyForLateHolder` fails.
 The excess after a cut does not reproduce in the simulation (at most 268 ms), which has no TCP and its own failure detector.

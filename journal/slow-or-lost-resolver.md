@@ -16,6 +16,8 @@ Skipping a resolver that is suspect or late was considered. Both states are comm
 **Cost.** A hedge repeats at most 1 MiB, and a change of resolver loses the read-ahead. A hedged first chunk from start shards changes no resolver, and `coralreel_rebuilds_total` omits it.
 
 **Still open.** That first chunk waits for one local hedge if the paused holder is its resolver or the first candidate. Asking two nodes at once would double the shard reads of every cold start, and was not built.
+A fixed hedge after 15 ms was tried. It met the test's limit, but in the same run a later range of `TestRequestDoesNotWaitForSuspectResolver` took 478 ms, against a limit of 120 ms.
+It would also repeat every start whose disks take longer than 15 ms, so it was not kept.
 
 **Tests.** In `simulation`: `TestViewLeavesASlowResolverThatAnswersPings`, `TestLaterSliceOutlastsTheFetchThatItWaitedFor` and `TestColdStartWithPausedResolver`,
 which bounds the wait and marks its rest as an expected failure.
