@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,8 +41,10 @@ func (cluster *cluster) waitForConvergence(stableTime time.Duration) {
 	startedAt, changedAt, writeCount := time.Now(), time.Now(), -1
 	for isConverged := false; !isConverged && !cluster.hasViolation(); {
 		time.Sleep(time.Second)
+		dueRelease := cluster.describeDueRelease()
 		cluster.withLock(func() {
 			subject, deviation := cluster.findDeviationLocked()
+			deviation = cmp.Or(deviation, dueRelease)
 			if deviation != "" || writeCount != cluster.writeCount {
 				changedAt, writeCount = time.Now(), cluster.writeCount
 			}
@@ -51,6 +54,25 @@ func (cluster *cluster) waitForConvergence(stableTime time.Duration) {
 			}
 		})
 	}
+}
+
+// describeDueRelease names a replica that its holder's policy no longer needs, as after a missed demotion, or returns "".
+func (cluster *cluster) describeDueRelease() string {
+	var videos []*video
+	cluster.withLock(func() { videos = slices.Clone(cluster.acknowledged) })
+	for _, member := range cluster.listNodes() {
+		running := cluster.getProcess(member)
+		if running == nil || cluster.getMap().Nodes[member.index].State == clustermap.StateRemoved {
+			continue
+		}
+		for _, subject := range videos {
+			demoter := running.dataPath.Demoter
+			if replica, exists := demoter.Local.FindReplica(subject.id); exists && demoter.Heat.ShouldRelease(replica, time.Now()) {
+				return fmt.Sprintf("node=%s has yet to release video=%s", member.name, subject.id.GetLabel())
+			}
+		}
+	}
+	return ""
 }
 
 func (cluster *cluster) findDeviationLocked() (*video, string) {

@@ -97,3 +97,18 @@ func TestHolderThatMissedDemotionReleasesReplicaWithManyPinRecords(t *testing.T)
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+func TestDemotedReplicaThatItsRegionKeepsCausesNoFurtherCommits(t *testing.T) {
+	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
+		subject := cluster.createColdVideo()
+		time.Sleep(time.Second)
+		cluster.getHeatTracker(1).RecordDemotion(subject.id)
+		time.Sleep(time.Minute)
+		cluster.recordViews(cluster.getHolder(2), subject, 1000)
+		time.Sleep(time.Minute)
+		cluster.getHeatTracker(0).RecordDemotion(subject.id) // As if it had only now received the record.
+		time.Sleep(2 * time.Minute)
+		cluster.checkQuiescence(func() { time.Sleep(2 * time.Minute) })
+		cluster.requireReplicaCount(subject, 2)
+	})
+}

@@ -15,8 +15,9 @@ const MaxOptionalRecordCount = policy.MaxPinCount / 4
 // heatReset is a forced demotion that this process has applied. Earlier reads and pins may arrive after it, so it is kept for
 // maxReportAge, and for as long as the demotion has a record.
 type heatReset struct {
-	appliedAt time.Time
-	version   int64
+	appliedAt       time.Time
+	version         int64
+	isReplicaNeeded bool // See KeepReplica.
 }
 
 // ResetHeat applies a forced demotion, unless the video has a higher version. It ends the pin and forgets the reads, including those
@@ -46,6 +47,17 @@ func (tracker *Tracker) RecordDemotion(id videoid.ID) {
 		if tracker.resetHeatLocked(key, version, now); len(tracker.pins) < MaxOptionalRecordCount {
 			tracker.mergeDemotionLocked(id, version, now)
 		}
+	}
+}
+
+// KeepReplica returns a demoted replica to the ordinary policy, because its region has voted to keep it. Its release
+// would otherwise be attempted in every period.
+func (tracker *Tracker) KeepReplica(id videoid.ID) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if reset, isReset := tracker.resets[id.GetHash()]; isReset {
+		reset.isReplicaNeeded = true
+		tracker.resets[id.GetHash()] = reset
 	}
 }
 

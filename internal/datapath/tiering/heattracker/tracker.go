@@ -98,7 +98,8 @@ func describeVideo(id videoid.ID) policy.Video {
 
 func (tracker *Tracker) describeReplicaLocked(replica localstore.Replica) policy.Replica {
 	reset, isReset := tracker.resets[replica.ID.GetHash()]
-	return policy.Replica{StoredAt: replica.StoredAt, IsCommitted: replica.IsCommitted, IsDemoted: isReset && !replica.StoredAt.After(reset.appliedAt)}
+	isDemoted := isReset && !reset.isReplicaNeeded && !replica.StoredAt.After(reset.appliedAt)
+	return policy.Replica{StoredAt: replica.StoredAt, IsCommitted: replica.IsCommitted, IsDemoted: isDemoted}
 }
 
 // RecordHeat adds reported reads, and returns the videos that qualify for replicas in this region.
