@@ -12,3 +12,4 @@ Skipping it silently was rejected: exit code 0 would then describe a backup that
 **Cost.** An operator who restores a deleted video on purpose must export to a new directory.
 
 **Tests.** `TestIsolatedNodeDoesNotUndoExportedDeletion` and `TestExportOfHalfRestoredClusterKeepsTombstones`. The latter replaces `TestExportOfALiveVideoRemovesItsTombstone`, which required the bug.
+`TestExportOfLiveVideoWithTombstoneDoesNotSucceed` keeps its scenario and its purpose: a successful export restores every video that its cluster serves.

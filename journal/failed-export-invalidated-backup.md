@@ -14,4 +14,5 @@ A directory that has exported files but no valid manifest counts as an incomplet
 After a failed run that added videos, 0.3.0 imports all of them and exits with 1, as it did before.
 
 **Tests.** `TestFailedUpdateLeavesExportCompleteAndCounted` and `TestDamagedManifestImportsAndIsRepaired`.
-`TestInterruptedUpdateRestoresNoDeletedVideo` expected "did not finish", and now expects success with the same counts.
+`TestInterruptedUpdateRestoresNoDeletedVideo` expected "did not finish", and now expects success with the same counts, and a failure once a file is missing.
+`TestInterruptedUpdateOfUnfinishedExportFailsImport` keeps the former expectation for the case in which no run has completed.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func TestDeletionPrevailsOverAnOlderExportInEitherOrder(t *testing.T) {
@@ -41,6 +42,35 @@ func TestInterruptedUpdateRestoresNoDeletedVideo(t *testing.T) {
 	h.checkExport(source, Summary{}, "unavailable")
 	destination, _ := newMockCluster(0)
 	h.checkImport(destination, Summary{Copied: 9, Deleted: 1, Tombstones: 1}, "")
+	// That success needs every video of the complete run. The file of the deleted one replaces none.
+	testsupport.RequireSuccess(t, os.Remove(getVideoPath(h.directory, ids[4])))
+	h.checkImport(newEmptyCluster(), Summary{Copied: 8, Deleted: 1, Tombstones: 1}, "has 9 videos, but its manifest says 10")
+}
+
+func TestInterruptedUpdateOfUnfinishedExportFailsImport(t *testing.T) {
+	h := harness{t, t.TempDir()}
+	source, ids := newMockCluster(11)
+	source.failures[ids[10]] = client.ErrUnavailable
+	h.checkExport(source, Summary{Copied: 10, Failed: 1}, "unavailable")
+	_ = source.ImportTombstone(t.Context(), ids[3])
+	source.listErr = client.ErrUnavailable
+	h.checkExport(source, Summary{}, "unavailable")
+	h.checkImport(newEmptyCluster(), Summary{Copied: 9, Deleted: 1, Tombstones: 1}, "did not finish")
+}
+
+// A successful export restores every video that its cluster serves.
+func TestExportOfLiveVideoWithTombstoneDoesNotSucceed(t *testing.T) {
+	h := harness{t, t.TempDir()}
+	source, ids := newMockCluster(3)
+	_ = source.ImportTombstone(t.Context(), ids[0])
+	h.checkExport(source, Summary{Copied: 2, Tombstones: 1}, "")
+	restored, _ := newMockCluster(3)
+	h.checkExport(restored, Summary{Present: 2, Failed: 1}, "export to an empty directory to keep it")
+	h.checkImport(newEmptyCluster(), Summary{Copied: 2, Tombstones: 1}, "")
+
+	empty := harness{t, t.TempDir()}
+	empty.checkExport(restored, Summary{Copied: 3}, "")
+	empty.checkImport(newEmptyCluster(), Summary{Copied: 3}, "")
 }
 
 func TestVersion1ImportsAndUpgrades(t *testing.T) {

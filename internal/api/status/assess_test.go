@@ -12,7 +12,8 @@ import (
 )
 
 // These tests cover what digests alone prove, which is the result once a status may compare no more records.
-// The simulation covers the comparison of records.
+// simulation/status_counts_test.go has the exact counts, which need the comparison of records.
+// A video at risk adds no critical machine, because it makes every node unsafe to stop.
 
 // buildSummaries returns the summaries of a group that has its target layout.
 func buildSummaries(clusterMap *clustermap.Map, committed, hot wire.Digest) []*wire.Summary {
