@@ -2,7 +2,7 @@
 
 **Found by** a search for twins of [a removal that trusted older nodes](removal-trusted-replaced-older-nodes.md). It needs no older release.
 Five primaries got new disks, and the sixth stopped during their repair. The status was `UNKNOWN` and its removal was refused, but only for `repair.delay`.
-After that the status and listings omitted its videos, and the removal was accepted and lost them.
+After that the status was `HEALTHY`, and the removal was accepted and lost 6 and 9 of 200 videos in two runs.
 
 **Cause.** The stopped node's slots went to a spare machine, which ended each move once it had every reachable video. The group then listed only nodes that answered, so they all became complete.
 

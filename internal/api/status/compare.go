@@ -424,9 +424,14 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 
 // mayBeInProgress reports whether a write in progress may explain what a video lacks. Holders with a visible fault take
 // writes too, so a video with a replica gets every inspection before it counts as at risk.
+// No write changes the counts of a video that is not at risk, and that lacks the record of a holder which serves nothing.
 func (group *groupHolders) mayBeInProgress(layout videoLayout) bool {
-	needsConfirmation := layout.hasRecord(replicaRecord) && group.assessVideo(layout).atRiskCount > 0
-	return slices.ContainsFunc(group.findIncompleteHolders(layout), func(member holder) bool {
+	incomplete, isAtRisk := group.findIncompleteHolders(layout), group.assessVideo(layout).atRiskCount > 0
+	if !isAtRisk && slices.ContainsFunc(incomplete, func(member holder) bool { return member.served == 0 }) {
+		return false
+	}
+	needsConfirmation := isAtRisk && layout.hasRecord(replicaRecord)
+	return slices.ContainsFunc(incomplete, func(member holder) bool {
 		return !member.hasVisibleFault || needsConfirmation && member.served != 0
 	})
 }

@@ -72,7 +72,9 @@ func TestRoundWithoutAnswerChangesNoCount(t *testing.T) {
 				gateway := cluster.getSpareNode(0)
 				cluster.requireCounts(gateway, 5, 0)
 				var failedCount atomic.Int64
-				cluster.failSteps(func(current step) bool { return isUnanswered(current) && failedCount.Add(1) > 0 || isShardRequest(current) })
+				cluster.failSteps(func(current step) bool {
+					return isUnanswered(current) && failedCount.Add(1) > 0 || isShardRequest(current)
+				})
 				cluster.requireCounts(gateway, 5, 0)
 				if failedCount.Load() == 0 {
 					t.Error("failedCount=0: the status made no call of that round")

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -34,5 +35,21 @@ func TestPauseDuringStatusDelaysItByDownTimeout(t *testing.T) {
 		resume := pauseHolder()
 		resume()
 		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// An upload during a pause can be stored as 3+3, so the region's running primary lacks it too.
+func TestStatusDoesNotReinspectVideoThatPausedHolderDegrades(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		gateway, skipped := cluster.getSpareNode(0), cluster.listRegionNodes(2)
+		cluster.failSteps(func(current step) bool {
+			return isWrite(current, skipped...) || current.isResponse && current.method == uint8(wire.Summarize) && slices.Contains(skipped, current.process.node)
+		})
+		cluster.createHotVideo()
+		defer cluster.pauseNode(cluster.getHolder(7))()
+		cluster.requireSuccessWithin(downTimeout+time.Second, func() error {
+			cluster.requireCounts(gateway, 1, 0)
+			return nil
+		})
 	})
 }
