@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ const nginxMainConfiguration = `daemon off;
 master_process off;
 pid nginx.pid;
 error_log stderr warn;
-events {}
+%s
 http {
     client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
     access_log off;
@@ -34,8 +35,11 @@ func (site proxySite) startNginx(replacements ...string) (address string) {
 	address = site.allocateAddress()
 	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf", append(replacements, "listen 443", "listen "+address,
 		"127.0.0.1:6999", site.allocateAddress(), "/var/cache/nginx/coralreel", filepath.Join(site.directory, "cache"))...)
+	manual, err := os.ReadFile(testcluster.GetSourcePath("docs/cdn.md"))
+	testcluster.Require(site.t, err)
+	connectionLimits := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(manual)[1]
 	path := filepath.Join(site.directory, "nginx.conf")
-	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, includePath), 0o600))
+	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, connectionLimits, includePath), 0o600))
 	return startProxy(site.t, exec.Command("nginx", "-p", site.directory, "-c", path), address)
 }
 
