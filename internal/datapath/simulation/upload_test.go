@@ -82,17 +82,23 @@ func (cluster *cluster) requireUploadWithin(maxDuration time.Duration, sizeBytes
 	})
 }
 
+// The limit follows from a control upload without the stall.
 func TestUploadDoesNotWaitForStalledDisk(t *testing.T) {
+	const margin = crossRegionRoundTrip * 3 / 4
 	// Slot 0 is in the gateway's region, slot 3 forwards the first chunk, and slot 4 receives it.
 	for _, slot := range []int{0, 3, 4} {
-		const networkTime = 2 * crossRegionRoundTrip // One precedes the ID: see journal/refused-upload-stayed-published.md.
 		for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
 			t.Run(fmt.Sprintf("slot=%d/sizeBytes=%d", slot, sizeBytes), func(t *testing.T) {
 				simulateScenario(t, func(cluster *cluster) {
 					cluster.waitUntilReady()
+					startedAt := time.Now()
+					cluster.requireUploadWithin(2*crossRegionRoundTrip+margin, sizeBytes)
+					// Only the control's whole round trips count, so its disk latency and jitter add no margin.
+					networkTime := time.Since(startedAt).Truncate(crossRegionRoundTrip)
+					time.Sleep(peer.LagTimeout) // The control's sixth write ends before the stall.
 					resume := cluster.stallDisks(cluster.getHolder(slot))
 					for range 3 {
-						cluster.requireUploadWithin(networkTime+crossRegionRoundTrip*3/4, sizeBytes)
+						cluster.requireUploadWithin(networkTime+margin, sizeBytes)
 						time.Sleep(peer.LagTimeout)
 					}
 					resume()
