@@ -6,13 +6,13 @@
 
 **Cause.** Any number of faulty disks counted as holders of the tombstone, even all nine. Their blocked replica writes completed later.
 
-**Fix.** They count only once three nodes have stored the tombstone, or if they are full. Otherwise the upload gets `504`.
-Requiring the faults to be within the budget would also have ended the refusals while the disks of two regions stall, although the third has the tombstone.
+**A first fix** counted them once three nodes had stored the tombstone. Those can be one region, so a refused video still stayed after the loss of that region and the gateway.
 
-**Cost.** With more than six faulty disks in its group, an upload can get `504` instead of `503`.
+**Fix.** A stalled or failed disk never counts. A refusal after the ID was sent needs a tombstone that is as durable as a delete's, and otherwise the upload gets `504`.
+Only a disk that is too full for the tombstone counts without it, because it had no space for the video.
+Counting faulty disks up to the fault budget would keep more refusals, but on as few as four tombstones, which a region plus one machine can have.
 
-**Limit.** A refused video still stays if all nodes that stored its tombstone, and the gateway, are lost before any faulty disk recovers,
-and the other nodes crash, which discards the deletion from their memory. That is beyond the fault budget. The only known fix is the `504` during a stall of two regions that is rejected above.
-The expected failure is `simulation.TestRefusedUploadIsDeletedAfterLossOfEveryTombstone`.
+**Cost.** An upload that fails at its seal because of stalled or failed disks gets `504` instead of `503`, unless the other candidates are durable. One stalled disk while a region is down is such a case. The gateway still deletes the video.
 
-**Tests.** `simulation.TestRefusalNeedsStoredTombstones`, `TestUploadWithoutTombstonesHasUnknownOutcome` and `TestRefusedUploadIsDeletedAfterLossOfGateway`.
+**Tests.** `simulation.TestRefusedUploadIsDeletedAfterLossOfEveryTombstone`, `TestRefusalNeedsStoredTombstones`, `TestUploadWithoutTombstonesHasUnknownOutcome`,
+`TestRefusedUploadIsDeletedAfterLossOfGateway` and `TestFailedUploadIsDeletedFromOneRegionsTombstones`.

@@ -20,15 +20,14 @@ Regions that were cut off from the gateway listed a video that had got `503`, an
 In one the answers crossed before the cut, and the client got `201`. In the other they did not. The survivors have the same state in both, and must keep the video in the first.
 So they keep it in the second, and a further phase only moves that last message.
 
-**Fix.** Once it has sent the ID, a gateway refuses only if the candidates that store the tombstone are durable. A connected candidate with a stalled, full or failed disk counts among them:
-it is part of the fault budget, and pulls the tombstone when it recovers. Otherwise the gateway [answers `504`](closed-upload-was-resent.md), within the same 5 s, and goes on deleting the video.
-At least three nodes must [have stored it](refusal-without-tombstone.md).
+**Fix.** Once it has sent the ID, a gateway refuses only if the candidates that store the tombstone are durable. Otherwise the gateway [answers `504`](closed-upload-was-resent.md), within the same 5 s, and goes on deleting the video.
+A stalled or failed disk [does not count](refusal-without-tombstone.md).
 
 That alone would leave every upload of the first seconds after a cut with an unknown outcome. So the ID is issued only after enough candidates have just answered:
 by staging the chunks, or else a ping. Only a fault in an upload's last round trip now leaves its outcome unknown.
 
 **Cost.** A video under 256 KiB takes two round trips between regions instead of one, like every larger one, and nine pings.
-`TestUploadDoesNotWaitForStalledDisk` assumed one round trip for it, which by the argument above allows no true refusal after a cut. It now assumes two, and gives the stalled disk the same margin.
+`TestUploadDoesNotWaitForStalledDisk` assumed one round trip for it, which by the argument above allows no true refusal after a cut. It now measures a control upload without the stall, and gives the stalled disk the former margin of 60 ms over that upload's round trips.
 
 **Tests.** `simulation.TestUploadThatIsRefusedInCutIsNotListed`, `TestRefusedUploadIsDeletedAfterLossOfGateway` and `gateway.TestUploadWithUnknownOutcomeGetsGatewayTimeout`.
 

@@ -67,42 +67,61 @@ func TestUploadWithoutTombstonesHasUnknownOutcome(t *testing.T) {
 	})
 }
 
-// refuseUploadAndWipeNodes requires a refusal while the disks of regions 0 and 1 stall, and then wipes the gateway and
-// lostNodes. Only region 2 stores the tombstone. The blocked replica writes complete afterwards, and a crash of
-// every node discards the deletion logs.
-func (cluster *cluster) refuseUploadAndWipeNodes(lostNodes ...*node) {
+// failUploadAndWipeNodes fails an upload while the disks of stalledNodes stall, and then wipes the gateway and lostNodes.
+// The other candidates store only the tombstone. The blocked replica writes complete afterwards, and a crash of every
+// node discards the deletion logs.
+func (cluster *cluster) failUploadAndWipeNodes(stalledNodes, lostNodes []*node) (isRefused bool) {
 	cluster.t.Helper()
 	cluster.waitUntilReady()
-	gateway, stalled, resumeAt := cluster.getSpareNode(0), cluster.getHolders(0, 1, 2, 3, 4, 5), time.Now().Add(10*time.Second)
+	gateway, resumeAt := cluster.getSpareNode(0), time.Now().Add(10*time.Second)
 	cluster.setInterceptor(func(current step) error {
-		if isWrite(current, stalled...) {
-			if time.Sleep(time.Until(resumeAt)); !isReplicaWrite(current) {
-				return errInjected
-			}
+		if isWrite(current, stalledNodes...) {
+			time.Sleep(time.Until(resumeAt))
+		}
+		if isWrite(current, stalledNodes...) != isReplicaWrite(current) {
+			return errInjected
 		}
 		return nil
 	})
-	if _, err := cluster.uploadVideo(gateway, 1, smallVideoBytes); !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) {
-		cluster.t.Fatalf("err=%v, expected a refusal with a known outcome", err)
+	_, err := cluster.uploadVideo(gateway, 1, smallVideoBytes)
+	if !errors.Is(err, upload.ErrNotDurable) {
+		cluster.t.Fatalf("err=%v, expected ErrNotDurable", err)
 	}
 	cluster.wipeNodes(append(lostNodes, gateway)...)
 	time.Sleep(time.Until(resumeAt) + time.Second)
 	cluster.crashNodes(cluster.listNodes()...)
+	return !errors.Is(err, upload.ErrOutcomeUnknown)
 }
 
 func TestRefusedUploadIsDeletedAfterLossOfGateway(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		cluster.refuseUploadAndWipeNodes()
+		if !cluster.failUploadAndWipeNodes(cluster.getHolders(0, 1, 2), cluster.getHolders(4, 5, 6, 7, 8)) {
+			cluster.t.Error("the upload has an unknown outcome, although two regions stored its tombstone")
+		}
 		cluster.requireSuccess(cluster.checkNoVideoIsListed())
 	})
 }
 
-// See journal/refusal-without-tombstone.md.
-func TestRefusedUploadIsDeletedAfterLossOfEveryTombstone(t *testing.T) {
+func TestFailedUploadIsDeletedFromOneRegionsTombstones(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		cluster.refuseUploadAndWipeNodes(cluster.getHolders(6, 7, 8)...)
-		knownbug.ExpectFailure(t, cluster.checkNoVideoIsListed())
+		cluster.failUploadAndWipeNodes(cluster.getHolders(0, 1, 2, 3, 4, 5), nil)
+		cluster.requireSuccess(cluster.checkNoVideoIsListed())
 	})
+}
+
+// The fault budget covers the nodes with the tombstone, so a video that stays must not have been refused.
+func TestRefusedUploadIsDeletedAfterLossOfEveryTombstone(t *testing.T) {
+	for _, stalledCount := range []int{4, 5, 6} {
+		t.Run(fmt.Sprintf("stalledCount=%d", stalledCount), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				candidates := cluster.getHolders(0, 1, 2, 3, 4, 5, 6, 7, 8)
+				isRefused := cluster.failUploadAndWipeNodes(candidates[:stalledCount], candidates[stalledCount:])
+				if err := cluster.checkNoVideoIsListed(); isRefused {
+					cluster.requireSuccess(err)
+				}
+			})
+		})
+	}
 }
 
 func TestRefusedUploadIsNoDeletedVideo(t *testing.T) {

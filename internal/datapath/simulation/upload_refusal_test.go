@@ -42,8 +42,8 @@ func TestRefusalNeedsStoredTombstones(t *testing.T) {
 				cluster.waitUntilReady()
 				defer cluster.stallDisks(cluster.selectNodes(func(member *node) bool { return member.region < stalledRegionCount })...)()
 				_, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, smallVideoBytes)
-				if isUnknown := stalledRegionCount == 3; !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) != isUnknown {
-					cluster.t.Errorf("err=%v, expected a failure with isUnknown=%t", err, isUnknown)
+				if !errors.Is(err, upload.ErrNotDurable) || !errors.Is(err, upload.ErrOutcomeUnknown) {
+					cluster.t.Errorf("err=%v, expected ErrOutcomeUnknown", err)
 				}
 			})
 		})

@@ -17,9 +17,6 @@ import (
 // maxRefusalDelay is how long after the end of its body a failed upload waits for its tombstones.
 const maxRefusalDelay = 4500 * time.Millisecond
 
-// minTombstoneCount copies outlast the loss of two nodes.
-const minTombstoneCount = 3
-
 // ErrOutcomeUnknown reports a failed upload that may be stored. It must not reach the client as a refusal.
 var ErrOutcomeUnknown = errors.New("the video may be stored until this node reaches its holders")
 
@@ -71,25 +68,21 @@ func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Fai
 	return failures, transfer.isDurable(answered)
 }
 
-// confirmRefusal reports whether the candidates that store the tombstone of id by deadline are durable. A connected
-// candidate with a faulty disk counts too, because it pulls the tombstone when it recovers. That needs
-// minTombstoneCount stored copies, unless the disks are too full to have stored the video.
+// confirmRefusal reports whether the candidates that store the tombstone of id by deadline are durable. A candidate
+// whose disk is too full for a tombstone counts too, because it had no space for the video.
 func confirmRefusal(view peer.View, id videoid.ID, deadline time.Time) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(deadline), abortWaitTimeout))
 	defer cancel()
-	var answered clustermap.SlotSet
-	slotsByStatus := map[wire.Status]clustermap.SlotSet{}
+	confirmed, expected := clustermap.SlotSet(0), view.GetCandidateSlots()
 	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: minWriteTimeout}) {
-		if status == wire.StatusOK || isPermanent(status) {
-			answered = answered.With(target.Slot)
+		if status == wire.StatusOK || status == wire.StatusDiskFull {
+			confirmed = confirmed.With(target.Slot)
+		} else {
+			expected = expected.Without(target.Slot)
 		}
-		stalled := view.GetStalledSlots(id.GetGroup(), view.GetResponsiveSlots(id.GetGroup(), view.GetCandidateSlots()))
-		slotsByStatus[status] = slotsByStatus[status].With(target.Slot)
-		stored, full := slotsByStatus[wire.StatusOK], slotsByStatus[wire.StatusDiskFull]
-		isFinal := stored.Count() >= minTombstoneCount || view.AreReplicasDurable(id.GetGroup(), stored|full)
-		if isFinal && view.AreReplicasDurable(id.GetGroup(), answered|stalled) {
-			return true
+		if view.AreReplicasDurable(id.GetGroup(), confirmed) || !view.AreReplicasDurable(id.GetGroup(), expected) {
+			break
 		}
 	}
-	return false
+	return view.AreReplicasDurable(id.GetGroup(), confirmed)
 }
