@@ -11,8 +11,7 @@ Counting every node that is no sender as missing would have disabled the rule in
 
 **Cost.** A pause during a cut between all regions, together with a restart, can empty caches that missed nothing.
 
-**Limit.** A pause of under about 3 s can go unnoticed. In the simulation a deleted video then stays cached if the paused nodes also lose its announcement,
-all other nodes that logged it stay down or restart after a checkpoint, and the cut-off region's holders are down when the cut heals. That is far beyond the fault budget.
-No fix was coded: pulls at 1 s intervals cannot tell so short a pause from a slow answer. The expected failure is `simulation.TestDeletionDuringShortPauseReachesCachesAfterCut`.
+**A pause of under about 3 s** can go unnoticed by this rule, because pulls at 1 s intervals cannot tell it from a slow answer. A deletion is then lost only if every candidate that acknowledged it stops too,
+which the [audit of lost candidates](power-loss-after-delete.md#the-holders-stay-down-or-had-just-checkpointed) detects.
 
-**Test.** `simulation.TestLogsOfPausedNodesCountAsMissing`. A simulated pause only holds messages, so it does not cover a node's detection of its own pause.
+**Tests.** `simulation.TestLogsOfPausedNodesCountAsMissing` and `TestDeletionDuringShortPauseReachesCachesAfterCut`. A simulated pause only holds messages, so it does not cover a node's detection of its own pause.

@@ -27,9 +27,22 @@ also those of a volume that joins later. Nodes that have logged them do not forw
 
 **Cost.** Up to 40 KB per volume to each neighbor after a crash.
 
-**Limits.** While all those nodes stay down there is no fix: the others cannot tell this from an outage without a delete, and the loss exceeds the fault budget.
-The announcement is also lost if every holder completes a checkpoint between the tombstone and the crash. That stays open, and no fix was coded.
-The checkpoint would have to keep the order of tombstones, which changes its format; or wait for the announcement, which lets a cut block reclamation.
-The expected failures are `TestDeletionReachesCachesWhileEveryHolderStaysDown` and `TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt`.
-
 **Tests.** `simulation.TestDeletionOutlivesEveryNodeThatLoggedIt` and `blobstore.TestLatestTombstonesAreListedAfterCrash`.
+
+## The holders stay down, or had just checkpointed
+
+Caches then still kept the video for up to an hour. An earlier entry called that unfixable, because the others cannot tell it from an outage without a delete. They need not: they can empty their caches after both.
+
+**Fix.** The candidates that acknowledge a delete exceed the fault budget, so a deletion is lost only if more than the budget of one group stops. Each node monitors its predecessor in its region.
+If that stops or restarts, the node asks the candidates of its groups for their uptime. If the silent and the restarted ones exceed the budget for 1.5 s, it floods a purge marker through the deletion log.
+Up to three nodes of other regions must also fail to reach the silent ones. So neither an isolated region, nor one machine with a faulty network, empties a cache.
+
+Judging by a node's own senders would need no flood, but in a large region they are unrelated to the group's candidates.
+
+**Cost.** One small call inside the region per node and second. A loss beyond the budget in one group empties every cache of the cluster, even without a delete.
+On 15 local processes that took under 3 s after nine kills. A region plus two machines emptied none.
+
+**Limit.** A surviving holder that never got the deletion still serves its replica until a node with the tombstone returns. No fix keeps the other promises: the six candidates that acknowledge
+a delete can be a region plus three machines, the survivors then have the same state as after that loss without a delete, and the target layout promises that they serve.
+
+**Tests.** `simulation.TestDeletionReachesCachesWhileEveryHolderStaysDown`, `TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt`, `TestDeletionReachesCachesAfterPowerLossOfEveryHolder` and `TestAuditKeepsCachesWithinFaultBudget`.

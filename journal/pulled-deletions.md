@@ -25,9 +25,21 @@ A peer of 0.2.0 or 0.3.0 answers a pull from its own cursor, so the confirmation
 **Tests.** `simulation.TestNodeThatNobodyCallsLearnsOfDeletion`, `TestNodeLearnsOfDeletionFromAnyOnePeer` and `TestPausedSenderConfirmsNothing`.
 `TestCachedVideoExpiresAfterMissedDeletion` and `TestTombstonesHandedOffDuringSyncAreNotMissed` now block the pull too, because they need a node that misses the deletion.
 
-## Open: a large backlog on a slow link
+## A large backlog on a slow link
 
-A review suspected that a large pull never completes on a slow link. In the simulation it does, because a call does not expire while its connection carries a large message.
-But the node serves its cache until then. Each of its six remote senders sends the backlog, of up to 2.6 MB, so a link of about 1 MB/s can exceed the 5 s after a long cut.
-Emptying the cache whenever a pull is late would also do so under congestion, and add to it. Announcing the backlog's size first takes another exchange on the same full link. Neither was built.
-`TestBacklogOnSlowLinkMeetsDeletionDeadline` is the expected failure, and checks that the backlog arrives.
+**Symptom.** After a cut with 8,000 deletes, a region behind links of 2 Mbit/s served the latest of them for over 20 s, from its caches and its replicas.
+
+**Cause.** Each of a node's six remote senders sends the backlog, of up to 2.6 MB, and the node served until it had arrived.
+
+**Fix.** A node whose confirmation is 2 s old asks those senders for eight sampled deletions. If it still lacks one 2 s later, its cache misses and it answers "not ready" as a holder, so reads go to other regions.
+That ends when it is confirmed, a new sample arrives in time, or it is isolated again. The cache keeps its chunks. The same run on local processes now gives `410` from 3 s on, and serves the other videos throughout.
+
+| Option | Verdict |
+| --- | --- |
+| Stop serving whenever a confirmation is late | Congestion without any delete would send a region's hot reads over the full link |
+| Announce the backlog's size | A region that catches up echoes its backlog, which would stop the regions that lack nothing |
+
+**Cost.** While it has a backlog, a node's hot reads cross regions, and can get `503`. After a cut, a transfer of over eight deletions starts 0.75 s later, so that the samples precede it.
+
+**Tests.** `simulation.TestBacklogOnSlowLinkMeetsDeletionDeadline`, `TestBacklogSuspendsCachesAndReplicas`, `TestRegionWithBacklogServesReplicasOnceIsolated` and `TestLateConfirmationWithoutDeletionKeepsCache`.
+`TestCachedVideoExpiresAfterMissedDeletion` now blocks the samples too.

@@ -98,14 +98,16 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge:    func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
-		PurgeAll: func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
+		Purge:          func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
+		SuspendCache:   func(isSuspended bool) { node.resolver.DropAllRebuilt(); node.Cache.SetSuspended(isSuspended) },
+		SuspendRecords: func() { node.Local.MissedDeletions.RecordGap() },
+		PurgeAll:       func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
 		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
-		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
+		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt, HasDeletionBacklog: node.feed.HasBacklog,
 	}); err != nil {
 		return nil, err
 	}

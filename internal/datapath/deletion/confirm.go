@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -28,6 +29,8 @@ const (
 	maxConfirmationAge = 3 * pullInterval
 	// maxPullDuration bounds how late a source may have handled a pull that confirms.
 	maxPullDuration = 10 * time.Second
+	// pullMargin extends a pull into the past: a source may have logged a deletion up to deliveryDeadline before the previous source did.
+	pullMargin = deliveryDeadline + maxPullDuration
 	// reconnectionDelay is how long after a cut a gap waits for the sources that reconnect later than a short one.
 	reconnectionDelay = 1500 * time.Millisecond
 )
@@ -39,6 +42,7 @@ type coverage struct{ since, until time.Time }
 type sourceReport struct {
 	completeSince time.Time
 	isBehind      bool
+	isOnlyLate    bool        // The response lacks no deletion, but took over maxPullDuration.
 	regionalSince []time.Time // The source's regionalLogs.completeSince.
 }
 
@@ -68,7 +72,7 @@ type confirmer struct {
 func (feed *Feed) runConfirmations(ctx context.Context) {
 	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]sourceCursor{}, silentAt: map[clustermap.NodeIndex]time.Time{}}
 	previous, idleSince := feed.Clock.GetInstant(), time.Now()
-	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = time.Until(time.Now().Truncate(pullInterval).Add(pullInterval)) {
+	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = computeTimeUntilTick(pullInterval) {
 		now := feed.Clock.GetInstant()
 		if clock.GetSuspendedTime(previous, now) > pullInterval { // The monotonic clock, which measures the coverage, has stood still.
 			feed.handleGap(time.Now())
@@ -80,6 +84,11 @@ func (feed *Feed) runConfirmations(ctx context.Context) {
 		}
 		idleSince = time.Now()
 	}
+}
+
+// computeTimeUntilTick returns the time until the next multiple of interval on the wall clock.
+func computeTimeUntilTick(interval time.Duration) time.Duration {
+	return time.Until(time.Now().Truncate(interval).Add(interval))
 }
 
 func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
@@ -117,6 +126,9 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	case state.isGapPending || slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
 		state.isGapPending = ownMissingCount <= maxMissingLogCount && time.Since(state.disconnectedAt) < reconnectionDelay
 		if !state.isGapPending {
+			if slices.ContainsFunc(reports, func(report sourceReport) bool { return isTooShort(report) && !report.isOnlyLate }) {
+				state.suspendAfterDisconnection()
+			}
 			state.handleGap(findEarliestStart(reports))
 		}
 	}
@@ -155,8 +167,7 @@ func (state *confirmer) listSubstitutes(view peer.View) (substitutes []clusterma
 // pullDeletions applies what the responsive sources have logged, and returns the reports of those in other regions.
 func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sources []clustermap.NodeIndex, confirmedAt time.Time) (reports []sourceReport) {
 	sentAt := time.Now()
-	// A source may have logged a deletion up to deliveryDeadline before the previous source did.
-	age := sentAt.Sub(confirmedAt) + deliveryDeadline + maxPullDuration
+	age := sentAt.Sub(confirmedAt) + pullMargin
 	requests := map[clustermap.NodeIndex]*wire.PullDeletionsRequest{}
 	for _, source := range sources {
 		if view.IsResponsive(source) {
@@ -170,7 +181,8 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		pulled := reply.Response
 		state.applyDeletions(&pulled.Pending)
 		cursor := sourceCursor{position: pulled.Cursor, skippedAt: state.cursors[reply.Node].skippedAt, pulledAt: sentAt}
-		if pulled.Pending.HasGap || time.Since(sentAt) > maxPullDuration {
+		isLate := time.Since(sentAt) > maxPullDuration
+		if pulled.Pending.HasGap || isLate {
 			cursor.skippedAt = time.Now()
 		}
 		if cursor.completeSince = getStartTime(pulled.UptimeMillis); cursor.skippedAt.After(cursor.completeSince) {
@@ -184,7 +196,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 			}
 			continue
 		}
-		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind}
+		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind, isOnlyLate: isLate && !pulled.Pending.HasGap}
 		for _, uptimeMillis := range pulled.RegionalUptimeMillis {
 			report.regionalSince = append(report.regionalSince, getStartTime(uptimeMillis))
 		}
@@ -225,7 +237,33 @@ func (feed *Feed) handleGap(completeSince time.Time) {
 	feed.PurgeAll()
 }
 
-func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {
+// suspendAfterDisconnection precedes handleGap. A node whose confirmations have lapsed has missed the tombstones of a gap too.
+func (feed *Feed) suspendAfterDisconnection() {
+	if confirmedAt := feed.getCoverage().until; confirmedAt.After(feed.log.createdAt) && time.Since(confirmedAt) > maxConfirmationAge {
+		feed.SuspendRecords()
+		feed.purgeTrigger.Fire()
+	}
+}
+
+// runRepeatedPurges empties the cache again after a gap, because holders with the same gap may detect it later than this node.
+func (feed *Feed) runRepeatedPurges(ctx context.Context) {
+	for feed.purgeTrigger.WaitForRequest(ctx) {
+		for startedAt := time.Now(); time.Since(startedAt) < deliveryDeadline-pullInterval && wait.Sleep(ctx, pullInterval); {
+			feed.PurgeAll()
+		}
+	}
+}
+
+func (feed *Feed) handlePullDeletions(ctx context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {
+	response := feed.buildPullResponse(request)
+	if isCallerSampling := request.AgeMillis > (samplingAge + pullMargin).Milliseconds(); isCallerSampling && len(response.Pending.IDs) > maxSampleCount {
+		wait.Sleep(ctx, backlogDelay)
+		response = feed.buildPullResponse(request)
+	}
+	return response, nil
+}
+
+func (feed *Feed) buildPullResponse(request *wire.PullDeletionsRequest) *wire.PulledDeletions {
 	feed.mutex.RLock()
 	defer feed.mutex.RUnlock()
 	response := &wire.PulledDeletions{
@@ -237,12 +275,12 @@ func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request 
 	}
 	if request.IsForHistory {
 		response.Pending.IDs = feed.listHistoryLocked()
-		return response, nil
+		return response
 	}
 	cursor := feed.log.findCursor(time.Duration(request.AgeMillis) * time.Millisecond)
 	if request.Cursor <= feed.log.getEnd() {
 		cursor = max(cursor, request.Cursor)
 	}
 	response.Pending, response.Cursor = feed.log.buildAnnouncement(cursor, maxBacklog)
-	return response, nil
+	return response
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -31,6 +32,10 @@ type Options struct {
 	// Purge removes a video from this node's memory, and PurgeAll every video.
 	Purge    func(id videoid.ID)
 	PurgeAll func()
+	// SuspendCache is called repeatedly while the node has a backlog, and once when that has ended.
+	SuspendCache func(isSuspended bool)
+	// SuspendRecords stops serving each group until its tombstones have been pulled, which PurgeAll requests.
+	SuspendRecords func()
 	// Store persists the tombstones of those videos that this node is a holder of.
 	Store func(ids []videoid.ID)
 	Clock clock.Clock
@@ -40,7 +45,9 @@ type Options struct {
 // node's log, so one that was cut off gets what it missed as soon as it answers again.
 type Feed struct {
 	Options
-	trigger, pullTrigger, historyTrigger wait.Trigger
+	trigger, pullTrigger, historyTrigger, sampleTrigger, purgeTrigger wait.Trigger
+
+	hasBacklog atomic.Bool
 
 	mutex        sync.RWMutex
 	log          *deletionLog
@@ -52,7 +59,8 @@ type Feed struct {
 }
 
 type neighbor struct {
-	cursor      uint64 // The sequence number of the first deletion that it has not acknowledged.
+	cursor      uint64    // The sequence number of the first deletion that it has not acknowledged.
+	silentAt    time.Time // When it was last unresponsive with deletions pending.
 	isSending   bool
 	hasAnswered bool // It has acknowledged an announcement of this process.
 	needsReplay bool // It has restarted with release 0.3.0 or earlier, so cursor moves back before the next announcement.
@@ -60,15 +68,18 @@ type neighbor struct {
 
 // NewFeed returns a Feed, and registers its handlers.
 func NewFeed(options Options) *Feed {
+	log := newDeletionLog()
 	feed := &Feed{
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
-		log: newDeletionLog(), coverage: coverage{since: time.Now(), until: time.Now()}, history: history{copied: newDeletionLog()},
+		sampleTrigger: wait.NewTrigger(), purgeTrigger: wait.NewTrigger(),
+		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
 		neighbors: map[clustermap.NodeIndex]*neighbor{},
 	}
 	feed.resetHistoryLocked()
 	// A node that cannot get its caller's map still serves its cache.
 	peer.HandleWithAnyMap(options.Network, wire.Announce, feed.handleAnnounce)
 	peer.HandleWithAnyMap(options.Network, wire.PullDeletions, feed.handlePullDeletions)
+	peer.HandleWithAnyMap(options.Network, wire.DescribeLog, feed.handleDescribeLog)
 	return feed
 }
 
@@ -91,6 +102,9 @@ func (feed *Feed) logDeletions(ids []videoid.ID, hopCounts []byte) (newIDs []vid
 	for _, id := range ids {
 		feed.Purge(id)
 	}
+	if slices.ContainsFunc(newIDs, isPurgeMarker) {
+		feed.PurgeAll()
+	}
 	if len(newIDs) > 0 {
 		feed.trigger.Fire()
 	}
@@ -102,6 +116,7 @@ func (feed *Feed) handleAnnounce(_ context.Context, origin peer.Origin, announce
 		feed.requestReplay(origin.Name)
 	}
 	if announcement.HasGap {
+		feed.suspendAfterDisconnection()
 		feed.handleGap(time.Now())
 	}
 	feed.applyDeletions(announcement)
@@ -125,7 +140,10 @@ func (feed *Feed) applyDeletions(announcement *wire.Announcement) {
 }
 
 // HandleRecovery must be called when a peer answers again.
-func (feed *Feed) HandleRecovery() { feed.pullTrigger.Fire() }
+func (feed *Feed) HandleRecovery() {
+	feed.sampleTrigger.Fire()
+	feed.pullTrigger.Fire()
+}
 
 // HandleMapChange must be called after each new map is installed.
 func (feed *Feed) HandleMapChange() { feed.trigger.Fire() }
@@ -136,6 +154,9 @@ func (feed *Feed) Run(ctx context.Context) {
 	defer loops.Wait()
 	loops.Go(func() { feed.runConfirmations(ctx) })
 	loops.Go(func() { feed.runHistoryCopies(ctx) })
+	loops.Go(func() { feed.runRepeatedPurges(ctx) })
+	loops.Go(func() { feed.runBacklogDetection(ctx) })
+	loops.Go(func() { feed.runAudits(ctx) })
 	for timeout := time.Duration(0); feed.trigger.Wait(ctx, timeout) && wait.Sleep(ctx, batchDelay); {
 		timeout = time.Hour
 		if feed.announceDeletions() {
@@ -157,7 +178,10 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 			continue
 		}
 		isPending = true
-		if target.isSending {
+		if !view.IsResponsive(node) {
+			target.silentAt = time.Now()
+		}
+		if target.isSending || feed.log.getEnd()-target.cursor > maxSampleCount && time.Since(target.silentAt) < backlogDelay {
 			continue
 		}
 		announcement, end := feed.log.buildAnnouncement(target.cursor, maxBatchSize)

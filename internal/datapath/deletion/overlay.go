@@ -17,6 +17,22 @@ func listSenders(clusterMap *clustermap.Map, self clustermap.NodeIndex) []cluste
 	return rings.listSenders(region, slices.Index(rings[region], self))
 }
 
+// listRemoteSenders returns the senders of self in other regions.
+func listRemoteSenders(clusterMap *clustermap.Map, self clustermap.NodeIndex) []clustermap.NodeIndex {
+	return slices.DeleteFunc(listSenders(clusterMap, self), func(node clustermap.NodeIndex) bool {
+		return clusterMap.Nodes[node].Region == clusterMap.Nodes[self].Region
+	})
+}
+
+// listPredecessors returns the other nodes of the ring of self, backwards from self.
+func listPredecessors(clusterMap *clustermap.Map, self clustermap.NodeIndex) []clustermap.NodeIndex {
+	ring := buildRings(clusterMap, self)[clusterMap.Nodes[self].Region]
+	position := slices.Index(ring, self)
+	predecessors := slices.Concat(ring[position+1:], ring[:position])
+	slices.Reverse(predecessors)
+	return predecessors
+}
+
 // listNeighbors returns the nodes that have self as a sender.
 func listNeighbors(clusterMap *clustermap.Map, self clustermap.NodeIndex) (neighbors []clustermap.NodeIndex) {
 	rings := buildRings(clusterMap, self)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -27,8 +26,8 @@ func (cluster *cluster) deleteAndCrashHolders(subject *video) (holders []*node) 
 func TestDeletionReachesCachesWhileEveryHolderStaysDown(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		cluster.deleteAndCrashHolders(subject)
-		time.Sleep(2 * deletionDelay)
-		knownbug.ExpectFailure(cluster.t, cluster.checkNotCached(subject))
+		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
+		cluster.requireSuccess(cluster.checkNotCached(subject))
 	})
 }
 
@@ -37,8 +36,8 @@ func TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 		holders := cluster.deleteAndCrashHolders(subject)
 		cluster.writeCheckpoints()
 		cluster.startNodes(holders...)
-		time.Sleep(2 * deletionDelay)
-		knownbug.ExpectFailure(cluster.t, cluster.checkNotCached(subject))
+		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
+		cluster.requireSuccess(cluster.checkNotCached(subject))
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -32,7 +31,7 @@ func TestDeletionDuringShortPauseReachesCachesAfterCut(t *testing.T) {
 		cluster.setInterceptor(nil)
 		cluster.crashNodes(cluster.getHolders(0, 1, 2)...) // While they run, every cache drops the video after the cut.
 		heal()
-		time.Sleep(2 * deletionDelay)
-		knownbug.ExpectFailure(t, cluster.checkNotCached(subject))
+		time.Sleep(deletionDelay)
+		cluster.requireSuccess(cluster.checkNotCached(subject))
 	})
 }

@@ -47,4 +47,5 @@ const (
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45 // Needs rpc.Version2.
 
 	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83 // Releases up to 0.3.0 lack it.
+	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91 // Releases up to 0.3.0 lack it.
 )

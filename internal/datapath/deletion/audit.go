@@ -1,0 +1,168 @@
+package deletion
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// A confirmation compares the logs of running nodes, so it cannot reveal a deletion that all of them lack. Such a deletion
+// was acknowledged by candidates that exceed the fault budget, and that have all stopped since. So each node monitors its
+// predecessor in its region's ring. If that stops or restarts, the node audits the predecessor's groups. If the candidates
+// of one that are silent or have restarted exceed the budget, it floods a purge marker, which empties every cache.
+
+const (
+	// auditDelay is how long a loss must exceed the budget, so that nodes can reconnect after a cut or a pause.
+	auditDelay = reconnectionDelay
+	// ringBatchCount is how many nodes beyond a lost predecessor are called at once.
+	ringBatchCount = 16
+	// maxWitnessCount is how many nodes of other regions must also fail to reach the silent candidates.
+	maxWitnessCount = 3
+)
+
+// purgeMarkerPrefix is format version 0 and the last group number, which no video has. A marker is otherwise logged,
+// announced and pulled like a deletion, also by releases that do not know it.
+var purgeMarkerPrefix = []byte{0, 0xff, 0xff, 0xff, 0xff}
+
+func newPurgeMarker() (marker videoid.ID) {
+	keyOffset := copy(marker[:], purgeMarkerPrefix)
+	rand.Read(marker[keyOffset : keyOffset+videoid.KeyBytes])
+	return marker
+}
+
+func isPurgeMarker(id videoid.ID) bool { return bytes.HasPrefix(id[:], purgeMarkerPrefix) }
+
+// groupAudit is the pending audit of a group of which a candidate has stopped.
+type groupAudit struct {
+	stoppedAfter   time.Time
+	exceedingSince time.Time // Since when every audit has found the budget exceeded, or zero.
+}
+
+// auditor is the state of runAudits.
+type auditor struct {
+	*Feed
+	ringEpoch             clustermap.Epoch
+	predecessors, senders []clustermap.NodeIndex
+	monitored             clustermap.NodeIndex // The nearest predecessor that answered at answeredAt, or NoNode.
+	answeredAt            time.Time
+	audits                map[uint32]*groupAudit
+}
+
+func (feed *Feed) runAudits(ctx context.Context) {
+	state := auditor{Feed: feed, monitored: clustermap.NoNode, audits: map[uint32]*groupAudit{}}
+	wait.RunOnTicks(ctx, pullInterval, func() {
+		view, startedAt := feed.Network.GetView(), time.Now()
+		if view.Nodes[view.Self].State == clustermap.StateRemoved {
+			return
+		}
+		if state.ringEpoch != view.Epoch {
+			state.ringEpoch, state.predecessors, state.senders = view.Epoch, listPredecessors(view.Map, view.Self), listRemoteSenders(view.Map, view.Self)
+		}
+		state.monitorPredecessors(ctx, view)
+		if len(state.audits) > 0 && state.auditGroups(ctx, view, startedAt) && ctx.Err() == nil {
+			clear(state.audits)
+			feed.Publish([]videoid.ID{newPurgeMarker()})
+		}
+	})
+}
+
+// monitorPredecessors schedules the audits for the monitored node if it is lost, and for each lost node that directly precedes it.
+func (state *auditor) monitorPredecessors(ctx context.Context, view peer.View) {
+	monitoredPosition, answeredAt := slices.Index(state.predecessors, state.monitored), state.answeredAt
+	state.monitored = clustermap.NoNode
+	var startTimes map[clustermap.NodeIndex]time.Time
+	batchEnd, batchCount := 0, max(1, monitoredPosition+1)
+	for position, node := range state.predecessors {
+		if position == batchEnd {
+			batchEnd, batchCount = min(position+batchCount, len(state.predecessors)), ringBatchCount
+			startTimes = fetchStartTimes(ctx, view, state.predecessors[position:batchEnd])
+		}
+		startedAt, hasAnswered := startTimes[node]
+		if hasAnswered && state.monitored == clustermap.NoNode {
+			state.monitored, state.answeredAt = node, time.Now()
+		}
+		if hasAnswered && (monitoredPosition < 0 || position >= monitoredPosition && !startedAt.After(answeredAt)) {
+			return
+		}
+		if monitoredPosition >= 0 && position >= monitoredPosition {
+			state.scheduleAudits(view, node, answeredAt)
+		}
+	}
+}
+
+func (state *auditor) scheduleAudits(view peer.View, lostNode clustermap.NodeIndex, stoppedAfter time.Time) {
+	for _, group := range view.GetNodeGroups(lostNode) {
+		if state.audits[group] == nil && slices.Contains(view.GetHolders(group, view.GetCandidateSlots()), lostNode) {
+			state.audits[group] = &groupAudit{stoppedAfter: stoppedAfter}
+		}
+	}
+}
+
+// auditGroups ends the audits whose losses are within the fault budget, and reports whether another has exceeded it for
+// auditDelay. In an isolated region the audits stay pending.
+func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt time.Time) (mayHaveLostDeletion bool) {
+	nodes := slices.Clone(state.senders)
+	for group := range state.audits {
+		nodes = append(nodes, view.GetHolders(group, view.GetCandidateSlots())...)
+	}
+	slices.Sort(nodes)
+	nodes = slices.Compact(nodes)
+	startTimes := fetchStartTimes(ctx, view, nodes)
+	isWithinBudget := func(group uint32, audit *groupAudit) bool {
+		var lostSlots clustermap.SlotSet
+		for slot := range view.GetCandidateSlots().All() {
+			if startTime, hasAnswered := startTimes[view.GetNode(group, slot)]; !hasAnswered || startTime.After(audit.stoppedAfter) {
+				lostSlots = lostSlots.With(slot)
+			}
+		}
+		return view.IsWithinFaultBudget(group, lostSlots)
+	}
+	if maps.DeleteFunc(state.audits, isWithinBudget); len(state.audits) == 0 {
+		return false
+	}
+	reachedNodes, hasWitness := probeSilentNodes(ctx, view, nodes, startTimes)
+	for _, node := range reachedNodes {
+		startTimes[node] = time.Time{}
+	}
+	for group, audit := range state.audits {
+		if !hasWitness || isWithinBudget(group, audit) {
+			audit.exceedingSince = time.Time{}
+			continue
+		}
+		if audit.exceedingSince = cmp.Or(audit.exceedingSince, startedAt); time.Since(audit.exceedingSince) >= auditDelay {
+			return true
+		}
+	}
+	return false
+}
+
+// probeSilentNodes returns those of nodes without a start time that a witness in another region reaches. So one
+// machine with a faulty network empties no cache.
+func probeSilentNodes(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, startTimes map[clustermap.NodeIndex]time.Time,
+) (reachedNodes []clustermap.NodeIndex, hasWitness bool) {
+	var silentNodes, witnesses []clustermap.NodeIndex
+	for _, node := range nodes {
+		if _, hasAnswered := startTimes[node]; !hasAnswered {
+			silentNodes = append(silentNodes, node)
+		} else if view.Nodes[node].Region != view.Region && len(witnesses) < maxWitnessCount {
+			witnesses = append(witnesses, node)
+		}
+	}
+	requests := peer.BuildRequests(witnesses, &wire.DescribeLogRequest{ProbedNodes: silentNodes})
+	for reply := range peer.Broadcast(ctx, view, wire.DescribeLog, requests, peer.Options{Timeout: deliveryDeadline}) {
+		if reply.Err == nil {
+			reachedNodes, hasWitness = append(reachedNodes, reply.Response.ReachedNodes...), true
+		}
+	}
+	return reachedNodes, hasWitness
+}

@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// isDeletionTransfer reports whether a step carries logged deletions to one of receivers.
+func isDeletionTransfer(current step, receivers []*node) bool {
+	return slices.ContainsFunc(receivers, func(receiver *node) bool {
+		return isRequest(current, wire.Announce, receiver) || isResponse(current, wire.PullDeletions, receiver)
+	})
+}
+
+// isTombstoneTransfer reports whether a step carries tombstones to one of receivers.
+func isTombstoneTransfer(current step, receivers []*node) bool {
+	return slices.ContainsFunc(receivers, func(receiver *node) bool {
+		return isRequest(current, wire.PutTombstones, receiver) || isResponse(current, wire.ListRecords, receiver)
+	})
+}
+
+// deleteWithoutTransfers deletes subject, and lets region 0 learn of that only through samples.
+func (cluster *cluster) deleteWithoutTransfers(subject *video) {
+	receivers := cluster.listRegionNodes(0)
+	cluster.failSteps(func(current step) bool {
+		return isDeletionTransfer(current, receivers) || isTombstoneTransfer(current, receivers)
+	})
+	cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+	time.Sleep(deletionDelay)
+}
+
+func TestBacklogSuspendsCachesAndReplicas(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, kept *video) {
+		deleted := cluster.createHotVideo()
+		cluster.requireSuccess(cluster.readVideo(gateway, deleted))
+		cluster.deleteWithoutTransfers(deleted)
+		for _, member := range cluster.listRegionNodes(0) {
+			expectNoBytes(cluster, member, deleted)
+		}
+		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(0), kept))
+		cluster.setInterceptor(nil)
+		if time.Sleep(deletionDelay); !cluster.isCached(gateway, kept) {
+			cluster.fail(kept, "the backlog emptied the cache of gateway=%s", gateway.name)
+		}
+	})
+}
+
+func TestRegionWithBacklogServesReplicasOnceIsolated(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
+		kept := cluster.createHotVideo()
+		cluster.deleteWithoutTransfers(deleted)
+		cluster.isolateRegion(0)
+		time.Sleep(deletionDelay)
+		cluster.requireSuccess(cluster.readVideo(gateway, kept))
+	})
+}
+
+func TestLateConfirmationWithoutDeletionKeepsCache(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.PullDeletions) })
+		if time.Sleep(3 * deletionDelay); !cluster.isCached(gateway, subject) {
+			cluster.fail(subject, "gateway=%s suspended its cache without a deletion", gateway.name)
+		}
+	})
+}
+
+// No log has the deletion after the cut, and the holders of region 0 take long to pull its tombstone.
+func TestHolderServesNoDeletedVideoAfterGap(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
+		kept, receivers := cluster.createHotVideo(), cluster.listRegionNodes(0)
+		heal := cluster.isolateRegion(0)
+		time.Sleep(2 * downTimeout)
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), deleted))
+		time.Sleep(deletionDelay)
+		cluster.writeCheckpoints()
+		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(1), cluster.listRegionNodes(2))...)
+		cluster.startNodes(cluster.listNodes()...)
+		time.Sleep(deletionDelay)
+		cluster.delaySteps(3*deletionDelay, func(current step) bool { return isTombstoneTransfer(current, receivers) })
+		heal()
+		for healedAt := time.Now(); time.Since(healedAt) < deletionDelay; time.Sleep(50 * time.Millisecond) {
+			_ = cluster.readVideo(gateway, deleted) // It may refill the cache before deletionDelay.
+		}
+		for _, member := range receivers {
+			expectNoBytes(cluster, member, deleted)
+			cluster.requireSuccess(cluster.readVideo(member, kept))
+		}
+		cluster.isolateRegion(0)
+		time.Sleep(deletionDelay)
+		cluster.getProcess(gateway).dataPath.Cache.Clear()
+		cluster.requireSuccess(cluster.readVideo(gateway, kept))
+	})
+}
