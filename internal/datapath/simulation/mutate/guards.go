@@ -191,6 +191,21 @@ func listGuards() []guard {
 			"TestDeletionOutlivesEveryNodeThatLoggedIt",
 		},
 		{
+			"a loss beyond the fault budget empties every cache", "internal/datapath/deletion/audit.go",
+			"feed.Publish([]videoid.ID{newPurgeMarker()})", "",
+			"TestDeletionReachesCachesWhileEveryHolderStaysDown",
+		},
+		{
+			"a node with a backlog of deletions serves no record", "internal/datapath/deletion/backlog.go",
+			"return feed.hasBacklog.Load()", "return false",
+			"TestBacklogSuspendsCachesAndReplicas",
+		},
+		{
+			"a holder with a gap serves no record before its tombstones", "internal/datapath/deletion/confirm.go",
+			"feed.SuspendRecords()", "",
+			"TestHolderServesNoDeletedVideoAfterGap",
+		},
+		{
 			"a source that is behind confirms no cache", "internal/datapath/deletion/confirm.go",
 			"(!report.isBehind || hasCaughtUp", "(true || hasCaughtUp",
 			"TestPausedSenderConfirmsNothing",
