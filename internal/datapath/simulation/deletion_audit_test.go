@@ -10,6 +10,11 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+// blockAudits leaves it to the confirmations and the announcements to purge the caches.
+func (cluster *cluster) blockAudits() {
+	cluster.failSteps(func(current step) bool { return isRequest(current, wire.DescribeLog) })
+}
+
 // requireCachedOnSpareNodes requires subject in the cache of every running node without a slot.
 func (cluster *cluster) requireCachedOnSpareNodes(subject *video) {
 	for _, member := range cluster.selectNodes(func(member *node) bool {

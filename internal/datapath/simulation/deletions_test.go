@@ -39,7 +39,8 @@ func TestRemovedNodeStopsServing(t *testing.T) {
 		"cut off":   func(cluster *cluster, gateway *node) func() { return cluster.isolateRegion(gateway.region) },
 		"never called again": func(cluster *cluster, gateway *node) func() {
 			cluster.failSteps(func(current step) bool {
-				return current.process.node == gateway && !current.isResponse && current.method != methodFetchMap
+				return current.process.node == gateway && !current.isResponse && current.method != methodFetchMap ||
+					isResponse(current, wire.DescribeLog, gateway)
 			})
 			return func() {}
 		},
@@ -83,6 +84,7 @@ func TestRemovedHolderServesNoPeer(t *testing.T) {
 
 func TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		cluster.blockAudits()
 		heal := cluster.isolateRegion(0)
 		cluster.wipeNodes(cluster.getHolders(0, 1)...) // They would announce the deletion once they pull it.
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))

@@ -27,7 +27,9 @@ func TestDeletionReachesCachesWhileEveryHolderStaysDown(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		cluster.deleteAndCrashHolders(subject)
 		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		if err := cluster.checkNotCached(subject); err != nil {
+			cluster.fail(subject, "%v", err)
+		}
 	})
 }
 
@@ -37,7 +39,9 @@ func TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 		cluster.writeCheckpoints()
 		cluster.startNodes(holders...)
 		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		if err := cluster.checkNotCached(subject); err != nil {
+			cluster.fail(subject, "%v", err)
+		}
 	})
 }
 

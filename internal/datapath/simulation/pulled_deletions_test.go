@@ -69,7 +69,7 @@ func TestPausedSenderConfirmsNothing(t *testing.T) {
 		cluster.addMessageFaults(1, 0, 0) // The sender pulls and stores no tombstone, because it would announce it.
 		cluster.failSteps(func(current step) bool {
 			return isRequest(current, wire.Announce, gateway, sender) || isResponse(current, wire.Summarize, sender) ||
-				current.write != nil && current.process.node == sender
+				current.write != nil && current.process.node == sender || isRequest(current, wire.DescribeLog)
 		})
 		resumeGateway, resumeSender := cluster.pauseNode(gateway), cluster.pauseNode(sender)
 		time.Sleep(time.Second)
@@ -169,6 +169,7 @@ func TestDeletionOutlivesItsGatewayAndEveryHolder(t *testing.T) {
 func TestDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		cluster.startNodes(cluster.deleteAndCrashHolders(subject)...)
+		cluster.blockAudits()
 		time.Sleep(2 * deletionDelay)
 		if err := cluster.checkNotCached(subject); err != nil {
 			cluster.fail(subject, "%v", err)
