@@ -28,6 +28,7 @@ by staging the chunks, or else a ping. Only a fault in an upload's last round tr
 
 **Cost.** A video under 256 KiB takes two round trips between regions instead of one, like every larger one, and nine pings.
 `TestUploadDoesNotWaitForStalledDisk` assumed one round trip for it, which by the argument above allows no true refusal after a cut. It now measures a control upload without the stall, and gives the stalled disk the former margin of 60 ms over that upload's round trips.
+A forwarder that waits 70 ms instead of 20 ms fails the same two cases of the original test and of this one.
 
 **Tests.** `simulation.TestUploadThatIsRefusedInCutIsNotListed`, `TestRefusedUploadIsDeletedAfterLossOfGateway` and `gateway.TestUploadWithUnknownOutcomeGetsGatewayTimeout`.
 

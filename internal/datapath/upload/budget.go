@@ -23,7 +23,7 @@ const (
 type chunkBudget struct {
 	inFlight *semaphore.Weighted // Held until the chunk has a quorum.
 	retained *semaphore.Weighted // Held until every target has the chunk or is dropped.
-	replay   *semaphore.Weighted // Held while a chunkSource can return the chunk again. No upload waits for it.
+	replay   *semaphore.Weighted // Held while a chunkSource can return the chunk again, or a successor has read it ahead. No upload waits for it.
 	// detached counts the bytes that outlive their transfer: an acknowledged video on its way to the remaining targets, and
 	// the chunks that a suspended transfer keeps for its successor. No upload waits for it.
 	detached *semaphore.Weighted

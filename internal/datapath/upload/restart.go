@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -21,6 +23,8 @@ const (
 	// restartTimeout is how long after the last read of the body a failed transfer is restarted, unless it met a full
 	// disk. It keeps a refusal within 5 s.
 	restartTimeout = 2 * time.Second
+	// maxReadBackChunks lets a successor read 4 MiB per round trip from its predecessors.
+	maxReadBackChunks = 16
 )
 
 var errTooFewTargets = errors.New("the transfer has too few targets left, and has a successor")
@@ -132,18 +136,55 @@ func (transfer *transfer) loadChunk(ctx context.Context, index int) (chunk, erro
 		loaded, err := transfer.source.getChunk(index)
 		return chunk{loaded.data, loaded.owner.Retain()}, err
 	}
+	if len(transfer.readAhead) == 0 {
+		transfer.readAhead = transfer.readBackChunks(ctx, index)
+	} else {
+		transfer.uploader.budget.replay.Release(1)
+	}
+	loaded := transfer.readAhead[0]
+	if transfer.readAhead = slices.Delete(transfer.readAhead, 0, 1); loaded.data == nil {
+		return chunk{}, transfer.predecessor.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
+	}
+	return loaded, nil
+}
+
+// readBackChunks reads released chunks from firstIndex on concurrently. Each but the first holds one unit of the replay budget.
+func (transfer *transfer) readBackChunks(ctx context.Context, firstIndex int) []chunk {
+	chunkCount := 1
+	for chunkCount < maxReadBackChunks && transfer.source.isReleased(firstIndex+chunkCount) && transfer.uploader.budget.replay.TryAcquire(1) {
+		chunkCount++
+	}
+	chunks := make([]chunk, chunkCount)
+	var reads sync.WaitGroup
+	for offset := range chunks {
+		reads.Go(func() { chunks[offset] = transfer.readBackChunk(ctx, firstIndex+offset) })
+	}
+	reads.Wait()
+	return chunks
+}
+
+// readBackChunk returns a chunk from the latest predecessor that has it, or no data.
+func (transfer *transfer) readBackChunk(ctx context.Context, index int) chunk {
 	for previous := transfer.predecessor; previous != nil; previous = previous.predecessor {
 		previous.mutex.Lock()
-		kept, holders := previous.keptChunks[index], previous.holders
+		kept, holders, wasSent := previous.keptChunks[index], previous.holders, index < previous.sentChunkCount
 		previous.mutex.Unlock()
-		if kept.data == nil {
+		if kept.data == nil && wasSent {
 			kept.data = previous.fetchStagedChunk(ctx, holders, index)
 		}
 		if kept.data != nil {
-			return chunk{kept.data, kept.owner.Retain()}, nil
+			return chunk{kept.data, kept.owner.Retain()}
 		}
 	}
-	return chunk{}, transfer.predecessor.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
+	return chunk{}
+}
+
+func (transfer *transfer) releaseReadAhead() {
+	for _, unsent := range transfer.readAhead {
+		unsent.owner.Release()
+		transfer.uploader.budget.replay.Release(1)
+	}
+	transfer.readAhead = nil
 }
 
 func (transfer *transfer) releasePredecessor() {

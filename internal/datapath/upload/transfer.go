@@ -45,6 +45,7 @@ type transfer struct {
 	drawnAt     time.Time
 	successor   destination
 	predecessor *transfer
+	readAhead   []chunk // The next chunks from the predecessors. Each holds one unit of the replay budget.
 
 	mutex sync.Mutex
 	// active holds the targets that have failed no step, and have neither sealed nor been canceled.
@@ -54,6 +55,8 @@ type transfer struct {
 	failures      peer.Failures
 	appends       []*chunkProgress   // The chunks that an active target lacks.
 	hasFirstChunk clustermap.SlotSet // The targets that have acknowledged chunk 0.
+	// sentChunkCount counts the chunks that were sent to at least one target.
+	sentChunkCount int
 	// seal is sent to each slot of unsealed once that has every chunk.
 	seal     *step
 	unsealed clustermap.SlotSet
@@ -112,6 +115,7 @@ func (transfer *transfer) streamChunks(ctx context.Context) error {
 	transfer.isStreaming, transfer.keptChunks = true, map[int]chunk{}
 	transfer.source.beforeRead = func() error { return transfer.checkTargets(ctx) }
 	transfer.watchTargets(time.Now())
+	defer transfer.releaseReadAhead()
 	for index := 0; ; index++ {
 		next, err := transfer.loadChunk(ctx, index)
 		if err != nil {
@@ -166,6 +170,9 @@ func (transfer *transfer) startChunk(ctx context.Context, index int, sent chunk)
 	progress := &chunkProgress{stepProgress: stepProgress{startedAt: time.Now()}, index: index, sent: chunk{sent.data, sent.owner.Retain()}}
 	transfer.updateState(func() {
 		slots, progress.pending, transfer.appends = transfer.active, transfer.active, append(transfer.appends, progress)
+		if slots != 0 {
+			transfer.sentChunkCount = index + 1
+		}
 	})
 	appendStep := &step{destination: transfer.destination, calls: &transfer.calls, request: wire.WriteReplicaRequest{
 		Step: wire.WriteStepAppend, UploadKey: transfer.key, ChunkIndex: index, Data: sent.data, Owner: sent.owner,
