@@ -8,7 +8,7 @@ With the first two restored, the whole simulation passed, so neither change had 
 
 | Test | What it had lost | Now |
 | --- | --- | --- |
-| The seeds, through the wait in `runSimulation` | Their first faults no longer met holders that were catching up | Seeds skip the wait. Scenarios keep it, because two of them had passed only thanks to unready holders |
+| The seeds, through the wait in `runSimulation` | Their first faults no longer met holders that were catching up | Seeds skip the wait. Scenarios keep it, because two of them had passed only thanks to unready holders. With `-skip-ready-wait` they all run from the original start too |
 | `TestListFailsWhilePreviousHoldersAreOutOfReach` | A 5 s sleep exposed a defect, but replaced the original timing | Runs with both timings |
 | `TestErasure` | It gained the deadline, but asked `explain` only after it, so an early report of erasure would pass | Checks both |
 | `TestOverlappingRangesFetchEachChunkOnce` | Its readers were no longer concurrent, and no bytes were compared | Both restored |

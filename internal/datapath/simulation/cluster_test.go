@@ -116,7 +116,7 @@ func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 		cluster.startNodes(cluster.listNodes()...)
 		go cluster.runController()
 		time.Sleep(time.Second)
-		if !settings.skipsReadyWait {
+		if !settings.skipsReadyWait && !*skipReadyWaitFlag {
 			cluster.waitUntilReady()
 		}
 		scenario(cluster)

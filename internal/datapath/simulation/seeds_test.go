@@ -18,12 +18,16 @@ import (
 var (
 	seedFlag      = flag.Uint64("seed", 0, "the first seed of a seeded test; without -seeds, the only one")
 	seedCountFlag = flag.Uint64("seeds", 0, "the number of seeds of a seeded test")
+	// Each start can hide a bug that the other shows.
+	skipReadyWaitFlag = flag.Bool("skip-ready-wait", false, "start every scenario while some holders may still be catching up")
 )
 
 const defaultSeedCount = 200
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The heap of a run is small, and a quarter of the time would go to collecting it.
+	// A sync.Pool keeps a finished cluster's buffers for one more collection, so without a limit each heap goal exceeds the last.
+	debug.SetMemoryLimit(8 << 30)
 	m.Run()
 }
 
