@@ -129,10 +129,9 @@ func listSteadyStateViolations(result *Result, servers Usage) (violations []stri
 		violations = append(violations, fmt.Sprintf("the mix is not steady: demotions=%.0f do not match uploads=%.0f within %g%%",
 			servers.DemotionCount, uploadCount, 100*steadyTolerance))
 	}
-	// A short queue fluctuates by a batch, which has a second's uploads, and by three standard deviations of two Poisson samples.
-	startLength := max(0, servers.QueueLength-servers.QueueGrowth)
-	noiseVideoCount := max(uploadCount/result.Workload.Duration.Seconds(), 3*math.Sqrt(2*(1+startLength/replicasPerVideo)))
-	if servers.QueueGrowth > max(steadyTolerance*startLength, replicasPerVideo*noiseVideoCount) {
+	// Demotion runs in batches, so a queue that is almost empty fluctuates by the replicas of a second's uploads.
+	batchLength := replicasPerVideo * max(1, uploadCount/result.Workload.Duration.Seconds())
+	if startLength := max(0, servers.QueueLength-servers.QueueGrowth); servers.QueueGrowth > max(steadyTolerance*startLength, batchLength) {
 		violations = append(violations, fmt.Sprintf("the mix is not steady: the demotion queue grew from %.0f to %.0f", startLength, servers.QueueLength))
 	}
 	return violations
