@@ -24,11 +24,32 @@ func (p *pool) fillGroups(groups []uint32) {
 	}
 }
 
+// needsOldMembersForNewGroups reports whether the nodes added after the first oldNodeCount are too few to hold most new
+// groups by themselves. Uploads could then not fill them without filling the old nodes too.
+func (p *pool) needsOldMembersForNewGroups(oldNodeCount int) bool {
+	if len(p.unassignedGroups) == 0 {
+		return false
+	}
+	p.computeQuotas(len(p.unassignedGroups))
+	oldQuota, hasAddedMember := 0, false
+	for _, member := range p.members {
+		if int(member.node) < oldNodeCount {
+			oldQuota += member.quota
+		} else {
+			hasAddedMember = true
+		}
+	}
+	return hasAddedMember && oldQuota > len(p.unassignedGroups)/2
+}
+
 // computeQuotas divides the slots of groupCount groups in proportion to the
 // members' deficits, with at most groupCount slots per machine.
 func (p *pool) computeQuotas(groupCount int) {
 	// Members without a deficit share what the others cannot take.
 	getDemand := func(m *member) float64 { return max(m.getDeficit(), m.target*1e-6) }
+	if p.spreadsNewGroups {
+		getDemand = func(m *member) float64 { return m.target }
+	}
 	machineQuotas := apportionCount(p.sumByMachine(getDemand), groupCount*p.m.Width, groupCount)
 	for machine, members := range p.machines {
 		demands := make([]float64, len(members))

@@ -1,9 +1,12 @@
 package placement
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestGrowthOfSmallClusterFormsCell(t *testing.T) {
@@ -38,4 +41,44 @@ func TestImportAddsGroupsWhileNodesAreDown(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSmallGrowthSharesExistingVideos(t *testing.T) {
+	for _, addedCount := range []int{3, 5, 8} {
+		f := fleet{9, 10, 1, false}
+		before := f.createMap(t)
+		final, _ := completeChange(t, before, Change{Add: f.buildAllRegions(f.nodeCount, addedCount), Grow: true})
+		final.Map.Groups = final.Map.Groups[:len(before.Groups)]
+		meanCount := float64(len(before.Groups)*before.Width) / float64(f.nodeCount+addedCount)
+		if maxCount := slices.Max(countNodeSlots(final.Map, before.Width)); maxCount > 1.08*meanCount {
+			t.Errorf("addedCount=%d: a node has maxCount=%v slots of the existing groups, and meanCount=%.1f", addedCount, maxCount, meanCount)
+		}
+	}
+}
+
+// checkImportBalance fails if one cell has far more than its share of the first groupCount groups.
+func checkImportBalance(m *clustermap.Map, groupCount int) error {
+	groupCounts := make([]int, m.GetCellCount())
+	for _, group := range m.Groups[:groupCount] {
+		groupCounts[group.Cell]++
+	}
+	if float64(slices.Max(groupCounts)) > 1.1*float64(groupCount)/float64(len(groupCounts)) {
+		return fmt.Errorf("the cells have groupCounts=%v of the first groupCount=%d", groupCounts, groupCount)
+	}
+	return nil
+}
+
+func TestImportFromSmallerClusterUsesEveryCell(t *testing.T) {
+	for _, nodeCount := range []int{25, 80} {
+		if err := checkImportBalance(fleet{9, nodeCount, 1, false}.createMap(t), 9*groupsPerNode); err != nil {
+			t.Errorf("nodeCount=%d: %v", nodeCount, err)
+		}
+	}
+}
+
+// See journal/import-filled-one-cell.md.
+func TestImportIntoGrownClusterUsesEveryCell(t *testing.T) {
+	f := fleet{9, 16, 1, false}
+	grown := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(16, 16), Grow: true}).Map
+	knownbug.ExpectFailure(t, checkImportBalance(grown, 9*groupsPerNode))
 }

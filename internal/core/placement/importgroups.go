@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
@@ -13,6 +15,21 @@ const MaxImportedGroupCount = 1 << 16
 // does not count toward its cell's share of groups, so that an import changes neither where new videos go
 // nor how the cluster grows.
 func isImported(group clustermap.Group) bool { return group.UploadWeight == 0 }
+
+// interleaveCells renumbers the groups of a new map, which have no holders yet, so that every prefix is divided among the
+// cells in proportion to their capacity. The IDs of a smaller cluster name only such a prefix.
+func interleaveCells(m *clustermap.Map) {
+	type rankedGroup struct{ cell, rank int }
+	groupCounts, ranked := make([]int, countCells(m)), make([]rankedGroup, len(m.Groups))
+	for index, group := range m.Groups {
+		ranked[index] = rankedGroup{group.Cell, groupCounts[group.Cell]}
+		groupCounts[group.Cell]++
+	}
+	slices.SortStableFunc(ranked, func(a, b rankedGroup) int { return cmp.Compare(a.rank*groupCounts[b.cell], b.rank*groupCounts[a.cell]) })
+	for index, group := range ranked {
+		m.Groups[index].Cell = group.cell
+	}
+}
 
 // addImportedGroups appends groups until m has minGroupCount. The cells receive them in
 // proportion to their capacity, and interleaved, because the lower groups of a grown cluster are fuller.

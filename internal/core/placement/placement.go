@@ -129,6 +129,7 @@ func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 	}
 	createCells(m, added, 0)
 	addGroups(m, baseUploadWeight)
+	interleaveCells(m)
 	for _, pool := range buildPools(m) {
 		pool.fillGroups(pool.unassignedGroups)
 		pool.rebalanceSlots() // Corrects the rounding of quotas; no data exists yet.
@@ -163,6 +164,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		pool.markFullMembers(change.FreeBytes)
 		plan.HasFullNodes = plan.HasFullNodes || slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
 		plan.DeferredMoveCount += pool.evacuateSlots()
+		pool.spreadsNewGroups = pool.needsOldMembersForNewGroups(len(current.Nodes))
 		pool.fillGroups(pool.unassignedGroups)
 		plan.DeferredMoveCount += pool.rebalanceSlots()
 	}

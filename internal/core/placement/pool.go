@@ -50,6 +50,8 @@ type pool struct {
 
 	groups           []uint32
 	unassignedGroups []uint32 // the groups that have no holders yet
+	// spreadsNewGroups divides unassignedGroups by weight, so that added nodes fill their deficit with slots that have data.
+	spreadsNewGroups bool
 }
 
 func buildPools(m *clustermap.Map) []*pool {

@@ -69,6 +69,9 @@ func (p *pool) listMemberSlots() map[*member]*[roleCount][]slotAddress {
 		slotsByMember[member] = new([roleCount][]slotAddress)
 	}
 	for _, group := range p.groups {
+		if p.spreadsNewGroups && p.m.Groups[group].Created == p.m.Epoch {
+			continue
+		}
 		for position, slot := range p.getSlots(group) {
 			if holder := p.memberByNode[slot.Node]; holder != nil {
 				list := &slotsByMember[holder][getRole(position)]
