@@ -145,7 +145,7 @@ func checkSpareMachines(m *clustermap.Map) error {
 			}
 			if machineCount < m.Width {
 				return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
-					"but stripe width %d needs %d: add %d more in the same change",
+					"but stripe width %d needs %d: add %d more to that cell first",
 					node.Name, node.Cell, machineCount, m.Regions[node.Region], m.Width, m.Width, m.Width-machineCount)
 			}
 		}
