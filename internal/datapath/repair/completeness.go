@@ -44,6 +44,7 @@ func (repairer *Repairer) completeGroups(ctx context.Context) (areComplete bool)
 	// A listing asks only the candidates.
 	needsNoCheck := func(group uint32) bool { return !view.HoldsSlotIn(group, view.GetCandidateSlots()) }
 	round := repairer.collectSummaries(ctx, view, slices.DeleteFunc(slices.Clone(groups), needsNoCheck))
+	round.confirmLegacyVolumes(ctx)
 	outcomes := make([]slotOutcome, len(groups))
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentGroups)

@@ -43,6 +43,32 @@ func TestListingSurvivesStoppedUpgradeWithoutOneNode(t *testing.T) {
 	})
 }
 
+// The same running nodes could hide a video: see journal/death-during-upgrade-left-status-unknown.md.
+func TestStatusAssessesRepairedGroupAfterUpgradeWithoutOneNode(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.createHotVideo()
+		replaced, gateway := cluster.getHolders(1, 3, 4, 6, 7), cluster.getSpareNode(0)
+		for _, member := range replaced {
+			cluster.wipeNodes(member)
+			cluster.startNodes(member)
+			time.Sleep(5 * time.Minute)
+		}
+		cluster.requireCounts(gateway, 0, 0)
+		cluster.crashNodes(cluster.getHolder(0))
+		for _, member := range replaced {
+			cluster.storeLegacyGroupState(member)
+			cluster.crashNodes(member)
+		}
+		cluster.startNodes(replaced...)
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if cluster.collectStatus(gateway).UnassessedGroups > 0 {
+			violation = errors.New("the group is unassessed, although only one node is missing")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
 func (cluster *cluster) checkRemoval(gateway, removed *node) error {
 	running := cluster.getProcess(gateway)
 	return status.CheckRemoval(running.ctx, running.dataPath.Network.GetView, listNames(removed))
