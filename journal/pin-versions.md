@@ -19,3 +19,4 @@ interrupted request can supersede the later one. A `promote` that a `demote` ove
 in which all three candidates took part still applies. Nodes of 0.3.0 send no version, and their requests apply on arrival.
 
 **Tests.** In `simulation`: those of the two entries above, `TestDemotionEndsEarlierPinThatIsLateAtBothPrimaries`, `TestLaterRequestSupersedesVersionOfAnyClock` and `TestConcurrentPromotionsOfOneVideoSucceed`.
+`TestDemotionSucceedsWithinClockOffsetOfPin` and `TestUnrecordedDemotionEndsPinThatIsHalfAMinuteLate` are the expected failures.

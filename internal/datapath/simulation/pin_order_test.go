@@ -112,3 +112,25 @@ func TestDemotedReplicaThatItsRegionKeepsCausesNoFurtherCommits(t *testing.T) {
 		cluster.requireReplicaCount(subject, 2)
 	})
 }
+
+func TestDemotionSucceedsWithinClockOffsetOfPin(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const clockOffset = 10 * time.Millisecond
+		subject := cluster.createHotVideo()
+		_, err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, time.Now().Add(clockOffset).UnixNano())
+		cluster.requireSuccess(err)
+		knownbug.ExpectFailure(t, cluster.demoteVideo(cluster.getSpareNode(0), subject))
+	})
+}
+
+func TestUnrecordedDemotionEndsPinThatIsHalfAMinuteLate(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject := cluster.createHotVideo()
+		version := time.Now().UnixNano()
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
+		time.Sleep(30 * time.Second)
+		_, err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, version)
+		cluster.requireSuccess(err)
+		knownbug.ExpectFailure(t, cluster.checkNotPinned(subject))
+	})
+}
