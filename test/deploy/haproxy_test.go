@@ -13,7 +13,7 @@ import (
 func (site proxySite) startHAProxy(replacements ...string) (address string) {
 	address = site.allocateAddress()
 	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements, "bind :443", "bind "+address)...)
-	return startProxy(site.t, exec.Command("haproxy", "-dW", "-db", "-f", path), address)
+	return site.startProxy(exec.Command("haproxy", "-dW", "-db", "-f", path), address)
 }
 
 func startHAProxy(t *testing.T, cluster *testcluster.Cluster) string {

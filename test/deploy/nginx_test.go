@@ -20,7 +20,6 @@ import (
 
 // nginxMainConfiguration stands for the distribution's nginx.conf, with every path in the test's directory.
 const nginxMainConfiguration = `daemon off;
-master_process off;
 pid nginx.pid;
 error_log stderr warn;
 %s
@@ -40,7 +39,11 @@ func (site proxySite) startNginx(replacements ...string) (address string) {
 	connectionLimits := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(manual)[1]
 	path := filepath.Join(site.directory, "nginx.conf")
 	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, connectionLimits, includePath), 0o600))
-	return startProxy(site.t, exec.Command("nginx", "-p", site.directory, "-c", path), address)
+	command := exec.Command("nginx", "-p", site.directory, "-c", path)
+	if !site.hasNginxMaster {
+		command.Args = append(command.Args, "-g", "master_process off;")
+	}
+	return site.startProxy(command, address)
 }
 
 func startNginx(t *testing.T, cluster *testcluster.Cluster) string {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,6 +27,8 @@ type proxySite struct {
 	directory       string
 	nodeAddresses   map[string]string // by name
 	allocateAddress func() string
+	// hasNginxMaster runs nginx with a master process, without which it has no graceful stop.
+	hasNginxMaster bool
 }
 
 func newProxySite(t *testing.T, cluster *testcluster.Cluster) proxySite {
@@ -59,10 +62,12 @@ func (site proxySite) adaptConfiguration(sourcePath string, replacements ...stri
 	return path
 }
 
-// startProxy runs command until the test ends, and returns address once it listens.
-func startProxy(t *testing.T, command *exec.Cmd, address string) string {
+// startProxy runs command until the test ends, writes its PID file, and returns address once it listens.
+func (site proxySite) startProxy(command *exec.Cmd, address string) string {
+	t := site.t
 	logPath := filepath.Join(t.TempDir(), "proxy.log")
 	testcluster.StartCommand(t, command, logPath)
+	testcluster.Require(t, os.WriteFile(filepath.Join(site.directory, "proxy.pid"), []byte(strconv.Itoa(command.Process.Pid)), 0o600))
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // It may report the signal.

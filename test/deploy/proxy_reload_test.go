@@ -1,0 +1,70 @@
+//go:build external
+
+package deploy
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// checkIdleConnectionSurvivesSignal sends the signal with which a reload stops the old process. A paused player's
+// connection counts as idle, and the kernel discards the end of its response some minutes after the proxy has closed it.
+func (site proxySite) checkIdleConnectionSurvivesSignal(proxyURL string, signal syscall.Signal) error {
+	t := site.t
+	address := strings.TrimPrefix(proxyURL, "http://")
+	connection, err := net.Dial("tcp", address)
+	testcluster.Require(t, err)
+	defer func() { _ = connection.Close() }()
+	request, err := http.NewRequest(http.MethodHead, proxyURL+mockVideoPath, nil)
+	testcluster.Require(t, err)
+	sendRequest := func() error {
+		if err := request.Write(connection); err != nil {
+			return err
+		}
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	testcluster.Require(t, sendRequest())
+	pidText, err := os.ReadFile(filepath.Join(site.directory, "proxy.pid"))
+	testcluster.Require(t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(pidText)))
+	testcluster.Require(t, err)
+	testcluster.Require(t, syscall.Kill(pid, signal))
+	testcluster.WaitUntil(t, "the listener is closed", func() error {
+		if testcluster.CheckListening(address) == nil {
+			return errors.New("the proxy accepts connections")
+		}
+		return nil
+	})
+	return sendRequest()
+}
+
+func TestHAProxyKeepsIdleConnectionsInAReload(t *testing.T) {
+	t.Parallel()
+	site := newMockSite(t, func(string, http.ResponseWriter, *http.Request) {})
+	proxyURL := site.startPlainHAProxy(os.DevNull)
+	testcluster.Require(t, site.checkIdleConnectionSurvivesSignal(proxyURL, syscall.SIGUSR1))
+}
+
+// See journal/reload-truncates-paused-reads.md.
+func TestNginxKeepsIdleConnectionsInAReload(t *testing.T) {
+	t.Parallel()
+	site := newMockSite(t, func(string, http.ResponseWriter, *http.Request) {})
+	site.hasNginxMaster = true
+	proxyURL := site.startPlainNginx(os.DevNull)
+	knownbug.ExpectFailure(t, site.checkIdleConnectionSurvivesSignal(proxyURL, syscall.SIGQUIT))
+}
