@@ -1,0 +1,12 @@
+# Open: starved nodes stay congested after the load has ended
+
+**Found by** the developers' [runs of 900 local nodes](scale.md), and again in a comparison of two releases at that size.
+
+**Symptom.** 0.3.0 started 900 nodes on 8 cores in 71 to 103 s, and then idled at 0.6 cores. After a minute of uploads all 8 cores stayed busy, and `status` timed out, in 3 of 3 runs.
+At 65c2c93 the same cluster did not start within 170 s, in 3 of 3 runs. 114 nodes on one core show the same: they were still congested 6 minutes after the uploads.
+
+**Cause.** A node that waits for a core looks like a failed one. Each such verdict and each recovery causes pings, inventory comparisons and confirmations of deletions, which lengthen the wait.
+
+**Tried.** Demotions whose leases expired were also repeated without end. A backoff of up to 5 minutes stopped those, but the core stayed full, so it was not kept.
+
+**Test.** `TestStarvedIdleNodesSendNoMoreRequests` is the expected failure. It shows the added requests; the simulation has no limit on CPU time.
