@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
 
 // extentBytes is the address space of one extent: one huge page. Only the pages in use are committed.
@@ -47,7 +49,7 @@ func newArena(extentCount int64) (*arena, error) {
 }
 
 func (arena *arena) mapFile(sizeBytes int) (err error) {
-	if err := unix.Ftruncate(arena.descriptor, int64(sizeBytes)); err != nil {
+	if err := fsutil.RetryOnEINTR(func() error { return unix.Ftruncate(arena.descriptor, int64(sizeBytes)) }); err != nil {
 		return err
 	}
 	if arena.reservation, err = unix.Mmap(-1, 0, sizeBytes+extentBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
@@ -121,14 +123,11 @@ func (arena *arena) limitSpares(limitBytes int64) {
 // dropPages detaches the pages of a free extent from the file. A socket that references them keeps their contents.
 func (arena *arena) dropPages(offset int64) {
 	arena.freeOffsets = append(arena.freeOffsets, offset)
-	for {
-		err := unix.Fallocate(arena.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, extentBytes)
-		if err == nil {
-			return
-		}
-		if err != unix.EINTR {
-			panic(fmt.Sprintf("punch hole in cache memfd: offset=%d: %v", offset, err))
-		}
+	err := fsutil.RetryOnEINTR(func() error {
+		return unix.Fallocate(arena.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, extentBytes)
+	})
+	if err != nil {
+		panic(fmt.Sprintf("punch hole in cache memfd: offset=%d: %v", offset, err))
 	}
 }
 
