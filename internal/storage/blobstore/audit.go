@@ -23,6 +23,7 @@ type checkpointDocument struct {
 	LogEnd        position `json:"log_end"`
 	// SegmentEnds has the size of each segment with live records.
 	SegmentEnds []position `json:"segment_ends,omitempty"`
+	LogEpoch    string     `json:"log_epoch,omitempty"`
 }
 
 func (directory directory) hasCopiedDocument() (bool, error) {

@@ -161,7 +161,8 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
 	}
-	if err := index.database.directory.writeDocument(checkpointFileName, checkpointDocument{formatVersion, captured.logEnd, captured.segmentEnds}); err != nil {
+	document := checkpointDocument{formatVersion, captured.logEnd, captured.segmentEnds, index.logEpoch}
+	if err := index.database.directory.writeDocument(checkpointFileName, document); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
 	index.mutex.Lock()

@@ -23,7 +23,7 @@ const (
 	indexDirectoryName = "index"
 	manifestPrefix     = "MANIFEST-"
 	tableSuffix        = ".sst"
-	ingestFileName     = "checkpoint.tmp"
+	ingestFileName     = "ingest.tmp"
 	indexProbeName     = "index-probe" + temporarySuffix
 	// blockCacheBytes serves mutations, listings and the scrubber; reads use the locator tables.
 	// It is shared by all volumes and allocated on demand.

@@ -45,6 +45,7 @@ type index struct {
 	tailRecordCount           int64 // records since the last checkpoint
 	tailBytes                 int64
 	sealedTailEnds            []position // see listTailEnds
+	logEpoch                  string     // empty during the replay, and constant after it
 
 	// Work for reclamation. It is not persisted: Open derives it again.
 	deadBlobs       []deadRecord

@@ -140,15 +140,21 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	if err != nil {
 		return result, err
 	}
+	expectedEnds, err := volume.listExpectedEnds(latest)
+	if err != nil {
+		return result, err
+	}
 	replay, replayStart := replayer{volume: volume, blobs: blobs}, volume.index.summary.LogEnd
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
 	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
-	isTruncated := volume.detectTruncation(latest, replayStart)
-	replay.hasLostRecords = replay.hasLostRecords || isTruncated
-	volume.index.alignWithCheckpointFile(latest, isTruncated)
+	replay.hasLostRecords = replay.hasLostRecords || volume.detectTruncation(expectedEnds, replayStart)
+	if volume.index.logEpoch, err = volume.readOrCreateLogEpoch(); err != nil {
+		return result, fmt.Errorf("start a log epoch: %w", err)
+	}
+	volume.index.alignWithDocuments(latest, expectedEnds)
 	volume.auditSegments(segments)
 	if err := volume.verifyMarkedSegments(segments); err != nil {
 		return result, err
@@ -278,6 +284,10 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 		if err := errors.Join(volume.removeFile(stateFileName), volume.syncEntries()); err != nil {
 			return err
 		}
+	}
+	// This checkpoint may decrease the LogEnd of the checkpoint file.
+	if err := errors.Join(volume.removeFile(epochFileName), volume.syncEntries()); err != nil {
+		return err
 	}
 	volume.index.requestReconciliation()
 	return volume.index.persistCheckpoint(volume.index.captureCheckpoint())

@@ -246,7 +246,7 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 			return syscall.ENOSPC
 		}
 		ownCopy := *document
-		ownCopy.TailEnds = volume.index.listTailEnds()
+		ownCopy.TailEnds, ownCopy.LogEpoch = volume.index.listTailEnds(), volume.index.logEpoch
 		err := volume.writeDocument(stateFileName, &ownCopy)
 		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
 			err = errors.Join(err, volume.removeFile(stateFileName+temporarySuffix))

@@ -40,6 +40,8 @@ type stateDocument struct {
 	HasJoinedCopy bool `json:"has_joined_copy,omitempty"`
 	// TailEnds is index.listTailEnds of the volume that has this copy. Releases up to 0.3.0 omit it.
 	TailEnds []position `json:"tail_ends,omitempty"`
+	// LogEpoch is the epoch in which TailEnds is valid.
+	LogEpoch string `json:"log_epoch,omitempty"`
 }
 
 // getID identifies the volume by its secret, without revealing that.

@@ -92,3 +92,21 @@ func TestOlderLogOnFullDiskClearsValues(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, err)
 }
+
+// See journal/intact-log-counted-as-truncated.md.
+func TestOlderLogWithoutEpochClearsValues(t *testing.T) {
+	harness, tombstone := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindTombstone, 0)
+	storetest.PutRecords(t, harness, tombstone)
+	harness.expectSuccess(harness.SetValue("name", []byte("synced")))
+	path, _ := harness.LocateRecord(tombstone.Key)
+	harness.restartWith(func() {
+		harness.removeIndexes()
+		harness.expectSuccess(errors.Join(harness.memory.Remove(path), harness.memory.Remove("/data/capacity/checkpoint.tmp")))
+	})
+	harness.expectMissing(tombstone)
+	value, err := harness.GetValue("name")
+	if harness.expectSuccess(err); value != nil {
+		err = errors.New("the values remain, although the log has lost a tombstone")
+	}
+	knownbug.ExpectFailure(t, err)
+}

@@ -1,0 +1,23 @@
+# An intact log counted as truncated
+
+**Found by** an independent review of the [detection of older logs](older-log-beside-newer-state.md), before its release. After an upgrade from 0.3.0, a crash and the removal of `index/`,
+intact nodes counted as replaced. With a region down, 0 of 20 videos were readable.
+
+**Cause.** `STATE` or `CHECKPOINT` named a segment that compaction had unlinked. There were five ways to that state.
+
+| Sequence | Fix |
+| --- | --- |
+| The index of an earlier release ends in an unlinked segment, and `STATE` records that end | It records only ends that exist |
+| After a rollback, an earlier release compacts segments or reuses their numbers. It never rewrites `CHECKPOINT`, and need not rewrite `STATE` | The ends carry a random log epoch. Its file is `checkpoint.tmp`, which every earlier release unlinks at its start |
+| The rebuild of a long log writes an intermediate checkpoint, which no longer covers a compacted end, and the node crashes | That checkpoint ends the epoch |
+| A replay skips an erased last record, so no checkpoint covers its recorded end | The end of the log advances to the recorded ends |
+| A segment loses its live records without a logged drop, and is unlinked after a restart without a new `CHECKPOINT` | A checkpoint is due at the start |
+
+**Rejected.** Writing `CHECKPOINT` before the first `STATE` fixes only the first row. Ignoring missing segments would miss every backup taken before a restart, and still fail on reused numbers.
+
+**Cost.** One small file per volume, written once per epoch. The index's temporary table is now `ingest.tmp`; one that a crash leaves just before a rollback stays until the next upgrade.
+
+**Still open.** A restore that keeps `STATE` but removes or replaces the epoch gives the files of a rollback, and is not detected, as in 0.3.0. Start restored nodes with `--replace`.
+
+**Tests.** `TestIntactLogIsNeverTruncated` runs seeded histories of writes, unlogged drops, compactions, crashes within operations, rebuilds, and emulated rollbacks and upgrades.
+`TestCrashAfterLongRebuildIsNoTruncation` covers the third row. `TestOlderLogWithoutEpochClearsValues` is the expected failure.
