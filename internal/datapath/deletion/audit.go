@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -28,6 +30,9 @@ const (
 	ringBatchCount = 16
 	// maxWitnessCount is how many nodes of other regions must also fail to reach the silent candidates.
 	maxWitnessCount = 3
+	// Beyond silenceBurstCount, a silent predecessor starts one audit per silenceInterval, because it may only be congested.
+	silenceBurstCount = 3
+	silenceInterval   = 30 * time.Second
 )
 
 // purgeMarkerPrefix is format version 0 and the last group number, which no video has. A marker is otherwise logged,
@@ -56,10 +61,12 @@ type auditor struct {
 	monitored             clustermap.NodeIndex // The nearest predecessor that answered at answeredAt, or NoNode.
 	answeredAt            time.Time
 	audits                map[uint32]*groupAudit
+	silenceLimiter        *rate.Limiter
 }
 
 func (feed *Feed) runAudits(ctx context.Context) {
 	state := auditor{Feed: feed, monitored: clustermap.NoNode, audits: map[uint32]*groupAudit{}}
+	state.silenceLimiter = rate.NewLimiter(rate.Every(silenceInterval), silenceBurstCount)
 	wait.RunOnTicks(ctx, pullInterval, func() {
 		view, startedAt := feed.Network.GetView(), time.Now()
 		if view.Nodes[view.Self].State == clustermap.StateRemoved {
@@ -88,6 +95,10 @@ func (state *auditor) monitorPredecessors(ctx context.Context, view peer.View) {
 			startTimes = fetchStartTimes(ctx, view, state.predecessors[position:batchEnd])
 		}
 		startedAt, hasAnswered := startTimes[node]
+		if position == monitoredPosition && !hasAnswered && !state.silenceLimiter.Allow() {
+			state.monitored, state.answeredAt = node, answeredAt
+			return
+		}
 		if hasAnswered && state.monitored == clustermap.NoNode {
 			state.monitored, state.answeredAt = node, time.Now()
 		}

@@ -29,9 +29,10 @@ const (
 
 // sampledSource is what the samples of one sender have shown.
 type sampledSource struct {
-	missingIDs                          []videoid.ID // Those of the latest sample that this node lacks.
-	requestedAt, sampledAt, reachableAt time.Time
-	isSampling, isAhead                 bool
+	missingIDs             []videoid.ID // Those of the latest sample that this node lacks.
+	sampledAt, reachableAt time.Time
+	isReconnected          bool // It has returned after a cut, and has not been sampled since.
+	isSampling, isAhead    bool
 }
 
 // backlogDetector is the state of runBacklogDetection.
@@ -39,6 +40,9 @@ type backlogDetector struct {
 	*Feed
 	senderEpoch clustermap.Epoch
 	senders     []clustermap.NodeIndex
+	// Except after a cut, one sender is sampled per pullInterval, in rotation, so that samples add little to a congestion.
+	requestedAt     time.Time
+	nextSenderIndex int
 
 	sourcesMutex sync.Mutex // Guards the fields of each of sources.
 	sources      map[clustermap.NodeIndex]*sampledSource
@@ -71,16 +75,19 @@ func (state *backlogDetector) checkSamples(view peer.View, age time.Duration) (h
 	maps.DeleteFunc(state.sources, func(sender clustermap.NodeIndex, source *sampledSource) bool {
 		return !view.IsResponsive(sender) && time.Since(source.reachableAt) > maxConfirmationAge
 	})
-	for _, sender := range state.senders {
+	firstIndex := state.nextSenderIndex
+	for offset := range state.senders {
+		sender := state.senders[(firstIndex+offset)%len(state.senders)]
 		if view.IsResponsive(sender) {
 			if state.sources[sender] == nil {
-				state.sources[sender] = &sampledSource{}
+				state.sources[sender] = &sampledSource{isReconnected: age > maxConfirmationAge}
 			}
 			state.sources[sender].reachableAt = time.Now()
 		}
 		if source := state.sources[sender]; source != nil {
-			isAhead, needsSample := state.evaluateSample(source)
-			if hasBacklog = hasBacklog || isAhead; needsSample {
+			isAhead, isIdle := state.evaluateSample(source)
+			if hasBacklog = hasBacklog || isAhead; isIdle && (source.isReconnected || time.Since(state.requestedAt) >= pullInterval) {
+				source.isReconnected, state.requestedAt, state.nextSenderIndex = false, time.Now(), firstIndex+offset+1
 				state.requestSample(view, sender, source, age)
 			}
 		}
@@ -89,7 +96,7 @@ func (state *backlogDetector) checkSamples(view peer.View, age time.Duration) (h
 }
 
 // evaluateSample keeps a source ahead until one of its samples arrives within sampleTimeout.
-func (state *backlogDetector) evaluateSample(source *sampledSource) (isAhead, needsSample bool) {
+func (state *backlogDetector) evaluateSample(source *sampledSource) (isAhead, isIdle bool) {
 	state.sourcesMutex.Lock()
 	defer state.sourcesMutex.Unlock()
 	source.missingIDs = slices.DeleteFunc(source.missingIDs, state.IsDeleted)
@@ -97,13 +104,13 @@ func (state *backlogDetector) evaluateSample(source *sampledSource) (isAhead, ne
 	if isComplete != isOverdue {
 		source.isAhead = isOverdue
 	}
-	if needsSample = isComplete && !source.isSampling && time.Since(source.requestedAt) >= pullInterval; needsSample {
-		source.isSampling, source.requestedAt = true, time.Now()
-	}
-	return source.isAhead, needsSample
+	return source.isAhead, isComplete && !source.isSampling
 }
 
 func (state *backlogDetector) requestSample(view peer.View, sender clustermap.NodeIndex, source *sampledSource, age time.Duration) {
+	state.sourcesMutex.Lock()
+	source.isSampling = true
+	state.sourcesMutex.Unlock()
 	request := &wire.DescribeLogRequest{SampleAgeMillis: age.Milliseconds()}
 	peer.Start(view, sender, wire.DescribeLog, request, peer.Options{Timeout: announceTimeout}, func(description *wire.LogDescription, err error) {
 		state.sourcesMutex.Lock()

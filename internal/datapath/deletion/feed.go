@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/clock"
@@ -24,6 +26,9 @@ const (
 	announceTimeout = 2 * time.Second
 	// replayCount is how many earlier deletions a restarted neighbor gets if it copies no history.
 	replayCount = 1024
+	// Beyond recoveryBurstCount, recoveries start one extra confirmation per recoveryInterval, because congested peers keep flapping.
+	recoveryBurstCount = 8
+	recoveryInterval   = 5 * time.Second
 )
 
 // Options are the dependencies of a Feed.
@@ -47,7 +52,8 @@ type Feed struct {
 	Options
 	trigger, pullTrigger, historyTrigger, sampleTrigger, purgeTrigger wait.Trigger
 
-	hasBacklog atomic.Bool
+	hasBacklog      atomic.Bool
+	recoveryLimiter *rate.Limiter
 
 	mutex        sync.RWMutex
 	log          *deletionLog
@@ -73,7 +79,7 @@ func NewFeed(options Options) *Feed {
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
 		sampleTrigger: wait.NewTrigger(), purgeTrigger: wait.NewTrigger(),
 		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
-		neighbors: map[clustermap.NodeIndex]*neighbor{},
+		neighbors: map[clustermap.NodeIndex]*neighbor{}, recoveryLimiter: rate.NewLimiter(rate.Every(recoveryInterval), recoveryBurstCount),
 	}
 	feed.resetHistoryLocked()
 	// A node that cannot get its caller's map still serves its cache.
@@ -142,7 +148,9 @@ func (feed *Feed) applyDeletions(announcement *wire.Announcement) {
 // HandleRecovery must be called when a peer answers again.
 func (feed *Feed) HandleRecovery() {
 	feed.sampleTrigger.Fire()
-	feed.pullTrigger.Fire()
+	if feed.recoveryLimiter.Allow() {
+		feed.pullTrigger.Fire()
+	}
 }
 
 // HandleMapChange must be called after each new map is installed.
