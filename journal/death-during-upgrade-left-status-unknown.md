@@ -12,6 +12,6 @@ so the five could be verified only after the last candidate's upgrade, although 
 
 ## Open: the node or disk is absent before the replaced nodes are upgraded
 
-The same state then lasts until it returns, is replaced, or is removed with `--accept-data-loss`. No fix is possible, because
-[the running nodes cannot tell](stopped-upgrade-blocks-listing.md#open-a-listing-cannot-be-right-in-both-histories) whether it has a last replica.
+The same state then lasts until it returns, is replaced, or is removed with `--accept-data-loss`. After the last upgrade, listings fail as well. No fix is possible, because
+[the running nodes cannot tell](stopped-upgrade-blocks-listing.md#a-listing-cannot-be-right-in-both-histories) whether it has a last replica.
 `TestStatusAssessesRepairedGroupAfterUpgradeWithoutOneNode` is the expected failure.

@@ -22,7 +22,7 @@ This refusal is checked last, and says that every known video stays readable.
 The status and a removal count neither. The mark passes to whichever node relies on such a slot, and survives a move and a copy. A failed disk of such a node counts as unreachable even after its rebuild.
 A rollback discards the list, and the next upgrade derives it again from `is_original`.
 
-**Rejected.** Distrusting older peers for listings too: every once-replaced node would stay incomplete beside one dead node, so [listings would fail](stopped-upgrade-blocks-listing.md) within the fault budget.
+Listings were exempt at first, and so [omitted videos](stopped-upgrade-blocks-listing.md).
 
 **Cost.** An unverified node asks its candidates for summaries once more per round. If most candidates were once copied or replaced, and a node or disk is absent throughout the upgrade,
 the status stays `UNKNOWN` and no node is safe to stop until it returns, is replaced or is removed.

@@ -19,7 +19,7 @@ may be silent or incomplete. Otherwise the group is unassessed, and the first st
 A node of 0.3.0 or older does not report `LacksVideos`, so it counted as incomplete only while it was unsynced or had a repair queue. The queue empties once it has every reachable video.
 
 **Fix.** The status counts only verified slots, as a [removal](removal-trusted-replaced-older-nodes.md) does. No narrower rule is sound:
-[the answers are the same](stopped-upgrade-blocks-listing.md#open-a-listing-cannot-be-right-in-both-histories) whether or not a video is hidden.
+[the answers are the same](stopped-upgrade-blocks-listing.md#a-listing-cannot-be-right-in-both-histories) whether or not a video is hidden.
 
 **Cost.** Until about half of a group's candidates are upgraded, a stopped one gives `UNKNOWN` instead of `DEGRADED`. A proved `AT RISK` keeps its verdict.
 

@@ -1,18 +1,21 @@
-# Listings failed if a stopped cluster was upgraded without one node
+# A listing omitted videos after an upgrade without their last holder
 
-**Found by** an independent test of upgrades. A healthy cluster of 0.3.0, whose nodes had once been copied or replaced, was stopped and upgraded, and one machine or fast disk did not start.
-Listings failed, the status was `UNKNOWN`, and `cluster remove` refused. Reads worked, and nothing was lost. A rolling upgrade is not affected.
+**Found by** reading the code, after an independent test of upgrades. Five primaries got new disks under 0.3.0, the sixth stopped during their repair, and the others were upgraded.
+A listing and an export then succeeded without the videos that only the sixth had.
 
-**Cause.** A regression of [the recheck after an upgrade](upgrade-during-repair.md). All candidates of a group become incomplete at once, which exceeds the fault budget,
-so none becomes complete until every candidate answers with all of its disks.
+**Cause.** A listing counted [unverified](removal-trusted-replaced-older-nodes.md#an-upgrade-while-the-last-holder-is-stopped) slots. At first only a rolling upgrade left such slots.
+After a stopped one, [all slots were incomplete](upgrade-during-repair.md), and one absent machine failed listings. The fix of that refusal, which the test had reported, extended the wrong answer to a stopped upgrade.
 
-**Fix.** For a listing, an upgraded node counts as it did before its upgrade, once it has compared its videos with those of the reachable candidates. A stopped upgrade so ends in the same state as a rolling one.
-The slot is [unverified](removal-trusted-replaced-older-nodes.md#an-upgrade-while-the-last-holder-is-stopped), so the status stays `UNKNOWN` and the removal needs `--accept-data-loss`.
-A node that reaches all candidates and finds its repair unfinished records a loss, and counts for nothing until that is repaired.
+**Fix.** Once no reachable candidate of a group runs an older release, a listing counts only verified slots, as the status does. Its `503` names the absent node and the remedies.
+Each restored listings on real processes: starting the node, replacing it or its disk, and removing it.
 
-**Test.** `TestListingSurvivesStoppedUpgradeWithoutOneNode`.
+**Cost.** The refusal is back, and follows a rolling upgrade too. It is part of [an open issue](death-during-upgrade-left-status-unknown.md).
 
-## Open: a listing cannot be right in both histories
+**Limit.** While a candidate still runs an older release, a listing counts it as 0.3.0 does. Otherwise each restart of a rolling upgrade would fail listings.
+
+**Tests.** `TestListingFailsAfterUpgradeWithoutLastHolder`, `TestListingRequiresAbsentNodeOnlyAmongUpgradedUnverifiedCandidates` and `TestListingResumesWhenNodeReturnsAfterStoppedUpgrade`.
+
+## A listing cannot be right in both histories
 
 Under 0.3.0, five primaries get new disks, the sixth stops, and the five copy whatever they can reach.
 
@@ -20,6 +23,4 @@ Under 0.3.0, five primaries get new disks, the sixth stops, and the five copy wh
 - In the second, there was one more video, which none of them had copied yet. Six of its replicas are missing, so a listing must fail.
 
 That release stores no progress of a repair, and a hot video leaves no record outside its primaries. The running nodes therefore have the same disks in both histories, and any rule gives both the same answer.
-The status and a removal take the answer that is safe in the second. A listing takes that of the first, as 0.3.0 does: it needs one fault where the second needs six, and a refusal also prevents a backup.
-So beyond the fault budget a listing can omit that video until its holder starts. That was already so after a rolling upgrade, and the fix extends it to a stopped one.
-A repeated export keeps the video's file, and fails. `TestListingFailsAfterUpgradeWithoutLastHolder` is the expected failure.
+A wrong answer is worse than a refusal, so a listing, the status and a removal all take the answer that is safe in the second.

@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -104,6 +105,11 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 		return Page{}, fmt.Errorf("list group=%d: %d of %d replica candidates are unreachable or catching up",
 			group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
 	}
+	if names := findRequiredAbsentNodes(view, group, answers); len(names) > 0 {
+		return Page{}, fmt.Errorf("list group=%d: an unreachable node or a failed disk (%s) may have a video's last replica, because the other holders ran "+
+			"release 0.3.0 or older, which records no unfinished repair: start the node, replace it or its failed disk, or, if it is lost, "+
+			"run `coralreel cluster remove --accept-data-loss`", group, formatNames(names))
+	}
 	for id, hasTombstone := range isDeleted {
 		if hasTombstone == listsDeleted && (page.Next == nil || videoid.Compare(id, *page.Next) <= 0) {
 			page.IDs = append(page.IDs, id)
@@ -137,4 +143,28 @@ func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clus
 		}
 	}
 	return missing
+}
+
+// findRequiredAbsentNodes names the candidates that are silent or have a failed volume, if too few of the others are verified to do without them.
+// It names none while a candidate runs release 0.3.0 or older: that is never verified, so any restart of a rolling upgrade would fail listings.
+func findRequiredAbsentNodes(view peer.View, group uint32, answers map[clustermap.NodeIndex]*wire.ListVideosResponse) (names []string) {
+	verified := maps.Clone(answers)
+	for node, answer := range answers {
+		if !answer.TracksRepairs {
+			return nil
+		}
+		if !answer.IsVerified {
+			delete(verified, node)
+		}
+	}
+	missing := findMissingSlots(view.Map, group, verified)
+	if view.IsWithinFaultBudget(group, missing) {
+		return nil
+	}
+	for _, node := range view.GetHolders(group, missing) {
+		if answer := answers[node]; view.Nodes[node].State != clustermap.StateRemoved && (answer == nil || answer.HasFailedVolume) {
+			names = append(names, view.Nodes[node].Name)
+		}
+	}
+	return names
 }

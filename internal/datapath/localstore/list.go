@@ -13,6 +13,7 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, err
 	}
 	wasSynced, wasIntact := local.describeCoverage(request.Group)
+	wasVerified, hadFailedVolume := local.Groups.GetCompleteness(request.Group).IsVerified, local.hasFailedVolume()
 	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
 	if err != nil {
 		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
@@ -22,7 +23,10 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, wire.ErrStale
 	}
 	isSynced, isIntact := local.describeCoverage(request.Group) // A volume may have failed meanwhile.
-	response := &wire.ListVideosResponse{IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: make([]wire.ListedVideo, len(entries))}
+	response := &wire.ListVideosResponse{
+		IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: make([]wire.ListedVideo, len(entries)), TracksRepairs: true,
+		IsVerified: wasVerified && local.Groups.GetCompleteness(request.Group).IsVerified, HasFailedVolume: hadFailedVolume || local.hasFailedVolume(),
+	}
 	for index, entry := range entries {
 		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}
 	}

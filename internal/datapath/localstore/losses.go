@@ -13,7 +13,7 @@ import (
 // candidates. Only a complete slot counts toward a listing. A loss or a move makes it incomplete, until MarkComplete.
 //
 // Releases up to 0.3.0 do not record whether a repair has finished, so a conclusion that relies on their state or answers is
-// unverified. It suffices for a listing, but not for a status or a removal.
+// unverified. It suffices only for a listing, and only while a candidate still runs such a release.
 
 func (stored *storedGroups) hasLoss(group uint32) bool {
 	_, isListed := slices.BinarySearch(stored.LossGroups, group)

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"errors"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +13,7 @@ import (
 )
 
 // Every candidate was replaced and fully repaired under release 0.3.0. One does not start after the upgrade.
-func TestListingSurvivesStoppedUpgradeWithoutOneNode(t *testing.T) {
+func TestListingResumesWhenNodeReturnsAfterStoppedUpgrade(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject := cluster.createHotVideo()
 		time.Sleep(time.Minute)
@@ -30,7 +30,7 @@ func TestListingSurvivesStoppedUpgradeWithoutOneNode(t *testing.T) {
 		}
 		cluster.startNodes(candidates[1:]...)
 		time.Sleep(2 * time.Minute)
-		cluster.expectListed(gateway, subject)
+		cluster.expectListedOrRefused(gateway, subject)
 
 		cluster.startNodes(candidates[0])
 		time.Sleep(5 * time.Minute)
@@ -39,6 +39,7 @@ func TestListingSurvivesStoppedUpgradeWithoutOneNode(t *testing.T) {
 		// Every slot is verified now, so another stopped node leaves the group assessed.
 		cluster.crashNodes(candidates[1])
 		cluster.requireCounts(gateway, 1, 0)
+		cluster.expectListed(gateway, subject)
 		cluster.requireSuccess(cluster.checkRemoval(gateway, candidates[1]))
 	})
 }
@@ -65,7 +66,8 @@ func TestStatusAssessesRepairedGroupAfterUpgradeWithoutOneNode(t *testing.T) {
 		if cluster.collectStatus(gateway).UnassessedGroups > 0 {
 			violation = errors.New("the group is unassessed, although only one node is missing")
 		}
-		knownbug.ExpectFailure(t, violation)
+		_, listErr := cluster.listVideos(gateway, 10)
+		knownbug.ExpectFailure(t, errors.Join(violation, listErr))
 	})
 }
 
@@ -120,6 +122,7 @@ func TestUpgradeWithoutLastHolderKeepsGroupUnassessed(t *testing.T) {
 				if actual := cluster.collectStatus(gateway); actual.UnassessedGroups != 1 {
 					t.Errorf("unassessedGroups=%d videos=%d, although the last replica is unreachable", actual.UnassessedGroups, actual.Videos)
 				}
+				cluster.expectListedOrRefused(gateway, subject)
 				if cluster.checkRemoval(gateway, lastHolder) == nil {
 					t.Errorf("the removal of node=%s, which has the last replica, was accepted", lastHolder.name)
 				}
@@ -132,18 +135,16 @@ func TestUpgradeWithoutLastHolderKeepsGroupUnassessed(t *testing.T) {
 	}
 }
 
-// The running nodes have the same state as in TestListingSurvivesStoppedUpgradeWithoutOneNode: see journal/stopped-upgrade-blocks-listing.md.
+// The running nodes have the same state as after a finished repair: see journal/stopped-upgrade-blocks-listing.md.
 func TestListingFailsAfterUpgradeWithoutLastHolder(t *testing.T) {
-	var violation error
 	simulateScenario(t, func(cluster *cluster) {
 		subject, lastHolder := cluster.upgradeWithoutLastHolder()
 		gateway := cluster.getSpareNode(0)
-		if ids, err := cluster.listVideos(gateway, 10); err == nil && !slices.Contains(ids, subject.id) {
-			violation = errors.New("a complete listing omits the video of the stopped last holder")
+		if ids, err := cluster.listVideos(gateway, 10); err == nil || !strings.Contains(err.Error(), lastHolder.name) {
+			t.Errorf("listedCount=%d err=%v, expected an error that names node=%s", len(ids), err, lastHolder.name)
 		}
 		cluster.startNodes(lastHolder)
 		time.Sleep(10 * time.Minute)
 		cluster.expectListed(gateway, subject)
 	})
-	knownbug.ExpectFailure(t, violation)
 }

@@ -417,6 +417,10 @@ type ListVideosResponse struct {
 	IsSynced bool // The node alone has a record of every video that was acknowledged from its slot.
 	Videos   []ListedVideo
 	IsIntact bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
+	// TracksRepairs is false in the answer of release 0.3.0 or older, which also lacks the fields after it.
+	TracksRepairs   bool
+	IsVerified      bool // As in Summary.
+	HasFailedVolume bool
 }
 
 // Announcement spreads deletions to every cache.

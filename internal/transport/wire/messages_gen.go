@@ -1976,8 +1976,8 @@ func (z *ListVideosRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBool(o, z.IsSynced)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Videos)))
 	for za0001 := range z.Videos {
@@ -1987,6 +1987,9 @@ func (z *ListVideosResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Videos[za0001].IsDeleted)
 	}
 	o = msgp.AppendBool(o, z.IsIntact)
+	o = msgp.AppendBool(o, z.TracksRepairs)
+	o = msgp.AppendBool(o, z.IsVerified)
+	o = msgp.AppendBool(o, z.HasFailedVolume)
 	return
 }
 
@@ -2066,6 +2069,30 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TracksRepairs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TracksRepairs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsVerified, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVerified")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasFailedVolume, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasFailedVolume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2080,7 +2107,7 @@ func (z *ListVideosResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListVideosResponse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Videos) * (14 + (78 * (msgp.ByteSize)) + msgp.BoolSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
