@@ -6,6 +6,7 @@
 Traces with paused nodes showed this. Starved cores alone did not reproduce it in 98 runs.
 
 **Fix.** The encoder omits only a holder that is down or stalled. Any other gets the grace period of every write.
+With random pauses of up to 1.5 s, a third of which exceed that period, 6 of 24 rounds then exceeded the limit, against 12 of 24 before.
 
 **Cost.** A hung holder delays an encoder's batches by that period, at least 1 s, until it counts as stalled.
 
