@@ -35,16 +35,21 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 	if err != nil {
 		return fmt.Errorf("fetch the newest cluster map: %w", err)
 	}
-	isRemoved := map[clustermap.NodeIndex]bool{}
+	// A failed volume hands nothing off, so it may have fragments of any group of its cell.
+	isRemoved, isCellAffected := map[clustermap.NodeIndex]bool{}, map[int]bool{}
 	for _, name := range names {
 		index, isKnown := view.FindNode(name)
 		if !isKnown {
 			return fmt.Errorf("node=%q is not in the cluster map of epoch=%d", name, view.Epoch)
 		}
 		isRemoved[index] = true
+		if reports[index].FailedVolumes > 0 {
+			isCellAffected[view.Nodes[index].Cell] = true
+		}
 	}
 	groups := slices.DeleteFunc(listGroups(view.Map), func(group uint32) bool {
-		return !slices.ContainsFunc(view.Groups[group].Slots, func(slot clustermap.Slot) bool { return isRemoved[slot.Node] || isRemoved[slot.Previous] })
+		return !isCellAffected[view.Groups[group].Cell] &&
+			!slices.ContainsFunc(view.Groups[group].Slots, func(slot clustermap.Slot) bool { return isRemoved[slot.Node] || isRemoved[slot.Previous] })
 	})
 	return checkRemainingRecords(view.Map, reports, groups, assessGroups(ctx, view, reports, groups, isRemoved))
 }

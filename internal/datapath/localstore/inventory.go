@@ -111,7 +111,7 @@ func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
 }
 
 func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, request *wire.SummarizeRequest) (*wire.SummarizeResponse, error) {
-	summaries, hasFailedVolume := make([]wire.Summary, len(request.Groups)), local.hasFailedVolume()
+	summaries, hasFailedVolume := make([]wire.Summary, len(request.Groups)), local.HasFailedVolume()
 	for index, group := range request.Groups {
 		before := local.Groups.GetCompleteness(group)
 		isFenced := local.checkDropFence(group) != nil

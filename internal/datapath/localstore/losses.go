@@ -187,6 +187,7 @@ func (observation Observation) MarkRepairUnfinished(groups []uint32) {
 	})
 }
 
-func (local *Store) hasFailedVolume() bool {
+// HasFailedVolume reports whether a volume has failed or is still opening.
+func (local *Store) HasFailedVolume() bool {
 	return slices.ContainsFunc(local.Blobs.ListDisks(), func(disk blobstore.Disk) bool { return disk.Failure != nil })
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,7 +53,7 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 			handoff.ownSlot = slot
 		}
 		handoffs.Go(func() error {
-			isEmptied[index] = handoff.isNewHolderSynced(ctx) && handoff.moveRecords(ctx)
+			isEmptied[index] = handoff.isNewHolderSynced(ctx) && handoff.moveRecords(ctx) && !handoff.mayFailedVolumeHaveLastReplica(ctx)
 			return nil
 		})
 	}
@@ -86,6 +87,31 @@ func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 			request := &wire.SummarizeRequest{Groups: []uint32{handoff.group}}
 			response, err := peer.Call(ctx, view, holders.Node, wire.Summarize, request, peer.Options{Timeout: callTimeout})
 			return err == nil && !response.HasUnsavedState && len(response.Summaries) == 1 && response.Summaries[0].IsSynced && !response.Summaries[0].IsStale
+		}
+	}
+	return true
+}
+
+// mayFailedVolumeHaveLastReplica reports whether this node's candidate slot is moving away, and a video may exist only on a volume
+// that it cannot hand off. See groupScan.mayPreviousHolderHaveLastReplica.
+func (handoff *handoff) mayFailedVolumeHaveLastReplica(ctx context.Context) bool {
+	view := handoff.view
+	candidates := view.GetHolders(handoff.group, view.GetCandidateSlots())
+	if handoff.ownSlot != noSlot || !slices.Contains(candidates, view.Self) || !handoff.Local.HasFailedVolume() {
+		return false
+	}
+	groupsByNode := map[clustermap.NodeIndex][]uint32{}
+	for _, node := range candidates {
+		groupsByNode[node] = []uint32{handoff.group}
+	}
+	summaries := map[clustermap.NodeIndex]wire.Summary{}
+	for node, fetched := range peer.FetchSummaries(ctx, view, groupsByNode, time.Now(), peer.Options{Timeout: callTimeout}) {
+		if fetched[0].IsStale {
+			return true
+		}
+		summaries[node] = handoff.discountOldDisk(answer{node: node, summary: fetched[0]})
+		if HasVideoQuorum(view.Map, handoff.group, summaries) {
+			return false
 		}
 	}
 	return true

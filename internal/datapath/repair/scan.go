@@ -143,13 +143,12 @@ func (scan *groupScan) mayLackRecentUpload(moveStartedAt time.Time) bool {
 	})
 }
 
-// mayPreviousHolderHaveLastReplica reports whether a video may exist only on the slot's silent previous holder. After the end of the move,
-// no listing, status or removal would take that node into account.
+// mayPreviousHolderHaveLastReplica reports whether a video may exist only on the slot's previous holder, which is silent or lacks
+// a volume if this node may end the move. After that end, no listing, status or removal would take that node into account.
 func (scan *groupScan) mayPreviousHolderHaveLastReplica() bool {
 	view, summaries := scan.round.view, scan.repairer.indexSummaries(scan.round.answers[scan.group])
 	previous := view.Groups[scan.group].Slots[scan.slot].Previous
-	_, hasAnswered := summaries[previous]
-	return !hasAnswered && view.GetCandidateSlots().Has(scan.slot) && view.Nodes[previous].State != clustermap.StateRemoved &&
+	return view.GetCandidateSlots().Has(scan.slot) && view.Nodes[previous].State != clustermap.StateRemoved &&
 		!HasVideoQuorum(view.Map, scan.group, summaries)
 }
 

@@ -314,6 +314,11 @@ func (store *Store) GetUsage() blobstore.Usage {
 	defer store.mutex.RUnlock()
 	usage := store.usage
 	usage.Fast, usage.Capacity = buildClassUsage(usage.ReplicaBytes), buildClassUsage(usage.FragmentBytes)
+	for volumeIndex, class := range [VolumeCount]*blobstore.ClassUsage{&usage.Fast, &usage.Capacity, &usage.Capacity} {
+		if store.volumes[volumeIndex] == volumeFailed {
+			class.FailedVolumeCount++
+		}
+	}
 	return usage
 }
 
