@@ -44,8 +44,9 @@ type index struct {
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint
 	tailBytes                 int64
-	sealedTailEnds            []position // see listTailEnds
-	logEpoch                  string     // empty during the replay, and constant after it
+	sealedTailEnds            []position        // see listTailEnds
+	contiguousEnds            map[uint32]uint32 // see replayer
+	logEpoch                  string            // empty during the replay, and constant after it
 
 	// Work for reclamation. It is not persisted: Open derives it again.
 	deadBlobs       []deadRecord

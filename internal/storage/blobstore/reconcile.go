@@ -41,6 +41,17 @@ func (store *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID
 	return nil
 }
 
+// reconcileAfterLogGap covers a corrupt drop that passes for a torn tail. Any power loss can tear a tail, so the store serves meanwhile.
+func (store *DiskStore) reconcileAfterLogGap() {
+	set := store.volumes.Load()
+	if !slices.ContainsFunc(set.listHealthy(), func(volume *volume) bool { return volume.hasLogGap }) {
+		return
+	}
+	if err := store.reconcileAllVideos(set); err != nil && !store.isClosed.Load() {
+		store.logger.Warn("duplicate records remain across volumes", "error", err)
+	}
+}
+
 // requestReconciliation makes the next reconcileVolumes examine every video, also after a restart.
 func (set *volumeSet) requestReconciliation() {
 	for _, volume := range set.listHealthy() {

@@ -140,21 +140,21 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	if err != nil {
 		return result, err
 	}
-	expectedEnds, err := volume.listExpectedEnds(latest)
+	epoch, err := volume.readLogEpoch()
 	if err != nil {
 		return result, err
 	}
-	replay, replayStart := replayer{volume: volume, blobs: blobs}, volume.index.summary.LogEnd
+	replay := replayer{volume: volume, blobs: blobs, latest: latest, contiguousEnds: map[uint32]uint32{}}
+	replayStart := volume.index.summary.LogEnd
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
 	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
-	replay.hasLostRecords = replay.hasLostRecords || volume.detectTruncation(expectedEnds, replayStart)
 	if volume.index.logEpoch, err = volume.readOrCreateLogEpoch(); err != nil {
 		return result, fmt.Errorf("start a log epoch: %w", err)
 	}
-	volume.index.alignWithDocuments(latest, expectedEnds)
+	replay.compareWithDocuments(replayStart, epoch)
 	volume.auditSegments(segments)
 	if err := volume.verifyMarkedSegments(segments); err != nil {
 		return result, err
@@ -204,6 +204,10 @@ type replayer struct {
 	recovery
 	volume *volume
 	blobs  map[uint32]bool
+	latest checkpointDocument
+	// contiguousEnds has, per replayed segment, the offset of the first byte after latest.LogEnd that no valid header covers.
+	contiguousEnds       map[uint32]uint32
+	hasWrittenCheckpoint bool
 }
 
 func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) error {
@@ -240,6 +244,10 @@ func (replayer *replayer) replaySegment(from position) error {
 		segment.isDamaged = info.Size() < int64(from.Offset)
 		segment.SizeBytes, segment.HoleBytes = info.Size(), getHoleBytes(info)
 	})
+	replayer.contiguousEnds[from.Segment] = from.Offset
+	if checkpointEnd := replayer.latest.LogEnd; checkpointEnd.Segment == from.Segment {
+		replayer.contiguousEnds[from.Segment] = max(from.Offset, checkpointEnd.Offset)
+	}
 	if info.Size() <= int64(from.Offset) {
 		return nil
 	}
@@ -247,7 +255,13 @@ func (replayer *replayer) replaySegment(from position) error {
 		return err
 	}
 	records := newScanner(volume.codec, file, from)
-	err = records.scanRecords(func(record *header, at position) error { return replayer.replayRecord(records, record, at) })
+	err = records.scanRecords(func(record *header, at position) error {
+		if end := int64(at.Offset) + record.getRecordBytes(); at.Offset == replayer.contiguousEnds[at.Segment] && end <= info.Size() {
+			replayer.contiguousEnds[at.Segment] = uint32(end)
+		}
+		return replayer.replayRecord(records, record, at)
+	})
+	volume.hasLogGap = volume.hasLogGap || records.hasOpenGap
 	replayer.hasLostRecords = replayer.hasLostRecords || records.hasLostRecords || records.hasBadSector
 	if records.hasBadSector {
 		volume.index.updateSegment(from.Segment, func(segment *segmentState) { segment.isDamaged = true })
@@ -286,6 +300,7 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 		}
 	}
 	// This checkpoint may decrease the LogEnd of the checkpoint file.
+	replayer.hasWrittenCheckpoint = true
 	if err := errors.Join(volume.removeFile(epochFileName), volume.syncEntries()); err != nil {
 		return err
 	}

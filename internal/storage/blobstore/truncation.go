@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"crypto/rand"
 	"slices"
 )
@@ -48,44 +49,60 @@ func (volume *volume) readOrCreateLogEpoch() (string, error) {
 }
 
 // listTailEnds returns the end of the log, after the ends of the earlier segments that the last checkpoint does not cover.
-// It omits the segments that are already unlinked or shorter.
-func (index *index) listTailEnds() []position {
+// It omits the segments that are already unlinked or shorter. Valid headers are contiguous from that checkpoint to each end.
+func (index *index) listTailEnds() (ends []position) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
-	return slices.DeleteFunc(append(slices.Clone(index.sealedTailEnds), index.summary.LogEnd), func(end position) bool {
-		segment := index.segments[end.Segment]
-		return segment == nil || segment.isDamaged || segment.SizeBytes < int64(end.Offset)
+	for _, end := range append(slices.Clip(index.sealedTailEnds), index.summary.LogEnd) {
+		if offset, isReplayed := index.contiguousEnds[end.Segment]; isReplayed {
+			end.Offset = min(end.Offset, offset)
+		}
+		if segment := index.segments[end.Segment]; segment != nil && !segment.isDamaged && segment.SizeBytes >= int64(end.Offset) {
+			ends = append(ends, end)
+		}
+	}
+	return ends
+}
+
+// compareWithDocuments follows the replay, which began at start in epoch. It detects a log that lacks a recorded end.
+func (replayer *replayer) compareWithDocuments(start position, epoch string) {
+	volume, latest := replayer.volume, replayer.latest
+	state := cmp.Or(volume.storedState, &stateDocument{})
+	tailEnds := slices.DeleteFunc(slices.Clone(state.TailEnds), func(end position) bool { return !latest.LogEnd.isBefore(end) })
+	// The index knows the keys before start.
+	lacksTailEnd := slices.ContainsFunc(tailEnds, func(end position) bool {
+		return start.isBefore(end) && replayer.contiguousEnds[end.Segment] < end.Offset
 	})
-}
-
-// listExpectedEnds returns the recorded ends that an intact log must have.
-func (volume *volume) listExpectedEnds(latest checkpointDocument) (ends []position, err error) {
-	epoch, err := volume.readLogEpoch()
-	if epoch == "" {
-		return nil, err
-	}
-	if state := volume.storedState; state != nil && state.LogEpoch == epoch {
-		ends = slices.DeleteFunc(slices.Clone(state.TailEnds), func(end position) bool { return !latest.LogEnd.isBefore(end) })
-	}
-	if latest.LogEpoch == epoch {
-		ends = append(ends, latest.SegmentEnds...)
-	}
-	return ends, nil
-}
-
-// detectTruncation reports whether the replayed log, whose replay began at replayStart, lacks one of expectedEnds.
-func (volume *volume) detectTruncation(expectedEnds []position, replayStart position) (isTruncated bool) {
-	// A copy is known to be old, and a volume without a state file vouches for nothing.
-	return !volume.isCopy && volume.storedState != nil && slices.ContainsFunc(expectedEnds, func(end position) bool {
+	lacksSegmentEnd := slices.ContainsFunc(latest.SegmentEnds, func(end position) bool {
 		segment, _ := volume.index.getSegment(end.Segment)
-		return replayStart.isBefore(end) && segment.SizeBytes < int64(end.Offset) // The index knows the keys before replayStart.
+		return start.isBefore(end) && segment.SizeBytes < int64(end.Offset)
 	})
+	// A copy is known to be old, and a volume without a state file vouches for nothing.
+	if epoch != "" && !volume.isCopy && volume.storedState != nil &&
+		(lacksTailEnd && state.LogEpoch == epoch || lacksSegmentEnd && latest.LogEpoch == epoch) {
+		replayer.hasLostRecords = true
+	}
+	// A lost drop revives a record whose tombstone may be on another volume. A needless scan is safe, so any epoch counts.
+	if replayer.hasLostRecords || lacksTailEnd || lacksSegmentEnd {
+		volume.index.requestReconciliation()
+	}
+	if epoch == "" || state.LogEpoch != epoch {
+		tailEnds = nil
+	}
+	volume.index.alignWithDocuments(latest, tailEnds)
+	// contiguousEnds is valid for listTailEnds only if it was measured from the LogEnd that the checkpoint file has now.
+	for number := range replayer.contiguousEnds {
+		if replayer.hasWrittenCheckpoint || number == start.Segment && latest.LogEnd.isBefore(start) {
+			replayer.contiguousEnds[number] = 0
+		}
+	}
+	volume.index.contiguousEnds = replayer.contiguousEnds
 }
 
 // alignWithDocuments keeps a replay from moving the end of the log back over compacted segments or erased records.
 // It makes a checkpoint due if latest does not describe the log. The index is not shared yet.
-func (index *index) alignWithDocuments(latest checkpointDocument, expectedEnds []position) {
-	for _, end := range append(slices.Clip(expectedEnds), latest.LogEnd) {
+func (index *index) alignWithDocuments(latest checkpointDocument, tailEnds []position) {
+	for _, end := range append(slices.Clip(tailEnds), latest.LogEnd) {
 		if index.summary.LogEnd.isBefore(end) {
 			index.summary.LogEnd, index.summary.LastFile = end, max(index.summary.LastFile, end.Segment)
 		}

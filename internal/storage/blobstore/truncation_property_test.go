@@ -25,6 +25,7 @@ type logHistory struct {
 	random           *rand.Rand
 	isLogFull        atomic.Bool
 	isReclaiming     atomic.Bool
+	shouldTearCommit atomic.Bool
 	writesUntilCrash atomic.Int64
 	crashImage       atomic.Pointer[vfs.MemFS]
 }
@@ -36,6 +37,9 @@ func (history *logHistory) injectFault(op errorfs.Op) error {
 			unsyncedPercent = 100 * (len(op.Path) % 2)
 		}
 		history.crashImage.Store(history.cloneCrashImage(unsyncedPercent, uint64(len(op.Path))))
+	}
+	if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".segment") && history.shouldTearCommit.Swap(false) {
+		history.crashImage.Store(history.cloneCrashImage(70, history.random.Uint64()))
 	}
 	if history.isLogFull.Load() && op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".segment") {
 		return syscall.ENOSPC
@@ -69,7 +73,13 @@ func (history *logHistory) runOperation() {
 	for _, kind := range kinds {
 		keys = append(keys, storetest.NewRecord(videoNumber, kind, 1).Key)
 	}
-	switch history.random.IntN(9) {
+	records := storetest.NewRecords(2, 12, blobstore.KindFragment, 1500)
+	switch history.random.IntN(10) {
+	case 9: // The crash leaves gaps between the records of one commit.
+		history.expectSuccess(history.Drop(storetest.ListKeys(records)))
+		history.shouldTearCommit.Store(true)
+		history.expectSuccessOrFull(errors.Join(history.Put(records)...))
+		history.shouldTearCommit.Store(false)
 	case 0, 1, 2:
 		history.expectSuccess(history.Drop(keys))
 		record := storetest.NewRecord(videoNumber, kinds[history.random.IntN(len(kinds))], 70_000)
@@ -81,7 +91,7 @@ func (history *logHistory) runOperation() {
 		history.expectSuccess(history.Drop(keys))
 		history.expectSuccessOrFull(storetest.StageRecord(history, storetest.NewRecord(videoNumber, blobstore.KindReplica, 5000)))
 	case 4:
-		history.expectSuccess(history.Drop(keys))
+		history.expectSuccess(history.Drop(append(keys, storetest.ListKeys(records)...)))
 	case 5, 6: // These drops are not logged.
 		history.isLogFull.Store(true)
 		history.expectSuccess(history.Evict(keys[:2]))

@@ -1,0 +1,74 @@
+package blobstore_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+func TestCorruptTombstoneInLastCommitClearsValues(t *testing.T) {
+	tombstones := storetest.NewRecords(0, 3, blobstore.KindTombstone, 0)
+	for recordIndex, corrupt := range tombstones {
+		for restartCount := range 2 {
+			t.Run(fmt.Sprintf("recordIndex=%d,restartCount=%d", recordIndex, restartCount), func(t *testing.T) {
+				harness := newMemoryHarness(t)
+				harness.StopMaintenance()
+				storetest.PutRecords(t, harness, storetest.NewRecord(9, blobstore.KindFragment, 100))
+				harness.expectSuccess(harness.WriteCheckpoints())
+				storetest.PutRecords(t, harness, tombstones...)
+				for range restartCount {
+					harness.crashAndRestart()
+					harness.StopMaintenance()
+				}
+				harness.expectSuccess(harness.SetValue("name", []byte("synced")))
+				harness.flipByte(corrupt.Key, blobstore.HeaderBytes-20)
+				harness.crashAndRestart()
+				harness.expectValue("")
+				harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+				harness.crashAndRestart()
+				harness.expectValue("caught up")
+			})
+		}
+	}
+}
+
+func TestLostDropDoesNotReviveDeletedReplica(t *testing.T) {
+	for _, fault := range []string{"older log", "older log without epoch", "corrupt drop"} {
+		t.Run(fault, func(t *testing.T) {
+			harness, replica := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindReplica, 100)
+			harness.StopMaintenance()
+			storetest.PutRecords(t, harness, replica)
+			harness.expectSuccess(harness.WriteCheckpoints())
+			path, _ := harness.LocateRecord(replica.Key)
+			image := harness.cloneCrashImage(0, 0)
+			storetest.PutRecords(t, harness, storetest.NewRecord(0, blobstore.KindTombstone, 0))
+			if fault == "corrupt drop" {
+				content := harness.readFile(path)
+				harness.overwriteBytes(path, int64(len(content)-1), []byte{^content[len(content)-1]})
+				image = harness.cloneCrashImage(0, 0)
+			} else {
+				harness.expectSuccess(harness.SetValue("name", []byte("synced")))
+				harness.expectSuccess(vfs.CopyAcrossFS(harness.memory, "/data/fast/STATE", image, "/data/fast/STATE"))
+			}
+			if fault == "older log without epoch" {
+				harness.expectSuccess(image.Remove("/data/fast/checkpoint.tmp"))
+			}
+			harness.expectSuccess(harness.Close()) // The checkpoint covers the tombstone.
+			harness.expectSuccess(image.RemoveAll("/data/capacity"))
+			_, err := vfs.Clone(harness.memory, image, "/data/capacity", "/data/capacity")
+			harness.expectSuccess(err)
+			harness.restartFrom(image)
+			testsupport.WaitUntil(t, 20*time.Second, "the replica is dropped", func() bool { return harness.GetUsage().ReplicaCount == 0 })
+			harness.expectSuccess(harness.ReclaimSpace())
+			if hasBytes, err := harness.HasBytes(replica.ID); hasBytes || err != nil {
+				t.Fatalf("hasBytes=%t err=%v", hasBytes, err)
+			}
+		})
+	}
+}
