@@ -69,7 +69,8 @@ func listSlowNeighbors(view peer.View) (slow []clustermap.NodeIndex) {
 }
 
 // isSlow reports whether most of the reachable neighbors of node get late answers from it. One
-// observer does not suffice, because all peers of a slow machine seem late to it.
+// observer does not suffice, because all peers of a slow machine seem late to it. They also avoid a node that
+// refuses reads until it has caught up, which is not slow.
 func (reports nodeReports) isSlow(clusterMap *clustermap.Map, node clustermap.NodeIndex) bool {
 	neighborCount, observerCount := 0, 0
 	for other, report := range reports {
@@ -79,5 +80,5 @@ func (reports nodeReports) isSlow(clusterMap *clustermap.Map, node clustermap.No
 			}
 		}
 	}
-	return 2*observerCount > neighborCount
+	return 2*observerCount > neighborCount && reports[node].UnreadyGroups == 0
 }
