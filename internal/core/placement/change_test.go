@@ -122,11 +122,12 @@ func TestFailureOfTheNewNodeKeepsThePreviousOneListed(t *testing.T) {
 		"draining previous node": {Change{Drain: []string{"east-0"}}, false},
 	} {
 		first := applyChange(t, f.createMap(t), testCase.change)
-		move := first.Moves[0]
-		second := applyChange(t, first.Map, Change{MarkDown: []string{first.Map.Nodes[move.To].Name}})
-		slot := second.Map.Groups[move.Group].Slots[move.Slot]
-		if slot.Node == move.To || (slot.Node == move.From) != testCase.isReversed || (slot.Previous == move.From) == testCase.isReversed {
-			t.Errorf("%s: move=%+v became slot=%+v", name, move, slot)
+		for _, move := range first.Moves {
+			second := applyChange(t, first.Map, Change{MarkDown: []string{first.Map.Nodes[move.To].Name}})
+			slot, isReversed := second.Map.Groups[move.Group].Slots[move.Slot], testCase.isReversed || first.Map.GetCandidateSlots().Has(move.Slot)
+			if slot.Node == move.To || (slot.Node == move.From) != isReversed || (slot.Previous == move.From) == isReversed {
+				t.Errorf("%s: move=%+v became slot=%+v", name, move, slot)
+			}
 		}
 	}
 }

@@ -17,7 +17,9 @@ func (p *pool) evacuateSlots() (deferredCount int) {
 					p.m.Nodes[slot.Node].State.IsServing() != isServing {
 					continue
 				}
-				if receiver := p.chooseReceiver(group, position); receiver != nil {
+				if p.hasDownCandidateReceiver(slot, position, clustermap.StateDraining) {
+					p.getSlots(group)[position] = clustermap.Slot{Node: slot.Previous, Previous: slot.Node} // The drain resumes after this move.
+				} else if receiver := p.chooseReceiver(group, position); receiver != nil {
 					p.assignSlot(group, position, receiver)
 				} else {
 					deferredCount++
@@ -26,6 +28,13 @@ func (p *pool) evacuateSlots() (deferredCount int) {
 		}
 	}
 	return deferredCount
+}
+
+// hasDownCandidateReceiver reports whether a candidate slot moves from a node in previousState to one that is down.
+// That node may have the last replica of an upload, so it must stay listed.
+func (p *pool) hasDownCandidateReceiver(slot clustermap.Slot, position int, previousState clustermap.NodeState) bool {
+	return position < clustermap.CandidateCount && slot.Previous != clustermap.NoNode &&
+		p.m.Nodes[slot.Previous].State == previousState && p.m.Nodes[slot.Node].State == clustermap.StateDown
 }
 
 // chooseReceiver returns the member that should take a slot from a node that is

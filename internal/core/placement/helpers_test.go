@@ -134,7 +134,15 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 	if before.Previous != clustermap.NoNode {
 		source = before.Previous
 	}
+	hasDownReceiver := slot%next.Width < clustermap.CandidateCount && source != before.Node && next.Nodes[before.Node].State == clustermap.StateDown
+	if hasDownReceiver && next.Nodes[source].State == clustermap.StateRemoved {
+		source = before.Node
+	}
 	switch {
+	case hasDownReceiver && next.Nodes[source].State.IsServing():
+		if after != (clustermap.Slot{Node: source, Previous: before.Node}) {
+			t.Fatalf("slot %+v became %+v, expected its reversal", before, after)
+		}
 	case next.Nodes[after.Node].State != clustermap.StateActive:
 		t.Fatalf("slot %+v became %+v, whose node is %s", before, after, next.Nodes[after.Node].State)
 	case after.Node != source && after.Previous != source:

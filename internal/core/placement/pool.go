@@ -163,7 +163,7 @@ func (p *pool) assignSlot(group uint32, position int, receiver *member) {
 		p.memberByNode[slot.Node].countSlots(position, -1)
 	}
 	hasData := p.m.Groups[group].Created != p.m.Epoch
-	if hasData && (slot.Previous == clustermap.NoNode || slot.Previous == receiver.node) {
+	if hasData && (slot.Previous == clustermap.NoNode || slot.Previous == receiver.node || p.hasDownCandidateReceiver(*slot, position, clustermap.StateRemoved)) {
 		slot.Previous = slot.Node
 	}
 	slot.Node = receiver.node
@@ -179,7 +179,7 @@ func (p *pool) canReceive(slots []clustermap.Slot, position int, receiver *membe
 			return false
 		}
 		// The new node of a move leaves the list when it is replaced.
-		isReplaced := isMoving && index == position
+		isReplaced := isMoving && index == position && !p.hasDownCandidateReceiver(slot, position, clustermap.StateRemoved)
 		if !isReplaced && p.m.Nodes[slot.Node].Machine == receiver.machine {
 			return false
 		}
