@@ -22,6 +22,8 @@ A node of 0.3.0 or older does not report `LacksVideos`, so it counted as incompl
 [the answers are the same](stopped-upgrade-blocks-listing.md#a-listing-cannot-be-right-in-both-histories) whether or not a video is hidden.
 
 **Cost.** Until about half of a group's candidates are upgraded, a stopped one gives `UNKNOWN` instead of `DEGRADED`. A proved `AT RISK` keeps its verdict.
+The stopped node's moves wait as long, and so does a drain behind them. An independent review showed this in a cluster that never replaced a node, which no message of 0.3.0 reveals.
+`TestStatusAssessesGroupOfLegacyNodesWithoutOneNode` is the expected failure.
 
 **Limit.** If such a group made every node unsafe to stop, one failed disk would block the upgrade that ends the state. So while an older node runs, the known videos decide that, as they did before.
 A restart cannot harm a hidden video, of which the running nodes have no replica and no commit marker.

@@ -11,7 +11,8 @@ Each restored listings on real processes: starting the node, replacing it or its
 
 **Cost.** The refusal is back, and follows a rolling upgrade too. It is part of [an open issue](death-during-upgrade-left-status-unknown.md).
 
-**Limit.** While a candidate still runs an older release, a listing counts it as 0.3.0 does. Otherwise each restart of a rolling upgrade would fail listings.
+**Open.** While a reachable candidate still runs an older release, a listing counts unverified slots, as 0.3.0 does, and can omit such videos.
+Otherwise a rolling upgrade would fail listings within the fault budget. `TestListingFailsDuringUpgradeWithoutLastHolder` is the expected failure.
 
 **Tests.** `TestListingFailsAfterUpgradeWithoutLastHolder`, `TestListingRequiresAbsentNodeOnlyAmongUpgradedUnverifiedCandidates` and `TestListingResumesWhenNodeReturnsAfterStoppedUpgrade`.
 
