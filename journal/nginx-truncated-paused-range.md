@@ -6,6 +6,6 @@
 
 **Cause.** Once the end of a response was in its socket buffer, an internal server closed the connection after the default 75 s. The kernel later reset the orphaned socket.
 
-**Fix.** Every server of the file has a `keepalive_timeout` of 1 hour. It costs nothing, because the pools of idle connections are bounded.
+**Fix.** Every server of the file has a `keepalive_timeout` of 1 hour, and the internal ones allow more requests and time than their upstreams. It costs nothing, because the pools of idle connections are bounded.
 
-**Test.** `TestNginxInternalServersOverrideTheKeepaliveTimeout`.
+**Test.** `TestNginxInternalServersOverrideTheKeepaliveLimits`.

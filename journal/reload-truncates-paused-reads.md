@@ -1,4 +1,4 @@
-# A reload of a proxy truncated paused reads
+# Open: a reload of a proxy truncates paused reads
 
 **Found by** an independent test of the proxies.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The old process closes its idle connections, also those whose socket buffer has the end of a response. The kernel resets such a socket after some minutes.
 
-**Fix.** HAProxy has `option idle-close-on-response`, and the manual's commands reload only if the routes have changed.
+The last response of any connection has the same cause: after `Connection: close`, or at nginx's limits of 1,000 requests and one hour.
 
-**Cost.** An old HAProxy process can stay for an hour.
+**Tried.** HAProxy's `option idle-close-on-response` truncated 0 of 42. It was undone: an independent review showed that the old process runs no health checks,
+so 30 of 30 uploads on its connections went to an isolated region. nginx 1.22 has no such option. The manual's commands now reload only if the routes have changed.
 
-**Open for nginx,** whose version 1.22 has no such option.
-
-**Tests.** `TestHAProxyKeepsIdleConnectionsInAReload`, and the expected failure `TestNginxKeepsIdleConnectionsInAReload`.
+**Test.** `TestProxiesKeepIdleConnectionsInAReload` is the expected failure.

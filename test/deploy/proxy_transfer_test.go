@@ -43,27 +43,27 @@ func TestProxiesEndNoTruncatedStreamWithoutAReset(t *testing.T) {
 	}
 }
 
-func TestProxiesForwardHeaderFieldsWithUnderscores(t *testing.T) {
+func TestProxiesForwardHeaderFieldsWithAnySeparator(t *testing.T) {
 	t.Parallel()
 	site := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
-		writer.Header()["Received-Index"] = request.Header.Values("chunk_index")
+		writer.Header().Set("Received-Values", request.Header.Get("chunk_index")+request.Header.Get("total.chunks"))
 	})
 	for name, proxyURL := range site.startPlainProxies(os.DevNull, os.DevNull) {
-		response, err := fetchTarget(t, proxyURL, "/v1/videos", http.Header{"chunk_index": {"1"}})
-		if receivedIndex := response.Header.Get("Received-Index"); err != nil || receivedIndex != "1" {
-			t.Errorf("proxy=%s: receivedIndex=%q err=%v", name, receivedIndex, err)
+		response, err := fetchTarget(t, proxyURL, "/v1/videos", http.Header{"chunk_index": {"1"}, "total.chunks": {"2"}})
+		if receivedValues := response.Header.Get("Received-Values"); err != nil || receivedValues != "12" {
+			t.Errorf("proxy=%s: receivedValues=%q err=%v", name, receivedValues, err)
 		}
 	}
 }
 
 // An internal server that closed an idle connection would lose the end of a paused response, which is in its socket buffer.
-func TestNginxInternalServersOverrideTheKeepaliveTimeout(t *testing.T) {
+func TestNginxInternalServersOverrideTheKeepaliveLimits(t *testing.T) {
 	t.Parallel()
 	site := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
 		serveMockVideo(writer, request, strings.NewReader("video"))
 	})
 	internalAddress := site.allocateAddress()
-	site.startPlainNginx(os.DevNull, "127.0.0.1:6999", internalAddress, "proxy_cache_path", "keepalive_timeout 0; proxy_cache_path")
+	site.startPlainNginx(os.DevNull, "127.0.0.1:6999", internalAddress, "proxy_cache_path", "keepalive_timeout 0; keepalive_requests 1; keepalive_time 0; proxy_cache_path")
 	for _, serverName := range []string{"coralreel_ranges", "coralreel_router"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+internalAddress+mockVideoPath, nil)
 		testcluster.Require(t, err)
