@@ -18,7 +18,7 @@ Another 98 starved runs showed neither. Pausing two random nodes at a time, for 
 | Uploads: 2.11 to 2.20 in 6 of 24 rounds | No target of one region had sealed after the grace period of 1 s. The upload needed that region, so its replacement copied one or two ranges from another | Unchanged: it is the failover that keeps the upload from waiting for the paused nodes |
 | Demotions: over 0.03 in 12 of 24 rounds | Repair rebuilt fragments that an encoder had omitted | [Fixed](demotion-omitted-paused-holder.md) for pauses within the grace period |
 
-The test ran alone for a while, which hid these. It runs beside the other clusters again.
+The promise of two crossings is for a cluster without failures, and a node that other tests starve for a second has failed. So the test runs alone.
 
 **Cost.** One metric.
 

@@ -59,7 +59,8 @@ func TestDemotionIsCountedOnceWhenHolderReturns(t *testing.T) {
 	})
 }
 
-func TestCrossRegionTraffic(t *testing.T) { checkCrossRegionTraffic(startCluster(t, 4, 4)) }
+// The limits describe a cluster without late nodes. Beside other clusters, an upload skips some, and repair sends their replicas again.
+func TestCrossRegionTraffic(t *testing.T) { checkCrossRegionTraffic(startExclusiveCluster(t, 4, 4)) }
 
 // checkCrossRegionTraffic moves enough bytes for heartbeats and inventory comparisons to be under 3% of them.
 func checkCrossRegionTraffic(c cluster) {
@@ -93,6 +94,7 @@ func checkCrossRegionTraffic(c cluster) {
 	maxBurstRatio := 3 * readRatio * 1.15
 	violation := checkCondition(burstRatio < maxBurstRatio, "burstRatio=%.3f, expected one rebuild per region at %.3f", burstRatio, readRatio)
 	c.expect(burstRatio-hedgeRatio < maxBurstRatio, "%v, even without hedgeRatio=%.3f", violation, hedgeRatio)
+	c.expect(burstRatio < 3*0.45, "burstRatio=%.3f, expected at most 0.45 per region with any hedges", burstRatio)
 	knownbug.ExpectRace(c, violation)
 	small := c.demoteVideos(c.uploadVideos(1, smallBytes))[0]
 	rebuildCount := c.measureMetric("coralreel_rebuilds_total", func() { readBurst(c, small, 10) })
