@@ -25,21 +25,21 @@ A peer of 0.2.0 or 0.3.0 answers a pull from its own cursor, so the confirmation
 **Tests.** `simulation.TestNodeThatNobodyCallsLearnsOfDeletion`, `TestNodeLearnsOfDeletionFromAnyOnePeer` and `TestPausedSenderConfirmsNothing`.
 `TestCachedVideoExpiresAfterMissedDeletion` and `TestTombstonesHandedOffDuringSyncAreNotMissed` now block the pull too, because they need a node that misses the deletion.
 
-## A large backlog on a slow link
+## Open: a large backlog on a slow link
 
-**Symptom.** After a cut with 8,000 deletes, a region behind links of 2 Mbit/s served the latest of them for over 20 s, from its caches and its replicas.
+**Symptom.** After a cut with 8,000 deletes, a region behind links of 2 Mbit/s serves the latest of them for over 20 s, from its caches and its replicas.
 
-**Cause.** Each of a node's six remote senders sends the backlog, of up to 2.6 MB, and the node served until it had arrived.
+**Cause.** Each of a node's six remote senders sends the backlog, of up to 2.6 MB, and the node serves until it has arrived.
 
-**Fix.** A node whose confirmation is 2 s old asks those senders for eight sampled deletions. If it still lacks one 2 s later, its cache misses and it answers "not ready" as a holder, so reads go to other regions.
-That ends when it is confirmed, a new sample arrives in time, or it is isolated again. The cache keeps its chunks. The same run on local processes now gives `410` from 3 s on, and serves the other videos throughout.
+**Tried and undone.** A node with a late confirmation sampled its senders' logs. While it lacked a sampled deletion, it served neither its cache nor its records, which gave `410` from 3 s on.
+An independent review showed the cost. The region's whole read load crossed the slow link, so hot videos of 2 MiB got `503` for 21 to 33 s with no machine down.
+With a region plus two machines lost, the last replicas were unreadable for as long as the transfer took. The samples also added to a [congestion](lasting-congestion.md). That is worse than a late deletion.
 
-| Option | Verdict |
+| Option, not built | Verdict |
 | --- | --- |
-| Stop serving whenever a confirmation is late | Congestion without any delete would send a region's hot reads over the full link |
-| Announce the backlog's size | A region that catches up echoes its backlog, which would stop the regions that lack nothing |
+| Stop serving whenever a confirmation is late | The same cost, also in a congestion without any delete |
+| Announce the backlog's size | The same cost. A region that catches up also echoes its backlog, which would stop the regions that lack nothing |
+| Confirm each requested ID with a sender | A hot read would wait for the full link, and would have to be served unconfirmed after a timeout |
 
-**Cost.** While it has a backlog, a node's hot reads cross regions, and can get `503`. After a cut, a transfer of over eight deletions starts 0.75 s later, so that the samples precede it.
-
-**Tests.** `simulation.TestBacklogOnSlowLinkMeetsDeletionDeadline`, `TestBacklogSuspendsCachesAndReplicas`, `TestRegionWithBacklogServesReplicasOnceIsolated` and `TestLateConfirmationWithoutDeletionKeepsCache`.
-`TestCachedVideoExpiresAfterMissedDeletion` now blocks the samples too.
+**Tests.** `simulation.TestBacklogOnSlowLinkMeetsDeletionDeadline` is the expected failure, and checks that the backlog arrives.
+`TestRegionWithBacklogServesCachesAndLastReplicas`, `TestRegionWithBacklogServesReplicasOnceIsolated` and `TestLateConfirmationWithoutDeletionKeepsCache` state what a fix must keep.

@@ -99,7 +99,6 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
 		Purge:          func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
-		SuspendCache:   func(isSuspended bool) { node.resolver.DropAllRebuilt(); node.Cache.SetSuspended(isSuspended) },
 		SuspendRecords: func() { node.Local.MissedDeletions.RecordGap() },
 		PurgeAll:       func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
 	})
@@ -107,7 +106,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.Local, err = localstore.Open(localstore.Options{
 		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
-		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt, HasDeletionBacklog: node.feed.HasBacklog,
+		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
 	}); err != nil {
 		return nil, err
 	}

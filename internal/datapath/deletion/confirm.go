@@ -254,16 +254,7 @@ func (feed *Feed) runRepeatedPurges(ctx context.Context) {
 	}
 }
 
-func (feed *Feed) handlePullDeletions(ctx context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {
-	response := feed.buildPullResponse(request)
-	if isCallerSampling := request.AgeMillis > (samplingAge + pullMargin).Milliseconds(); isCallerSampling && len(response.Pending.IDs) > maxSampleCount {
-		wait.Sleep(ctx, backlogDelay)
-		response = feed.buildPullResponse(request)
-	}
-	return response, nil
-}
-
-func (feed *Feed) buildPullResponse(request *wire.PullDeletionsRequest) *wire.PulledDeletions {
+func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {
 	feed.mutex.RLock()
 	defer feed.mutex.RUnlock()
 	response := &wire.PulledDeletions{
@@ -275,12 +266,12 @@ func (feed *Feed) buildPullResponse(request *wire.PullDeletionsRequest) *wire.Pu
 	}
 	if request.IsForHistory {
 		response.Pending.IDs = feed.listHistoryLocked()
-		return response
+		return response, nil
 	}
 	cursor := feed.log.findCursor(time.Duration(request.AgeMillis) * time.Millisecond)
 	if request.Cursor <= feed.log.getEnd() {
 		cursor = max(cursor, request.Cursor)
 	}
 	response.Pending, response.Cursor = feed.log.buildAnnouncement(cursor, maxBacklog)
-	return response
+	return response, nil
 }

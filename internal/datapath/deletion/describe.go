@@ -13,18 +13,11 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxSampleCount deletions fit in one packet.
-const maxSampleCount = 8
-
 func (feed *Feed) handleDescribeLog(ctx context.Context, _ peer.Origin, request *wire.DescribeLogRequest) (*wire.LogDescription, error) {
 	reachedNodes := slices.Collect(maps.Keys(fetchStartTimes(ctx, feed.Network.GetView(), request.ProbedNodes)))
 	feed.mutex.RLock()
 	defer feed.mutex.RUnlock()
-	description := &wire.LogDescription{UptimeMillis: time.Since(feed.log.createdAt).Milliseconds() + 1, ReachedNodes: reachedNodes}
-	if request.SampleAgeMillis > 0 {
-		description.SampledIDs = feed.log.sampleIDs(time.Duration(request.SampleAgeMillis)*time.Millisecond, maxSampleCount)
-	}
-	return description, nil
+	return &wire.LogDescription{UptimeMillis: time.Since(feed.log.createdAt).Milliseconds() + 1, ReachedNodes: reachedNodes}, nil
 }
 
 // fetchStartTimes returns a lower bound of the start of the process of each of nodes that answers. That is

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,8 +36,6 @@ type Options struct {
 	// Purge removes a video from this node's memory, and PurgeAll every video.
 	Purge    func(id videoid.ID)
 	PurgeAll func()
-	// SuspendCache is called repeatedly while the node has a backlog, and once when that has ended.
-	SuspendCache func(isSuspended bool)
 	// SuspendRecords stops serving each group until its tombstones have been pulled, which PurgeAll requests.
 	SuspendRecords func()
 	// Store persists the tombstones of those videos that this node is a holder of.
@@ -50,9 +47,8 @@ type Options struct {
 // node's log, so one that was cut off gets what it missed as soon as it answers again.
 type Feed struct {
 	Options
-	trigger, pullTrigger, historyTrigger, sampleTrigger, purgeTrigger wait.Trigger
+	trigger, pullTrigger, historyTrigger, purgeTrigger wait.Trigger
 
-	hasBacklog      atomic.Bool
 	recoveryLimiter *rate.Limiter
 
 	mutex        sync.RWMutex
@@ -65,8 +61,7 @@ type Feed struct {
 }
 
 type neighbor struct {
-	cursor      uint64    // The sequence number of the first deletion that it has not acknowledged.
-	silentAt    time.Time // When it was last unresponsive with deletions pending.
+	cursor      uint64 // The sequence number of the first deletion that it has not acknowledged.
 	isSending   bool
 	hasAnswered bool // It has acknowledged an announcement of this process.
 	needsReplay bool // It has restarted with release 0.3.0 or earlier, so cursor moves back before the next announcement.
@@ -77,8 +72,8 @@ func NewFeed(options Options) *Feed {
 	log := newDeletionLog()
 	feed := &Feed{
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
-		sampleTrigger: wait.NewTrigger(), purgeTrigger: wait.NewTrigger(),
-		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
+		purgeTrigger: wait.NewTrigger(),
+		log:          log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
 		neighbors: map[clustermap.NodeIndex]*neighbor{}, recoveryLimiter: rate.NewLimiter(rate.Every(recoveryInterval), recoveryBurstCount),
 	}
 	feed.resetHistoryLocked()
@@ -147,7 +142,6 @@ func (feed *Feed) applyDeletions(announcement *wire.Announcement) {
 
 // HandleRecovery must be called when a peer answers again.
 func (feed *Feed) HandleRecovery() {
-	feed.sampleTrigger.Fire()
 	if feed.recoveryLimiter.Allow() {
 		feed.pullTrigger.Fire()
 	}
@@ -163,7 +157,6 @@ func (feed *Feed) Run(ctx context.Context) {
 	loops.Go(func() { feed.runConfirmations(ctx) })
 	loops.Go(func() { feed.runHistoryCopies(ctx) })
 	loops.Go(func() { feed.runRepeatedPurges(ctx) })
-	loops.Go(func() { feed.runBacklogDetection(ctx) })
 	loops.Go(func() { feed.runAudits(ctx) })
 	for timeout := time.Duration(0); feed.trigger.Wait(ctx, timeout) && wait.Sleep(ctx, batchDelay); {
 		timeout = time.Hour
@@ -186,10 +179,7 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 			continue
 		}
 		isPending = true
-		if !view.IsResponsive(node) {
-			target.silentAt = time.Now()
-		}
-		if target.isSending || feed.log.getEnd()-target.cursor > maxSampleCount && time.Since(target.silentAt) < backlogDelay {
+		if target.isSending {
 			continue
 		}
 		announcement, end := feed.log.buildAnnouncement(target.cursor, maxBatchSize)

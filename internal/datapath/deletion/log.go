@@ -72,15 +72,6 @@ func (log *deletionLog) findCursor(age time.Duration) uint64 {
 	return log.start + uint64(index)
 }
 
-// sampleIDs returns at most maxCount evenly spaced deletions that arrived within age, starting with the latest.
-func (log *deletionLog) sampleIDs(age time.Duration, maxCount int) (sampledIDs []videoid.ID) {
-	ids := log.ids[log.findCursor(age)-log.start:]
-	for index := len(ids) - 1; index >= 0; index -= (len(ids) + maxCount - 1) / maxCount {
-		sampledIDs = append(sampledIDs, ids[index])
-	}
-	return sampledIDs
-}
-
 // findTail returns the sequence number of the first of the last count deletions.
 func (log *deletionLog) findTail(count int) uint64 {
 	return log.start + uint64(max(0, len(log.ids)-count))

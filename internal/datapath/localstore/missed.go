@@ -37,5 +37,5 @@ func (missed *MissedDeletions) IsPending(group uint32) bool {
 
 // mayLackDeletions reports whether this node knows that it may have records of deleted videos of the group.
 func (local *Store) mayLackDeletions(group uint32) bool {
-	return local.MissedDeletions.IsPending(group) || local.HasDeletionBacklog != nil && local.HasDeletionBacklog()
+	return local.MissedDeletions.IsPending(group)
 }

@@ -40,8 +40,6 @@ type Options struct {
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.
 	OnRelease func(ids []videoid.ID)
-	// HasDeletionBacklog reports whether overdue deletions have yet to reach this node. It may be nil.
-	HasDeletionBacklog func() bool
 }
 
 // Store guards the records of one node. It is safe for concurrent use.

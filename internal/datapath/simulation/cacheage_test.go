@@ -12,8 +12,7 @@ import (
 func TestCachedVideoExpiresAfterMissedDeletion(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		cluster.failSteps(func(current step) bool {
-			return isRequest(current, wire.Announce, gateway) || isResponse(current, wire.PullDeletions, gateway) ||
-				isResponse(current, wire.DescribeLog, gateway)
+			return isRequest(current, wire.Announce, gateway) || isResponse(current, wire.PullDeletions, gateway)
 		})
 		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
 		time.Sleep(deletionDelay)

@@ -22,7 +22,7 @@ func isTombstoneTransfer(current step, receivers []*node) bool {
 	})
 }
 
-// deleteWithoutTransfers deletes subject, and lets region 0 learn of that only through samples.
+// deleteWithoutTransfers deletes subject, and keeps the deletion and its tombstone from region 0.
 func (cluster *cluster) deleteWithoutTransfers(subject *video) {
 	receivers := cluster.listRegionNodes(0)
 	cluster.failSteps(func(current step) bool {
@@ -32,18 +32,19 @@ func (cluster *cluster) deleteWithoutTransfers(subject *video) {
 	time.Sleep(deletionDelay)
 }
 
-func TestBacklogSuspendsCachesAndReplicas(t *testing.T) {
+func TestRegionWithBacklogServesCachesAndLastReplicas(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, kept *video) {
-		deleted := cluster.createHotVideo()
-		cluster.requireSuccess(cluster.readVideo(gateway, deleted))
-		cluster.deleteWithoutTransfers(deleted)
-		for _, member := range cluster.listRegionNodes(0) {
-			expectNoBytes(cluster, member, deleted)
+		cluster.deleteWithoutTransfers(cluster.createHotVideo())
+		if !cluster.isCached(gateway, kept) {
+			cluster.t.Errorf("the cache of gateway=%s misses during the backlog", gateway.name)
 		}
-		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(0), kept))
-		cluster.setInterceptor(nil)
-		if time.Sleep(deletionDelay); !cluster.isCached(gateway, kept) {
-			cluster.fail(kept, "the backlog emptied the cache of gateway=%s", gateway.name)
+		remoteHolders := cluster.selectNodes(func(member *node) bool {
+			return member.region == 1 && member.process.dataPath.Local.HasReplica(kept.id)
+		})
+		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(2), remoteHolders)...)
+		time.Sleep(deletionDelay)
+		for _, member := range cluster.listRegionNodes(0) {
+			cluster.requireSuccess(cluster.readVideo(member, kept))
 		}
 	})
 }

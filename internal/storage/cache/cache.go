@@ -80,7 +80,7 @@ func (cache *Cache) Get(id videoid.ID, index int) (Chunk, bool) {
 	shard.mutex.RLock()
 	defer shard.mutex.RUnlock()
 	found := shard.find(key, &id, index)
-	if found == nil || shard.isSuspended {
+	if found == nil {
 		return Chunk{}, false
 	}
 	if found.hitCount.Load() < maxHitCount {
@@ -96,17 +96,7 @@ func (cache *Cache) Contains(id videoid.ID, index int) bool {
 	shard := cache.getShard(key)
 	shard.mutex.RLock()
 	defer shard.mutex.RUnlock()
-	return shard.find(key, &id, index) != nil && !shard.isSuspended
-}
-
-// SetSuspended makes Get and Contains miss while isSuspended. The chunks stay cached.
-func (cache *Cache) SetSuspended(isSuspended bool) {
-	for shardIndex := range cache.shards {
-		shard := &cache.shards[shardIndex]
-		shard.mutex.Lock()
-		shard.isSuspended = isSuspended
-		shard.mutex.Unlock()
-	}
+	return shard.find(key, &id, index) != nil
 }
 
 // Add copies a verified chunk into the cache. It does nothing if the chunk is present, is empty,

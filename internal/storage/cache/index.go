@@ -30,11 +30,10 @@ func (entry *entry) getKey() uint64 { return computeKey(&entry.id, int(entry.ind
 // shard is one part of the index: a chained hash table. A lookup touches three cache lines, and one in
 // a Go map six, most of which a process that shares its core has lost since the previous lookup.
 type shard struct {
-	mutex       sync.RWMutex
-	buckets     []*entry // the length is a power of two
-	entryCount  int
-	isSuspended bool
-	_           [7]byte // fills the cache line
+	mutex      sync.RWMutex
+	buckets    []*entry // the length is a power of two
+	entryCount int
+	_          [8]byte // fills the cache line
 }
 
 func computeKey(id *videoid.ID, index int) uint64 {

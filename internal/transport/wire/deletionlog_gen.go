@@ -4,7 +4,6 @@ package wire
 
 import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -16,12 +15,11 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *DescribeLogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.SampleAgeMillis)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ProbedNodes)))
-	for za0002 := range z.ProbedNodes {
-		o = msgp.AppendInt32(o, int32(z.ProbedNodes[za0002]))
+	for za0001 := range z.ProbedNodes {
+		o = msgp.AppendInt32(o, int32(z.ProbedNodes[za0001]))
 	}
 	return
 }
@@ -35,14 +33,6 @@ func (z *DescribeLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.SampleAgeMillis, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SampleAgeMillis")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -58,15 +48,15 @@ func (z *DescribeLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		} else {
 			z.ProbedNodes = make([]clustermap.NodeIndex, zb0002)
 		}
-		for za0002 := range z.ProbedNodes {
+		for za0001 := range z.ProbedNodes {
 			{
 				var zb0003 int32
 				zb0003, bts, err = msgp.ReadInt32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ProbedNodes", za0002)
+					err = msgp.WrapError(err, "ProbedNodes", za0001)
 					return
 				}
-				z.ProbedNodes[za0002] = clustermap.NodeIndex(zb0003)
+				z.ProbedNodes[za0001] = clustermap.NodeIndex(zb0003)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -86,23 +76,19 @@ func (z *DescribeLogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DescribeLogRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.ProbedNodes) * (msgp.Int32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.ProbedNodes) * (msgp.Int32Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LogDescription) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.UptimeMillis)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SampledIDs)))
-	for za0001 := range z.SampledIDs {
-		o = msgp.AppendBytes(o, (z.SampledIDs[za0001])[:])
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ReachedNodes)))
-	for za0003 := range z.ReachedNodes {
-		o = msgp.AppendInt32(o, int32(z.ReachedNodes[za0003]))
+	for za0001 := range z.ReachedNodes {
+		o = msgp.AppendInt32(o, int32(z.ReachedNodes[za0001]))
 	}
 	return
 }
@@ -127,52 +113,27 @@ func (z *LogDescription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SampledIDs")
+			err = msgp.WrapError(err, "ReachedNodes")
 			return
 		}
 		if zb0002 > zdc225bcalimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.SampledIDs) >= int(zb0002) {
-			z.SampledIDs = (z.SampledIDs)[:zb0002]
+		if cap(z.ReachedNodes) >= int(zb0002) {
+			z.ReachedNodes = (z.ReachedNodes)[:zb0002]
 		} else {
-			z.SampledIDs = make([]videoid.ID, zb0002)
+			z.ReachedNodes = make([]clustermap.NodeIndex, zb0002)
 		}
-		for za0001 := range z.SampledIDs {
-			bts, err = msgp.ReadExactBytes(bts, (z.SampledIDs[za0001])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "SampledIDs", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReachedNodes")
-			return
-		}
-		if zb0003 > zdc225bcalimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.ReachedNodes) >= int(zb0003) {
-			z.ReachedNodes = (z.ReachedNodes)[:zb0003]
-		} else {
-			z.ReachedNodes = make([]clustermap.NodeIndex, zb0003)
-		}
-		for za0003 := range z.ReachedNodes {
+		for za0001 := range z.ReachedNodes {
 			{
-				var zb0004 int32
-				zb0004, bts, err = msgp.ReadInt32Bytes(bts)
+				var zb0003 int32
+				zb0003, bts, err = msgp.ReadInt32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ReachedNodes", za0003)
+					err = msgp.WrapError(err, "ReachedNodes", za0001)
 					return
 				}
-				z.ReachedNodes[za0003] = clustermap.NodeIndex(zb0004)
+				z.ReachedNodes[za0001] = clustermap.NodeIndex(zb0003)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -192,6 +153,6 @@ func (z *LogDescription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LogDescription) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.SampledIDs) * (78 * (msgp.ByteSize))) + msgp.ArrayHeaderSize + (len(z.ReachedNodes) * (msgp.Int32Size))
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.ReachedNodes) * (msgp.Int32Size))
 	return
 }

@@ -196,11 +196,6 @@ func listGuards() []guard {
 			"TestDeletionReachesCachesWhileEveryHolderStaysDown",
 		},
 		{
-			"a node with a backlog of deletions serves no record", "internal/datapath/deletion/backlog.go",
-			"return feed.hasBacklog.Load()", "return false",
-			"TestBacklogSuspendsCachesAndReplicas",
-		},
-		{
 			"a holder with a gap serves no record before its tombstones", "internal/datapath/deletion/confirm.go",
 			"feed.SuspendRecords()", "",
 			"TestHolderServesNoDeletedVideoAfterGap",
