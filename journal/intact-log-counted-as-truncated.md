@@ -15,9 +15,12 @@ intact nodes counted as replaced. With a region down, 0 of 20 videos were readab
 
 **Rejected.** Writing `CHECKPOINT` before the first `STATE` fixes only the first row. Ignoring missing segments would miss every backup taken before a restart, and still fail on reused numbers.
 
+**Two gaps of the first version**, found by the same review, served deleted videos again. A backup that omits `*.tmp` disabled the check: `STATE` now has the birth time of `IDENTITY`,
+and its ends count whenever that file was recreated. A volume that started on a full disk had no epoch until its next restart: the file is now saved before the next `STATE`.
+
 **Cost.** One small file per volume, written once per epoch. The index's temporary table is now `ingest.tmp`; one that a crash leaves just before a rollback stays until the next upgrade.
 
-**Still open.** A restore that keeps `STATE` but removes or replaces the epoch gives the files of a rollback, and is not detected, as in 0.3.0. Start restored nodes with `--replace`.
+**Still open.** A restore that keeps `STATE` and the inode of `IDENTITY`, but removes or replaces the epoch gives the files of a rollback, and is not detected, as in 0.3.0. Start restored nodes with `--replace`.
 
 **Tests.** `TestIntactLogIsNeverTruncated` runs seeded histories of writes, unlogged drops, compactions, crashes within operations, rebuilds, and emulated rollbacks and upgrades.
-`TestCrashAfterLongRebuildIsNoTruncation` covers the third row. `TestOlderLogWithoutEpochClearsValues` is the expected failure.
+`TestCrashAfterLongRebuildIsNoTruncation` covers the third row, and `TestRestoreWithoutTemporaryFilesClearsValues` and `TestUpgradeOnFullDiskSavesLogEpochLater` the two gaps. `TestOlderLogWithoutEpochClearsValues` is the expected failure.

@@ -13,6 +13,6 @@ The end of the log alone was rejected: compaction may unlink the last segment, a
 `TestTornTailLosesOnlyTheLastRecord` truncated a record that `STATE` and `CHECKPOINT` already covered, which no crash can do. It now tears one that follows them.
 
 **Still open.** A disk with under 64 KiB free stores tombstones, but does not rewrite `STATE`. A copy from that period, restored in place, gives exactly the files of a run without the delete, as a block snapshot does.
-Refusing such tombstones would end deletes on full disks. A restore that keeps `STATE` and loses the [log epoch](intact-log-counted-as-truncated.md) is not detected either. Start restored nodes with `--replace`.
+Refusing such tombstones would end deletes on full disks. A restore in place that keeps `STATE` and loses the [log epoch](intact-log-counted-as-truncated.md) is not detected either. Start restored nodes with `--replace`.
 
 **Tests.** `TestOlderLogBesideNewerStateClearsValues`, `TestCompactedEndOfLogIsNoTruncation`. `TestOlderLogOnFullDiskClearsValues` is the expected failure.

@@ -36,6 +36,9 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 	if volume.isCopy, err = volume.hasCopiedDocument(); err != nil {
 		return result, err
 	}
+	if volume.identityBirthTime, _, err = volume.getFileTimes(identityFileName); err != nil {
+		return result, err
+	}
 	lock, err := volume.fileSystem.Lock(volume.getPath(lockFileName))
 	if err != nil {
 		return result, fmt.Errorf("lock the directory: %w", err)
@@ -151,7 +154,7 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
-	if volume.index.logEpoch, err = volume.readOrCreateLogEpoch(); err != nil {
+	if err := volume.initializeLogEpoch(); err != nil {
 		return result, fmt.Errorf("start a log epoch: %w", err)
 	}
 	replay.compareWithDocuments(replayStart, epoch)

@@ -245,7 +245,11 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 		if !state.isTokenUnsaved.Load() && volume.hasSpaceOnlyForTombstones() {
 			return syscall.ENOSPC
 		}
+		if err := volume.saveLogEpoch(); err != nil {
+			return err
+		}
 		ownCopy := *document
+		ownCopy.IdentityBirthTime = volume.identityBirthTime
 		ownCopy.TailEnds, ownCopy.LogEpoch = volume.index.listTailEnds(), volume.index.logEpoch
 		err := volume.writeDocument(stateFileName, &ownCopy)
 		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.

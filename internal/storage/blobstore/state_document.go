@@ -42,6 +42,8 @@ type stateDocument struct {
 	TailEnds []position `json:"tail_ends,omitempty"`
 	// LogEpoch is the epoch in which TailEnds is valid.
 	LogEpoch string `json:"log_epoch,omitempty"`
+	// IdentityBirthTime is the birth time of the identity file beside this copy.
+	IdentityBirthTime int64 `json:"identity_birth_time,omitempty"`
 }
 
 // getID identifies the volume by its secret, without revealing that.

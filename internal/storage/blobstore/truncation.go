@@ -31,21 +31,30 @@ func (volume *volume) readLogEpoch() (string, error) {
 	return document.LogEpoch, err
 }
 
-// readOrCreateLogEpoch returns "" if the volume has no epoch, and no space for the file.
-func (volume *volume) readOrCreateLogEpoch() (string, error) {
-	if epoch, err := volume.readLogEpoch(); epoch != "" || err != nil {
-		return epoch, err
+// initializeLogEpoch continues the stored epoch, or starts a new one.
+func (volume *volume) initializeLogEpoch() error {
+	epoch, err := volume.readLogEpoch()
+	volume.index.logEpoch = cmp.Or(epoch, rand.Text())
+	if volume.isLogEpochSaved.Store(epoch != ""); err != nil {
+		return err
+	}
+	return volume.saveLogEpoch()
+}
+
+// saveLogEpoch ignores a lack of space, because each write of the state file calls it again.
+func (volume *volume) saveLogEpoch() error {
+	if volume.isLogEpochSaved.Load() {
+		return nil
 	}
 	// After a crash of an earlier release, the file may hold a large table.
 	if err := volume.removeFile(epochFileName); err != nil || volume.hasSpaceOnlyForTombstones() {
-		return "", err
+		return err
 	}
-	epoch := rand.Text()
-	err := volume.writeDocument(epochFileName, epochDocument{formatVersion, epoch})
-	if isOutOfSpace(err) {
-		return "", volume.removeFile(epochFileName + temporarySuffix)
+	err := volume.writeDocument(epochFileName, epochDocument{formatVersion, volume.index.logEpoch})
+	if volume.isLogEpochSaved.Store(err == nil); isOutOfSpace(err) {
+		return volume.removeFile(epochFileName + temporarySuffix)
 	}
-	return epoch, err
+	return err
 }
 
 // listTailEnds returns the end of the log, after the ends of the earlier segments that the last checkpoint does not cover.
@@ -68,6 +77,10 @@ func (index *index) listTailEnds() (ends []position) {
 func (replayer *replayer) compareWithDocuments(start position, epoch string) {
 	volume, latest := replayer.volume, replayer.latest
 	state := cmp.Or(volume.storedState, &stateDocument{})
+	// No release recreates the identity file. A restore does, and may have omitted or replaced the epoch file.
+	if state.IdentityBirthTime != 0 && volume.identityBirthTime != 0 && state.IdentityBirthTime != volume.identityBirthTime {
+		epoch = state.LogEpoch
+	}
 	tailEnds := slices.DeleteFunc(slices.Clone(state.TailEnds), func(end position) bool { return !latest.LogEnd.isBefore(end) })
 	// The index knows the keys before start.
 	lacksTailEnd := slices.ContainsFunc(tailEnds, func(end position) bool {
