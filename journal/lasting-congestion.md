@@ -9,7 +9,10 @@ At 65c2c93 the same cluster did not start within 170 s, in 3 of 3 runs. 114 node
 
 **Tried.** Demotions whose leases expired were also repeated without end. A backoff of up to 5 minutes stopped those, but the core stayed full, so it was not kept.
 
-**Partial fix.** A node with a late confirmation samples one sender's deletions per second, and all of them only after a cut. Beyond a short burst, recoveries start one extra confirmation per 5 s,
-and a silent predecessor one audit per 30 s. After three silences in a row, the purge that follows a loss beyond the fault budget can so be 30 s late. A failed confirmation still asks all senders, and then the cell.
+**Partial fix.** Confirmations and audits each have a budget for the calls beyond their one per second: 0.5 per second, after a burst of 256. An audit also pays for its witnesses' calls.
+A confirmation ignores its budget in an isolated region, and when a log is too short. Beyond a short burst, recoveries start one extra confirmation per 5 s.
+`TestCongestedNodesBoundDeletionCalls` counts 1.5 pulls and 0.3 audit calls per node and second, against 3.7 and 4.1 without the budgets.
+
+**Cost.** A node that has overdrawn its audit budget monitors nothing until it is refilled. After a congestion, the purge that follows a loss beyond the fault budget can so be minutes late, or absent if the lost nodes have returned by then.
 
 **Test.** `TestStarvedIdleNodesSendNoMoreRequests` is the expected failure. It shows the added requests; the simulation has no limit on CPU time.

@@ -44,5 +44,6 @@ On 15 local processes that took under 3 s after nine kills. A region plus two ma
 
 **Limit.** A surviving holder that never got the deletion still serves its replica until a node with the tombstone returns. No fix keeps the other promises: the six candidates that acknowledge
 a delete can be a region plus three machines, the survivors then have the same state as after that loss without a delete, and the target layout promises that they serve.
+`simulation.TestHolderThatMissedDeletionServesNoReplicaAfterPowerLoss` is the expected failure.
 
 **Tests.** `simulation.TestDeletionReachesCachesWhileEveryHolderStaysDown`, `TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt`, `TestDeletionReachesCachesAfterPowerLossOfEveryHolder` and `TestAuditKeepsCachesWithinFaultBudget`.

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -26,13 +24,15 @@ import (
 const (
 	// auditDelay is how long a loss must exceed the budget, so that nodes can reconnect after a cut or a pause.
 	auditDelay = reconnectionDelay
+	// verdictRoundCount rounds span auditDelay. They run even if the first one exhausts the call budget.
+	verdictRoundCount = 3
 	// ringBatchCount is how many nodes beyond a lost predecessor are called at once.
 	ringBatchCount = 16
 	// maxWitnessCount is how many nodes of other regions must also fail to reach the silent candidates.
 	maxWitnessCount = 3
-	// Beyond silenceBurstCount, a silent predecessor starts one audit per silenceInterval, because it may only be congested.
-	silenceBurstCount = 3
-	silenceInterval   = 30 * time.Second
+	// restartWindow is how long after a loss a restart counts as a part of it. An audit can run much later, after a
+	// pause or a cut, and must not add up the steps of a rolling restart.
+	restartWindow = deliveryDeadline
 )
 
 // purgeMarkerPrefix is format version 0 and the last group number, which no video has. A marker is otherwise logged,
@@ -53,6 +53,13 @@ type groupAudit struct {
 	exceedingSince time.Time // Since when every audit has found the budget exceeded, or zero.
 }
 
+// includesRestart reports whether a candidate that started at startTime was down during the audited loss.
+func (audit *groupAudit) includesRestart(startTime time.Time) bool {
+	return slices.ContainsFunc([]time.Time{audit.stoppedAfter, audit.exceedingSince}, func(lostAt time.Time) bool {
+		return startTime.After(lostAt) && startTime.Sub(lostAt) <= restartWindow
+	})
+}
+
 // auditor is the state of runAudits.
 type auditor struct {
 	*Feed
@@ -61,17 +68,23 @@ type auditor struct {
 	monitored             clustermap.NodeIndex // The nearest predecessor that answered at answeredAt, or NoNode.
 	answeredAt            time.Time
 	audits                map[uint32]*groupAudit
-	silenceLimiter        *rate.Limiter
+	budget                callBudget
+	remainingRoundCount   int // The rounds that may run without tokens in budget.
 }
 
 func (feed *Feed) runAudits(ctx context.Context) {
 	state := auditor{Feed: feed, monitored: clustermap.NoNode, audits: map[uint32]*groupAudit{}}
-	state.silenceLimiter = rate.NewLimiter(rate.Every(silenceInterval), silenceBurstCount)
+	state.budget = newCallBudget()
 	wait.RunOnTicks(ctx, pullInterval, func() {
 		view, startedAt := feed.Network.GetView(), time.Now()
-		if view.Nodes[view.Self].State == clustermap.StateRemoved {
+		if state.budget.hasTokens() {
+			state.remainingRoundCount = verdictRoundCount
+		}
+		if view.Nodes[view.Self].State == clustermap.StateRemoved || state.remainingRoundCount == 0 {
+			state.resetAuditDelays()
 			return
 		}
+		state.remainingRoundCount--
 		if state.ringEpoch != view.Epoch {
 			state.ringEpoch, state.predecessors, state.senders = view.Epoch, listPredecessors(view.Map, view.Self), listRemoteSenders(view.Map, view.Self)
 		}
@@ -89,16 +102,15 @@ func (state *auditor) monitorPredecessors(ctx context.Context, view peer.View) {
 	state.monitored = clustermap.NoNode
 	var startTimes map[clustermap.NodeIndex]time.Time
 	batchEnd, batchCount := 0, max(1, monitoredPosition+1)
+	callCount := 0
+	defer func() { state.budget.chargeCalls(callCount - 1) }()
 	for position, node := range state.predecessors {
 		if position == batchEnd {
 			batchEnd, batchCount = min(position+batchCount, len(state.predecessors)), ringBatchCount
+			callCount += countResponsiveNodes(view, state.predecessors[position:batchEnd])
 			startTimes = fetchStartTimes(ctx, view, state.predecessors[position:batchEnd])
 		}
 		startedAt, hasAnswered := startTimes[node]
-		if position == monitoredPosition && !hasAnswered && !state.silenceLimiter.Allow() {
-			state.monitored, state.answeredAt = node, answeredAt
-			return
-		}
 		if hasAnswered && state.monitored == clustermap.NoNode {
 			state.monitored, state.answeredAt = node, time.Now()
 		}
@@ -119,6 +131,13 @@ func (state *auditor) scheduleAudits(view peer.View, lostNode clustermap.NodeInd
 	}
 }
 
+// resetAuditDelays follows a round without an audit, because a verdict needs consecutive ones.
+func (state *auditor) resetAuditDelays() {
+	for _, audit := range state.audits {
+		audit.exceedingSince = time.Time{}
+	}
+}
+
 // auditGroups ends the audits whose losses are within the fault budget, and reports whether another has exceeded it for
 // auditDelay. In an isolated region the audits stay pending.
 func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt time.Time) (mayHaveLostDeletion bool) {
@@ -128,11 +147,16 @@ func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt
 	}
 	slices.Sort(nodes)
 	nodes = slices.Compact(nodes)
+	if !reachesOtherRegion(view, nodes) {
+		state.resetAuditDelays()
+		return false
+	}
+	state.budget.chargeCalls(countResponsiveNodes(view, nodes))
 	startTimes := fetchStartTimes(ctx, view, nodes)
 	isWithinBudget := func(group uint32, audit *groupAudit) bool {
 		var lostSlots clustermap.SlotSet
 		for slot := range view.GetCandidateSlots().All() {
-			if startTime, hasAnswered := startTimes[view.GetNode(group, slot)]; !hasAnswered || startTime.After(audit.stoppedAfter) {
+			if startTime, hasAnswered := startTimes[view.GetNode(group, slot)]; !hasAnswered || audit.includesRestart(startTime) {
 				lostSlots = lostSlots.With(slot)
 			}
 		}
@@ -141,7 +165,7 @@ func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt
 	if maps.DeleteFunc(state.audits, isWithinBudget); len(state.audits) == 0 {
 		return false
 	}
-	reachedNodes, hasWitness := probeSilentNodes(ctx, view, nodes, startTimes)
+	reachedNodes, hasWitness := state.probeSilentNodes(ctx, view, nodes, startTimes)
 	for _, node := range reachedNodes {
 		startTimes[node] = time.Time{}
 	}
@@ -159,7 +183,7 @@ func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt
 
 // probeSilentNodes returns those of nodes without a start time that a witness in another region reaches. So one
 // machine with a faulty network empties no cache.
-func probeSilentNodes(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, startTimes map[clustermap.NodeIndex]time.Time,
+func (state *auditor) probeSilentNodes(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, startTimes map[clustermap.NodeIndex]time.Time,
 ) (reachedNodes []clustermap.NodeIndex, hasWitness bool) {
 	var silentNodes, witnesses []clustermap.NodeIndex
 	for _, node := range nodes {
@@ -169,6 +193,7 @@ func probeSilentNodes(ctx context.Context, view peer.View, nodes []clustermap.No
 			witnesses = append(witnesses, node)
 		}
 	}
+	state.budget.chargeCalls(len(witnesses) * (1 + len(silentNodes)))
 	requests := peer.BuildRequests(witnesses, &wire.DescribeLogRequest{ProbedNodes: silentNodes})
 	for reply := range peer.Broadcast(ctx, view, wire.DescribeLog, requests, peer.Options{Timeout: deliveryDeadline}) {
 		if reply.Err == nil {

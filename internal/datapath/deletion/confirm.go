@@ -60,6 +60,7 @@ type confirmer struct {
 	senderEpoch    clustermap.Epoch
 	senders        []clustermap.NodeIndex
 	pullCount      int
+	budget         callBudget
 	cursors        map[clustermap.NodeIndex]sourceCursor
 	disconnectedAt time.Time                          // When this node last lacked an answer from another region.
 	answeredAt     time.Time                          // Zero until another region has answered this process.
@@ -71,6 +72,7 @@ type confirmer struct {
 // runConfirmations confirms the log each pullInterval, and when a peer recovers, until ctx ends.
 func (feed *Feed) runConfirmations(ctx context.Context) {
 	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]sourceCursor{}, silentAt: map[clustermap.NodeIndex]time.Time{}}
+	state.budget = newCallBudget()
 	previous, idleSince := feed.Clock.GetInstant(), time.Now()
 	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = computeTimeUntilTick(pullInterval) {
 		now := feed.Clock.GetInstant()
@@ -110,11 +112,23 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 
 	reports := state.pullDeletions(ctx, view, state.selectNextSender(view), confirmedAt)
 	if !slices.ContainsFunc(reports, confirms) {
-		reports = state.pullDeletions(ctx, view, state.senders, confirmedAt)
-		ownMissingCount = countMissingLogs(state.recordRegionalLogs(view, startedAt), confirmedAt)
-	}
-	if len(reports) == 0 {
-		reports = state.pullDeletions(ctx, view, state.listSubstitutes(view), confirmedAt)
+		substitutes := state.listSubstitutes(view)
+		// An isolated node keeps its regional logs current for the end of the cut, and its budget full.
+		isIsolated := !reachesOtherRegion(view, slices.Concat(state.senders, substitutes))
+		pullFromAll := func(sources []clustermap.NodeIndex) []sourceReport {
+			if !isIsolated {
+				state.budget.chargeCalls(countResponsiveNodes(view, sources))
+			}
+			return state.pullDeletions(ctx, view, sources, confirmedAt)
+		}
+		// The verdict on a gap needs every sender, so it does not wait for the budget.
+		if isIsolated || state.budget.hasTokens() || state.isGapPending || slices.ContainsFunc(reports, isTooShort) {
+			reports = pullFromAll(state.senders)
+			ownMissingCount = countMissingLogs(state.recordRegionalLogs(view, startedAt), confirmedAt)
+			if len(reports) == 0 {
+				reports = pullFromAll(substitutes)
+			}
+		}
 	}
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
@@ -146,10 +160,15 @@ func findEarliestStart(reports []sourceReport) time.Time {
 }
 
 // selectNextSender returns one responsive sender of another region, in rotation, if there is one.
+// While the budget allows no pull from all substitutes, they replace unresponsive senders in that rotation.
 func (state *confirmer) selectNextSender(view peer.View) []clustermap.NodeIndex {
-	for range state.senders {
+	sources := state.senders
+	if !state.budget.hasTokens() && !reachesOtherRegion(view, sources) {
+		sources = state.listSubstitutes(view)
+	}
+	for range sources {
 		state.pullCount++
-		if sender := state.senders[state.pullCount%len(state.senders)]; view.Nodes[sender].Region != view.Region && view.IsResponsive(sender) {
+		if sender := sources[state.pullCount%len(sources)]; view.Nodes[sender].Region != view.Region && view.IsResponsive(sender) {
 			return []clustermap.NodeIndex{sender}
 		}
 	}

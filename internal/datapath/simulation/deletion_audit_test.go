@@ -51,6 +51,12 @@ func TestAuditKeepsCachesWithinFaultBudget(t *testing.T) {
 		cluster.crashNodes(cluster.getHolder(slot))
 		cluster.startNodes(cluster.getHolder(slot))
 	}
+	restartRemoteHolders := func(cluster *cluster) {
+		for slot := 3; slot < 9; slot++ {
+			time.Sleep(2 * time.Second)
+			restartHolder(cluster, slot)
+		}
+	}
 	for name, injectFaults := range map[string]func(*cluster){
 		"region and two machines": func(cluster *cluster) {
 			cluster.powerOffNodes(slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(0, 3))...)
@@ -65,6 +71,19 @@ func TestAuditKeepsCachesWithinFaultBudget(t *testing.T) {
 			defer cluster.isolateRegion(0)()
 			restartHolder(cluster, 0)
 			time.Sleep(3 * deletionDelay)
+		},
+		"pause during rolling restart": func(cluster *cluster) {
+			members := cluster.listRegionNodes(0)
+			successor := members[(slices.Index(members, cluster.getHolder(0))+1)%len(members)]
+			defer cluster.pauseNode(successor)()
+			restartHolder(cluster, 0)
+			restartRemoteHolders(cluster)
+		},
+		"restart in isolated region during rolling restart": func(cluster *cluster) {
+			defer cluster.isolateRegion(0)()
+			restartHolder(cluster, 0)
+			restartRemoteHolders(cluster)
+			time.Sleep(deletionDelay)
 		},
 		"short pause of every holder": func(cluster *cluster) {
 			for slot := range 9 {

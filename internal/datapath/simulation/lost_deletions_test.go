@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -80,4 +82,29 @@ func TestLogsOfPausedNodesCountAsMissing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the candidates of regions 1 and 2 get the deletion, and they all lose power. See journal/power-loss-after-delete.md.
+func TestHolderThatMissedDeletionServesNoReplicaAfterPowerLoss(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, _ *node, subject *video) {
+		survivor, informed := cluster.getHolder(0), cluster.getHolders(3, 4, 5, 6, 7, 8)
+		uninformed := cluster.selectNodes(func(member *node) bool { return !slices.Contains(informed, member) })
+		cluster.failSteps(func(current step) bool {
+			return isDeletionTransfer(current, uninformed) || isTombstoneTransfer(current, uninformed)
+		})
+		cluster.requireSuccess(cluster.deleteVideo(informed[0], subject))
+		cluster.powerOffNodes(informed...)
+		time.Sleep(time.Second)
+		cluster.setInterceptor(nil)
+		time.Sleep(deletionDelay)
+		var violation error
+		// readVideo would fail the test itself on the bytes of a deleted video.
+		if running := cluster.getProcess(survivor); running.dataPath.CheckVideo(running.ctx, subject.id) == nil {
+			violation = fmt.Errorf("holder=%s serves the video after deletionDelay=%v", survivor.name, deletionDelay)
+		}
+		cluster.startNodes(informed...)
+		time.Sleep(deletionDelay)
+		expectNoBytes(cluster, survivor, subject)
+		knownbug.ExpectFailure(cluster.t, violation)
+	})
 }

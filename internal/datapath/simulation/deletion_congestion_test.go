@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Nodes that wait for a core lose most calls to timeouts, while their peers stay connected. See journal/lasting-congestion.md.
+func TestCongestedNodesBoundDeletionCalls(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const burstDuration, measuredDuration, maxCallsPerSecond = 2 * time.Minute, 2 * time.Minute, 2.0
+		callCounts := map[uint8]*atomic.Int64{uint8(wire.DescribeLog): {}, uint8(wire.PullDeletions): {}}
+		cluster.failSteps(func(current step) bool {
+			callCount := callCounts[current.method]
+			return callCount != nil && !current.isResponse && callCount.Add(1)%4 != 0
+		})
+		endAt := time.Now().Add(burstDuration + measuredDuration)
+		var schedules sync.WaitGroup
+		for index, target := range cluster.nodes {
+			schedules.Go(func() {
+				time.Sleep(time.Second * time.Duration(index) / time.Duration(len(cluster.nodes)))
+				for ; time.Now().Before(endAt); time.Sleep(300 * time.Millisecond) {
+					resume := cluster.pauseNode(target)
+					time.Sleep(700 * time.Millisecond)
+					resume()
+				}
+			})
+		}
+		time.Sleep(burstDuration)
+		for _, callCount := range callCounts {
+			callCount.Store(0)
+		}
+		schedules.Wait()
+		for method, callCount := range callCounts {
+			callsPerSecond := float64(callCount.Load()) / float64(len(cluster.nodes)) / measuredDuration.Seconds()
+			t.Logf("method=%d callsPerSecond=%.2f", method, callsPerSecond)
+			if callsPerSecond == 0 || callsPerSecond > maxCallsPerSecond {
+				t.Errorf("method=%d: callsPerSecond=%.2f per node, expected above 0 and at most %v", method, callsPerSecond, maxCallsPerSecond)
+			}
+		}
+	})
+}
