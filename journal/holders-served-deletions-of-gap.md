@@ -1,4 +1,4 @@
-# Holders served deleted videos after a long cut
+# Open: holders serve deleted videos after a long cut
 
 **Found by** an independent test of scale.
 
@@ -6,11 +6,7 @@
 
 **Cause.** No log had them any more. The nodes detected the gap and emptied their caches, but served their replicas until repair had pulled and written the tombstones.
 
-**Fix.** A node that finds a gap after its confirmations had lapsed serves a group only once it has pulled its tombstones, and reads go to other regions meanwhile.
-It also empties its cache each second for 4 s, because a holder may find the same gap later. A gap from late responses alone does neither, because congestion causes that without any delete.
+**Tried and undone.** A node that found a gap served a group only once it had pulled its tombstones. That had the cost of the same attempt for a [backlog](pulled-deletions.md):
+after 36,000 deletes in a cut, on links of 2 Mbit/s and with a region plus two machines lost, every read in the region got `503` for the last 20 s of the run. That is worse than a late deletion.
 
-Making the groups unready, as a restart does, would need a quorum. A region that is isolated again would then serve nothing, so the tombstones of all reachable candidates suffice too.
-
-**Cost.** After such a gap, a region's reads cross regions until its holders have caught up.
-
-**Test.** `simulation.TestHolderServesNoDeletedVideoAfterGap`.
+**Tests.** `simulation.TestHolderServesNoDeletedVideoAfterGap` is the expected failure. `TestRegionWithGapServesLastReplicas` states what a fix must keep.

@@ -98,9 +98,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	node.feed = deletion.NewFeed(deletion.Options{
 		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge:          func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
-		SuspendRecords: func() { node.Local.MissedDeletions.RecordGap() },
-		PurgeAll:       func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
+		Purge:    func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
+		PurgeAll: func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{

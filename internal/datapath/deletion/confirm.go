@@ -7,7 +7,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/clock"
-	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -42,7 +41,6 @@ type coverage struct{ since, until time.Time }
 type sourceReport struct {
 	completeSince time.Time
 	isBehind      bool
-	isOnlyLate    bool        // The response lacks no deletion, but took over maxPullDuration.
 	regionalSince []time.Time // The source's regionalLogs.completeSince.
 }
 
@@ -122,7 +120,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 			return state.pullDeletions(ctx, view, sources, confirmedAt)
 		}
 		// The verdict on a gap needs every sender, so it does not wait for the budget.
-		if isIsolated || state.budget.hasTokens() || state.isGapPending || slices.ContainsFunc(reports, isTooShort) {
+		if isIsolated || state.budget.hasTokens() || state.isGapPending || len(reports) > 0 && isTooShort(reports[0]) {
 			reports = pullFromAll(state.senders)
 			ownMissingCount = countMissingLogs(state.recordRegionalLogs(view, startedAt), confirmedAt)
 			if len(reports) == 0 {
@@ -140,9 +138,6 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	case state.isGapPending || slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
 		state.isGapPending = ownMissingCount <= maxMissingLogCount && time.Since(state.disconnectedAt) < reconnectionDelay
 		if !state.isGapPending {
-			if slices.ContainsFunc(reports, func(report sourceReport) bool { return isTooShort(report) && !report.isOnlyLate }) {
-				state.suspendAfterDisconnection()
-			}
 			state.handleGap(findEarliestStart(reports))
 		}
 	}
@@ -215,7 +210,7 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 			}
 			continue
 		}
-		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind, isOnlyLate: isLate && !pulled.Pending.HasGap}
+		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind}
 		for _, uptimeMillis := range pulled.RegionalUptimeMillis {
 			report.regionalSince = append(report.regionalSince, getStartTime(uptimeMillis))
 		}
@@ -254,23 +249,6 @@ func (feed *Feed) handleGap(completeSince time.Time) {
 	feed.resetHistoryLocked()
 	feed.mutex.Unlock()
 	feed.PurgeAll()
-}
-
-// suspendAfterDisconnection precedes handleGap. A node whose confirmations have lapsed has missed the tombstones of a gap too.
-func (feed *Feed) suspendAfterDisconnection() {
-	if confirmedAt := feed.getCoverage().until; confirmedAt.After(feed.log.createdAt) && time.Since(confirmedAt) > maxConfirmationAge {
-		feed.SuspendRecords()
-		feed.purgeTrigger.Fire()
-	}
-}
-
-// runRepeatedPurges empties the cache again after a gap, because holders with the same gap may detect it later than this node.
-func (feed *Feed) runRepeatedPurges(ctx context.Context) {
-	for feed.purgeTrigger.WaitForRequest(ctx) {
-		for startedAt := time.Now(); time.Since(startedAt) < deliveryDeadline-pullInterval && wait.Sleep(ctx, pullInterval); {
-			feed.PurgeAll()
-		}
-	}
 }
 
 func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {

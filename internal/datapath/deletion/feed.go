@@ -36,8 +36,6 @@ type Options struct {
 	// Purge removes a video from this node's memory, and PurgeAll every video.
 	Purge    func(id videoid.ID)
 	PurgeAll func()
-	// SuspendRecords stops serving each group until its tombstones have been pulled, which PurgeAll requests.
-	SuspendRecords func()
 	// Store persists the tombstones of those videos that this node is a holder of.
 	Store func(ids []videoid.ID)
 	Clock clock.Clock
@@ -47,7 +45,7 @@ type Options struct {
 // node's log, so one that was cut off gets what it missed as soon as it answers again.
 type Feed struct {
 	Options
-	trigger, pullTrigger, historyTrigger, purgeTrigger wait.Trigger
+	trigger, pullTrigger, historyTrigger wait.Trigger
 
 	recoveryLimiter *rate.Limiter
 
@@ -72,8 +70,7 @@ func NewFeed(options Options) *Feed {
 	log := newDeletionLog()
 	feed := &Feed{
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
-		purgeTrigger: wait.NewTrigger(),
-		log:          log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
+		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
 		neighbors: map[clustermap.NodeIndex]*neighbor{}, recoveryLimiter: rate.NewLimiter(rate.Every(recoveryInterval), recoveryBurstCount),
 	}
 	feed.resetHistoryLocked()
@@ -117,7 +114,6 @@ func (feed *Feed) handleAnnounce(_ context.Context, origin peer.Origin, announce
 		feed.requestReplay(origin.Name)
 	}
 	if announcement.HasGap {
-		feed.suspendAfterDisconnection()
 		feed.handleGap(time.Now())
 	}
 	feed.applyDeletions(announcement)
@@ -156,7 +152,6 @@ func (feed *Feed) Run(ctx context.Context) {
 	defer loops.Wait()
 	loops.Go(func() { feed.runConfirmations(ctx) })
 	loops.Go(func() { feed.runHistoryCopies(ctx) })
-	loops.Go(func() { feed.runRepeatedPurges(ctx) })
 	loops.Go(func() { feed.runAudits(ctx) })
 	for timeout := time.Duration(0); feed.trigger.Wait(ctx, timeout) && wait.Sleep(ctx, batchDelay); {
 		timeout = time.Hour

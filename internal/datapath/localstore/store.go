@@ -50,7 +50,6 @@ type Store struct {
 	Sequences *SequenceTable
 	// StartShardBacklog holds the groups in which a fragment may lack its start shard.
 	StartShardBacklog GroupSet
-	MissedDeletions   MissedDeletions
 
 	replicas *replicaTable
 	uploads  *uploadTable

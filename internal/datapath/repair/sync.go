@@ -14,12 +14,7 @@ import (
 )
 
 func (repairer *Repairer) countUnreadyGroups() int {
-	return repairer.countGroupsExcept(repairer.hasPulledTombstones)
-}
-
-// hasPulledTombstones reports whether this node has pulled the group's tombstones since its start, and since its latest gap.
-func (repairer *Repairer) hasPulledTombstones(group uint32) bool {
-	return repairer.Local.Groups.IsReady(group) && !repairer.Local.MissedDeletions.IsPending(group)
+	return repairer.countGroupsExcept(repairer.Local.Groups.IsReady)
 }
 
 func (repairer *Repairer) countGroupsExcept(isExcluded func(group uint32) bool) int {
@@ -43,7 +38,6 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		checked = repairer.crossCheckCell(ctx, view)
 	}
 	observation := repairer.Local.Groups.StartObservation(view)
-	completeGroup := repairer.Local.MissedDeletions.StartPull()
 	current := repairer.collectSummaries(ctx, view, repairer.listGroups(view))
 	hasQuorum := make([]bool, len(current.groups))
 	var pulls errgroup.Group
@@ -53,11 +47,6 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
 			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ wire.Summary) bool { return checked.isSilent[node] })
 			hasQuorum[index] = HasTombstoneQuorum(view.Map, group, pulled)
-			// Without a quorum in reach, a running node serves its records once it has all tombstones that are.
-			hasReachableTombstones := current.isComplete && len(pulled) == countAnsweringNodes(current.answers[group])
-			if (hasQuorum[index] || hasReachableTombstones) && !current.isStale[group] {
-				completeGroup(group)
-			}
 			return nil
 		})
 	}
@@ -81,14 +70,6 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		}
 	}
 	return unreadyCount
-}
-
-func countAnsweringNodes(answers []answer) int {
-	nodes := map[clustermap.NodeIndex]struct{}{}
-	for _, answer := range answers {
-		nodes[answer.node] = struct{}{}
-	}
-	return len(nodes)
 }
 
 // pullTombstones returns the summaries of the nodes whose tombstones this node now has.

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -38,14 +41,7 @@ func TestRegionWithBacklogServesCachesAndLastReplicas(t *testing.T) {
 		if !cluster.isCached(gateway, kept) {
 			cluster.t.Errorf("the cache of gateway=%s misses during the backlog", gateway.name)
 		}
-		remoteHolders := cluster.selectNodes(func(member *node) bool {
-			return member.region == 1 && member.process.dataPath.Local.HasReplica(kept.id)
-		})
-		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(2), remoteHolders)...)
-		time.Sleep(deletionDelay)
-		for _, member := range cluster.listRegionNodes(0) {
-			cluster.requireSuccess(cluster.readVideo(member, kept))
-		}
+		cluster.requireLastReplicasReadable(kept)
 	})
 }
 
@@ -68,30 +64,67 @@ func TestLateConfirmationWithoutDeletionKeepsCache(t *testing.T) {
 	})
 }
 
-// No log has the deletion after the cut, and the holders of region 0 take long to pull its tombstone.
+// deleteDuringGap ends a cut after which no log has the deletion of subject. The holders of region 0 take long to pull its tombstone.
+func (cluster *cluster) deleteDuringGap(subject *video) {
+	receivers, heal := cluster.listRegionNodes(0), cluster.isolateRegion(0)
+	time.Sleep(2 * downTimeout)
+	cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+	time.Sleep(deletionDelay)
+	cluster.writeCheckpoints()
+	cluster.crashNodes(slices.Concat(cluster.listRegionNodes(1), cluster.listRegionNodes(2))...)
+	cluster.startNodes(cluster.listNodes()...)
+	time.Sleep(deletionDelay)
+	cluster.delaySteps(3*deletionDelay, func(current step) bool { return isTombstoneTransfer(current, receivers) })
+	heal()
+}
+
+// requireLastReplicasReadable crashes region 2 and the replica holders of region 1, and reads subject through region 0.
+func (cluster *cluster) requireLastReplicasReadable(subject *video) {
+	remoteHolders := cluster.selectNodes(func(member *node) bool {
+		return member.region == 1 && member.process.dataPath.Local.HasReplica(subject.id)
+	})
+	cluster.crashNodes(slices.Concat(cluster.listRegionNodes(2), remoteHolders)...)
+	time.Sleep(deletionDelay)
+	for _, member := range cluster.listRegionNodes(0) {
+		cluster.requireSuccess(cluster.readVideo(member, subject))
+	}
+}
+
+func TestRegionWithGapServesLastReplicas(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, _ *node, deleted *video) {
+		kept := cluster.createHotVideo()
+		cluster.deleteDuringGap(deleted)
+		time.Sleep(3 * time.Second)
+		cluster.requireLastReplicasReadable(kept)
+	})
+}
+
+// See journal/holders-served-deletions-of-gap.md.
 func TestHolderServesNoDeletedVideoAfterGap(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
-		kept, receivers := cluster.createHotVideo(), cluster.listRegionNodes(0)
-		heal := cluster.isolateRegion(0)
-		time.Sleep(2 * downTimeout)
-		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), deleted))
-		time.Sleep(deletionDelay)
-		cluster.writeCheckpoints()
-		cluster.crashNodes(slices.Concat(cluster.listRegionNodes(1), cluster.listRegionNodes(2))...)
-		cluster.startNodes(cluster.listNodes()...)
-		time.Sleep(deletionDelay)
-		cluster.delaySteps(3*deletionDelay, func(current step) bool { return isTombstoneTransfer(current, receivers) })
-		heal()
+		kept := cluster.createHotVideo()
+		cluster.deleteDuringGap(deleted)
 		for healedAt := time.Now(); time.Since(healedAt) < deletionDelay; time.Sleep(50 * time.Millisecond) {
 			_ = cluster.readVideo(gateway, deleted) // It may refill the cache before deletionDelay.
 		}
-		for _, member := range receivers {
-			expectNoBytes(cluster, member, deleted)
+		var violation error
+		for _, member := range cluster.listRegionNodes(0) {
+			violation = errors.Join(violation, cluster.checkNotServed(member, deleted))
 			cluster.requireSuccess(cluster.readVideo(member, kept))
 		}
-		cluster.isolateRegion(0)
-		time.Sleep(deletionDelay)
-		cluster.getProcess(gateway).dataPath.Cache.Clear()
-		cluster.requireSuccess(cluster.readVideo(gateway, kept))
+		cluster.setInterceptor(nil)
+		time.Sleep(time.Minute)
+		for _, member := range cluster.listRegionNodes(0) {
+			expectNoBytes(cluster, member, deleted)
+		}
+		knownbug.ExpectFailure(cluster.t, violation)
 	})
+}
+
+// checkNotServed returns an error if gateway can serve subject. readVideo would fail the test instead.
+func (cluster *cluster) checkNotServed(gateway *node, subject *video) error {
+	if running := cluster.getProcess(gateway); running.dataPath.CheckVideo(running.ctx, subject.id) == nil {
+		return fmt.Errorf("node=%s serves the deleted video", gateway.name)
+	}
+	return nil
 }

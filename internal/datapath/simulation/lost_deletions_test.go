@@ -97,11 +97,7 @@ func TestHolderThatMissedDeletionServesNoReplicaAfterPowerLoss(t *testing.T) {
 		time.Sleep(time.Second)
 		cluster.setInterceptor(nil)
 		time.Sleep(deletionDelay)
-		var violation error
-		// readVideo would fail the test itself on the bytes of a deleted video.
-		if running := cluster.getProcess(survivor); running.dataPath.CheckVideo(running.ctx, subject.id) == nil {
-			violation = fmt.Errorf("holder=%s serves the video after deletionDelay=%v", survivor.name, deletionDelay)
-		}
+		violation := cluster.checkNotServed(survivor, subject)
 		cluster.startNodes(informed...)
 		time.Sleep(deletionDelay)
 		expectNoBytes(cluster, survivor, subject)

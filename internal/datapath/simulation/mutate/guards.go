@@ -196,11 +196,6 @@ func listGuards() []guard {
 			"TestDeletionReachesCachesWhileEveryHolderStaysDown",
 		},
 		{
-			"a holder with a gap serves no record before its tombstones", "internal/datapath/deletion/confirm.go",
-			"feed.SuspendRecords()", "",
-			"TestHolderServesNoDeletedVideoAfterGap",
-		},
-		{
 			"a source that is behind confirms no cache", "internal/datapath/deletion/confirm.go",
 			"(!report.isBehind || hasCaughtUp", "(true || hasCaughtUp",
 			"TestPausedSenderConfirmsNothing",
