@@ -162,16 +162,16 @@ func TestHandoffWaitsWhileNewHolderHasAnotherFragment(t *testing.T) {
 		cluster.wipeNodes(cluster.getHolder(7))
 		cluster.resetFaultBudget() // This uses up the stripe's slack.
 		cluster.withLock(func() { cluster.isControllerDown = true })
-		cluster.drainNodes(cluster.getHolder(0))
+		cluster.drainNodes(cluster.getHolder(3)) // A candidate slot would keep its down receiver listed.
 		installMap(cluster)
 		time.Sleep(5 * time.Second)
-		returning := cluster.getHolder(0)
+		returning := cluster.getHolder(3)
 		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(returning)}))
-		substitute := cluster.getHolder(0)
+		substitute := cluster.getHolder(3)
 		cluster.failSteps(func(current step) bool { return current.write != nil && current.process.node == substitute })
-		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkUp: listNames(returning), Drain: listNames(cluster.getHolder(3))}))
-		if actual := cluster.getHolder(3); actual != returning {
-			cluster.t.Fatalf("slot=3 is on node=%s, expected %s", actual.name, returning.name)
+		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkUp: listNames(returning), Drain: listNames(cluster.getHolder(0))}))
+		if actual := cluster.getHolder(0); actual != returning {
+			cluster.t.Fatalf("slot=0 is on node=%s, expected %s", actual.name, returning.name)
 		}
 		installMap(cluster)
 		time.Sleep(10 * time.Second)
