@@ -5,6 +5,7 @@ package deploy
 import (
 	"bufio"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -61,4 +62,26 @@ func TestProxiesKeepIdleConnectionsInAReload(t *testing.T) {
 	knownbug.ExpectFailure(t, site.checkIdleConnectionSurvivesSignal(site.startPlainNginx(os.DevNull), syscall.SIGQUIT))
 	// HAProxy's threads close their connections a moment after the listener.
 	knownbug.ExpectRace(t, site.checkIdleConnectionSurvivesSignal(site.startPlainHAProxy(os.DevNull), syscall.SIGUSR1))
+}
+
+// checkSocketOutlastsLastResponse writes more than the socket buffers hold, which fails once the proxy has closed its socket.
+func checkSocketOutlastsLastResponse(t *testing.T, proxyURL string) error {
+	connection, err := net.Dial("tcp", strings.TrimPrefix(proxyURL, "http://"))
+	testcluster.Require(t, err)
+	defer func() { _ = connection.Close() }()
+	testcluster.Require(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.WriteString(connection, "GET "+mockVideoPath+" HTTP/1.1\r\nHost: videos\r\nConnection: close\r\n\r\n")
+	testcluster.Require(t, err)
+	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 200") {
+		t.Fatalf("response=%q err=%v", response, err)
+	}
+	_, err = connection.Write(make([]byte, 64<<20))
+	return err
+}
+
+func TestProxiesKeepASocketAfterItsLastResponse(t *testing.T) {
+	t.Parallel()
+	site := newMockSite(t, func(string, http.ResponseWriter, *http.Request) {})
+	testcluster.Require(t, checkSocketOutlastsLastResponse(t, site.startPlainNginx(os.DevNull)))
+	knownbug.ExpectFailure(t, checkSocketOutlastsLastResponse(t, site.startPlainHAProxy(os.DevNull)))
 }
