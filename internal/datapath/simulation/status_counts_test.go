@@ -150,3 +150,28 @@ func TestEveryRunningHolderOfVideosAtRiskIsUnsafeToStop(t *testing.T) {
 		})
 	}
 }
+
+// A hot video at risk is inspected several times, because a write may be in progress.
+func TestUnansweredReinspectionLeavesGroupUnassessed(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, gateway := cluster.createHotVideo(), cluster.getSpareNode(0)
+		time.Sleep(time.Minute)
+		cluster.failSteps(isReplicaWrite)
+		for _, holder := range cluster.getHolders(0, 1) {
+			cluster.loseRecord(holder, subject, localstore.GetReplicaKey(subject.id))
+		}
+		cluster.requireCounts(gateway, 1, 1)
+		var failedCount atomic.Int64
+		startedAt := time.Now()
+		cluster.failSteps(func(current step) bool {
+			return isRequest(current, wire.Inspect) && time.Since(startedAt) > time.Second && failedCount.Add(1) > 0 ||
+				isRequest(current, wire.CompareGroups) || isReplicaWrite(current)
+		})
+		if actual := cluster.collectStatus(gateway); actual.DegradedVideos != 1 || actual.UnassessedGroups != 1 {
+			t.Errorf("degradedVideos=%d unassessedGroups=%d, expected 1 and 1", actual.DegradedVideos, actual.UnassessedGroups)
+		}
+		if failedCount.Load() == 0 {
+			t.Error("failedCount=0: the status made no reinspection")
+		}
+	})
+}
