@@ -53,7 +53,7 @@ func TestLaterRequestSupersedesVersionOfAnyClock(t *testing.T) {
 			cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
 			time.Sleep(pinTestReleaseTime)
 			cluster.requirePinOnCandidates(t, subject)
-			_, err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, versions[1])
+			err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, versions[1])
 			cluster.requireSuccess(err)
 			cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 			time.Sleep(pinTestReleaseTime)
@@ -117,9 +117,9 @@ func TestDemotionSucceedsWithinClockOffsetOfPin(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		const clockOffset = 10 * time.Millisecond
 		subject := cluster.createHotVideo()
-		_, err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, time.Now().Add(clockOffset).UnixNano())
+		err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, time.Now().Add(clockOffset).UnixNano())
 		cluster.requireSuccess(err)
-		knownbug.ExpectFailure(t, cluster.demoteVideo(cluster.getSpareNode(0), subject))
+		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 	})
 }
 
@@ -129,7 +129,7 @@ func TestUnrecordedDemotionEndsPinThatIsHalfAMinuteLate(t *testing.T) {
 		version := time.Now().UnixNano()
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 		time.Sleep(30 * time.Second)
-		_, err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, version)
+		err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, version)
 		cluster.requireSuccess(err)
 		knownbug.ExpectFailure(t, cluster.checkNotPinned(subject))
 	})

@@ -3,7 +3,7 @@ package wire
 //go:generate go tool msgp -io=false -tests=false -o demand_gen.go
 
 //msgp:limit arrays:1048576
-//msgp:vartuple PinDigest DemandRequest DemandResponse
+//msgp:vartuple PinDigest DemandRequest DemandResponse PinVersionRequest PinVersionResponse
 
 // PinDigest is a fingerprint of a node's pin records of one group.
 type PinDigest struct {
@@ -20,3 +20,14 @@ type DemandRequest struct {
 
 // DemandResponse answers a DemandRequest.
 type DemandResponse struct{ DifferingGroups []uint32 }
+
+// PinVersionRequest makes a replica candidate report at least Version to every later request.
+type PinVersionRequest struct {
+	Keys    []uint64 // The ID.GetHash of each video.
+	Version int64
+}
+
+// PinVersionResponse answers a PinVersionRequest.
+type PinVersionResponse struct {
+	PreviousVersion int64 // The highest that the node had reserved, or stored for one of Keys.
+}

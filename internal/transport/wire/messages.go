@@ -19,7 +19,7 @@ import (
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
 //msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk FindUploadRequest FindUploadResponse
 //msgp:vartuple InspectRequest Holding InspectResponse Encoding EncodeResponse Vote CommitResponse
-//msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest PinResponse Digest DigestList Summary
+//msgp:vartuple VerifiedFragments ReleaseRequest Heat HeatReport PinRequest Digest DigestList Summary
 //msgp:vartuple SummarizeRequest SummarizeResponse DigestBucketsRequest ListRecordsRequest
 //msgp:vartuple RecordList ListVideosRequest ListedVideo ListVideosResponse Announcement
 //msgp:vartuple PullDeletionsRequest PulledDeletions CrossCheckRequest DiskSequence CrossCheckResponse
@@ -269,7 +269,6 @@ type Vote struct {
 	KeepsReplica bool  // The node's policy still needs the replica.
 	IsReleased   bool  // The node has recently dropped its replica for a request with IsLastRelease.
 	AgeMillis    int64 // Of the replica, or of that release.
-	PinVersion   int64 // Of the latest pin or forced demotion that the node knows.
 }
 
 // CommitResponse answers a Commit request.
@@ -314,12 +313,6 @@ type PinRequest struct {
 	IDs            []videoid.ID
 	DurationMillis int64
 	Version        int64 // See policy.PinRecord. Releases up to 0.3.0 omit and ignore it.
-}
-
-// PinResponse extends StatusList, with which releases up to 0.3.0 answer.
-type PinResponse struct {
-	Statuses           []Status
-	SupersedingVersion int64 // The highest version that has kept a pin of the request from applying, or 0.
 }
 
 // Inventory selects one set of a node's records in a group.

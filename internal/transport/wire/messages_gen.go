@@ -2384,83 +2384,6 @@ func (z *PinRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PinResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Statuses)))
-	for za0001 := range z.Statuses {
-		o = msgp.AppendUint8(o, uint8(z.Statuses[za0001]))
-	}
-	o = msgp.AppendInt64(o, z.SupersedingVersion)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PinResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Statuses")
-			return
-		}
-		if zb0002 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Statuses) >= int(zb0002) {
-			z.Statuses = (z.Statuses)[:zb0002]
-		} else {
-			z.Statuses = make([]Status, zb0002)
-		}
-		for za0001 := range z.Statuses {
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Statuses", za0001)
-					return
-				}
-				z.Statuses[za0001] = Status(zb0003)
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SupersedingVersion, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SupersedingVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PinResponse) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Statuses) * (msgp.Uint8Size)) + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z PingRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -4535,14 +4458,13 @@ func (z *VerifiedFragments) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBool(o, z.HasReplica)
 	o = msgp.AppendBool(o, z.KeepsReplica)
 	o = msgp.AppendBool(o, z.IsReleased)
 	o = msgp.AppendInt64(o, z.AgeMillis)
-	o = msgp.AppendInt64(o, z.PinVersion)
 	return
 }
 
@@ -4599,14 +4521,6 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.PinVersion, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PinVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4621,7 +4535,7 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Vote) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

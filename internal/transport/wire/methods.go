@@ -24,7 +24,7 @@ const (
 	Commit           Method[IDList, CommitResponse]                  = 13
 	Release          Method[ReleaseRequest, StatusList]              = 14
 	ReportHeat       Method[HeatReport, Empty]                       = 15
-	Pin              Method[PinRequest, PinResponse]                 = 16
+	Pin              Method[PinRequest, StatusList]                  = 16
 	Explain          Method[IDList, Document]                        = 17
 	Summarize        Method[SummarizeRequest, SummarizeResponse]     = 18
 	ListRecords      Method[ListRecordsRequest, RecordList]          = 19
@@ -48,4 +48,6 @@ const (
 
 	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83 // Releases up to 0.3.0 lack it.
 	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91 // Releases up to 0.3.0 lack it.
+
+	ReservePinVersion Method[PinVersionRequest, PinVersionResponse] = 92 // Releases up to 0.3.0 lack it.
 )

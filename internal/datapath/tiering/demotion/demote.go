@@ -165,10 +165,6 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 		if vote.HasReplica {
 			video.replicas = video.replicas.With(target.Slot)
 		}
-		// A version from the future shows a wrong clock, which must not make a pin permanent.
-		if coordinator.isForced && vote.PinVersion > max(video.pinVersion, time.Now().UnixNano()) {
-			video.pinVersion = vote.PinVersion + 1
-		}
 		if vote.KeepsReplica && !coordinator.isForced {
 			video.neededSlots |= view.GetRegionSlots(target.Slot / view.Width)
 		}
@@ -188,7 +184,7 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 	response := &wire.CommitResponse{Votes: make([]wire.Vote, len(request.IDs)), Lease: demoter.Local.IssueLease()}
 	for index, id := range request.IDs {
 		replica, hasReplica := demoter.Local.FindReplica(id)
-		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica, PinVersion: demoter.Heat.GetPinVersion(id)}
+		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica}
 		if hasReplica && view.IsActingPrimary(id.GetGroup()) {
 			vote.KeepsReplica = !demoter.Heat.ShouldRelease(replica, now)
 		} else if hasReplica {

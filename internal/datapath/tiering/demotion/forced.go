@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -29,15 +28,15 @@ const (
 
 // forcedRequest is shared by the callers that ask for one video before its batch starts.
 type forcedRequest struct {
-	id          videoid.ID
-	requestedAt time.Time // Of the latest caller.
-	done        chan struct{}
-	err         error // Valid once done is closed.
+	id         videoid.ID
+	pinVersion int64 // The highest of the callers.
+	done       chan struct{}
+	err        error // Valid once done is closed.
 }
 
 // forcedQueue merges concurrent calls of Demote into batches. A call on an idle queue starts at once.
 type forcedQueue struct {
-	runBatch func(ids []videoid.ID, requestTimes []time.Time) []error
+	runBatch func(ids []videoid.ID, pinVersions []int64) []error
 	workers  sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -48,15 +47,15 @@ type forcedQueue struct {
 	isClosed     bool
 }
 
-func newForcedQueue(runBatch func([]videoid.ID, []time.Time) []error) *forcedQueue {
+func newForcedQueue(runBatch func([]videoid.ID, []int64) []error) *forcedQueue {
 	return &forcedQueue{runBatch: runBatch, pendingByID: map[videoid.ID]*forcedRequest{}}
 }
 
-func (queue *forcedQueue) addRequest(id videoid.ID) (*forcedRequest, error) {
+func (queue *forcedQueue) addRequest(id videoid.ID, pinVersion int64) (*forcedRequest, error) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if request := queue.pendingByID[id]; request != nil {
-		request.requestedAt = time.Now()
+		request.pinVersion = max(request.pinVersion, pinVersion)
 		return request, nil
 	}
 	if queue.isClosed {
@@ -65,7 +64,7 @@ func (queue *forcedQueue) addRequest(id videoid.ID) (*forcedRequest, error) {
 	if len(queue.pending) == maxQueuedForced {
 		return nil, fmt.Errorf("%w: maxQueuedForced=%d", wire.ErrOverloaded, maxQueuedForced)
 	}
-	request := &forcedRequest{id: id, requestedAt: time.Now(), done: make(chan struct{})}
+	request := &forcedRequest{id: id, pinVersion: pinVersion, done: make(chan struct{})}
 	queue.pending, queue.pendingByID[id] = append(queue.pending, request), request
 	queue.pendingBytes += id.GetSizeBytes()
 	if queue.workerCount < maxConcurrentBatches {
@@ -93,11 +92,11 @@ func (queue *forcedQueue) startBatchLocked() (batch []*forcedRequest) {
 
 func (queue *forcedQueue) runWorker(batch []*forcedRequest) {
 	for len(batch) > 0 {
-		ids, requestTimes := make([]videoid.ID, len(batch)), make([]time.Time, len(batch))
+		ids, pinVersions := make([]videoid.ID, len(batch)), make([]int64, len(batch))
 		for index, request := range batch {
-			ids[index], requestTimes[index] = request.id, request.requestedAt
+			ids[index], pinVersions[index] = request.id, request.pinVersion
 		}
-		for index, err := range queue.runBatch(ids, requestTimes) {
+		for index, err := range queue.runBatch(ids, pinVersions) {
 			batch[index].err = err
 			close(batch[index].done)
 		}
@@ -117,12 +116,16 @@ func (queue *forcedQueue) closeAndWait() {
 }
 
 // Demote makes a video cold now, whatever its heat, by the same steps as the policy's demotions.
-// The demotion continues if ctx ends first, but ends no pin that is set after this call.
+// Once it has its version, the demotion continues if ctx ends, but ends no pin that is requested later.
 func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 	if demoter.Network.GetView().IsDemotionPaused {
 		return ErrPaused
 	}
-	request, err := demoter.forced.addRequest(id)
+	pinVersion := demoter.Heat.ReserveVersion(ctx, []videoid.ID{id})
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("demotion has not started: %w", err)
+	}
+	request, err := demoter.forced.addRequest(id, pinVersion)
 	if err != nil {
 		return fmt.Errorf("queue demotion: %w", err)
 	}
@@ -135,10 +138,10 @@ func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 }
 
 // demoteForced returns nil for each video that an inspection found cold after its demotion.
-func (demoter *Demoter) demoteForced(ids []videoid.ID, requestTimes []time.Time) []error {
+func (demoter *Demoter) demoteForced(ids []videoid.ID, pinVersions []int64) []error {
 	videos := make([]*demotion, len(ids))
 	for index, id := range ids {
-		videos[index] = &demotion{id: id, pinVersion: requestTimes[index].UnixNano()}
+		videos[index] = &demotion{id: id, pinVersion: pinVersions[index]}
 	}
 	for attemptCount, remaining := 0, videos; len(remaining) > 0; attemptCount++ {
 		if remaining = demoter.selectRetries(remaining, attemptCount); len(remaining) > 0 {

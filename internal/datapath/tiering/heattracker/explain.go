@@ -32,15 +32,22 @@ func (tracker *Tracker) Explain(ctx context.Context, id videoid.ID) []RegionExpl
 	explanations := []RegionExplanation{}
 	for region := 0; region < clustermap.RegionCount && view.HasGroup(id.GetGroup()); region++ {
 		for slot := range view.GetResponsiveSlots(id.GetGroup(), view.GetRegionCandidates(region)).All() {
-			document, err := peer.Call(ctx, view, view.GetNode(id.GetGroup(), slot), wire.Explain, &wire.IDList{IDs: []videoid.ID{id}}, peer.Options{Timeout: explainTimeout})
-			var explanation RegionExplanation
-			if err == nil && json.Unmarshal(document.JSON, &explanation) == nil {
+			if explanation, err := FetchExplanation(ctx, view, view.GetNode(id.GetGroup(), slot), id); err == nil {
 				explanations = append(explanations, explanation)
 				break
 			}
 		}
 	}
 	return explanations
+}
+
+// FetchExplanation returns the account of one node.
+func FetchExplanation(ctx context.Context, view peer.View, node clustermap.NodeIndex, id videoid.ID) (explanation RegionExplanation, err error) {
+	document, err := peer.Call(ctx, view, node, wire.Explain, &wire.IDList{IDs: []videoid.ID{id}}, peer.Options{Timeout: explainTimeout})
+	if err == nil {
+		err = json.Unmarshal(document.JSON, &explanation)
+	}
+	return explanation, err
 }
 
 func (tracker *Tracker) handleExplain(_ context.Context, _ peer.Origin, request *wire.IDList) (*wire.Document, error) {

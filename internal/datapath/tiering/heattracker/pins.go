@@ -1,7 +1,6 @@
 package heattracker
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -45,22 +44,6 @@ func newPinRecord(id videoid.ID, version, untilUnixMillis int64, expiry time.Tim
 	}
 }
 
-// GetPinVersion returns the version of a video's latest pin or forced demotion, or 0.
-func (tracker *Tracker) GetPinVersion(id videoid.ID) int64 {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	return tracker.getVersionLocked(id.GetHash())
-}
-
-func (tracker *Tracker) getVersionLocked(key uint64) int64 {
-	return max(tracker.pins[key].Version, tracker.resets[key].version)
-}
-
-// resolveVersionLocked makes a request with version 0, as from a release up to 0.3.0, the latest one.
-func (tracker *Tracker) resolveVersionLocked(key uint64, version int64, now time.Time) int64 {
-	return cmp.Or(version, max(now.UnixNano(), tracker.getVersionLocked(key)+1))
-}
-
 func (tracker *Tracker) mergePinLocked(record policy.PinRecord, now time.Time) {
 	if tracker.pins.MergeRecord(record, now) {
 		tracker.engine.Unpin(policy.Video{Key: record.Key})
@@ -73,20 +56,20 @@ func (tracker *Tracker) mergePinLocked(record policy.PinRecord, now time.Time) {
 }
 
 // PinVideos keeps the replicas of ids for duration. It returns once the pins are fsynced, and no release that
-// began without them is in progress. supersedingVersion is the highest version that has kept a pin from applying, or 0.
-func (tracker *Tracker) PinVideos(ctx context.Context, ids []videoid.ID, duration time.Duration, version int64) (supersedingVersion int64, err error) {
+// began without them is in progress. It skips a video that has a higher version.
+func (tracker *Tracker) PinVideos(ctx context.Context, ids []videoid.ID, duration time.Duration, version int64) error {
 	unlock, err := tracker.LockVideos(ctx, ids)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	supersedingVersion, err = tracker.addPins(ids, duration, version)
+	err = tracker.addPins(ids, duration, version)
 	if unlock(); err != nil {
-		return 0, err
+		return err
 	}
-	return supersedingVersion, tracker.SavePins(ctx)
+	return tracker.SavePins(ctx)
 }
 
-func (tracker *Tracker) addPins(ids []videoid.ID, duration time.Duration, requestVersion int64) (supersedingVersion int64, err error) {
+func (tracker *Tracker) addPins(ids []videoid.ID, duration time.Duration, requestVersion int64) error {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	now := time.Now()
@@ -96,15 +79,14 @@ func (tracker *Tracker) addPins(ids []videoid.ID, duration time.Duration, reques
 		key := id.GetHash()
 		version, storedVersion := tracker.resolveVersionLocked(key, requestVersion, now), tracker.getVersionLocked(key)
 		if version < storedVersion || version == storedVersion && tracker.isDemotedLocked(key) {
-			supersedingVersion = max(supersedingVersion, storedVersion)
 			continue
 		}
 		tracker.mergePinLocked(newPinRecord(id, version, until.UnixMilli(), until), now)
 		if _, isStored := tracker.pins[key]; !isStored {
-			return 0, fmt.Errorf("pin video=%s: too many videos are pinned: maxPinCount=%d", id.GetLabel(), policy.MaxPinCount)
+			return fmt.Errorf("pin video=%s: too many videos are pinned: maxPinCount=%d", id.GetLabel(), policy.MaxPinCount)
 		}
 	}
-	return supersedingVersion, nil
+	return nil
 }
 
 func (tracker *Tracker) reservePinsLocked(count int, now time.Time) {
@@ -118,13 +100,13 @@ func (tracker *Tracker) mergePeerPinsLocked(records []policy.PinRecord, now time
 	tracker.reservePinsLocked(len(records), now)
 	for _, record := range records {
 		stored := tracker.pins[record.Key]
-		isReset := now.Sub(tracker.resets[record.Key].appliedAt) <= maxReportAge && tracker.isDemotedLocked(record.Key)
 		// A second reset would discard the reads since the first.
-		isReset = isReset || stored.IsDemotion() && record.Version-stored.Version < int64(maxReportAge) // See resolveVersionLocked.
+		isReset := now.Sub(tracker.resets[record.Key].appliedAt) <= maxReportAge && tracker.isDemotedLocked(record.Key)
 		if record.IsDemotion() && record.Version > stored.Version && !isReset {
 			tracker.resetHeatLocked(record.Key, record.Version, now)
 		}
-		if reset, hasReset := tracker.resets[record.Key]; hasReset && reset.version >= record.Version {
+		// Only a record ends a pin of version 0. See restorePins.
+		if reset, hasReset := tracker.resets[record.Key]; hasReset && record.Version != 0 && reset.version >= record.Version {
 			record.Version, record.UntilUnixMillis = reset.version, 0 // That demotion may have needed no record so far.
 		}
 		tracker.mergePinLocked(record, now)

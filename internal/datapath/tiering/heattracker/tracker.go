@@ -52,6 +52,8 @@ type Tracker struct {
 	pins        policy.PinTable // The engine has the active ones.
 	pinRevision uint64
 	videoLocks  map[uint64]chan struct{} // By ID.GetHash. Each channel closes when its lock ends.
+	// reservedVersion is the highest version of any wire.PinVersionRequest.
+	reservedVersion int64
 
 	pinWriter        *semaphore.Weighted // Held while the pins are written. It guards savedPinRevision.
 	savedPinRevision uint64
@@ -78,6 +80,7 @@ func Open(options Options) *Tracker {
 		options.Logger.Warn("starting without pin records", "error", err)
 	}
 	peer.Handle(options.Network, wire.Explain, tracker.handleExplain)
+	peer.Handle(options.Network, wire.ReservePinVersion, tracker.handleReserveVersion)
 	return tracker
 }
 

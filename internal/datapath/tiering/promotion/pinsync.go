@@ -29,12 +29,13 @@ func (promoter *Promoter) RequestSync() { promoter.syncTrigger.Fire() }
 // without records sends nothing. The next round repeats whatever fails.
 func (promoter *Promoter) syncPins() {
 	view, recordsByGroup := promoter.Network.GetView(), promoter.Heat.ListPins()
-	confirmationCounts := promoter.pushPins(view, recordsByGroup)
+	confirmationCounts, isUnversioned := promoter.pushPins(view, recordsByGroup)
 	replicaGroups := promoter.Local.ListReplicaGroups()
 	for group, records := range recordsByGroup {
 		if view.HoldsSlotIn(group, view.GetPrimarySlots()) {
 			promoter.restorePinnedReplicas(group, records)
 		}
+		promoter.removeObsoleteDemotions(view, group, records, isUnversioned)
 		// Only a node that is no candidate gets this many. While it has replicas, HandOffReplicas needs its pins.
 		if _, hasReplicas := slices.BinarySearch(replicaGroups, group); confirmationCounts[group] == clustermap.CandidateCount && !hasReplicas {
 			promoter.Heat.RemovePins(records)
@@ -45,8 +46,11 @@ func (promoter *Promoter) syncPins() {
 	}
 }
 
-// pushPins returns, for each group, the number of other candidates that have its records.
-func (promoter *Promoter) pushPins(view peer.View, recordsByGroup map[uint32][]policy.PinRecord) map[uint32]int {
+// pushPins returns, for each group, the number of other candidates that have its records. isUnversioned has
+// the candidates that run a release up to 0.3.0.
+func (promoter *Promoter) pushPins(
+	view peer.View, recordsByGroup map[uint32][]policy.PinRecord,
+) (confirmationCounts map[uint32]int, isUnversioned map[clustermap.NodeIndex]bool) {
 	comparisons := map[clustermap.NodeIndex]*wire.DemandRequest{}
 	for group, records := range recordsByGroup {
 		if !view.HasGroup(group) {
@@ -68,7 +72,8 @@ func (promoter *Promoter) pushPins(view peer.View, recordsByGroup map[uint32][]p
 			confirmationCounts[digest.Group]++
 		}
 	}
-	for node, response := range promoter.shareDemand(view, comparisons) {
+	responses, isUnversioned := promoter.shareDemand(view, comparisons)
+	for node, response := range responses {
 		var records []policy.PinRecord
 		for _, group := range response.DifferingGroups {
 			records = append(records, recordsByGroup[group]...)
@@ -79,23 +84,26 @@ func (promoter *Promoter) pushPins(view peer.View, recordsByGroup map[uint32][]p
 			pushes[node] = &wire.DemandRequest{Pins: policy.EncodePinRecords(records)}
 		}
 	}
-	for node := range promoter.shareDemand(view, pushes) {
+	responses, _ = promoter.shareDemand(view, pushes)
+	for node := range responses {
 		confirmNode(node)
 	}
-	return confirmationCounts
+	return confirmationCounts, isUnversioned
 }
 
-// shareDemand returns the responses of the calls that succeeded.
+// shareDemand returns the responses of the calls that succeeded, and the nodes that lack the method.
 func (promoter *Promoter) shareDemand(
 	view peer.View, requests map[clustermap.NodeIndex]*wire.DemandRequest,
-) map[clustermap.NodeIndex]*wire.DemandResponse {
-	responses := map[clustermap.NodeIndex]*wire.DemandResponse{}
+) (responses map[clustermap.NodeIndex]*wire.DemandResponse, isUnversioned map[clustermap.NodeIndex]bool) {
+	responses, isUnversioned = map[clustermap.NodeIndex]*wire.DemandResponse{}, map[clustermap.NodeIndex]bool{}
 	for reply := range peer.Broadcast(promoter.ctx, view, wire.ShareDemand, requests, peer.Options{Class: rpc.ClassBulk, Timeout: shareTimeout}) {
 		if reply.Err == nil {
 			responses[reply.Node] = reply.Response
+		} else if peer.IsUnknownMethod(reply.Err) {
+			isUnversioned[reply.Node] = true
 		}
 	}
-	return responses
+	return responses, isUnversioned
 }
 
 func computePinDigest(group uint32, records []policy.PinRecord) wire.PinDigest {

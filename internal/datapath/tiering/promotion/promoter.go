@@ -135,18 +135,14 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 // Pin promotes videos in the given regions ahead of demand, and keeps their replicas for duration.
 // It returns nil for each video that has two replicas in every one of the regions, and otherwise a *PinError.
 func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) (errs []error) {
+	version := promoter.Heat.ReserveVersion(ctx, ids)
 	for len(ids) > 0 {
 		var batch []videoid.ID
 		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
 		if err := ctx.Err(); err != nil {
 			return append(errs, slices.Repeat([]error{&PinError{Causes: []error{err}}}, len(batch)+len(ids))...)
 		}
-		batchErrs, supersedingVersion := promoter.pinBatch(ctx, batch, regions, duration, time.Now().UnixNano())
-		// This node's clock may be behind. Only a concurrent request can supersede the second version too.
-		if supersedingVersion != 0 && ctx.Err() == nil {
-			batchErrs, _ = promoter.pinBatch(ctx, batch, regions, duration, supersedingVersion+1)
-		}
-		errs = append(errs, batchErrs...)
+		errs = append(errs, promoter.pinBatch(ctx, batch, regions, duration, version)...)
 	}
 	return errs
 }
@@ -158,16 +154,10 @@ func selectPrimaries(view peer.View, group uint32, region int) clustermap.SlotSe
 	return slots | view.SelectSlots(group, view.GetRegionCandidates(region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
 }
 
-func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration,
-	version int64,
-) (errs []error, supersedingVersion int64) {
+func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration, version int64) []error {
 	view := promoter.Network.GetView()
-	batch := peer.Batch[wire.PinRequest, wire.PinResponse, wire.Status]{
-		Method: wire.Pin, IDs: ids,
-		GetResults: func(_ clustermap.NodeIndex, response *wire.PinResponse) []wire.Status {
-			supersedingVersion = max(supersedingVersion, response.SupersedingVersion)
-			return response.Statuses
-		},
+	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
+		Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
 		GetSlots: func(index int) (slots clustermap.SlotSet) {
 			for _, region := range regions {
 				slots |= selectPrimaries(view, ids[index].GetGroup(), region)
@@ -188,21 +178,20 @@ func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, region
 			outcome.err = status.GetError()
 		}
 	}
-	errs = make([]error, len(ids))
+	errs := make([]error, len(ids))
 	for index := range ids {
 		errs[index] = combineOutcomes(view.Map, regions, outcomes[index])
 	}
-	return errs, supersedingVersion
+	return errs
 }
 
-func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.PinResponse, error) {
-	supersedingVersion, err := promoter.Heat.PinVideos(ctx, request.IDs, time.Duration(request.DurationMillis)*time.Millisecond, request.Version)
+func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
+	err := promoter.Heat.PinVideos(ctx, request.IDs, time.Duration(request.DurationMillis)*time.Millisecond, request.Version)
 	if err != nil {
 		promoter.Failures.RecordFailure(failurelog.Promotion, err)
-		return &wire.PinResponse{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
+		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
 	}
-	statuses := promoter.Local.AcknowledgeWrites(request.IDs, promoter.restoreReplicas(ctx, request.IDs), origin.Epoch).Statuses
-	return &wire.PinResponse{Statuses: statuses, SupersedingVersion: supersedingVersion}, nil
+	return promoter.Local.AcknowledgeWrites(request.IDs, promoter.restoreReplicas(ctx, request.IDs), origin.Epoch), nil
 }
 
 // restoreReplicas gives this node a replica of each video whose pin no demotion has superseded, and records the failures.
