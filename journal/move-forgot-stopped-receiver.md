@@ -9,12 +9,13 @@ The other five primaries got new disks, and it stopped during their repair. Afte
 The removal of a down node checks every group of its cell.
 
 **Cost.** The draining node repairs the records that it had handed to the dead one, and hands them off again.
+A second review showed that a full one cannot, so its drain never ended. Its slot now goes to a third node, as before (`TestSlotOfDownReceiverDoesNotReturnToFullDrainingNode`).
 
 **Tests.** `TestReassignedMoveKeepsStoppedReceiverWithLastReplica` and `TestDrainEndsAfterItsReceiverIsMarkedDown`.
 `TestFailureOfTheNewNodeKeepsThePreviousOneListed` and the invariants of random changes required the bug, and now require these slots exactly.
 
-## Open: both holders of the move are down
+## Open: the previous holder is full, or down too
 
-Only the previous one stays listed. If it returns or is removed first, the status, listings and a removal no longer wait for the other.
+Only the previous one stays listed. Once it has handed its records off or is removed, the status, listings and a removal no longer wait for the other.
 Leaving the slot where it is would end its repair after two ordinary deaths, and a third entry needs a map format that older nodes cannot read. Neither was built.
 `TestListingCoversStoppedReceiverAfterPreviousHolderReturns` is the expected failure.

@@ -17,7 +17,7 @@ func (p *pool) evacuateSlots() (deferredCount int) {
 					p.m.Nodes[slot.Node].State.IsServing() != isServing {
 					continue
 				}
-				if p.hasDownCandidateReceiver(slot, position, clustermap.StateDraining) {
+				if p.hasDownCandidateReceiver(slot, position, clustermap.StateDraining) && !p.isNodeFull(slot.Previous) {
 					p.getSlots(group)[position] = clustermap.Slot{Node: slot.Previous, Previous: slot.Node} // The drain resumes after this move.
 				} else if receiver := p.chooseReceiver(group, position); receiver != nil {
 					p.assignSlot(group, position, receiver)

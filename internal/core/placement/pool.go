@@ -52,6 +52,8 @@ type pool struct {
 	unassignedGroups []uint32 // the groups that have no holders yet
 	// spreadsNewGroups divides unassignedGroups by weight, so that added nodes fill their deficit with slots that have data.
 	spreadsNewGroups bool
+	// isNodeFull is the test of markFullMembers, which also applies to a draining node.
+	isNodeFull func(clustermap.NodeIndex) bool
 }
 
 func buildPools(m *clustermap.Map) []*pool {
@@ -123,9 +125,12 @@ func (p *pool) markFullMembers(freeBytes map[clustermap.NodeIndex]int64) {
 	for _, member := range p.members {
 		maxBytesPerWeight = max(maxBytesPerWeight, float64(freeBytes[member.node])/member.weight)
 	}
+	p.isNodeFull = func(node clustermap.NodeIndex) bool {
+		nodeBytes, isKnown := freeBytes[node]
+		return isKnown && float64(nodeBytes)/float64(p.m.Nodes[node].Weight) < minFreeShare*maxBytesPerWeight
+	}
 	for _, member := range p.members {
-		memberBytes, isKnown := freeBytes[member.node]
-		member.isFull = isKnown && float64(memberBytes)/member.weight < minFreeShare*maxBytesPerWeight
+		member.isFull = p.isNodeFull(member.node)
 	}
 }
 
