@@ -12,7 +12,7 @@
 Only a disk that is too full for the tombstone counts without it, because it had no space for the video.
 Counting faulty disks up to the fault budget would keep more refusals, but on as few as four tombstones, which a region plus one machine can have.
 
-**Cost.** An upload that fails at its seal because of stalled or failed disks gets `504` instead of `503`, unless the other candidates are durable. One stalled disk while a region is down is such a case. The gateway still deletes the video.
+**Cost.** An upload that fails at its seal because of stalled or failed disks gets `504` instead of `503`, unless the other candidates are durable. One disk that stalls while a region is down is such a case, until [its node has detected that](failed-disk-gave-unknown-outcome.md). The gateway still deletes the video.
 
 **Tests.** `simulation.TestRefusedUploadIsDeletedAfterLossOfEveryTombstone`, `TestRefusalNeedsStoredTombstones`, `TestUploadWithoutTombstonesHasUnknownOutcome`,
 `TestRefusedUploadIsDeletedAfterLossOfGateway` and `TestFailedUploadIsDeletedFromOneRegionsTombstones`.

@@ -223,6 +223,9 @@ func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.Pin
 	if request.RequestsSync {
 		node.repairer.RequestSync()
 	}
+	if request.ChecksDisks {
+		return &wire.Empty{}, node.Local.CheckWritable()
+	}
 	return &wire.Empty{}, nil
 }
 

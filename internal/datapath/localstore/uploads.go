@@ -191,3 +191,6 @@ func (local *Store) CountUploads() int {
 	defer local.uploads.mutex.Unlock()
 	return len(local.uploads.active)
 }
+
+// CheckWritable returns wire.ErrDiskStalled or wire.ErrDiskFailed if no volume can store a replica or a tombstone.
+func (local *Store) CheckWritable() error { return translateError(local.Blobs.CheckWritable()) }

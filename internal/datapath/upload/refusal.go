@@ -43,14 +43,15 @@ func (transfer *transfer) checkCandidates(ctx context.Context) error {
 	}
 }
 
-// pingCandidates reports whether the candidates that answer are durable. It returns the others with the transfer's failures.
+// pingCandidates reports whether the candidates that answer, and have a writable volume, are durable.
+// It returns the others with the transfer's failures.
 func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Failures, isDurable bool) {
 	view, failures, requests := transfer.view, transfer.getFailures(), map[clustermap.NodeIndex]*wire.PingRequest{}
 	var expected, answered clustermap.SlotSet
 	for slot := range view.GetCandidateSlots().All() {
 		node := transfer.getNode(slot)
 		if _, hasFailed := failures[node]; !hasFailed || view.IsResponsive(node) {
-			requests[node], expected = &wire.PingRequest{}, expected.With(slot)
+			requests[node], expected = &wire.PingRequest{ChecksDisks: true}, expected.With(slot)
 		}
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout, WaitsUntilDown: true}) {

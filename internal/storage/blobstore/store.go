@@ -226,6 +226,8 @@ type Store interface {
 	ListGroups() []uint32
 	// GetResponsiveInventory leaves out the records of stalled volumes. It returns nil if no volume is stalled.
 	GetResponsiveInventory() Inventory
+	// CheckWritable fails if every volume has failed or is stalled. It makes no system call.
+	CheckWritable() error
 	// GetValue returns a value, or nil if it is absent. DeleteDependentValues applies when a volume with more than
 	// replicas fails or one is first found missing, and when a tombstone is found corrupt.
 	GetValue(name string) ([]byte, error)

@@ -30,6 +30,7 @@ type Empty struct{ Reserved uint8 }
 // PingRequest probes a peer.
 type PingRequest struct {
 	RequestsSync bool // The sender could not reach the peer for a while, so the peer may have missed writes.
+	ChecksDisks  bool // The call fails if the peer has no writable volume. Releases up to 0.3.0 ignore it.
 }
 
 // FindUploadRequest names an upload by the key that its client chose.

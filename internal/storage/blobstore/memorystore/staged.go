@@ -24,6 +24,9 @@ func (store *Store) StageReplica(bool) (blobstore.Staged, error) {
 	if err := store.checkRunning(); err != nil {
 		return nil, err
 	}
+	if err := store.CheckWritable(); err != nil {
+		return nil, err
+	}
 	return &stagedReplica{store: store, pieces: map[int64][]byte{}}, nil
 }
 

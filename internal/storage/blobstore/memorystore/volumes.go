@@ -123,3 +123,14 @@ func (store *Store) removeMatches(isMatch func(record) bool) (hasMatch bool) {
 	}
 	return hasMatch
 }
+
+// CheckWritable implements blobstore.Store.
+func (store *Store) CheckWritable() error {
+	switch states := store.listVolumeStates(); {
+	case slices.Contains(states, volumeHealthy):
+		return nil
+	case slices.Contains(states, volumeStalled):
+		return blobstore.ErrStalled
+	}
+	return blobstore.ErrUnavailable
+}

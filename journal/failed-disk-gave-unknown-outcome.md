@@ -1,0 +1,13 @@
+# A disk that had failed earlier gave uploads `504`
+
+**Found by** an independent review of the [durable refusals](refusal-without-tombstone.md).
+
+**Symptom.** With a region down and one machine's disks failed or stalled, every upload got `504` without `Retry-After` instead of `503`.
+
+**Cause.** That machine answered the ping that precedes the ID. The gateway then wrote five replicas, and neither they nor their tombstones could become durable.
+
+**Fix.** That ping fails on a node whose volumes have all failed or stalled, so the upload is refused before it has an ID.
+
+**Cost.** One more field in the ping. A node of 0.3.0 or earlier ignores it, and can still cause `504`. So can a stall that its node has not detected yet.
+
+**Tests.** `simulation.TestUploadThatNeedsUnwritableNodeIsRefusedBeforeID`, `TestUploadIsRefusedAfterTwoRegionsHaveStalled` and `TestUploadNeedsOnlyOneWritableVolumePerNode`.
