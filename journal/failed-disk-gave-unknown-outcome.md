@@ -6,8 +6,8 @@
 
 **Cause.** That machine answered the ping that precedes the ID. The gateway then wrote five replicas, and neither they nor their tombstones could become durable.
 
-**Fix.** That ping fails on a node whose volumes have all failed or stalled, so the upload is refused before it has an ID.
+**Fix.** A node whose volumes have all failed or stalled reports that in its answer, so the upload is refused before it has an ID.
 
-**Cost.** One more field in the ping. A node of 0.3.0 or earlier ignores it, and can still cause `504`. So can a stall that its node has not detected yet.
+**Cost.** One more field in the ping, and one in its answer. A node of 0.3.0 or earlier ignores it, and can still cause `504`. So can a stall that its node has not detected yet.
 
 **Tests.** `simulation.TestUploadThatNeedsUnwritableNodeIsRefusedBeforeID`, `TestUploadIsRefusedAfterTwoRegionsHaveStalled` and `TestUploadNeedsOnlyOneWritableVolumePerNode`.

@@ -219,14 +219,14 @@ func (node *Node) HandleVolumeChange() {
 	node.repairer.RequestSync()
 }
 
-func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.PingRequest) (*wire.Empty, error) {
+func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.PingRequest) (*wire.PingResponse, error) {
 	if request.RequestsSync {
 		node.repairer.RequestSync()
 	}
 	if request.ChecksDisks {
-		return &wire.Empty{}, node.Local.CheckWritable()
+		return &wire.PingResponse{DiskStatus: wire.GetStatus(node.Local.CheckWritable())}, nil
 	}
-	return &wire.Empty{}, nil
+	return &wire.PingResponse{}, nil
 }
 
 // announceReplayedTombstones repeats the deletions whose announcements a crash may have lost.

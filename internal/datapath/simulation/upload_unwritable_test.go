@@ -15,7 +15,7 @@ import (
 // See journal/failed-disk-gave-unknown-outcome.md.
 func TestUploadThatNeedsUnwritableNodeIsRefusedBeforeID(t *testing.T) {
 	for name, injectFault := range map[string]func(*memorystore.Store, int){
-		"failed": (*memorystore.Store).FailVolume, "stalled": (*memorystore.Store).StallVolume,
+		"the disk has failed": (*memorystore.Store).FailVolume, "the disk is stalled": (*memorystore.Store).StallVolume,
 	} {
 		for _, sizeBytes := range []int{smallVideoBytes, 3 * videoid.ChunkBytes} {
 			t.Run(fmt.Sprintf("%s sizeBytes=%d", name, sizeBytes), func(t *testing.T) {
@@ -27,10 +27,10 @@ func TestUploadThatNeedsUnwritableNodeIsRefusedBeforeID(t *testing.T) {
 						injectFault(faulty.disk, volumeIndex)
 					}
 					time.Sleep(10 * time.Second)
-					startedAt := time.Now()
+					startedAt, expectedCause := time.Now(), fmt.Sprintf("%s (region=central nodes=%s)", name, faulty.name)
 					_, err := cluster.uploadVideo(gateway, 1, sizeBytes)
-					if !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) || !strings.Contains(err.Error(), faulty.name) {
-						cluster.t.Errorf("err=%v, expected a refusal that names node=%s", err, faulty.name)
+					if !errors.Is(err, upload.ErrNotDurable) || errors.Is(err, upload.ErrOutcomeUnknown) || !strings.Contains(err.Error(), expectedCause) {
+						cluster.t.Errorf("err=%v, expected a refusal that names expectedCause=%q", err, expectedCause)
 					}
 					if duration := time.Since(startedAt); duration > 5*time.Second {
 						cluster.t.Errorf("the refusal took duration=%v, expected at most 5s", duration)

@@ -55,9 +55,13 @@ func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Fai
 		}
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout, WaitsUntilDown: true}) {
-		if slot, _ := view.FindSlot(transfer.group, reply.Node); reply.Err != nil {
+		status := peer.GetCallStatus(reply.Err)
+		if reply.Err == nil {
+			status = reply.Response.DiskStatus
+		}
+		if slot, _ := view.FindSlot(transfer.group, reply.Node); status != wire.StatusOK {
 			expected = expected.Without(slot)
-			failures.SetStatus(reply.Node, peer.GetCallStatus(reply.Err))
+			failures.SetStatus(reply.Node, status)
 		} else {
 			answered = answered.With(slot)
 		}

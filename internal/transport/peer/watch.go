@@ -52,7 +52,7 @@ func (network *Network) watchRegion(ctx context.Context, region int) {
 		unresponsiveCount := peerCount - len(peers)
 		if len(peers) > 0 && (unresponsiveCount > previousUnresponsiveCount || !view.checkLink(ctx, peers[rand.N(len(peers))])) {
 			for _, node := range peers {
-				Start(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout}, func(*wire.Empty, error) {})
+				Start(view, node, wire.Ping, &wire.PingRequest{}, Options{Timeout: pingTimeout}, func(*wire.PingResponse, error) {})
 			}
 			if time.Since(gapEndedAt) > maxProbeGap {
 				probeGap = 0

@@ -14,7 +14,7 @@ import (
 //msgp:replace clustermap.SlotSet with:uint64
 //msgp:replace clustermap.NodeIndex with:int32
 //msgp:replace Status with:uint8
-//msgp:vartuple Empty PingRequest IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
+//msgp:vartuple Empty PingRequest PingResponse IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
 //msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse BadShardReport
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
 //msgp:vartuple RenewUploadResponse ReadStagedChunkRequest StagedChunk FindUploadRequest FindUploadResponse
@@ -30,7 +30,13 @@ type Empty struct{ Reserved uint8 }
 // PingRequest probes a peer.
 type PingRequest struct {
 	RequestsSync bool // The sender could not reach the peer for a while, so the peer may have missed writes.
-	ChecksDisks  bool // The call fails if the peer has no writable volume. Releases up to 0.3.0 ignore it.
+	ChecksDisks  bool // Asks for PingResponse.DiskStatus.
+}
+
+// PingResponse extends Empty, with which releases up to 0.3.0 answer.
+type PingResponse struct {
+	Reserved   uint8
+	DiskStatus Status // StatusDiskFailed or StatusDiskStalled if the peer has no writable volume.
 }
 
 // FindUploadRequest names an upload by the key that its client chose.

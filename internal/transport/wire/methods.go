@@ -10,7 +10,7 @@ type Method[Request, Response any] uint8
 
 // The methods of the data path. The control plane uses the numbers from 100, and 4 must not be reused.
 const (
-	Ping             Method[PingRequest, Empty]                      = 1
+	Ping             Method[PingRequest, PingResponse]               = 1
 	ReadChunks       Method[ReadChunksRequest, ReadChunksResponse]   = 2
 	ReadShards       Method[ReadShardsRequest, ReadShardsResponse]   = 3
 	ReportBadShard   Method[BadShardReport, Empty]                   = 5
