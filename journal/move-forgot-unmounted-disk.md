@@ -7,6 +7,7 @@ After a drain or `repair.delay`, the status and listings omitted those videos, a
 
 **Fix.** A candidate with a failed disk ends its move only if the others form the quorum that the status requires, and the new holder applies that rule whether or not the previous one answers.
 The removal of a node with a failed disk checks every group of its cell, because that disk may also have a fragment that a read needs.
+So does that of a silent node: a second review stopped the drained node first, which hid its failed disk.
 
 **Cost.** Beyond the fault budget, or early in an upgrade, such a drain waits until the disk is mounted or replaced, or the node is removed with `--accept-data-loss`.
 

@@ -35,7 +35,7 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 	if err != nil {
 		return fmt.Errorf("fetch the newest cluster map: %w", err)
 	}
-	// A failed volume or a down node hands nothing off, so it may have records of any group of its cell.
+	// A failed volume or a down node hands nothing off, so it may have records of any group of its cell. A silent node may have such a volume.
 	isRemoved, isCellAffected := map[clustermap.NodeIndex]bool{}, map[int]bool{}
 	for _, name := range names {
 		index, isKnown := view.FindNode(name)
@@ -43,7 +43,7 @@ func assessRemoval(ctx context.Context, view peer.View, names []string) error {
 			return fmt.Errorf("node=%q is not in the cluster map of epoch=%d", name, view.Epoch)
 		}
 		isRemoved[index] = true
-		if reports[index].FailedVolumes > 0 || view.Nodes[index].State == clustermap.StateDown {
+		if report, isReachable := reports[index]; !isReachable || report.FailedVolumes > 0 || view.Nodes[index].State == clustermap.StateDown {
 			isCellAffected[view.Nodes[index].Cell] = true
 		}
 	}

@@ -96,6 +96,11 @@ func TestRemovalOfDrainedNodeWithUnmountedFragmentIsRefused(t *testing.T) {
 		if cluster.checkRemoval(gateway, drained) == nil {
 			t.Errorf("the removal of node=%s, whose fragment a read needs, was accepted", drained.name)
 		}
+		cluster.crashNodes(drained)
+		if cluster.checkRemoval(gateway, drained) == nil {
+			t.Errorf("the removal of node=%s was accepted after its stop", drained.name)
+		}
+		cluster.startNodes(drained)
 		mountVolumes()
 		time.Sleep(10 * time.Minute)
 		cluster.requireSuccess(cluster.readVideo(gateway, subject))
