@@ -309,7 +309,9 @@ func TestReplacedPreviousHolderDoesNotCountTowardQuorum(t *testing.T) {
 // Two slots move to nodes that have not synced when a region plus two machines are lost.
 func TestHandoffWaitsUntilNewHolderServes(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		cluster.createColdVideo()
+		for range 6 { // Without the guard, a single video stays readable in one run of ten.
+			cluster.createColdVideo()
+		}
 		spares := cluster.selectNodes(func(candidate *node) bool { return len(cluster.currentMap.GetNodeGroups(candidate.index)) == 0 })
 		cluster.failSteps(func(current step) bool {
 			return current.method == uint8(wire.Summarize) && current.isResponse && slices.Contains(spares, current.process.node)
