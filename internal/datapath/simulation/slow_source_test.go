@@ -123,6 +123,8 @@ func TestSilentHolderCostsALargeRangeOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
 		cold := cluster.createColdVideoOfSize(2 * wire.MaxRangeChunks * videoid.ChunkBytes)
+		// The holders exchange periodic messages at each whole second, and so are silent only in between.
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1250 * time.Millisecond)))
 		silent := cluster.getHolders(6, 11) // The rebuild meets one of them, whichever region it chooses.
 		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, silent...) })
 		startedAt := time.Now()
