@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -57,7 +58,7 @@ func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Fai
 	for reply := range peer.Broadcast(ctx, view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout, WaitsUntilDown: true}) {
 		status := peer.GetCallStatus(reply.Err)
 		if reply.Err == nil {
-			status = reply.Response.DiskStatus
+			status = cmp.Or(reply.Response.DiskStatus, wire.StatusOK) // Releases up to 0.3.0 omit it.
 		}
 		if slot, _ := view.FindSlot(transfer.group, reply.Node); status != wire.StatusOK {
 			expected = expected.Without(slot)
