@@ -66,8 +66,9 @@ func TestStatusAssessesRepairedGroupAfterUpgradeWithoutOneNode(t *testing.T) {
 		if cluster.collectStatus(gateway).UnassessedGroups > 0 {
 			violation = errors.New("the group is unassessed, although only one node is missing")
 		}
+		knownbug.ExpectFailure(t, violation)
 		_, listErr := cluster.listVideos(gateway, 10)
-		knownbug.ExpectFailure(t, errors.Join(violation, listErr))
+		knownbug.ExpectFailure(t, listErr)
 	})
 }
 
