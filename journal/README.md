@@ -113,13 +113,19 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 
 - [A QuickTime movie that starts with a `free` box](quicktime-detection.md)
 - [A burst of multi-range reads deadlocked a gateway](multi-range-deadlock.md)
+- [A burst rebuilt a kilobyte video twice in one region](small-video-had-two-resolvers.md)
+- [A cell cannot be removed (open)](cell-cannot-be-removed.md)
 - [A changed move made healthy holders withhold their fragments](moving-slots-stopped-serving.md)
 - [A client without a token held admin connections](admin-write-timeout.md)
 - [A controller in a restart loop blocked mark-downs and removals](restarting-controller-blocked-repair.md)
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
-- [A corrupt record header discards a node's pins (open)](corrupt-header-discards-pins.md)
-- [A delayed pin outlives a later demotion](delayed-pin-outlives-demotion.md)
+- [A corrupt last tombstone passed for a torn tail](corrupt-last-tombstone-passed-for-torn-tail.md)
+- [A corrupt record header discarded a node's pins](corrupt-header-discards-pins.md)
+- [A death late in an upgrade left the status unknown](death-during-upgrade-left-status-unknown.md)
+- [A delayed `promote` overrode a later request](delayed-promotion-overrode-later-request.md)
+- [A delayed pin outlived a later demotion](delayed-pin-outlives-demotion.md)
 - [A deleted video was served without the fast disks that had its tombstones](overflowed-tombstones.md)
+- [A disk that had failed earlier gave uploads `504`](failed-disk-gave-unknown-outcome.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
 - [A drain made the client repeat its uploads](upload-check-on-another-node.md)
 - [A drain waited for a full node outside the move](drain-with-full-primary.md)
@@ -133,21 +139,25 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A former leader with a stalled disk kept claiming to lead](stalled-leader-claimed-quorum.md)
 - [A frozen or slow volume blocked its node's start](slow-volume-blocked-start.md)
 - [A full copy-on-write volume erased nothing](full-btrfs-erased-nothing.md)
+- [A full heat table ignored views in slices](full-heat-table-ignored-slices.md)
 - [A full node kept deleted videos in its cache](evicted-video-stayed-cached.md)
 - [A gateway waited for a silent parent in a fan-out tree](silent-parent.md)
 - [A half-close ended an upload or a later slice that waited](half-close-refuses-waiting-upload.md)
 - [A half-close truncated an admitted view](half-close-truncated-view.md)
 - [A handoff exceeded the repair rate](handoff-bursts.md)
 - [A hangup lost the IDs of uploads in progress](hangup-duplicated-uploads.md)
-- [A holder takes any number of large fragments at once (open)](concurrent-large-fragments.md)
-- [A holder that missed a `demote` keeps its new replica (open)](missed-forced-demotion.md)
+- [A holder that missed a `demote` kept its new replica](missed-forced-demotion.md)
+- [A holder took any number of large fragments at once](concurrent-large-fragments.md)
 - [A large hot library made the status unknown](status-of-large-hot-library.md)
 - [A late candidate made a burst rebuild a video twice](second-resolver.md)
+- [A listing omitted videos after an upgrade without their last holder](stopped-upgrade-blocks-listing.md)
+- [A lost drop kept the bytes of a deleted video](lost-drop-kept-deleted-bytes.md)
 - [A move dropped a replica before its new holder had one](replica-dropped-without-copy.md)
 - [A move ended before its new holder had saved its state](move-ended-with-unsaved-state.md)
 - [A moving slot's duplicates hid missing fragments](moving-slot-duplicates.md)
 - [A new volume had no ballast in its first second](new-volume-lacked-ballast.md)
 - [A node index from a newer map crashed a candidate](node-index-from-newer-map.md)
+- [A node that could not catch up was reported as slow](unready-node-reported-as-slow.md)
 - [A node that could not write a tombstone served the video again](unwritten-tombstones.md)
 - [A node that nobody calls served deleted videos](pulled-deletions.md)
 - [A node that pauses during a status delays it by more than 3 s](pause-during-status.md)
@@ -156,9 +166,11 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A node that was upgraded during a move counted as complete](upgrade-during-move.md)
 - [A node that was upgraded during its repair counted as complete](upgrade-during-repair.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
+- [A pause of 0.3 s made a demotion send a fragment across regions](demotion-omitted-paused-holder.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
 - [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
 - [A read that had waited was answered after its video's deletion](read-answered-after-deletion.md)
+- [A reassigned move hid a stopped node with a last replica](move-forgot-stopped-receiver.md)
 - [A rebuilt region gave a cell too little capacity](rebuilt-region-undersized-cell.md)
 - [A recovered panic would have blocked a chunk until a restart](panic-leaked-flight-and-window.md)
 - [A refused or abandoned upload stayed published](refused-upload-stayed-published.md)
@@ -177,11 +189,15 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A restarted gateway cached a deleted video](restarted-gateway-caches-deleted-video.md)
 - [A restore in place made deleted videos readable](restore-in-place-served-deleted.md)
 - [A restored node trusted an index that its files did not match](restored-index.md)
+- [A resumed node emptied every cache](resumed-node-emptied-every-cache.md)
+- [A resumed node ran an abandoned `demote`](resumed-coordinator-ended-later-pin.md)
 - [A returning region fetched a video twice](returning-region-fetches-twice.md)
 - [A rollback to 0.2.0 with a failed disk counts as a lost machine (open)](rollback-with-failed-disk.md)
 - [A shortage failed volumes until a restart](shortage-failed-volumes.md)
+- [A signal could fail a volume, and a start could shrink the ballast](interrupted-system-calls.md)
 - [A silent download failed only after 11 minutes](silent-download-waited-eleven-minutes.md)
 - [A silent holder cost a large range four round trips](silent-shard-holder.md)
+- [A small growth step left the old nodes full](growth-left-new-nodes-empty.md)
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
 - [A trailer with a bare LF was accepted](trailer-bare-lf.md)
@@ -192,13 +208,18 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An export removed tombstones](export-removed-tombstones.md)
 - [An export succeeded although the cluster had lost videos](export-missed-lost-videos.md)
 - [An import failed while a node was down](import-needed-active-machines.md)
+- [An import filled only the first cell](import-filled-one-cell.md)
+- [An intact log counted as truncated](intact-log-counted-as-truncated.md)
 - [An interrupted `demote` ended the pins of a later `promote`](demotion-ended-later-pin.md)
 - [An overload fails hot reads (open)](overload-fails-hot-reads.md)
+- [An upgrade let an earlier `demote` end a pin](upgrade-ended-later-pin.md)
+- [An upload that restarted twice stalled](second-restart-stalled-upload.md)
 - [An upload was refused although no node had its tombstone](refusal-without-tombstone.md)
 - [An upload's refusal took minutes](late-upload-refusal.md)
 - [At the connection limit, the `503` could precede its request](refusal-before-request.md)
+- [Behind HAProxy, a browser accepted a truncated video](haproxy-http2-hid-truncation.md)
 - [Behind HAProxy, a verification outlives its client](haproxy-keeps-abandoned-verification.md)
-- [Bulk uploads and deletes beside a full node became slow (open)](full-node-slows-bulk-deletes.md)
+- [Bulk deletes beside a full node became slow](full-node-slows-bulk-deletes.md)
 - [Busy cores made cold reads hedge healthy holders](hedges-on-busy-cores.md)
 - [Caches kept a video whose holders died right after its delete](power-loss-after-delete.md)
 - [Canceled uploads stayed in the send queues](canceled-uploads-stayed-queued.md)
@@ -220,7 +241,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Growth and the Dead region runbook did not work as written](small-cluster-growth-formed-no-cell.md)
 - [Handoffs on stale evidence](handoff-stale-evidence.md)
 - [Hot reads queued behind cold reads, and behind other clients](hot-reads-behind-cold-ones.md)
-- [Latency and congestion at scale: not fixed](open-latency-at-scale.md)
+- [Latency and connections at scale: not fixed](open-latency-at-scale.md)
 - [Listings omitted the groups of a newer map](listing-omitted-new-groups.md)
 - [Listings trusted nodes that were still being repaired](listing-trusted-unrepaired-nodes.md)
 - [Maintenance took the space that deletes need](maintenance-took-space-of-deletes.md)
@@ -228,6 +249,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Nodes of a larger region missed deletions](unequal-regions-miss-deletions.md)
 - [Nodes that restart on an old map can serve deleted videos](old-map-served-deleted.md)
 - [Nodes with absent volumes formed a tombstone quorum](quorum-of-absent-volumes.md)
+- [Older log files beside a newer STATE served deleted videos](older-log-beside-newer-state.md)
 - [On a full link, a hedge admitted the views that their resolver had refused](refused-start-admitted-by-hedge.md)
 - [On full links an upload crossed regions three times](full-link-resent-uploads.md)
 - [One controller's full or stalled disk blocked membership changes](controller-could-not-install-map.md)
@@ -241,10 +263,15 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One node could not compare the records of a large or busy cluster](status-comparison-on-holders.md)
 - [One rebuilt disk kept a copied cluster from serving](rebuilt-disk-blocked-copies.md)
 - [One restart emptied every cache](one-restart-emptied-every-cache.md)
+- [One short pause made many later ranges fetch a spare remote shard](recovered-holder-was-hedged.md)
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
+- [One version orders `promote` and `demote`](pin-versions.md)
+- [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
+- [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
+- [Open: holders serve deleted videos after a long cut](holders-served-deletions-of-gap.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
-- [Open: listings fail if a stopped cluster is upgraded without one node](stopped-upgrade-blocks-listing.md)
+- [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
@@ -262,12 +289,17 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The Go client waited 200 ms for a hung node](client-hedge.md)
 - [The cache expired chunks that were seconds old](cache-expired-new-chunks.md)
 - [The dashboard named wrong causes](dashboard-wrong-causes.md)
+- [The end of a move hid a stopped last holder](move-forgot-stopped-last-holder.md)
+- [The end of a move hid an unmounted disk with a last replica](move-forgot-unmounted-disk.md)
 - [The fsync of a large upload counted as a stalled disk](large-upload-counted-as-stall.md)
 - [The load generator's failover test failed by chance](uncounted-failover.md)
+- [The memory test outlasted the timeout of its own uploads](memory-test-outlasted-upload-timeout.md)
 - [The proxies kept using a draining node](proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies-hung-nodes.md)
 - [The repair queue counted deleted videos](stale-repair-queue.md)
+- [The runbooks let an isolated region refill nginx's cache after a takedown](takedown-behind-isolated-nginx.md)
 - [The scrubber skipped the headers of replicas](scrub-skipped-replica-headers.md)
+- [The simulation's test process grew without bound](simulation-heap-grew-without-bound.md)
 - [The status advised replacing a disk that was still opening](opening-disk-reported-as-failed.md)
 - [The status compares records](status-by-records.md)
 - [The status omitted the controllers' disks](status-omitted-controller-disks.md)
@@ -286,8 +318,8 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
 - [`--check` accepted configurations that could not start](check-accepted-unstartable-configurations.md)
 - [`Client.List` kept its first admin URLs](client-list-endpoints.md)
-- [`HEAD` and a repeated `export` missed damage that no node had noticed](latent-damage-confirmed.md)
 - [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](unreadable-video-confirmed.md)
+- [`HEAD`, `upload --resume` and a repeated `export` missed damage that no node had noticed](latent-damage-confirmed.md)
 - [`OPTIONS *` bypassed the admin listener's framing check](options-asterisk-bypassed-framing-check.md)
 - [`bench prepare` ended at the first `504`](bench-prepare-ended-at-504.md)
 - [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
@@ -304,6 +336,9 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [curl repeated an upload whose connection was closed](closed-upload-was-resent.md)
 - [etcd used credentials that the controller had not accepted](etcd-read-unvalidated-credentials.md)
 - [nginx delayed a range, and never renewed a date](nginx-cache-fill.md)
+- [nginx dropped the declaration of a partial upload](nginx-dropped-part-declaration.md)
+- [nginx failed beyond 128 viewers per worker](nginx-connection-limit.md)
 - [nginx marked errors cacheable, and hid the age of a video](nginx-response-headers.md)
 - [nginx sent bytes at wrong offsets](nginx-slices.md)
 - [nginx served a manifest as its video](nginx-manifest-as-video.md)
+- [nginx truncated a range after a long pause](nginx-truncated-paused-range.md)

@@ -34,3 +34,18 @@ Only the second run of the fixed code had an idle host. Its one clear cost is th
 | Cold p99, ms | 21.5, 15.0, 24.1 | 19.5, 36.9, 19.5 |
 
 The median CPU time per read is 1.02 times that of 0.3.0, which is within the noise.
+
+## 900 local nodes
+
+`dev up --nodes-per-region 300` and 20 s of the small mix at 1,000 reads/s, on all 32 cores, after the fixes that make each node confirm its deletions and sample a neighbor's log every second.
+
+| | 0.3.0 | eefdfe8 |
+| --- | --- | --- |
+| Ready after, s | 39, 25, 25 | 26, 25, 25 |
+| Busy cores, 5 to 15 s later | 1.4, 1.3, 1.3 | 2.5, 2.4, 2.3 |
+| TCP segments a second, then | 6,200, 7,200, 6,800 | 15,400, 15,800, 15,400 |
+| Hot p99, ms | 22, 17, 15 | 39, 36, 42 |
+| Cold p99, ms | 135, 131, 130 | 158, 152, 168 |
+| Runs that held every limit | 3 | 2 |
+
+No read failed. So an idle node costs almost twice as much, and where 28 nodes share each core, hot p99 doubles.
