@@ -11,3 +11,5 @@
 **Cost.** One more field in the ping, and one in its answer. A node of 0.3.0 or earlier ignores it, and can still cause `504`. So can a stall that its node has not detected yet.
 
 **Tests.** `simulation.TestUploadThatNeedsUnwritableNodeIsRefusedBeforeID`, `TestUploadIsRefusedAfterTwoRegionsHaveStalled` and `TestUploadNeedsOnlyOneWritableVolumePerNode`.
+
+The first version of the check took an older node's answer, which lacks the field, for a failed disk, and so refused uploads during an upgrade. `TestRollingUpgradeAndRollback` showed it. Such a node now counts as writable.

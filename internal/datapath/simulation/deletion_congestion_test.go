@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -18,23 +18,12 @@ func TestCongestedNodesBoundDeletionCalls(t *testing.T) {
 			callCount := callCounts[current.method]
 			return callCount != nil && !current.isResponse && callCount.Add(1)%4 != 0
 		})
-		endAt := time.Now().Add(burstDuration + measuredDuration)
-		var schedules sync.WaitGroup
-		for index, target := range cluster.nodes {
-			schedules.Go(func() {
-				time.Sleep(time.Second * time.Duration(index) / time.Duration(len(cluster.nodes)))
-				for ; time.Now().Before(endAt); time.Sleep(300 * time.Millisecond) {
-					resume := cluster.pauseNode(target)
-					time.Sleep(700 * time.Millisecond)
-					resume()
-				}
-			})
-		}
+		waitForEnd := cluster.starveNodes(burstDuration + measuredDuration)
 		time.Sleep(burstDuration)
 		for _, callCount := range callCounts {
 			callCount.Store(0)
 		}
-		schedules.Wait()
+		waitForEnd()
 		for method, callCount := range callCounts {
 			callsPerSecond := float64(callCount.Load()) / float64(len(cluster.nodes)) / measuredDuration.Seconds()
 			t.Logf("method=%d callsPerSecond=%.2f", method, callsPerSecond)
@@ -42,5 +31,21 @@ func TestCongestedNodesBoundDeletionCalls(t *testing.T) {
 				t.Errorf("method=%d: callsPerSecond=%.2f per node, expected above 0 and at most %v", method, callsPerSecond, maxCallsPerSecond)
 			}
 		}
+	})
+}
+
+// The congestion spends the call budget of the audits.
+func TestDeletionReachesCachesIfHoldersCrashAfterCongestion(t *testing.T) {
+	simulateLargeCache(t, func(cluster *cluster, subject *video) {
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.DescribeLog) })
+		cluster.starveNodes(time.Minute)()
+		cluster.setInterceptor(nil)
+		time.Sleep(deletionDelay)
+		for _, member := range cluster.listNodes() {
+			cluster.requireSuccess(cluster.readVideo(member, subject))
+		}
+		cluster.deleteAndCrashHolders(subject)
+		time.Sleep(deletionDelay)
+		knownbug.ExpectRace(t, cluster.checkNotCached(subject))
 	})
 }
