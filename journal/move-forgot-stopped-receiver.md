@@ -5,17 +5,21 @@ The other five primaries got new disks, and it stopped during their repair. Afte
 
 **Cause.** A slot lists two holders. When the new one was marked down, a third node took its entry, so nothing waited for it any more.
 
-**Fix.** A candidate slot goes back to its draining previous holder, as it already did to an active one, and the drain resumes when that move has ended. If the previous holder is removed, the down node takes its entry.
+**Fix.** A slot cannot list a third node, so neither holder of a candidate slot is replaced while its receiver is down. The move ends first, once the others form a video quorum without the previous holder. That end waits for no repair.
+
+- The slot goes back to a draining previous holder, as it already did to an active one. That node ends the move, and its drain resumes. If it is nearly full and the receiver returns first, the original move resumes.
+- If both holders are down, any other candidate ends the move. The receiver then becomes the previous holder of the next one.
+- If the previous holder is removed, the down node takes its entry.
+
 The removal of a down node checks every group of its cell.
 
-**Cost.** The draining node repairs the records that it had handed to the dead one, and hands them off again.
-A second review showed that a full one cannot, so its drain never ended. Its slot now goes to a third node, as before (`TestSlotOfDownReceiverDoesNotReturnToFullDrainingNode`).
+**What failed.** At first the draining node repaired every record before it ended the move, so the drain of a full one never ended.
+Giving that node's slot to a third one lost 4 and 3 of 600 videos again. A third entry needs a map format that older nodes cannot read.
 
-**Tests.** `TestReassignedMoveKeepsStoppedReceiverWithLastReplica` and `TestDrainEndsAfterItsReceiverIsMarkedDown`.
+**Cost.** The repair of such a slot starts two map changes later. Without that quorum, or during a mass failure, a slot whose holders are both down gets no receiver.
+Nodes of 0.3.0 or older end no move this way, so during an upgrade it may wait for the upgrade of a candidate, or of the full draining node.
+
+**Tests.** `TestReassignedMoveKeepsStoppedReceiverWithLastReplica`, `TestListingCoversStoppedReceiverAfterPreviousHolderReturns`, `TestListingCoversStoppedReceiverOfFullPreviousHolder`,
+`TestListingCoversStoppedReceiverAfterLossOfDrainingHolder`, `TestDrainEndsAfterItsReceiverIsMarkedDown`,
+`TestSlotIsRepairedWithinFaultBudgetAfterItsReceiverIsMarkedDown` and `TestFullDrainingNodeHoldsSlotOnlyWhileReceiverIsDown`.
 `TestFailureOfTheNewNodeKeepsThePreviousOneListed` and the invariants of random changes required the bug, and now require these slots exactly.
-
-## Open: the previous holder is full, or down too
-
-Only the previous one stays listed. Once it has handed its records off or is removed, the status, listings and a removal no longer wait for the other.
-Leaving the slot where it is would end its repair after two ordinary deaths, and a third entry needs a map format that older nodes cannot read. Neither was built.
-`TestListingCoversStoppedReceiverAfterPreviousHolderReturns` is the expected failure.

@@ -17,8 +17,8 @@ func (p *pool) evacuateSlots() (deferredCount int) {
 					p.m.Nodes[slot.Node].State.IsServing() != isServing {
 					continue
 				}
-				if p.hasDownCandidateReceiver(slot, position, clustermap.StateDraining) && !p.isNodeFull(slot.Previous) {
-					p.getSlots(group)[position] = clustermap.Slot{Node: slot.Previous, Previous: slot.Node} // The drain resumes after this move.
+				if p.needsReversal(slot, position) {
+					p.reverseMove(group, position)
 				} else if receiver := p.chooseReceiver(group, position); receiver != nil {
 					p.assignSlot(group, position, receiver)
 				} else {
@@ -28,6 +28,22 @@ func (p *pool) evacuateSlots() (deferredCount int) {
 		}
 	}
 	return deferredCount
+}
+
+// needsReversal reports whether a candidate slot must return to its draining previous holder, because the receiver is down,
+// or to that receiver, because it is active again and the draining node is too full for its handoff.
+func (p *pool) needsReversal(slot clustermap.Slot, position int) bool {
+	return p.hasDownCandidateReceiver(slot, position, clustermap.StateDraining) ||
+		position < clustermap.CandidateCount && slot.Previous != clustermap.NoNode && p.memberByNode[slot.Previous] != nil &&
+			p.m.Nodes[slot.Node].State == clustermap.StateDraining && p.isNodeFull(slot.Node)
+}
+
+func (p *pool) reverseMove(group uint32, position int) {
+	slot := &p.getSlots(group)[position]
+	slot.Node, slot.Previous = slot.Previous, slot.Node
+	if receiver := p.memberByNode[slot.Node]; receiver != nil {
+		receiver.countSlots(position, 1)
+	}
 }
 
 // hasDownCandidateReceiver reports whether a candidate slot moves from a node in previousState to one that is down.
@@ -43,6 +59,10 @@ func (p *pool) chooseReceiver(group uint32, position int) *member {
 	slots := p.getSlots(group)
 	slot := slots[position]
 	if p.m.Nodes[slot.Node].State.IsServing() && !canStartVoluntaryMove(slots, position) {
+		return nil
+	}
+	// Either holder may have a last replica, so both stay listed until another candidate ends the move.
+	if p.hasDownCandidateReceiver(slot, position, clustermap.StateDown) {
 		return nil
 	}
 	// The new node of a move has failed. An active previous node still has most

@@ -6,7 +6,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
-func TestSlotOfDownReceiverDoesNotReturnToFullDrainingNode(t *testing.T) {
+func TestFullDrainingNodeHoldsSlotOnlyWhileReceiverIsDown(t *testing.T) {
 	drain := applyChange(t, fleet{9, 12, 1, false}.createMap(t), Change{Drain: []string{"east-0"}})
 	freeBytes := map[clustermap.NodeIndex]int64{}
 	for index := range drain.Map.Nodes {
@@ -21,8 +21,22 @@ func TestSlotOfDownReceiverDoesNotReturnToFullDrainingNode(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if slot := plan.Map.Groups[move.Group].Slots[move.Slot]; slot.Node == move.To || slot.Previous != move.From {
-			t.Fatalf("move=%+v became slot=%+v, expected a third node as its receiver", move, slot)
+		slot := plan.Map.Groups[move.Group].Slots[move.Slot]
+		if !plan.Map.GetCandidateSlots().Has(move.Slot) {
+			if slot.Node == move.To || slot.Previous != move.From {
+				t.Fatalf("move=%+v became slot=%+v, expected a third node as its receiver", move, slot)
+			}
+			continue
+		}
+		if slot != (clustermap.Slot{Node: move.From, Previous: move.To}) {
+			t.Fatalf("move=%+v became slot=%+v, expected its reversal", move, slot)
+		}
+		plan, err = PlanChange(plan.Map, Change{MarkUp: []string{drain.Map.Nodes[move.To].Name}, FreeBytes: freeBytes})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if slot = plan.Map.Groups[move.Group].Slots[move.Slot]; slot != (clustermap.Slot{Node: move.To, Previous: move.From}) {
+			t.Fatalf("move=%+v became slot=%+v, expected it to resume after its receiver was marked up", move, slot)
 		}
 	}
 }

@@ -73,8 +73,8 @@ type Repairer struct {
 
 	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger wait.Trigger
 
-	mutex                 sync.Mutex
-	filledEnds, emptyEnds []placement.MoveEnd
+	mutex                                sync.Mutex
+	filledEnds, emptyEnds, abandonedEnds []placement.MoveEnd
 
 	repairedCount, repairedBytes, decodedCount, handedOffCount, scrubbedCount, startShardCount prometheus.Counter
 }
@@ -130,12 +130,12 @@ func (repairer *Repairer) waitForBudget(ctx context.Context, videoCount int, cos
 	}
 }
 
-// reportEnds replaces one of the two sets of finished moves.
+// reportEnds replaces one of the three sets of finished moves.
 func (repairer *Repairer) reportEnds(set *[]placement.MoveEnd, ends []placement.MoveEnd) {
 	repairer.mutex.Lock()
 	defer repairer.mutex.Unlock()
 	*set = ends
-	repairer.ReportMoveEnds(slices.Concat(repairer.filledEnds, repairer.emptyEnds))
+	repairer.ReportMoveEnds(slices.Concat(repairer.filledEnds, repairer.emptyEnds, repairer.abandonedEnds))
 }
 
 // listGroups returns the groups in which this node has a slot or a record, ascending.

@@ -49,9 +49,10 @@ func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound, p
 	}
 	_ = workers.Wait() // Each outcome is in its scan.
 	var buckets []*bucket
-	var moveEnds []placement.MoveEnd
+	var moveEnds, abandonedEnds []placement.MoveEnd
 	for _, scan := range scans {
 		buckets = append(buckets, scan.buckets...)
+		abandonedEnds = append(abandonedEnds, scan.listAbandonedMoves()...)
 		if group := view.Groups[scan.group]; group.Slots[scan.slot].Previous != clustermap.NoNode {
 			end := placement.MoveEnd{Group: scan.group, Slot: scan.slot, Version: group.Version}
 			moveStarts[end] = cmp.Or(previousStarts[end], round.takenAt)
@@ -61,8 +62,9 @@ func (repairer *Repairer) scanGroups(ctx context.Context, round *summaryRound, p
 		}
 	}
 	if repairer.Local.Groups.HasUnsavedState() {
-		moveEnds = nil
+		moveEnds, abandonedEnds = nil, nil
 	}
+	repairer.reportEnds(&repairer.abandonedEnds, abandonedEnds)
 	assessBuckets(ctx, view, buckets)
 	repairer.backlog.replace(buckets, moveEnds, time.Now())
 	return moveStarts
@@ -150,6 +152,31 @@ func (scan *groupScan) mayPreviousHolderHaveLastReplica() bool {
 	previous := view.Groups[scan.group].Slots[scan.slot].Previous
 	return view.GetCandidateSlots().Has(scan.slot) && view.Nodes[previous].State != clustermap.StateRemoved &&
 		!HasVideoQuorum(view.Map, scan.group, summaries)
+}
+
+// listAbandonedMoves returns the moves of candidate slots that end without a repair, so that placement can choose another receiver:
+// the previous holder is lost, and the new one is down too, or is this node and draining. A previous holder that is down
+// stays listed until the other nodes form a video quorum.
+func (scan *groupScan) listAbandonedMoves() (ends []placement.MoveEnd) {
+	view := scan.round.view
+	if !view.GetCandidateSlots().Has(scan.slot) {
+		return nil
+	}
+	group := view.Groups[scan.group]
+	for slot := range view.GetCandidateSlots().All() {
+		holders := group.Slots[slot]
+		receiverState := view.Nodes[holders.Node].State
+		isAbandoned := receiverState == clustermap.StateDown || receiverState == clustermap.StateDraining && slot == scan.slot
+		if !isAbandoned || holders.Previous == clustermap.NoNode || view.Nodes[holders.Previous].State.IsServing() {
+			continue
+		}
+		summaries := scan.repairer.indexSummaries(scan.round.answers[scan.group])
+		delete(summaries, holders.Previous)
+		if view.Nodes[holders.Previous].State == clustermap.StateRemoved || HasVideoQuorum(view.Map, scan.group, summaries) {
+			ends = append(ends, placement.MoveEnd{Group: scan.group, Slot: slot, Version: group.Version})
+		}
+	}
+	return ends
 }
 
 func (scan *groupScan) pullCommitMarkers(ctx context.Context) (err error) {

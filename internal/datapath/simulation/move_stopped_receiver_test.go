@@ -1,18 +1,21 @@
 package simulation
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
+const peerFreeBytes = 1 << 40
+
 // simulateStoppedReceiver runs scenario once the new holder of an unfinished move of slot 0 is marked down, and has the last replica of subject.
-func simulateStoppedReceiver(t *testing.T, startMove func(*cluster, *node), scenario func(cluster *cluster, subject *video, previous, receiver *node)) {
+func simulateStoppedReceiver(t *testing.T, startMove func(*cluster, *node), previousFreeBytes int64,
+	scenario func(cluster *cluster, subject *video, previous, receiver *node),
+) {
 	t.Helper()
 	t.Parallel()
 	settings := getScenarioSettings()
@@ -31,7 +34,8 @@ func simulateStoppedReceiver(t *testing.T, startMove func(*cluster, *node), scen
 		cluster.wipeNodes(replaced...)
 		cluster.setInterceptor(nil)
 		cluster.startNodes(replaced...)
-		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(receiver)}))
+		freeBytes := map[clustermap.NodeIndex]int64{previous.index: previousFreeBytes, replaced[0].index: peerFreeBytes}
+		cluster.requireSuccess(cluster.changeMap(placement.Change{MarkDown: listNames(receiver), FreeBytes: freeBytes}))
 		time.Sleep(5 * time.Minute)
 		scenario(cluster, subject, previous, receiver)
 	})
@@ -44,7 +48,7 @@ func crashAndMarkDown(cluster *cluster, target *node) {
 
 func TestReassignedMoveKeepsStoppedReceiverWithLastReplica(t *testing.T) {
 	for name, startMove := range map[string]func(*cluster, *node){
-		"draining previous holder": func(cluster *cluster, previous *node) { cluster.drainNodes(previous) },
+		"draining previous holder": drainNode,
 		"down previous holder":     crashAndMarkDown,
 		"removed previous holder": func(cluster *cluster, previous *node) {
 			cluster.crashNodes(previous)
@@ -52,31 +56,81 @@ func TestReassignedMoveKeepsStoppedReceiverWithLastReplica(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateStoppedReceiver(t, startMove, func(cluster *cluster, subject *video, _, receiver *node) {
-				gateway := cluster.getSpareNode(1)
-				cluster.expectListedOrRefused(gateway, subject)
-				if cluster.checkRemoval(gateway, receiver) == nil {
-					t.Errorf("the removal of node=%s, which has the last replica, was accepted", receiver.name)
-				}
-				cluster.startNodes(receiver)
-				time.Sleep(10 * time.Minute)
-				cluster.expectListedOrRefused(gateway, subject)
+			simulateStoppedReceiver(t, startMove, peerFreeBytes, func(cluster *cluster, subject *video, _, receiver *node) {
+				cluster.expectReceiverRetained(subject, receiver)
 			})
 		})
 	}
 }
 
-// A slot lists two holders, and here it has had three: see journal/move-forgot-stopped-receiver.md.
+// expectReceiverRetained checks that listings and a removal take the stopped receiver into account, and then starts it.
+func (cluster *cluster) expectReceiverRetained(subject *video, receiver *node) {
+	cluster.t.Helper()
+	gateway := cluster.getSpareNode(1)
+	cluster.expectListedOrRefused(gateway, subject)
+	if cluster.checkRemoval(gateway, receiver) == nil {
+		cluster.t.Errorf("the removal of node=%s, which has the last replica, was accepted", receiver.name)
+	}
+	cluster.startNodes(receiver)
+	time.Sleep(10 * time.Minute)
+	cluster.expectListedOrRefused(gateway, subject)
+}
+
+func drainNode(cluster *cluster, target *node) { cluster.drainNodes(target) }
+
 func TestListingCoversStoppedReceiverAfterPreviousHolderReturns(t *testing.T) {
-	var violation error
-	simulateStoppedReceiver(t, crashAndMarkDown, func(cluster *cluster, subject *video, previous, _ *node) {
+	simulateStoppedReceiver(t, crashAndMarkDown, peerFreeBytes, func(cluster *cluster, subject *video, previous, receiver *node) {
 		cluster.startNodes(previous)
 		time.Sleep(10 * time.Minute)
-		if ids, err := cluster.listVideos(cluster.getSpareNode(1), 10); err == nil && !slices.Contains(ids, subject.id) {
-			violation = errors.New("a complete listing omits the video of the stopped receiver")
-		}
+		cluster.expectReceiverRetained(subject, receiver)
 	})
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestListingCoversStoppedReceiverOfFullPreviousHolder(t *testing.T) {
+	simulateStoppedReceiver(t, drainNode, 0, func(cluster *cluster, subject *video, _, receiver *node) {
+		cluster.expectReceiverRetained(subject, receiver)
+	})
+}
+
+func TestListingCoversStoppedReceiverAfterLossOfDrainingHolder(t *testing.T) {
+	simulateStoppedReceiver(t, drainNode, peerFreeBytes, func(cluster *cluster, subject *video, previous, receiver *node) {
+		crashAndMarkDown(cluster, previous)
+		time.Sleep(time.Minute)
+		if slot := cluster.getMap().Groups[0].Slots[0]; slot != (clustermap.Slot{Node: previous.index, Previous: receiver.index}) {
+			t.Errorf("slot=%+v, expected it to list node=%s and node=%s", slot, previous.name, receiver.name)
+		}
+		cluster.expectReceiverRetained(subject, receiver)
+	})
+}
+
+func TestSlotIsRepairedWithinFaultBudgetAfterItsReceiverIsMarkedDown(t *testing.T) {
+	for name, startMove := range map[string]func(*cluster, *node){"full draining holder": drainNode, "down previous holder": crashAndMarkDown} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			settings := getScenarioSettings()
+			settings.machinesPerRegion = settings.width + 2
+			runSimulation(t, settings, func(cluster *cluster) {
+				subject := cluster.createHotVideo()
+				cluster.createColdVideo()
+				previous := cluster.getHolder(0)
+				cluster.failSteps(func(current step) bool { return isRequest(current, wire.Summarize) })
+				startMove(cluster, previous)
+				time.Sleep(5 * time.Second)
+				_, err := cluster.uploadVideo(cluster.getSpareNode(1), 2, smallVideoBytes)
+				cluster.requireSuccess(err)
+				crashAndMarkDown(cluster, cluster.getHolder(0))
+				cluster.failSteps(func(current step) bool {
+					return isWrite(current, previous) && current.write.Operation == memorystore.OperationPut
+				})
+				time.Sleep(time.Minute)
+				if movingSlots := cluster.listMovingSlots(); len(movingSlots) > 0 || cluster.getHolder(0) == previous {
+					t.Errorf("movingSlots=%v holder=%s, expected a finished move from node=%s", movingSlots, cluster.getHolder(0).name, previous.name)
+				}
+				cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord)
+				cluster.requireCounts(cluster.getSpareNode(1), 0, 0)
+			})
+		})
+	}
 }
 
 func TestDrainEndsAfterItsReceiverIsMarkedDown(t *testing.T) {

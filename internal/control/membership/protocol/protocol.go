@@ -162,6 +162,7 @@ func FindController(current *clustermap.Map, name string) (int, bool) {
 
 // IsMoveEndValid reports whether reporter may end the move that end names: the
 // previous holder may, and the new holder may if the previous one is down or removed.
+// If both holders of a candidate slot are down, any candidate of the group may.
 func IsMoveEndValid(current *clustermap.Map, reporter clustermap.NodeIndex, end placement.MoveEnd) bool {
 	if uint64(end.Group) >= uint64(len(current.Groups)) {
 		return false
@@ -175,6 +176,11 @@ func IsMoveEndValid(current *clustermap.Map, reporter clustermap.NodeIndex, end 
 		return false
 	}
 	previousState := current.Nodes[slot.Previous].State
+	if previousState == clustermap.StateDown && current.Nodes[slot.Node].State == clustermap.StateDown && current.GetCandidateSlots().Has(end.Slot) {
+		if reporterSlot, isHolder := current.FindSlot(end.Group, reporter); isHolder {
+			return current.GetCandidateSlots().Has(reporterSlot)
+		}
+	}
 	isPreviousLost := previousState == clustermap.StateDown || previousState == clustermap.StateRemoved
 	return reporter == slot.Previous || (reporter == slot.Node && isPreviousLost)
 }
