@@ -35,6 +35,16 @@ Only the second run of the fixed code had an idle host. Its one clear cost is th
 
 The median CPU time per read is 1.02 times that of 0.3.0, which is within the noise.
 
+| Small, 48,000 reads/s (609ef5b) | 0.3.0 | Fixed |
+| --- | --- | --- |
+| CPU µs per read | 75.8, 73.3, 66.3 | 86.5, 84.5, 76.6 |
+| Hot p99, ms | 7.4, 7.5, 6.5 | 7.1, 7.6, 6.6 |
+| Cold p99, ms | 148, 148, 145 | 152, 156, 152 |
+| CPU seconds of the whole run | 680, 633, 606 | 949, 944, 886 |
+
+A small read now costs 1.15 times as much, probably because small videos vote on their resolver too. Most of the whole run's increase lies outside the reads:
+it first uploads and demotes 60,000 videos, and each `demote` now [reserves a version](pin-versions.md). Neither cause was profiled.
+
 ## 900 local nodes
 
 `dev up --nodes-per-region 300` and 20 s of the small mix at 1,000 reads/s, on all 32 cores, after the fixes that make each node confirm its deletions and sample a neighbor's log every second.
