@@ -55,7 +55,11 @@ func (resolver *Resolver) agreeOnResolver(view peer.View, origin peer.Origin, id
 	if isProposer {
 		votes := sendProposals(view, &wire.ResolverProposal{ID: id, Resolver: current.resolver})
 		if current.pending != nil {
-			elected := waitForVote(view, votes, current.resolver)
+			elected, hasArbiterVoted := waitForVote(view, votes, current.resolver)
+			// The rotation skips a node that is known to be late, and the missing vote is the first sign of that.
+			if !hasArbiterVoted && elected == getArbiter(view, id) && resolver.Batcher.IsBatched(view, id) {
+				elected = view.Self
+			}
 			resolver.updateAgreement(id, func(state *agreement) {
 				*state = agreement{hasResolver: true, resolver: elected, sharedAt: current.sharedAt}
 			})
@@ -108,7 +112,7 @@ func sendProposals(view peer.View, proposal *wire.ResolverProposal) <-chan recei
 }
 
 // waitForVote returns proposed if no usable vote arrives within health.UnresponsiveTimeout.
-func waitForVote(view peer.View, votes <-chan receivedVote, proposed clustermap.NodeIndex) clustermap.NodeIndex {
+func waitForVote(view peer.View, votes <-chan receivedVote, proposed clustermap.NodeIndex) (elected clustermap.NodeIndex, hasArbiterVoted bool) {
 	elected, timeout := proposed, time.After(health.UnresponsiveTimeout)
 	for range cap(votes) {
 		select {
@@ -117,14 +121,14 @@ func waitForVote(view peer.View, votes <-chan receivedVote, proposed clustermap.
 				continue
 			}
 			if vote.isFromArbiter {
-				return vote.resolver
+				return vote.resolver, true
 			}
 			elected, timeout = vote.resolver, time.After(arbiterTimeout)
 		case <-timeout:
-			return elected
+			return elected, false
 		}
 	}
-	return elected
+	return elected, false
 }
 
 func (resolver *Resolver) handleProposeResolver(_ context.Context, _ peer.Origin, proposal *wire.ResolverProposal) (*wire.ResolverVote, error) {

@@ -25,6 +25,20 @@ func TestColdReadDoesNotWaitForPausedHolder(t *testing.T) {
 	})
 }
 
+// The rotation of resolvers reaches the arbiter in one of these periods.
+func TestColdReadAvoidsPausedArbiterInEveryPeriod(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		const cycle, rotationPeriod = 32 * time.Second, 64 * time.Millisecond
+		cold := cluster.createColdVideo()
+		for index := range cluster.listRegionNodes(0) {
+			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle + time.Duration(index)*rotationPeriod)))
+			resume := cluster.pauseNode(cluster.getHolder(2))
+			requireReadWithin(cluster, cluster.getHolder(0), cold, 250*time.Millisecond)
+			resume()
+		}
+	})
+}
+
 // Every node but the gateway is paused once, so one of them is the resolver whose turn it is.
 func TestColdReadDoesNotWaitForPausedResolver(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
