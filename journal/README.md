@@ -197,6 +197,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A signal could fail a volume, and a start could shrink the ballast](interrupted-system-calls.md)
 - [A silent download failed only after 11 minutes](silent-download-waited-eleven-minutes.md)
 - [A silent holder cost a large range four round trips](silent-shard-holder.md)
+- [A small cold read waited for a resolver that had just missed its vote](paused-arbiter-was-elected.md)
 - [A small growth step left the old nodes full](growth-left-new-nodes-empty.md)
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
@@ -213,6 +214,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An interrupted `demote` ended the pins of a later `promote`](demotion-ended-later-pin.md)
 - [An overload fails hot reads (open)](overload-fails-hot-reads.md)
 - [An upgrade let an earlier `demote` end a pin](upgrade-ended-later-pin.md)
+- [An upgrade replaces a pin by an earlier, shorter one](upgrade-restores-shorter-pin.md)
 - [An upload that restarted twice stalled](second-restart-stalled-upload.md)
 - [An upload was refused although no node had its tombstone](refusal-without-tombstone.md)
 - [An upload's refusal took minutes](late-upload-refusal.md)
@@ -267,10 +269,13 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
 - [One version orders `promote` and `demote`](pin-versions.md)
+- [Open: a holder that answers other calls is hedged late](answering-holder-is-hedged-late.md)
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
+- [Open: an upgrade undoes a `demote`](upgrade-undoes-demotion.md)
 - [Open: holders serve deleted videos after a long cut](holders-served-deletions-of-gap.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Open: separate faults empty every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
@@ -294,6 +299,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The fsync of a large upload counted as a stalled disk](large-upload-counted-as-stall.md)
 - [The load generator's failover test failed by chance](uncounted-failover.md)
 - [The memory test outlasted the timeout of its own uploads](memory-test-outlasted-upload-timeout.md)
+- [The planner accepted a removal that could never end](removed-receiver-without-spare-machine.md)
 - [The proxies kept using a draining node](proxies-draining-nodes.md)
 - [The proxies left new reads on hung nodes](proxies-hung-nodes.md)
 - [The repair queue counted deleted videos](stale-repair-queue.md)

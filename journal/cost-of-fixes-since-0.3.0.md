@@ -44,6 +44,7 @@ The median CPU time per read is 1.02 times that of 0.3.0, which is within the no
 
 A small read now costs 1.15 times as much, probably because small videos vote on their resolver too. Most of the whole run's increase lies outside the reads:
 it first uploads and demotes 60,000 videos, and each `demote` now [reserves a version](pin-versions.md). Neither cause was profiled.
+An independent review on a busy machine saw a bulk `promote` take twice as long, and 5.7 times for the node's own region, but no slower `demote`.
 
 ## 900 local nodes
 

@@ -143,6 +143,12 @@ func checkSpareMachines(m *clustermap.Map) error {
 			if slices.Contains(machines, node.Machine) {
 				machineCount--
 			}
+			// The previous holder stays listed until a new receiver has the slot, so its machine cannot provide that receiver.
+			if node.State == clustermap.StateRemoved && slot.Previous != clustermap.NoNode {
+				if previous := m.Nodes[slot.Previous]; !isStaying(previous) && slices.Contains(machines, previous.Machine) {
+					machineCount--
+				}
+			}
 			if machineCount < m.Width {
 				return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
 					"but stripe width %d needs %d: add %d more to that cell first",

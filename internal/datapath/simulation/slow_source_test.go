@@ -121,17 +121,35 @@ func TestChildDoesNotWaitForASilentOrSlowParent(t *testing.T) {
 
 func TestSilentHolderCostsALargeRangeOneRoundTrip(t *testing.T) {
 	t.Parallel()
+	if err := checkLargeRangeWithSilentHolder(t, 250*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nodes exchange periodic messages at each whole second. A holder that answers one, but not the read, is hedged later.
+func TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for phase := 960 * time.Millisecond; phase < 1040*time.Millisecond && violation == nil; phase += 8 * time.Millisecond {
+		violation = checkLargeRangeWithSilentHolder(t, phase)
+	}
+	knownbug.ExpectRace(t, violation)
+}
+
+// checkLargeRangeWithSilentHolder starts its read phase after a whole second.
+func checkLargeRangeWithSilentHolder(t *testing.T, phase time.Duration) (violation error) {
 	simulateWideStripe(t, func(cluster *cluster) {
 		cold := cluster.createColdVideoOfSize(2 * wire.MaxRangeChunks * videoid.ChunkBytes)
-		// The holders exchange periodic messages at each whole second, and so are silent only in between.
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1250 * time.Millisecond)))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + phase)))
 		silent := cluster.getHolders(6, 11) // The rebuild meets one of them, whichever region it chooses.
 		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, silent...) })
 		startedAt := time.Now()
 		_, err := cluster.readSlice(cluster.getSpareNode(0), cold, wire.MaxRangeChunks, 2*wire.MaxRangeChunks)
+		cluster.requireSuccess(err)
 		// A simulated round trip takes up to a quarter more than its nominal time, and the latency limit triples that excess.
-		if latency := time.Since(startedAt); err != nil || latency > 2*crossRegionRoundTrip+100*time.Millisecond {
-			t.Errorf("latency=%v err=%v", latency, err)
+		if latency := time.Since(startedAt); latency > 2*crossRegionRoundTrip+100*time.Millisecond {
+			violation = fmt.Errorf("phase=%v latency=%v", phase, latency)
 		}
 	})
+	return violation
 }

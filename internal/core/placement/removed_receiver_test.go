@@ -1,0 +1,28 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+)
+
+// Each machine has two nodes. After the removal, the only machine without a slot of the group would be that of the draining node.
+func TestRemovalOfReceiverWithoutSpareMachineIsRefused(t *testing.T) {
+	f := fleet{3, 6, 2, false}
+	replacement := Change{Remove: []string{"east-0"}, Add: f.buildNodes("east", 6, 1)}
+	replacing := applyChange(t, f.createMap(t), replacement).Map
+	if _, err := PlanChange(replacing, Change{Remove: []string{replacement.Add[0].Name}}); err == nil || !strings.Contains(err.Error(), "add 1 more") {
+		t.Fatalf("removal of the replacement: err=%v, expected a refusal that asks for one machine", err)
+	}
+	replaced, _ := completeChange(t, replacing, Change{})
+	draining := applyChange(t, replaced.Map, Change{Drain: []string{"east-2"}}).Map
+	removal := Change{Remove: []string{"east-1"}}
+	if _, err := PlanChange(draining, removal); err == nil || !strings.Contains(err.Error(), "add 1 more") {
+		t.Fatalf("err=%v, expected a refusal that asks for one machine", err)
+	}
+	extended := applyChange(t, draining, Change{Add: f.buildNodes("east", 8, 1)}).Map
+	final, _ := completeChange(t, extended, removal)
+	removed, _ := final.Map.FindNode("east-1")
+	if groups := final.Map.GetNodeGroups(removed); len(groups) > 0 {
+		t.Errorf("the removed node is listed in groups=%v", groups)
+	}
+}

@@ -1,0 +1,9 @@
+# Open: a holder that answers other calls is hedged late
+
+**Found by** `TestSilentHolderCostsALargeRangeOneRoundTrip`, which failed one run in ten once a longer `demote` had moved its read to a whole second. It has not been shown on real processes.
+
+**Symptom.** A large range whose holder withholds its shard takes 490 ms instead of 220.
+
+**Probable cause.** The early hedge needs a holder that sends nothing at all, and one that answers a periodic message is not silent.
+
+**Tried.** No fix. That test now starts its read between those messages, with the same limit, and `TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip` is the expected failure of the other start times.
