@@ -7,7 +7,7 @@ The other five primaries got new disks, and it stopped during their repair. Afte
 
 **Fix.** A slot cannot list a third node, so neither holder of a candidate slot is replaced while its receiver is down. The move ends first, once the others form a video quorum without the previous holder. That end waits for no repair.
 
-- The slot goes back to a draining previous holder, as it already did to an active one. That node ends the move, and its drain resumes. If it is nearly full and the receiver returns first, the original move resumes.
+- The slot goes back to a draining previous holder, as it already did to an active one. Any candidate ends that move, and the drain resumes. If it is nearly full and the receiver returns first, the original move resumes.
 - If both holders are down, any other candidate ends the move. The receiver then becomes the previous holder of the next one.
 - If the previous holder is removed, the down node takes its entry.
 
@@ -16,8 +16,8 @@ The removal of a down node checks every group of its cell.
 **What failed.** At first the draining node repaired every record before it ended the move, so the drain of a full one never ended.
 Giving that node's slot to a third one lost 4 and 3 of 600 videos again. A third entry needs a map format that older nodes cannot read.
 
-**Cost.** The repair of such a slot starts two map changes later. Without that quorum, or during a mass failure, a slot whose holders are both down gets no receiver.
-Nodes of 0.3.0 or older end no move this way, so during an upgrade it may wait for the upgrade of a candidate, or of the full draining node.
+**Cost.** The repair of such a slot starts two map changes later. Without that quorum, or during a mass failure of its region, a slot whose holders are both down gets no receiver.
+Nodes of 0.3.0 or older end no move this way, so during an upgrade it may wait for the upgrade of a candidate.
 
 **Tests.** `TestReassignedMoveKeepsStoppedReceiverWithLastReplica`, `TestListingCoversStoppedReceiverAfterPreviousHolderReturns`, `TestListingCoversStoppedReceiverOfFullPreviousHolder`,
 `TestListingCoversStoppedReceiverAfterLossOfDrainingHolder`, `TestDrainEndsAfterItsReceiverIsMarkedDown`,

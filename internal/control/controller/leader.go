@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
@@ -47,7 +48,9 @@ type leader struct {
 	idleEpoch clustermap.Epoch
 	// hasFullNodes is that of the plan at idleEpoch.
 	hasFullNodes bool
-	lastBatchAt  time.Time
+	// massFailureRegions are those of the plan at idleEpoch.
+	massFailureRegions []string
+	lastBatchAt        time.Time
 }
 
 // runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
@@ -111,12 +114,12 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 		}
 	}
 	mayStartMoves := l.idleEpoch != current.Epoch || l.hasFullNodes && round.hasFreeSpaceReports()
-	if !mayStartMoves || len(round.verdict.MassFailureRegions) > 0 {
+	if !mayStartMoves && slices.Equal(l.massFailureRegions, round.verdict.MassFailureRegions) {
 		return nil, nil
 	}
-	plan, err := placement.PlanChange(current, placement.Change{FreeBytes: round.freeBytes})
+	plan, err := placement.PlanChange(current, placement.Change{FreeBytes: round.freeBytes, MassFailureRegions: round.verdict.MassFailureRegions})
 	if err != nil || plan.IsEmpty() {
-		l.idleEpoch, l.hasFullNodes = current.Epoch, plan.HasFullNodes
+		l.idleEpoch, l.hasFullNodes, l.massFailureRegions = current.Epoch, plan.HasFullNodes, round.verdict.MassFailureRegions
 		return nil, err
 	}
 	l.logger.Info("starting deferred moves", "move_count", len(plan.Moves))

@@ -10,20 +10,23 @@ import (
 // how many must wait. Failed nodes go first, because their slots lack data and
 // spare machines may be scarce.
 func (p *pool) evacuateSlots() (deferredCount int) {
-	for _, isServing := range [...]bool{false, true} {
-		for _, group := range p.groups {
-			for position, slot := range p.getSlots(group) {
-				if slot.Node == clustermap.NoNode || p.memberByNode[slot.Node] != nil ||
-					p.m.Nodes[slot.Node].State.IsServing() != isServing {
-					continue
-				}
-				if p.needsReversal(slot, position) {
-					p.reverseMove(group, position)
-				} else if receiver := p.chooseReceiver(group, position); receiver != nil {
-					p.assignSlot(group, position, receiver)
-				} else {
-					deferredCount++
-				}
+	return p.evacuateNodes(false) + p.evacuateNodes(true)
+}
+
+// evacuateNodes evacuates the draining nodes if isServing is true, and the failed ones otherwise.
+func (p *pool) evacuateNodes(isServing bool) (deferredCount int) {
+	for _, group := range p.groups {
+		for position, slot := range p.getSlots(group) {
+			if slot.Node == clustermap.NoNode || p.memberByNode[slot.Node] != nil ||
+				p.m.Nodes[slot.Node].State.IsServing() != isServing {
+				continue
+			}
+			if p.needsReversal(slot, position) {
+				p.reverseMove(group, position)
+			} else if receiver := p.chooseReceiver(group, position); receiver != nil {
+				p.assignSlot(group, position, receiver)
+			} else {
+				deferredCount++
 			}
 		}
 	}

@@ -59,6 +59,8 @@ type Change struct {
 	FreeBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
+	// MassFailureRegions, unless it is empty, restricts the moves to the slots of down or removed nodes of the other regions.
+	MassFailureRegions []string
 }
 
 // Move is the reassignment of one slot.
@@ -163,6 +165,12 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		}
 		pool.markFullMembers(change.FreeBytes)
 		plan.HasFullNodes = plan.HasFullNodes || slices.ContainsFunc(pool.members, func(member *member) bool { return member.isFull })
+		if len(change.MassFailureRegions) > 0 {
+			if !slices.Contains(change.MassFailureRegions, next.Regions[pool.region]) {
+				plan.DeferredMoveCount += pool.evacuateNodes(false)
+			}
+			continue
+		}
 		plan.DeferredMoveCount += pool.evacuateSlots()
 		pool.spreadsNewGroups = pool.needsOldMembersForNewGroups(len(current.Nodes))
 		pool.fillGroups(pool.unassignedGroups)

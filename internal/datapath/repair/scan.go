@@ -155,7 +155,7 @@ func (scan *groupScan) mayPreviousHolderHaveLastReplica() bool {
 }
 
 // listAbandonedMoves returns the moves of candidate slots that end without a repair, so that placement can choose another receiver:
-// the previous holder is lost, and the new one is down too, or is this node and draining. A previous holder that is down
+// the previous holder is lost, and the new one is down too, or is draining. A previous holder that is down
 // stays listed until the other nodes form a video quorum.
 func (scan *groupScan) listAbandonedMoves() (ends []placement.MoveEnd) {
 	view := scan.round.view
@@ -166,7 +166,7 @@ func (scan *groupScan) listAbandonedMoves() (ends []placement.MoveEnd) {
 	for slot := range view.GetCandidateSlots().All() {
 		holders := group.Slots[slot]
 		receiverState := view.Nodes[holders.Node].State
-		isAbandoned := receiverState == clustermap.StateDown || receiverState == clustermap.StateDraining && slot == scan.slot
+		isAbandoned := receiverState == clustermap.StateDown || receiverState == clustermap.StateDraining
 		if !isAbandoned || holders.Previous == clustermap.NoNode || view.Nodes[holders.Previous].State.IsServing() {
 			continue
 		}

@@ -162,7 +162,7 @@ func FindController(current *clustermap.Map, name string) (int, bool) {
 
 // IsMoveEndValid reports whether reporter may end the move that end names: the
 // previous holder may, and the new holder may if the previous one is down or removed.
-// If both holders of a candidate slot are down, any candidate of the group may.
+// If both holders of a candidate slot are down, or the previous one is lost and the new one is draining, any candidate of the group may.
 func IsMoveEndValid(current *clustermap.Map, reporter clustermap.NodeIndex, end placement.MoveEnd) bool {
 	if uint64(end.Group) >= uint64(len(current.Groups)) {
 		return false
@@ -176,12 +176,14 @@ func IsMoveEndValid(current *clustermap.Map, reporter clustermap.NodeIndex, end 
 		return false
 	}
 	previousState := current.Nodes[slot.Previous].State
-	if previousState == clustermap.StateDown && current.Nodes[slot.Node].State == clustermap.StateDown && current.GetCandidateSlots().Has(end.Slot) {
+	isPreviousLost := previousState == clustermap.StateDown || previousState == clustermap.StateRemoved
+	receiverState := current.Nodes[slot.Node].State
+	isAbandoned := previousState == clustermap.StateDown && receiverState == clustermap.StateDown || isPreviousLost && receiverState == clustermap.StateDraining
+	if isAbandoned && current.GetCandidateSlots().Has(end.Slot) {
 		if reporterSlot, isHolder := current.FindSlot(end.Group, reporter); isHolder {
 			return current.GetCandidateSlots().Has(reporterSlot)
 		}
 	}
-	isPreviousLost := previousState == clustermap.StateDown || previousState == clustermap.StateRemoved
 	return reporter == slot.Previous || (reporter == slot.Node && isPreviousLost)
 }
 
