@@ -193,6 +193,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A resumed node ran an abandoned `demote`](resumed-coordinator-ended-later-pin.md)
 - [A returning region fetched a video twice](returning-region-fetches-twice.md)
 - [A rollback to 0.2.0 with a failed disk counts as a lost machine (open)](rollback-with-failed-disk.md)
+- [A second wait for a tombstone delayed a refusal beyond 5 s](second-tombstone-wait-delayed-refusal.md)
 - [A shortage failed volumes until a restart](shortage-failed-volumes.md)
 - [A signal could fail a volume, and a start could shrink the ballast](interrupted-system-calls.md)
 - [A silent download failed only after 11 minutes](silent-download-waited-eleven-minutes.md)
@@ -275,6 +276,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: an upgrade undoes a `demote`](upgrade-undoes-demotion.md)
 - [Open: holders serve deleted videos after a long cut](holders-served-deletions-of-gap.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Open: rebalancing can take over 100 plans](slow-rebalancing.md)
 - [Open: separate faults empty every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)

@@ -15,6 +15,8 @@ The removal of a down node checks every group of its cell.
 
 **What failed.** At first the draining node repaired every record before it ended the move, so the drain of a full one never ended.
 Giving that node's slot to a third one lost 4 and 3 of 600 videos again. A third entry needs a map format that older nodes cannot read.
+An independent review then found two stalls within the fault budget: no deferred move started during any region's outage, and a draining node on a full file system could not end its move.
+The slots of failed nodes in other regions now move, and any candidate ends that move (`TestOtherCandidatesEndReversedMoveOfDrainingNode`).
 
 **Cost.** The repair of such a slot starts two map changes later. Without that quorum, or during a mass failure of its region, a slot whose holders are both down gets no receiver.
 Nodes of 0.3.0 or older end no move this way, so during an upgrade it may wait for the upgrade of a candidate.

@@ -213,32 +213,38 @@ func drawChange(t *rapid.T, f fleet, m *clustermap.Map) Change {
 	return changes[rapid.IntRange(0, len(changes)-1).Draw(t, "changeIndex")]
 }
 
+// applyRandomChanges checks each plan, and returns the last map and the change that marks its down nodes up.
+func applyRandomChanges(t *rapid.T) (*clustermap.Map, Change) {
+	f := fleet{width: rapid.IntRange(3, 9).Draw(t, "width"), nodesPerMachine: rapid.IntRange(1, 2).Draw(t, "nodesPerMachine")}
+	f.nodeCount = (f.width + rapid.IntRange(0, 4).Draw(t, "spareCount")) * f.nodesPerMachine
+	f.hasMixedWeights = rapid.Bool().Draw(t, "hasMixedWeights")
+	m := f.createMap(t)
+	for range rapid.IntRange(1, 15).Draw(t, "stepCount") {
+		before, change := m.Encode(), drawChange(t, f, m)
+		plan, err := PlanChange(m, change)
+		if !bytes.Equal(m.Encode(), before) || err != nil && strings.Contains(err.Error(), "invalid cluster map") {
+			t.Fatalf("PlanChange modified its input or built an invalid map: err=%v", err)
+		}
+		if err != nil {
+			continue
+		}
+		checkPlan(t, m, plan)
+		ends, stride := listMoveEnds(plan.Map), rapid.IntRange(1, 4).Draw(t, "endStride")
+		m, _ = EndMoves(plan.Map, slices.DeleteFunc(ends, func(end MoveEnd) bool { return (int(end.Group)+end.Slot)%stride != 0 }))
+	}
+	// Once every node that is down has returned, all accepted changes complete.
+	var recovery Change
+	for _, node := range m.Nodes {
+		if node.State == clustermap.StateDown {
+			recovery.MarkUp = append(recovery.MarkUp, node.Name)
+		}
+	}
+	return m, recovery
+}
+
 func TestRandomChangeSequencesKeepInvariantsAndConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := fleet{width: rapid.IntRange(3, 9).Draw(t, "width"), nodesPerMachine: rapid.IntRange(1, 2).Draw(t, "nodesPerMachine")}
-		f.nodeCount = (f.width + rapid.IntRange(0, 4).Draw(t, "spareCount")) * f.nodesPerMachine
-		f.hasMixedWeights = rapid.Bool().Draw(t, "hasMixedWeights")
-		m := f.createMap(t)
-		for range rapid.IntRange(1, 15).Draw(t, "stepCount") {
-			before, change := m.Encode(), drawChange(t, f, m)
-			plan, err := PlanChange(m, change)
-			if !bytes.Equal(m.Encode(), before) || err != nil && strings.Contains(err.Error(), "invalid cluster map") {
-				t.Fatalf("PlanChange modified its input or built an invalid map: err=%v", err)
-			}
-			if err != nil {
-				continue
-			}
-			checkPlan(t, m, plan)
-			ends, stride := listMoveEnds(plan.Map), rapid.IntRange(1, 4).Draw(t, "endStride")
-			m, _ = EndMoves(plan.Map, slices.DeleteFunc(ends, func(end MoveEnd) bool { return (int(end.Group)+end.Slot)%stride != 0 }))
-		}
-		// Once every node that is down has returned, all accepted changes complete.
-		var recovery Change
-		for _, node := range m.Nodes {
-			if node.State == clustermap.StateDown {
-				recovery.MarkUp = append(recovery.MarkUp, node.Name)
-			}
-		}
+		m, recovery := applyRandomChanges(t)
 		final, _ := completeChange(t, m, recovery)
 		for index, node := range final.Map.Nodes {
 			if groups := final.Map.GetNodeGroups(clustermap.NodeIndex(index)); node.State != clustermap.StateActive && len(groups) > 0 {

@@ -152,3 +152,23 @@ func TestDrainEndsAfterItsReceiverIsMarkedDown(t *testing.T) {
 		cluster.requireCounts(cluster.getSpareNode(1), 0, 0)
 	})
 }
+
+// A draining node on a full file system ends no move itself. This one completes no comparison of inventories.
+func TestOtherCandidatesEndReversedMoveOfDrainingNode(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.machinesPerRegion = settings.width + 2
+	runSimulation(t, settings, func(cluster *cluster) {
+		cluster.createHotVideo()
+		drained := cluster.getHolder(0)
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Summarize) })
+		cluster.drainNodes(drained)
+		receiver := cluster.getHolder(0)
+		crashAndMarkDown(cluster, receiver)
+		cluster.failSteps(func(current step) bool { return isResponse(current, wire.Summarize, drained) })
+		time.Sleep(5 * time.Minute)
+		if holder := cluster.getHolder(0); holder == drained || holder == receiver {
+			t.Errorf("holder=%s, expected a third node", holder.name)
+		}
+	})
+}

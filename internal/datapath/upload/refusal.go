@@ -77,7 +77,8 @@ func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Fai
 // confirmRefusal reports whether the candidates that store the tombstone of id by deadline are durable. A candidate
 // whose disk is too full for a tombstone counts too, because it had no space for the video.
 func confirmRefusal(view peer.View, id videoid.ID, deadline time.Time) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(deadline), abortWaitTimeout))
+	// abortUpload has already waited abortWaitTimeout, and a second such wait could exceed the 5 s of a refusal.
+	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(deadline), abortWaitTimeout/2))
 	defer cancel()
 	confirmed, expected := clustermap.SlotSet(0), view.GetCandidateSlots()
 	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: minWriteTimeout}) {
