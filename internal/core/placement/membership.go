@@ -142,9 +142,8 @@ func checkSpareMachines(m *clustermap.Map) error {
 			machineCount := len(machines)
 			if slices.Contains(machines, node.Machine) {
 				machineCount--
-			}
-			// The previous holder stays listed until a new receiver has the slot, so its machine cannot provide that receiver.
-			if node.State == clustermap.StateRemoved && slot.Previous != clustermap.NoNode {
+			} else if node.State == clustermap.StateRemoved && slot.Previous != clustermap.NoNode {
+				// The previous holder stays listed until a new receiver has the slot, so its machine cannot provide that receiver.
 				if previous := m.Nodes[slot.Previous]; !isStaying(previous) && slices.Contains(machines, previous.Machine) {
 					machineCount--
 				}

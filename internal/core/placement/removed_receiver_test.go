@@ -26,3 +26,13 @@ func TestRemovalOfReceiverWithoutSpareMachineIsRefused(t *testing.T) {
 		t.Errorf("the removed node is listed in groups=%v", groups)
 	}
 }
+
+// The other node of a removed receiver's machine can take its slot.
+func TestRemovalOfReceiverWithActiveSiblingIsAccepted(t *testing.T) {
+	removing := applyChange(t, fleet{3, 8, 2, false}.createMap(t), Change{Remove: []string{"east-0"}})
+	receiver := removing.Moves[0].To
+	final, _ := completeChange(t, removing.Map, Change{Remove: []string{removing.Map.Nodes[receiver].Name}})
+	if groups := final.Map.GetNodeGroups(receiver); len(groups) > 0 {
+		t.Errorf("the removed node is listed in groups=%v", groups)
+	}
+}

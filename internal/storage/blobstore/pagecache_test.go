@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -107,8 +108,19 @@ func TestSegmentIsUnlinkedOnlyOnDurableCheckpoint(t *testing.T) {
 		harness.expectSuccess(harness.Drop([]blobstore.Key{markers[0].Key}))
 		crash.syncCount.Store(0)
 		_ = harness.Close() // The crash fails its checkpoint.
-		harness = newModelHarness(t, disk)
+		// Reclamation also writes a new checkpoint, so the power is cut at the start of that one too.
+		var imageBeforeCheckpoint atomic.Pointer[diskmodel.FileSystem]
+		observedDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if strings.Contains(operation.Path, "/index/") && operation.Kind == errorfs.OpCreate {
+				imageBeforeCheckpoint.CompareAndSwap(nil, disk.CloneAfterPowerLoss())
+			}
+			return nil
+		}))
+		harness = newModelHarness(t, disk, func(options *blobstore.Options) { options.FileSystem = observedDisk })
 		harness.expectSuccess(harness.ReclaimSpace())
+		if image := imageBeforeCheckpoint.Load(); image != nil {
+			expectSameContent(t, newModelHarness(t, image), harness)
+		}
 		expectSameContent(t, newModelHarness(t, disk.CloneAfterPowerLoss()), harness)
 		return crash.hasCrashed()
 	})

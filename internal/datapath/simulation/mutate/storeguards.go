@@ -50,8 +50,8 @@ func listStoreGuards() []guard {
 			"TestRestartCountsOnlyDurableRecords",
 		},
 		{
-			"the store unlinks a segment only on a durable checkpoint", storeDirectory + "database.go",
-			"strings.HasPrefix(name, manifestPrefix)", "strings.HasPrefix(name, \"none\")",
+			"the store unlinks a segment only on a durable checkpoint", storeDirectory + "reclaim.go",
+			"err := volume.writeCheckpoint()", "err := error(nil)",
 			"TestSegmentIsUnlinkedOnlyOnDurableCheckpoint",
 		},
 		{
