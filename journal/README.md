@@ -274,6 +274,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
 - [Open: an upgrade undoes a `demote`](upgrade-undoes-demotion.md)
+- [Open: an upload fails late when disks stall again](late-refusal-in-repeated-stall.md)
 - [Open: holders serve deleted videos after a long cut](holders-served-deletions-of-gap.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Open: rebalancing can take over 100 plans](slow-rebalancing.md)
@@ -307,6 +308,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The repair queue counted deleted videos](stale-repair-queue.md)
 - [The runbooks let an isolated region refill nginx's cache after a takedown](takedown-behind-isolated-nginx.md)
 - [The scrubber skipped the headers of replicas](scrub-skipped-replica-headers.md)
+- [The simulation judged a status by an older map](status-oracle-used-older-map.md)
 - [The simulation's test process grew without bound](simulation-heap-grew-without-bound.md)
 - [The status advised replacing a disk that was still opening](opening-disk-reported-as-failed.md)
 - [The status compares records](status-by-records.md)

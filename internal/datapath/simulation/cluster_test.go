@@ -63,6 +63,7 @@ type cluster struct {
 	random           *rand.Rand // For latencies and losses. The schedule has its own generator.
 	bootstrapMap     *clustermap.Map
 	currentMap       *clustermap.Map
+	publishedMaps    []*clustermap.Map
 	isControllerDown bool
 	nodes            []*node // By clustermap.NodeIndex.
 	caches           []*cache.Cache

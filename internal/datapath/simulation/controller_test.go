@@ -160,7 +160,7 @@ func (cluster *cluster) changeMapLocked(change placement.Change) error {
 }
 
 func (cluster *cluster) publishMapLocked(next *clustermap.Map) {
-	cluster.currentMap = next
+	cluster.currentMap, cluster.publishedMaps = next, append(cluster.publishedMaps, next)
 	for index, member := range next.Nodes {
 		if index == len(cluster.nodes) {
 			cluster.addNodeLocked(clustermap.NodeIndex(index))

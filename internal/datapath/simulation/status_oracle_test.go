@@ -67,9 +67,13 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 			delete(indexed, past.video)
 		}
 		cluster.addIndexedRecordsLocked(indexed)
+		// A status describes the newest map that its reports reveal, which may be newer than view.
+		assessedMap := cluster.publishedMaps[slices.IndexFunc(cluster.publishedMaps, func(published *clustermap.Map) bool {
+			return uint64(published.Epoch) == actual.Epoch
+		})]
 		for subject, recordsByNode := range indexed {
 			if !subject.isDeleteRequested {
-				cluster.checkVerdictLocked(&actual, view.Groups[subject.id.GetGroup()].Slots, subject, recordsByNode)
+				cluster.checkVerdictLocked(&actual, assessedMap.Groups[subject.id.GetGroup()].Slots, subject, recordsByNode)
 			}
 		}
 	})
