@@ -26,6 +26,8 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
+	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -117,11 +119,30 @@ func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 		cluster.startNodes(cluster.listNodes()...)
 		go cluster.runController()
 		time.Sleep(time.Second)
-		if !settings.skipsReadyWait && !*skipReadyWaitFlag {
-			cluster.waitUntilReady()
+		if !settings.skipsReadyWait {
+			cluster.waitForInitialPurges()
+			if !*skipReadyWaitFlag {
+				cluster.waitUntilReady()
+			}
 		}
 		scenario(cluster)
 	})
+}
+
+// waitForInitialPurges returns once every node has confirmed its deletion log. The first confirmation empties the node's
+// cache and its retained rebuilds, and can follow the pull at 1 s. The timeout is no failure, because a mutant never confirms.
+func (cluster *cluster) waitForInitialPurges() {
+	const timeout = 4 * time.Second
+	for _, member := range cluster.listNodes() {
+		view := cluster.getProcess(member).dataPath.Network.GetView()
+		for ; time.Since(cluster.startedAt) < timeout; time.Sleep(10 * time.Millisecond) {
+			pulled, err := peer.Call(cluster.ctx, view, view.Self, wire.PullDeletions, &wire.PullDeletionsRequest{}, peer.Options{})
+			cluster.requireSuccess(err)
+			if pulled.UnconfirmedMillis < time.Since(cluster.startedAt).Milliseconds() {
+				break
+			}
+		}
+	}
 }
 
 // waitUntilReady returns once every node serves all its groups.
