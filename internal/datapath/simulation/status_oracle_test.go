@@ -60,6 +60,12 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 	})
 	actual := status.CollectStatus(running.ctx, view)
 	cluster.withLock(func() {
+		// A status describes the newest map that its reports reveal, which may be newer than view.
+		mapIndex := slices.IndexFunc(cluster.publishedMaps, func(published *clustermap.Map) bool { return uint64(published.Epoch) == actual.Epoch })
+		if mapIndex < 0 || actual.Epoch < uint64(view.Epoch) {
+			cluster.failLocked(nil, "the status of node=%s has epoch=%d, expected a published epoch of at least %d", running.name, actual.Epoch, view.Epoch)
+			return
+		}
 		if cluster.counts["crashes"] != crashCount { // A node may have run at neither instant.
 			return
 		}
@@ -67,10 +73,7 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 			delete(indexed, past.video)
 		}
 		cluster.addIndexedRecordsLocked(indexed)
-		// A status describes the newest map that its reports reveal, which may be newer than view.
-		assessedMap := cluster.publishedMaps[slices.IndexFunc(cluster.publishedMaps, func(published *clustermap.Map) bool {
-			return uint64(published.Epoch) == actual.Epoch
-		})]
+		assessedMap := cluster.publishedMaps[mapIndex]
 		for subject, recordsByNode := range indexed {
 			if !subject.isDeleteRequested {
 				cluster.checkVerdictLocked(&actual, assessedMap.Groups[subject.id.GetGroup()].Slots, subject, recordsByNode)
