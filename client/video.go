@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -57,16 +58,20 @@ func parseID(text string) (videoid.ID, error) {
 	return id, nil
 }
 
-// hasSeveralIDs finds the IDs in text whatever separates them.
+// hasSeveralIDs finds the distinct IDs in text whatever separates them.
 func hasSeveralIDs(text string) bool {
-	idCount := 0
-	for start := 0; start+(2-idCount)*videoid.TextLength <= len(text); start++ {
-		if _, err := videoid.Parse(text[start : start+videoid.TextLength]); err == nil {
-			if idCount++; idCount == 2 {
-				return true
-			}
-			start += videoid.TextLength - 1
+	// A token in a query parses as an ID at one offset in 256. It is within these bounds, as every issued ID is, at one in 2^32.
+	const maxSizeBytes, maxGroup = 1 << 32, 1 << 24
+	var first videoid.ID
+	for start := 0; start+videoid.TextLength <= len(text); start++ {
+		id, err := videoid.Parse(text[start : start+videoid.TextLength])
+		if err != nil || id.GetSizeBytes() > maxSizeBytes || id.GetGroup() > maxGroup {
+			continue
 		}
+		if first = cmp.Or(first, id); id != first {
+			return true
+		}
+		start += videoid.TextLength - 1
 	}
 	return false
 }

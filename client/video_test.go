@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/base64"
 	"errors"
 	"testing"
 
@@ -20,4 +21,18 @@ func FuzzSeveralIDsAreRefused(f *testing.F) {
 			t.Errorf("prefix=%q separator=%q err=%v", prefix, separator, err)
 		}
 	})
+}
+
+func TestQueryOfAVideoURLIsNoSecondID(t *testing.T) {
+	id, _ := videotest.GenerateVideo(1, 0, 10)
+	queries := []string{"filename=" + id.String() + ".mp4"}
+	for seed := range uint64(200) {
+		_, signature := videotest.GenerateVideo(seed, 0, 512)
+		queries = append(queries, "token="+base64.RawURLEncoding.EncodeToString(signature))
+	}
+	for _, query := range queries {
+		if video, err := ParseID("https://a.invalid/v1/videos/" + id.String() + ".mp4?" + query); err != nil || video.ID != id.String() {
+			t.Fatalf("query=%q id=%q err=%v", query, video.ID, err)
+		}
+	}
 }
