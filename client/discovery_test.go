@@ -27,3 +27,17 @@ func TestListDiscoversTheAdminURLsOfItsEndpointsEachTime(t *testing.T) {
 		t.Errorf("listedHosts=%q expectedHosts=%q", listedHosts, expectedHosts)
 	}
 }
+
+func TestListUsesEveryNodeIfOneEndpointIsALoadBalancer(t *testing.T) {
+	c := newTestClient(t, []string{"https://balancer.invalid", "https://a.invalid"}, Options{Transport: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Hostname() == "a.invalid" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprint(writer, `{"nodes": [{"url": "https://a.invalid", "admin_url": "https://a.invalid:1"},
+			{"url": "https://other.invalid", "admin_url": "https://other.invalid:1"}]}`)
+	})})
+	for _, err := range c.List(t.Context()) {
+		t.Fatal(err)
+	}
+}

@@ -94,8 +94,8 @@ func (c *Client) findAdminEndpoints(ctx context.Context) (discovered *endpointSe
 	return discovered, err
 }
 
-// readAdminEndpoints returns the admin URLs of the nodes that are endpoints. If none is,
-// the endpoints are load balancers, which stand for every node.
+// readAdminEndpoints returns the admin URLs of the nodes that are endpoints. An endpoint
+// that is no node's URL is a load balancer, which stands for every node.
 func readAdminEndpoints(a *attempt) (*endpointSet, error) {
 	var document struct {
 		Nodes []struct {
@@ -107,7 +107,9 @@ func readAdminEndpoints(a *attempt) (*endpointSet, error) {
 		return nil, err
 	}
 	var addresses, endpointAddresses []string
+	isNodeURL := map[string]bool{}
 	for _, node := range document.Nodes {
+		isNodeURL[node.URL] = true
 		if node.AdminURL != "" {
 			addresses = append(addresses, node.AdminURL)
 			if slices.ContainsFunc(a.client.endpoints.endpoints, func(e *endpoint) bool { return e.baseURL == node.URL }) {
@@ -115,7 +117,8 @@ func readAdminEndpoints(a *attempt) (*endpointSet, error) {
 			}
 		}
 	}
-	if len(endpointAddresses) > 0 {
+	hasLoadBalancer := slices.ContainsFunc(a.client.endpoints.endpoints, func(e *endpoint) bool { return !isNodeURL[e.baseURL] })
+	if len(endpointAddresses) > 0 && !hasLoadBalancer {
 		addresses = endpointAddresses
 	}
 	if len(addresses) == 0 {
