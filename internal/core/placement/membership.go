@@ -88,7 +88,7 @@ func changeState(node clustermap.Node, state clustermap.NodeState) clustermap.No
 	if state == clustermap.StateActive && node.ResumesDraining {
 		state = clustermap.StateDraining
 	}
-	node.ResumesDraining = state == clustermap.StateDown && (node.ResumesDraining || node.State == clustermap.StateDraining)
+	node.ResumesDraining = state == clustermap.StateDown && isDraining(node)
 	node.State = state
 	return node
 }
@@ -122,6 +122,10 @@ func isStaying(node clustermap.Node) bool {
 	return node.State == clustermap.StateActive || node.State == clustermap.StateDown && !node.ResumesDraining
 }
 
+func isDraining(node clustermap.Node) bool {
+	return node.State == clustermap.StateDraining || node.ResumesDraining
+}
+
 // checkSpareMachines verifies that every slot of a draining or removed node can
 // move later. A slot never moves within a machine, so the node's cell needs
 // Width other machines in that region.
@@ -134,24 +138,27 @@ func checkSpareMachines(m *clustermap.Map) error {
 	}
 	for _, group := range m.Groups {
 		for _, slot := range group.Slots {
-			node := m.Nodes[slot.Node]
-			if isStaying(node) {
-				continue
-			}
-			machines := stayingMachines[node.Cell][node.Region]
-			machineCount := len(machines)
-			if slices.Contains(machines, node.Machine) {
-				machineCount--
-			} else if node.State == clustermap.StateRemoved && slot.Previous != clustermap.NoNode {
-				// The previous holder stays listed until a new receiver has the slot, so its machine cannot provide that receiver.
-				if previous := m.Nodes[slot.Previous]; !isStaying(previous) && slices.Contains(machines, previous.Machine) {
-					machineCount--
+			for _, holder := range [...]clustermap.NodeIndex{slot.Node, slot.Previous} {
+				// A draining previous holder gets the slot back if the receiver goes down.
+				if holder == clustermap.NoNode || isStaying(m.Nodes[holder]) || holder == slot.Previous && !isDraining(m.Nodes[holder]) {
+					continue
 				}
-			}
-			if machineCount < m.Width {
-				return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
-					"but stripe width %d needs %d: add %d more to that cell first",
-					node.Name, node.Cell, machineCount, m.Regions[node.Region], m.Width, m.Width, m.Width-machineCount)
+				node := m.Nodes[holder]
+				machines := stayingMachines[node.Cell][node.Region]
+				machineCount := len(machines)
+				if slices.Contains(machines, node.Machine) {
+					machineCount--
+				} else if node.State == clustermap.StateRemoved && slot.Previous != clustermap.NoNode {
+					// The previous holder stays listed until a new receiver has the slot, so its machine cannot provide that receiver.
+					if previous := m.Nodes[slot.Previous]; !isStaying(previous) && slices.Contains(machines, previous.Machine) {
+						machineCount--
+					}
+				}
+				if machineCount < m.Width {
+					return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
+						"but stripe width %d needs %d: add %d more to that cell first",
+						node.Name, node.Cell, machineCount, m.Regions[node.Region], m.Width, m.Width, m.Width-machineCount)
+				}
 			}
 		}
 	}

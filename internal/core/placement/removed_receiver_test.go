@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -34,5 +35,33 @@ func TestRemovalOfReceiverWithActiveSiblingIsAccepted(t *testing.T) {
 	final, _ := completeChange(t, removing.Map, Change{Remove: []string{removing.Map.Nodes[receiver].Name}})
 	if groups := final.Map.GetNodeGroups(receiver); len(groups) > 0 {
 		t.Errorf("the removed node is listed in groups=%v", groups)
+	}
+}
+
+// A move whose receiver goes down returns its slot to the draining node, which then needs a spare machine again.
+func TestAcceptedDrainsEndAfterOutageOfReceiver(t *testing.T) {
+	const nodeCount = 7 // Three machines of two nodes, and one of one.
+	initial := fleet{3, nodeCount, 2, false}.createMap(t)
+	acceptedCount := 0
+	for sequence := range nodeCount * nodeCount * nodeCount {
+		first, second, down := fmt.Sprint("east-", sequence%nodeCount), fmt.Sprint("east-", sequence/nodeCount%nodeCount), fmt.Sprint("east-", sequence/nodeCount/nodeCount)
+		draining, err := PlanChange(applyChange(t, initial, Change{Drain: []string{first}}).Map, Change{Drain: []string{second}})
+		if err != nil {
+			if !strings.Contains(err.Error(), "add 1 more") {
+				t.Fatalf("first=%s second=%s err=%v, expected a refusal that asks for one machine", first, second, err)
+			}
+			continue
+		}
+		acceptedCount++
+		outage := applyChange(t, draining.Map, Change{MarkDown: []string{down}}).Map
+		final, _ := completeChange(t, outage, Change{MarkUp: []string{down}})
+		for _, name := range []string{first, second} {
+			if drained, _ := final.Map.FindNode(name); len(final.Map.GetNodeGroups(drained)) > 0 {
+				t.Fatalf("first=%s second=%s down=%s: node=%s still has slots", first, second, down, name)
+			}
+		}
+	}
+	if acceptedCount == 0 {
+		t.Error("every second drain was refused")
 	}
 }
