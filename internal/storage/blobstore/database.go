@@ -76,6 +76,7 @@ func (database *database) buildOptions(scheduler *compactionScheduler) *pebble.O
 			BackgroundError: func(err error) {
 				scheduler.isPaused.Store(true) // Pebble would retry at once, without bound.
 				database.onError(markCorruption(err))
+				database.delayRetryAfterFatal()
 			},
 			// The default is Fatalf. The error also reaches the caller or BackgroundError.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},

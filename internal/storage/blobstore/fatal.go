@@ -10,7 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const resourceRetryInterval = 20 * time.Millisecond
+const (
+	resourceRetryInterval = 20 * time.Millisecond
+	fatalRetryInterval    = time.Second
+)
 
 // pebbleLogger turns Pebble's process exit into the failure of one volume.
 type pebbleLogger struct{ database *database }
@@ -30,6 +33,16 @@ func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
 		logger.database.onError(logger.database.fatalErr)
 	})
 	select {}
+}
+
+// delayRetryAfterFatal paces the collector of table statistics. It repeats a failed read at once until Pebble is
+// closed, which is impossible after Fatalf.
+func (database *database) delayRetryAfterFatal() {
+	select {
+	case <-database.fatal:
+		time.Sleep(fatalRetryInterval)
+	default:
+	}
 }
 
 // indexFileSystem routes a failed directory fsync to Fatalf. Pebble would panic, possibly on one of
