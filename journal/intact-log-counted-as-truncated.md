@@ -25,5 +25,6 @@ and its ends count whenever that file was recreated. A volume that started on a 
 **Tests.** `TestIntactLogIsNeverTruncated` runs seeded histories of writes, unlogged drops, compactions, crashes within operations, rebuilds, and emulated rollbacks and upgrades.
 `TestCrashAfterLongRebuildIsNoTruncation` covers the third row, and `TestRestoreWithoutTemporaryFilesClearsValues` and `TestUpgradeOnFullDiskSavesLogEpochLater` the two gaps. `TestOlderLogWithoutEpochClearsValues` is the expected failure.
 
-A start whose `CHECKPOINT` lags its index now makes a new checkpoint due, which also protects compaction from an index that is not durable. The mutant that omitted the fsync of that index so became equivalent.
-It now omits compaction's checkpoint instead, and `TestSegmentIsUnlinkedOnlyOnDurableCheckpoint` also cuts the power at the start of a checkpoint.
+A start whose `CHECKPOINT` lags its index now makes a new checkpoint due, so the mutant that omits the fsync of a loaded index survived `TestSegmentIsUnlinkedOnlyOnDurableCheckpoint`.
+That test now guards compaction's checkpoint, and also cuts the power at the start of it. The old mutant was first taken for equivalent, which was wrong: an unlogged drop on a full disk changes
+neither the end of the log nor that of a segment with other live records, so no checkpoint is due. `TestRestartLoadsOnlyDurableCheckpoint` catches it in that case, and both mutants are run.

@@ -126,6 +126,40 @@ func TestSegmentIsUnlinkedOnlyOnDurableCheckpoint(t *testing.T) {
 	})
 }
 
+// An unlogged drop changes neither LogEnd nor the segment ends, so no checkpoint is due after the restart. Only the
+// fsync of the MANIFEST then keeps a power loss from restoring a record that reclamation may have erased.
+func TestRestartLoadsOnlyDurableCheckpoint(t *testing.T) {
+	fragments := storetest.NewRecords(0, 2, blobstore.KindFragment, 100)
+	hasLoadedInterruptedCheckpoint := false
+	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
+		disk := diskmodel.New()
+		harness := newModelHarness(t, disk)
+		storetest.PutRecords(t, harness, fragments...)
+		crash.syncCount.Store(math.MinInt64)
+		harness.restartWith(func() {
+			harness.options.FileSystem = errorfs.Wrap(crash.wrapFileSystem(disk), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".segment") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		})
+		harness.StopMaintenance()
+		storetest.ExpectError(t, harness.Drop([]blobstore.Key{fragments[0].Key}), blobstore.ErrFull)
+		harness.expectSuccess(harness.Evict([]blobstore.Key{fragments[0].Key}))
+		crash.syncCount.Store(0)
+		_ = harness.Close() // The crash fails its checkpoint.
+		harness = newModelHarness(t, disk)
+		harness.StopMaintenance()
+		expectSameContent(t, newModelHarness(t, disk.CloneAfterPowerLoss()), harness)
+		hasLoadedInterruptedCheckpoint = hasLoadedInterruptedCheckpoint || crash.hasCrashed() && harness.GetUsage().FragmentCount == 1
+		return crash.hasCrashed()
+	})
+	if !hasLoadedInterruptedCheckpoint && getSampleStride() == 1 {
+		t.Fatal("no restart loaded an interrupted checkpoint")
+	}
+}
+
 func TestInterruptedFormatBecomesDurable(t *testing.T) {
 	forEachCrash(t, func(t *testing.T, crash *processCrash) bool {
 		disk := diskmodel.New()

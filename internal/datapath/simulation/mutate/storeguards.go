@@ -50,6 +50,11 @@ func listStoreGuards() []guard {
 			"TestRestartCountsOnlyDurableRecords",
 		},
 		{
+			"the store loads only a durable checkpoint", storeDirectory + "database.go",
+			"strings.HasPrefix(name, manifestPrefix)", "strings.HasPrefix(name, \"none\")",
+			"TestRestartLoadsOnlyDurableCheckpoint",
+		},
+		{
 			"the store unlinks a segment only on a durable checkpoint", storeDirectory + "reclaim.go",
 			"err := volume.writeCheckpoint()", "err := error(nil)",
 			"TestSegmentIsUnlinkedOnlyOnDurableCheckpoint",
