@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -139,6 +140,24 @@ func TestNginxSendsNoUploadToAnIsolatedNode(t *testing.T) {
 	proxyURL := newNamingSite(t, "east", "/healthz/regions").startPlainNginx(os.DevNull, "400ms", "20s")
 	if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", ""); strings.HasPrefix(nodeName, "east") {
 		t.Errorf("an upload reached the isolated nodeName=%s", nodeName)
+	}
+}
+
+func TestNginxChecksTheOtherRegionIfItsOwnIsDown(t *testing.T) {
+	t.Parallel()
+	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if nodeName != "central-1" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(writer, nodeName+string(body))
+	})
+	proxyURL := site.startPlainNginx(os.DevNull, "400ms", "20s",
+		"central-0.example.com:7000", site.nodeAddresses["central-0"]+"; server "+site.nodeAddresses["central-1"])
+	for _, path := range slices.Repeat([]string{"/v1/videos", "/v1/upload-urls"}, 10) {
+		if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+path, ""); nodeName != "central-1" {
+			t.Errorf("path=%s reached nodeName=%s, which fails its health check", path, nodeName)
+		}
 	}
 }
 
