@@ -5,7 +5,7 @@
 **Causes.** Package `os` repeats a call that returns `EINTR`, but Pebble's `fallocate`, `fdatasync` and `sync_file_range`, and the store's own system calls, did not. Any unknown error fails a volume.
 And a volume without `STATE` passed for new, so it replaced its ballast with one page, the size for an index that was not loaded yet.
 
-**Fix.** Those calls are repeated, and so is the `ftruncate` of the cache's memory file, which has no test. The ones that remain are advice, or fall back to an ordinary read. A start allocates a ballast only if there is none.
+**Fix.** Those calls are repeated, and so is the `ftruncate` of the cache's memory file (`TestInterruptedTruncationIsRepeated`). The ones that remain are advice, or fall back to an ordinary read. A start allocates a ballast only if there is none.
 
 **Cost.** None.
 

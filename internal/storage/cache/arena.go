@@ -41,15 +41,15 @@ func newArena(extentCount int64) (*arena, error) {
 		return nil, fmt.Errorf("create cache memfd: %w", err)
 	}
 	created := &arena{descriptor: descriptor}
-	if err := created.mapFile(int(extentCount * extentBytes)); err != nil {
+	if err := created.mapFile(int(extentCount*extentBytes), unix.Ftruncate); err != nil {
 		created.close()
 		return nil, fmt.Errorf("map cache memfd: sizeBytes=%d: %w", extentCount*extentBytes, err)
 	}
 	return created, nil
 }
 
-func (arena *arena) mapFile(sizeBytes int) (err error) {
-	if err := fsutil.RetryOnEINTR(func() error { return unix.Ftruncate(arena.descriptor, int64(sizeBytes)) }); err != nil {
+func (arena *arena) mapFile(sizeBytes int, truncateFile func(descriptor int, sizeBytes int64) error) (err error) {
+	if err := fsutil.RetryOnEINTR(func() error { return truncateFile(arena.descriptor, int64(sizeBytes)) }); err != nil {
 		return err
 	}
 	if arena.reservation, err = unix.Mmap(-1, 0, sizeBytes+extentBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
