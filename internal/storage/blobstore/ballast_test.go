@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,4 +85,20 @@ func TestVolumeWithoutStateKeepsItsBallast(t *testing.T) {
 			t.Errorf("ballastBytes=%d, expected at least 8192", ballastBytes)
 		}
 	})
+}
+
+// The CHECKPOINT of a large volume exceeds the free space that a checkpoint requires.
+func TestCheckpointWithoutSpaceLeavesNoPartialFile(t *testing.T) {
+	harness := newMemoryHarness(t, withInjector(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, "CHECKPOINT.tmp") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	harness.StopMaintenance()
+	storetest.PutRecords(t, harness, storetest.NewRecord(0, blobstore.KindFragment, 100))
+	storetest.ExpectError(t, harness.WriteCheckpoints(), blobstore.ErrFull)
+	if paths := harness.listFiles("/data/capacity", "CHECKPOINT.tmp"); len(paths) > 0 {
+		t.Fatalf("paths=%v keep the last free space from tombstones", paths)
+	}
 }

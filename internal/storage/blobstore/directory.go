@@ -114,7 +114,12 @@ func (directory directory) createDurably() error {
 
 // writeDocument atomically and durably replaces a file with two lines: JSON, and its CRC-32C in hex.
 // document must encode as a nonempty object, to which the fields of documentStamp are added.
-func (directory directory) writeDocument(name string, document any) error {
+func (directory directory) writeDocument(name string, document any) (err error) {
+	defer func() {
+		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
+			err = errors.Join(err, directory.removeFile(name+temporarySuffix))
+		}
+	}()
 	line, err := json.Marshal(document)
 	if err != nil {
 		return err

@@ -251,11 +251,7 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 		ownCopy := *document
 		ownCopy.IdentityBirthTime = volume.identityBirthTime
 		ownCopy.TailEnds, ownCopy.LogEpoch = volume.index.listTailEnds(), volume.index.logEpoch
-		err := volume.writeDocument(stateFileName, &ownCopy)
-		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
-			err = errors.Join(err, volume.removeFile(stateFileName+temporarySuffix))
-		}
-		return err
+		return volume.writeDocument(stateFileName, &ownCopy)
 	})
 	if err == nil {
 		state.setStoredState(volume, document)

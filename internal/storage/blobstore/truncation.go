@@ -52,7 +52,7 @@ func (volume *volume) saveLogEpoch() error {
 	}
 	err := volume.writeDocument(epochFileName, epochDocument{formatVersion, volume.index.logEpoch})
 	if volume.isLogEpochSaved.Store(err == nil); isOutOfSpace(err) {
-		return volume.removeFile(epochFileName + temporarySuffix)
+		return nil
 	}
 	return err
 }
