@@ -7,6 +7,6 @@
 **Fix.** A start compares all videos if it has lost records, or lacks a recorded end of any log epoch. A corrupt last drop looks like a torn tail, so any gap starts the same comparison.
 That one runs while the node serves, because a power loss can tear a tail on every node at once.
 
-**Cost.** One scan of the indexes after such a start. A restart during the background scan does not resume it once a checkpoint has passed the gap.
+**Cost.** One scan of the indexes after such a start. A restart [repeats an interrupted scan](interrupted-scan-kept-deleted-bytes.md).
 
 **Test.** `TestLostDropDoesNotReviveDeletedReplica`.

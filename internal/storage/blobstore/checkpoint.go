@@ -69,7 +69,9 @@ type checkpoint struct {
 func (index *index) captureCheckpoint() *checkpoint {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	encodedSummary := encodeStruct(index.summary)
+	storedSummary := index.summary
+	storedSummary.NeedsReconciliation = storedSummary.NeedsReconciliation || index.hasUnscannedGap.Load()
+	encodedSummary := encodeStruct(storedSummary)
 	for id := range index.suspects {
 		encodedSummary = append(encodedSummary, id[:]...)
 	}

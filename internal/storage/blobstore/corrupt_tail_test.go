@@ -1,14 +1,19 @@
 package blobstore_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -71,4 +76,57 @@ func TestLostDropDoesNotReviveDeletedReplica(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestInterruptedScanAfterLogGapIsRepeated(t *testing.T) {
+	harness, replicas := newMemoryHarness(t), storetest.NewRecords(0, 2, blobstore.KindReplica, 100)
+	harness.StopMaintenance()
+	storetest.PutRecords(t, harness, replicas...)
+	harness.expectSuccess(harness.WriteCheckpoints())
+	path, _ := harness.LocateRecord(replicas[0].Key)
+	// The first drop of the commit is corrupt, so the second takes the end of the log past the gap.
+	corruptOffset := len(harness.readFile(path)) + blobstore.HeaderBytes - 1
+	storetest.PutRecords(t, harness, storetest.NewRecords(0, 2, blobstore.KindTombstone, 0)...)
+	harness.overwriteBytes(path, int64(corruptOffset), []byte{^harness.readFile(path)[corruptOffset]})
+	harness.expectSuccess(harness.PersistCheckpoint(1))
+
+	image, resumed := harness.cloneCrashImage(0, 0), make(chan struct{})
+	resumeScan := sync.OnceFunc(func() { close(resumed) })
+	defer resumeScan()
+	harness.restartWith(func() {
+		harness.memory, harness.options.FileSystem = image, linkLockingFileSystem{image, &harness.linkMutex}
+		withInjector(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".segment") {
+				<-resumed // The scan cannot log its drop.
+			}
+			return nil
+		})(&harness.options)
+	})
+	harness.expectSuccess(harness.PersistCheckpoint(0))
+	image = harness.cloneCrashImage(0, 0)
+	if replicaCount := harness.GetUsage().ReplicaCount; replicaCount != 1 {
+		t.Fatalf("replicaCount=%d during the scan, expected 1", replicaCount)
+	}
+	resumeScan()
+	harness.restartFrom(image)
+	testsupport.WaitUntil(t, 20*time.Second, "the replica is dropped", func() bool { return harness.GetUsage().ReplicaCount == 0 })
+}
+
+// See journal/corrupt-last-tombstone-passed-for-torn-tail.md.
+func TestCorruptCheckpointedTombstoneClearsValuesInRebuild(t *testing.T) {
+	harness, tombstone := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindTombstone, 0)
+	storetest.PutRecords(t, harness, tombstone)
+	harness.expectSuccess(harness.SetValue("name", []byte("synced")))
+	path, offset := harness.LocateRecord(tombstone.Key)
+	corruptOffset := offset + blobstore.HeaderBytes - 20
+	harness.restartWith(func() {
+		harness.overwriteBytes(path, corruptOffset, []byte{^harness.readFile(path)[corruptOffset]})
+		harness.removeIndexes()
+	})
+	harness.expectMissing(tombstone)
+	value, err := harness.GetValue("name")
+	if harness.expectSuccess(err); value != nil {
+		err = errors.New("the values remain, although the rebuild has lost a tombstone")
+	}
+	knownbug.ExpectFailure(t, err)
 }

@@ -83,3 +83,11 @@ func (store *DiskStore) StopMaintenance() {
 		volume.maintenance.stop()
 	}
 }
+
+// PersistCheckpoint writes the checkpoint of the volume at volumeIndex, even if that is stalled.
+func (store *DiskStore) PersistCheckpoint(volumeIndex int) error {
+	volume := store.volumes.Load().volumes[volumeIndex]
+	volume.checkpointMutex.Lock()
+	defer volume.checkpointMutex.Unlock()
+	return volume.index.persistCheckpoint(volume.index.captureCheckpoint())
+}

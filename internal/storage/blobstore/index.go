@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -40,6 +41,9 @@ type index struct {
 	// record out of the tail, so it lists them for the reconciliation after a crash.
 	suspects                   map[videoid.ID]struct{}
 	reconciliationRequestCount uint64
+	// hasUnscannedGap is set until the scan after a gap in the log has succeeded. A checkpoint may take that gap out of
+	// the tail, so it stores this as NeedsReconciliation.
+	hasUnscannedGap atomic.Bool
 
 	liveBytes, allocatedBytes int64 // sums over segments
 	tailRecordCount           int64 // records since the last checkpoint

@@ -47,7 +47,11 @@ func (store *DiskStore) reconcileAfterLogGap() {
 	if !slices.ContainsFunc(set.listHealthy(), func(volume *volume) bool { return volume.hasLogGap }) {
 		return
 	}
-	if err := store.reconcileAllVideos(set); err != nil && !store.isClosed.Load() {
+	if err := store.reconcileAllVideos(set); err == nil {
+		for _, volume := range set.listHealthy() {
+			volume.index.hasUnscannedGap.Store(false)
+		}
+	} else if !store.isClosed.Load() {
 		store.logger.Warn("duplicate records remain across volumes", "error", err)
 	}
 }
