@@ -2,8 +2,10 @@
 
 **Found by** 56,000 further cases of `TestRandomChangeSequencesKeepInvariantsAndConverge`, of which one exceeded its limit of 100 plans. It does in 0.3.0 too, and was not run on real processes.
 
-**Cause.** With two nodes per machine and mixed weights, slots pass from one node to another through a third, and each plan moves only one along each step. The case ends a few plans later.
+**Cause.** A node joins a machine that already holds a slot of every group, so it can gain slots only from its siblings. Both ends of a move must be on different machines, so each slot passes through a third node.
+That node is at its target, and a move must lower the sum of squared deficits, so it gives up one slot and gets one back in each plan. The case needs about 105 slots, and ends balanced after 101 plans.
 
-**Tried.** Nothing.
+**Not changed.** Larger batches need a third node that leaves its target, which gives up the proof that rebalancing ends. Moves within a machine would change the rule that a group's holders are on distinct machines.
+Every plan of the case keeps the invariants, so the bug costs only time.
 
 **Test.** `TestRebalancingOfMixedWeightsEndsWithin100Plans` is the expected failure.
