@@ -36,13 +36,25 @@ func TestColdNodeFootprint(t *testing.T) {
 	harness.putSeparately(slices.Concat(fragments, storetest.NewRecords(0, 8, blobstore.KindCommitMarker, 0)))
 	harness.expectSuccess(errors.Join(harness.WriteCheckpoints(), harness.Drop(storetest.ListKeys(append(replicas, large)))))
 
+	segmentPath, _ := harness.LocateRecord(fragments[0].Key)
 	var overheadBytes int64
 	defer func() { t.Logf("overheadBytes=%d", overheadBytes) }()
 	testsupport.WaitUntil(t, time.Minute, "the fast volume is empty", func() bool {
-		overheadBytes = measureAllocatedBytes(t, harness.options.FastDirectories[0]+"/..") - fragmentCount*fragmentBytes
+		overheadBytes = measureAllocatedBytes(t, harness.options.FastDirectories[0]+"/..") - measureExtentTreeBytes(segmentPath) - fragmentCount*fragmentBytes
 		return overheadBytes <= maxOverheadBytes && harness.GetUsage().Fast.AllocatedBytes == 0
 	})
 	storetest.ExpectRecords(t, harness, fragments...)
+}
+
+// measureExtentTreeBytes returns the one block that ext4 adds to a file of over four extents, or 0. Other processes'
+// writes determine the number of extents. Any larger allocation beyond the file's size is the store's own.
+func measureExtentTreeBytes(path string) int64 {
+	const blockBytes = 4096
+	var status syscall.Stat_t
+	if syscall.Stat(path, &status) == nil && (status.Blocks*512-status.Size)/blockBytes == 1 {
+		return blockBytes
+	}
+	return 0
 }
 
 func TestBusyVolumeReclaimsSmallSegments(t *testing.T) {
