@@ -128,6 +128,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A disk that had failed earlier gave uploads `504`](failed-disk-gave-unknown-outcome.md)
 - [A disk that was slow only at writing had no finding](disk-slow-at-writing.md)
 - [A drain made the client repeat its uploads](upload-check-on-another-node.md)
+- [A drain never ended after its move was reversed](reversed-drain-without-spare-machine.md)
 - [A drain waited for a full node outside the move](drain-with-full-primary.md)
 - [A drop succeeded although a failed volume kept the record](drop-on-failed-volume.md)
 - [A dropped digest trailer was not missed](dropped-digest-trailer.md)
@@ -150,6 +151,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A holder took any number of large fragments at once](concurrent-large-fragments.md)
 - [A large hot library made the status unknown](status-of-large-hot-library.md)
 - [A late candidate made a burst rebuild a video twice](second-resolver.md)
+- [A listing ignored a load balancer beside a node's URL](listing-ignored-load-balancer.md)
 - [A listing omitted videos after an upgrade without their last holder](stopped-upgrade-blocks-listing.md)
 - [A lost drop kept the bytes of a deleted video](lost-drop-kept-deleted-bytes.md)
 - [A move dropped a replica before its new holder had one](replica-dropped-without-copy.md)
@@ -166,6 +168,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A node that was upgraded during a move counted as complete](upgrade-during-move.md)
 - [A node that was upgraded during its repair counted as complete](upgrade-during-repair.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
+- [A node's first purge fell into a simulated scenario](initial-purge-in-scenario.md)
 - [A pause of 0.3 s made a demotion send a fragment across regions](demotion-omitted-paused-holder.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
 - [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
@@ -202,6 +205,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A small growth step left the old nodes full](growth-left-new-nodes-empty.md)
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
+- [A stopped index used a whole core](stopped-index-used-a-core.md)
 - [A trailer with a bare LF was accepted](trailer-bare-lf.md)
 - [A verification continued after its client had left](verification-outlived-its-client.md)
 - [A viral video whose start was cached queued behind cold reads](viral-slices-behind-cold-reads.md)
@@ -296,6 +300,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The Go client took a full link for a stall](client-full-link.md)
 - [The Go client waited 200 ms for a hung node](client-hedge.md)
 - [The cache expired chunks that were seconds old](cache-expired-new-chunks.md)
+- [The client took a token in a video's URL for a second ID](query-token-counted-as-id.md)
 - [The dashboard named wrong causes](dashboard-wrong-causes.md)
 - [The end of a move hid a stopped last holder](move-forgot-stopped-last-holder.md)
 - [The end of a move hid an unmounted disk with a last replica](move-forgot-unmounted-disk.md)
@@ -350,5 +355,6 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [nginx failed beyond 128 viewers per worker](nginx-connection-limit.md)
 - [nginx marked errors cacheable, and hid the age of a video](nginx-response-headers.md)
 - [nginx sent bytes at wrong offsets](nginx-slices.md)
+- [nginx sent uploads to a hung node of the other region](nginx-unchecked-upload-in-other-region.md)
 - [nginx served a manifest as its video](nginx-manifest-as-video.md)
 - [nginx truncated a range after a long pause](nginx-truncated-paused-range.md)
