@@ -227,6 +227,7 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 		}
 	}()
 	member.probes.Go(member.runProbes)
+	member.probes.Go(member.excludeLeaderlessTime)
 	return member, nil
 }
 

@@ -27,6 +27,15 @@ func (m *Member) runProbes() {
 	}
 }
 
+// excludeLeaderlessTime restarts stallTimeout while etcd names no leader, because no probe can succeed then.
+func (m *Member) excludeLeaderlessTime() {
+	for wait.SleepUntilTick(m.client.Ctx(), probeInterval) {
+		if m.server.Leader() == 0 {
+			m.probeStartedAt.Store(new(time.Now()))
+		}
+	}
+}
+
 func (m *Member) isProbeOverdue() bool {
 	startedAt := m.probeStartedAt.Load()
 	return startedAt != nil && time.Since(*startedAt) > stallTimeout
