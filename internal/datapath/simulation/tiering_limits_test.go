@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +79,22 @@ func TestDemotionIsCountedIfSecondCoordinatorDropsLowestReplica(t *testing.T) {
 		if demotionCount := cluster.countDemotions() - initialCount; demotionCount < 1 {
 			violation = fmt.Errorf("demotionCount=%v, expected 1", demotionCount)
 		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// Each holder takes 11 s to read its fragment back, as for a large video on a slow disk.
+func TestDemotionOutlastsSlowVerification(t *testing.T) {
+	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
+		subject := cluster.createHotVideo()
+		cluster.delaySteps(11*time.Second, func(current step) bool {
+			return isRequest(current, wire.Inspect) && cluster.getRecords(cluster.getHolder(0), subject)&markerRecord != 0
+		})
+		violation := cluster.demoteVideo(cluster.getSpareNode(0), subject)
+		if violation != nil && !strings.Contains(violation.Error(), wire.ErrLeaseExpired.Error()) {
+			t.Fatalf("err=%v, expected an expired lease", violation)
+		}
+		cluster.setInterceptor(nil)
 		knownbug.ExpectFailure(t, violation)
 	})
 }
