@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,6 +96,38 @@ func TestDemotionOutlastsSlowVerification(t *testing.T) {
 			t.Fatalf("err=%v, expected an expired lease", violation)
 		}
 		cluster.setInterceptor(nil)
+		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+// At the simulation's repair rate of 4 MiB/s, these replicas take 4 s.
+func TestDrainMovesPromotedReplicasAtTheRepairRate(t *testing.T) {
+	const videoCount, sizeBytes = 16, 1 << 20
+	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
+		videos, gateway := make([]*video, videoCount), cluster.getSpareNode(0)
+		for index := range videos {
+			var err error
+			videos[index], err = cluster.uploadVideo(gateway, uint64(index+1), sizeBytes)
+			cluster.requireSuccess(err)
+			cluster.requireSuccess(cluster.demoteVideo(gateway, videos[index]))
+			cluster.requireSuccess(cluster.pinVideo(gateway, videos[index], time.Hour, 0))
+		}
+		cluster.drainNodes(cluster.getHolder(0))
+		receiver, drainedAt := cluster.getHolder(0), time.Now()
+		var firstReceivedAt time.Time
+		for ; len(videos) > 0; time.Sleep(10 * time.Millisecond) {
+			videos = slices.DeleteFunc(videos, func(subject *video) bool { return cluster.getRecords(receiver, subject)&replicaRecord != 0 })
+			if len(videos) < videoCount && firstReceivedAt.IsZero() {
+				firstReceivedAt = time.Now()
+			}
+			if time.Since(drainedAt) > 2*time.Minute {
+				t.Fatalf("node=%s lacks replicaCount=%d", receiver.name, len(videos))
+			}
+		}
+		var violation error
+		if elapsed := time.Since(firstReceivedAt); elapsed < 2*time.Second {
+			violation = fmt.Errorf("movedBytes=%d in elapsed=%v", videoCount*sizeBytes, elapsed)
+		}
 		knownbug.ExpectFailure(t, violation)
 	})
 }
