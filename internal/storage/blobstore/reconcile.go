@@ -1,15 +1,20 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
 // maxStepVideoCount bounds the videos that background work locks and commits at once.
 const maxStepVideoCount = 512
+
+// The delay before the repetition of a failed scan doubles from minScanRetryDelay to maxScanRetryDelay.
+const minScanRetryDelay, maxScanRetryDelay = time.Minute, time.Hour
 
 var errVolumesChanged = errors.New("a volume failed during reconciliation")
 
@@ -20,7 +25,7 @@ func (store *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID
 	if len(healthy) < 2 {
 		return nil
 	}
-	shouldScan = shouldScan || slices.ContainsFunc(healthy, func(volume *volume) bool { return volume.index.getUsage().NeedsReconciliation })
+	shouldScan = shouldScan || slices.ContainsFunc(healthy, (*volume).needsReconciliation)
 	requestCounts := make([]uint64, len(healthy))
 	for position, volume := range healthy {
 		requestCounts[position] = volume.index.getUsage().reconciliationRequestCount
@@ -35,26 +40,43 @@ func (store *DiskStore) reconcileVolumes(set *volumeSet, suspectIDs []videoid.ID
 		set.requestReconciliation()
 		return err
 	}
+	// A scan does not see the records of unlogged drops, which a restart brings back.
+	if slices.ContainsFunc(healthy, func(volume *volume) bool { return volume.index.hasUnloggedDrops() }) {
+		return nil
+	}
 	for position, volume := range healthy {
 		volume.index.finishReconciliation(requestCounts[position])
 	}
 	return nil
 }
 
-// reconcileAfterLogGap covers a corrupt drop that passes for a torn tail. Any power loss can tear a tail, so the store serves meanwhile.
-func (store *DiskStore) reconcileAfterLogGap() {
-	set := store.volumes.Load()
-	if !slices.ContainsFunc(set.listHealthy(), func(volume *volume) bool { return volume.hasLogGap }) {
+// reconcileInBackground covers a corrupt drop that passes for a torn tail. Any power loss can tear a tail, so the store
+// serves meanwhile. It repeats that scan, or a failed one of the start, until it succeeds.
+func (store *DiskStore) reconcileInBackground() {
+	healthy, delay := store.volumes.Load().listHealthy(), minScanRetryDelay
+	if slices.ContainsFunc(healthy, func(volume *volume) bool { return volume.hasLogGap }) {
+		delay = 0
+	} else if len(healthy) < 2 || !slices.ContainsFunc(healthy, (*volume).needsReconciliation) {
 		return
 	}
-	if err := store.reconcileAllVideos(set); err == nil {
-		for _, volume := range set.listHealthy() {
-			volume.index.hasUnscannedGap.Store(false)
+	for ; ; delay = min(max(2*delay, minScanRetryDelay), maxScanRetryDelay) {
+		select {
+		case <-store.closed:
+			return
+		case <-time.After(delay):
 		}
-	} else if !store.isClosed.Load() {
-		store.logger.Warn("duplicate records remain across volumes", "error", err)
+		if err := store.reconcileAllVideos(store.volumes.Load()); err == nil {
+			break
+		} else if !store.isClosed.Load() {
+			store.logger.Warn("duplicate records remain across volumes", "error", err)
+		}
+	}
+	for _, volume := range healthy {
+		volume.index.hasUnscannedGap.Store(false)
 	}
 }
+
+func (volume *volume) needsReconciliation() bool { return volume.index.getUsage().NeedsReconciliation }
 
 // requestReconciliation makes the next reconcileVolumes examine every video, also after a restart.
 func (set *volumeSet) requestReconciliation() {
@@ -63,7 +85,8 @@ func (set *volumeSet) requestReconciliation() {
 	}
 }
 
-func (store *DiskStore) reconcileAllVideos(set *volumeSet) error {
+// reconcileAllVideos continues after a group that fails, because on a full disk every drop takes effect but is an error.
+func (store *DiskStore) reconcileAllVideos(set *volumeSet) (firstErr error) {
 	for _, group := range set.listGroups() {
 		if store.isClosed.Load() {
 			return errClosed
@@ -80,11 +103,9 @@ func (store *DiskStore) reconcileAllVideos(set *volumeSet) error {
 				}
 			}
 		}
-		if err := store.reconcileVideos(set, slices.Compact(sharedIDs)); err != nil {
-			return err
-		}
+		firstErr = cmp.Or(firstErr, store.reconcileVideos(set, slices.Compact(sharedIDs)))
 	}
-	return nil
+	return firstErr
 }
 
 func (store *DiskStore) reconcileVideos(set *volumeSet, ids []videoid.ID) (err error) {
