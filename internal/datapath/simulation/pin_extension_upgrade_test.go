@@ -8,17 +8,50 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
-// See journal/upgrade-restores-shorter-pin.md.
+// createBrieflyPinnedVideo returns a video whose pin ends after the upgrade of runDuringRollback, and before that returns.
+func (cluster *cluster) createBrieflyPinnedVideo(t *testing.T) *video {
+	subject := cluster.createColdVideo()
+	cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, 5*time.Minute, 0))
+	time.Sleep(30 * time.Second) // Several exchanges of pin records.
+	cluster.requirePinOnCandidates(t, subject)
+	return subject
+}
+
+// See journal/upgrade-restores-shorter-pin.md for this test and the next two.
 func TestUpgradeKeepsPinThatExtendsEarlierPin(t *testing.T) {
-	const earlierPinDuration = 5 * time.Minute // It ends after the upgrade, and before runDuringRollback returns.
 	simulateWithHalfLife(t, time.Minute, func(cluster *cluster) {
-		subject, gateway := cluster.createColdVideo(), cluster.getSpareNode(1)
-		cluster.requireSuccess(cluster.pinVideo(gateway, subject, earlierPinDuration, 0))
-		time.Sleep(30 * time.Second) // Several exchanges of pin records.
-		cluster.requirePinOnCandidates(t, subject)
+		subject := cluster.createBrieflyPinnedVideo(t)
 		cluster.runDuringRollback(func() {
-			cluster.requireSuccess(cluster.pinVideo(gateway, subject, 6*time.Hour, 0))
+			cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, 6*time.Hour, 0))
 		}, func() { cluster.requireSuccess(cluster.checkPromotion(subject)) })
+		cluster.requirePinOnCandidates(t, subject)
+	})
+}
+
+func TestUpgradeKeepsShorterPinThatOneOlderCandidateMissed(t *testing.T) {
+	simulateWithHalfLife(t, time.Minute, func(cluster *cluster) {
+		subject, absent := cluster.createPromotedVideo(), cluster.getHolder(1)
+		time.Sleep(2 * time.Minute)
+		cluster.runDuringRollback(func() {
+			cluster.crashNodes(absent)
+			time.Sleep(10 * time.Second)
+			cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Minute, 0, 1, 2))
+			cluster.startNodes(absent)
+		}, func() {})
+		cluster.requireSuccess(cluster.checkNotPinned(subject))
+	})
+}
+
+func TestUpgradeKeepsExtendedPinWhileThirdCandidateIsDown(t *testing.T) {
+	simulateWithHalfLife(t, time.Minute, func(cluster *cluster) {
+		subject, third := cluster.createBrieflyPinnedVideo(t), cluster.getHolder(2)
+		cluster.crashNodes(third)
+		cluster.runDuringRollback(func() {
+			cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, 6*time.Hour, 0))
+		}, func() {
+			cluster.requireSuccess(cluster.checkPromotion(subject))
+			cluster.startNodes(third)
+		})
 		knownbug.ExpectFailure(t, cluster.checkPromotion(subject))
 	})
 }

@@ -139,6 +139,17 @@ func (tracker *Tracker) RemovePins(records []policy.PinRecord) {
 	}
 }
 
+// RemovePinVersion forgets record if it is unchanged. The video stays pinned, as on a node of release 0.3.0, until the pin
+// ends or any record arrives.
+func (tracker *Tracker) RemovePinVersion(record policy.PinRecord) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if tracker.pins[record.Key] == record {
+		delete(tracker.pins, record.Key)
+		tracker.pinRevision++
+	}
+}
+
 // IsPinned reports whether a video is pinned in this region.
 func (tracker *Tracker) IsPinned(id videoid.ID) bool {
 	tracker.mutex.Lock()

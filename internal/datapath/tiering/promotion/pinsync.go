@@ -35,7 +35,7 @@ func (promoter *Promoter) syncPins() {
 		if view.HoldsSlotIn(group, view.GetPrimarySlots()) {
 			promoter.restorePinnedReplicas(group, records)
 		}
-		promoter.removeObsoleteDemotions(view, group, records, isUnversioned)
+		promoter.removeObsoleteRecords(view, group, records, isUnversioned)
 		// Only a node that is no candidate gets this many. While it has replicas, HandOffReplicas needs its pins.
 		if _, hasReplicas := slices.BinarySearch(replicaGroups, group); confirmationCounts[group] == clustermap.CandidateCount && !hasReplicas {
 			promoter.Heat.RemovePins(records)
