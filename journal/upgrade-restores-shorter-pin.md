@@ -5,10 +5,14 @@ The region then released the replicas of 15 of 24 videos if the upgraded node wa
 No video is lost. Without the first `promote`, or with the same restarts on 0.3.0, every pin stays.
 
 **Cause.** Nodes of 0.3.0 and earlier keep no version, so `restorePins` gives their pin version 0. `PinTable.MergeRecord` then prefers the third candidate's versioned record of the earlier pin.
-`removeObsoleteDemotions`, the fix for [the same fault after a `demote`](upgrade-ended-later-pin.md), examines only records of demotions.
+The fix for [the same fault after a `demote`](upgrade-ended-later-pin.md) examined only records of demotions.
 
-**Open.** No fix was tried, because there was no time to review one before the release. A possible fix is to remove a pin record too if both older peers report a clearly later end.
+**Fix.** `removeObsoleteRecords` also removes a pin record if both older peers report an end that is over 10 s later. The node keeps the pin itself, so clocks that differ cannot end one early.
+On nine processes, 0 of 24 videos lost their replicas, against 15 of 24 without the fix.
 
-**Workaround.** After the upgrade, repeat each `promote` that was made during the upgrade or a rollback.
+**Cost.** While a candidate's two peers run an older release, it lists each bucket that has a pin record, and makes two calls within the region per record. It does so one at a time, at most every 5 s.
 
-**Test.** `TestUpgradeKeepsPinThatExtendsEarlierPin` in `simulation` is the expected failure.
+**Open.** The earlier pin still wins if the third candidate does not reach both older nodes before one is upgraded, as when it is down. Nothing that they store orders the two requests.
+It also wins against a later, shorter pin: that state looks like an extension that has yet to reach the older nodes. After the upgrade, repeat each `promote` that was made during it or during a rollback.
+
+**Tests.** In `simulation`: `TestUpgradeKeepsPinThatExtendsEarlierPin` and `TestUpgradeKeepsShorterPinThatOneOlderCandidateMissed`. `TestUpgradeKeepsExtendedPinWhileThirdCandidateIsDown` is the expected failure.
