@@ -6,6 +6,13 @@
 
 **Cause.** A late audit adds the candidates that are silent now to those that restarted within 5 s of the loss that it examines.
 
-**Tried.** Nothing. The purge stays, because without it caches served a deleted video for an hour. Counting the two sets separately may fix the first case.
+**Tried, in the simulation.** Both changes keep the caches in the first case, and both let caches serve a deleted video, which is worse. So the purge stays.
 
-**Test.** `TestAuditKeepsCachesAfterSeparateFaults` is the expected failure.
+| Change | Result |
+| --- | --- |
+| Count the restarted and the silent candidates separately | Nine holders crash after a delete, and four restart at once. Each set is within the budget, and caches kept the video in 10 of 10 runs |
+| Do so only in an audit that runs over 6.5 s after the loss | A similar loss during a cut between all regions makes every audit late. Caches kept the video in 9 of 10 runs, against 0 of 10 without the change |
+
+A late auditor cannot tell the two histories apart, because a silent node does not report when it stopped.
+
+**Tests.** `TestAuditKeepsCachesAfterSeparateFaults` is the expected failure. `TestDeletionReachesCachesIfOnlySomeHoldersRestart` states what a fix must keep.

@@ -31,3 +31,14 @@ func TestAuditKeepsCachesAfterSeparateFaults(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	})
 }
+
+// The restarted holders and the silent ones are each within the fault budget, so the audit must count them together.
+func TestDeletionReachesCachesIfOnlySomeHoldersRestart(t *testing.T) {
+	simulateLargeCache(t, func(cluster *cluster, subject *video) {
+		holders := cluster.deleteAndCrashHolders(subject)
+		cluster.writeCheckpoints()
+		cluster.startNodes(holders[:4]...)
+		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
+		cluster.requireSuccess(cluster.checkNotCached(subject))
+	})
+}
