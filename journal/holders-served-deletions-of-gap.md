@@ -1,4 +1,4 @@
-# Open: holders serve deleted videos after a long cut
+# Holders served deleted videos after a long cut
 
 **Found by** an independent test of scale.
 
@@ -9,4 +9,28 @@
 **Tried and undone.** A node that found a gap served a group only once it had pulled its tombstones. That had the cost of the same attempt for a [backlog](pulled-deletions.md):
 after 36,000 deletes in a cut, on links of 2 Mbit/s and with a region plus two machines lost, every read in the region got `503` for the last 20 s of the run. That is worse than a late deletion.
 
-**Tests.** `simulation.TestHolderServesNoDeletedVideoAfterGap` is the expected failure. `TestRegionWithGapServesLastReplicas` states what a fix must keep.
+**Partial fix.** A node enables lookups for 2 minutes if it finds a gap after its region's isolation, or if its first confirmation after one takes over 2 s, as with a backlog.
+A late confirmation alone does not count, because a full link would then delay hot reads without any fault.
+Before it first serves a video that was uploaded earlier, it then asks one candidate of each other region for the tombstone. For a video of another cell, a local candidate asks.
+Reads wait up to 1 s for the answer and then proceed, so none fails for lack of one. A later answer still purges the video. Answers are kept only in memory, and delete no record.
+
+Twelve clients read for 40 s after the heal, on nine processes with an 80 ms round trip. Each cell is one run:
+
+| Deletes in the cut, link | Reads of deleted videos with `200` after 5 s, before | With lookups | Reads of 20 kept videos over 50 ms, before | With lookups |
+| --- | --- | --- | --- | --- |
+| 8,000, 2 Mbit/s | 1,701 of 5,436, until 27 s | 0 of 1,213 | 0 of 3,076 | 68 of 2,628 |
+| 60,000, 20 Mbit/s | 339 of 5,323, until 18 s | 16 of 522, until 12 s | 21 of 2,941 | 70 of 1,982 |
+
+No read of a kept video failed after 5 s, also when a region plus two machines were killed during the backlog.
+
+**Cost.** In those 2 minutes, each node's first read of a video waits for a round trip between regions, and up to 1 s on a full link, even if the video is hot. A node remembers 65,536 lookups.
+At other times a read costs one more atomic load per chunk. `FindTombstone` is a new method, so a candidate of 0.3.0 or earlier asks for no gateway of another cell.
+
+**Open.** A deleted video is still served after 5 s in these cases:
+
+- Its lookup takes over 1 s, because it waits behind the backlog. A longer wait would again make videos unreadable.
+- Repair takes over 2 minutes, or a second cut follows within them.
+- The gap follows a pause of the holder, not an isolation.
+
+**Tests.** In `simulation`: `TestHolderServesNoDeletedVideoAfterGap`, `TestRegionWithGapServesLastReplicas` and those of `deletion_lookup_test.go`.
+`TestHolderServesNoDeletedVideoIfRepairOutlastsLookups` and `TestBacklogOnSlowLinkMeetsDeletionDeadline` are the expected failures.

@@ -39,7 +39,8 @@ With a region plus two machines lost, the last replicas were unreadable for as l
 | --- | --- |
 | Stop serving whenever a confirmation is late | The same cost, also in a congestion without any delete |
 | Announce the backlog's size | The same cost. A region that catches up also echoes its backlog, which would stop the regions that lack nothing |
-| Confirm each requested ID with a sender | A hot read would wait for the full link, and would have to be served unconfirmed after a timeout |
+
+**Partial fix.** The node [looks up each requested video](holders-served-deletions-of-gap.md) in the other regions. It still serves a deleted one if that call waits over 1 s behind the backlog.
 
 **Tests.** `simulation.TestBacklogOnSlowLinkMeetsDeletionDeadline` is the expected failure, and checks that the backlog arrives.
 `TestRegionWithBacklogServesCachesAndLastReplicas`, `TestRegionWithBacklogServesReplicasOnceIsolated` and `TestLateConfirmationWithoutDeletionKeepsCache` state what a fix must keep.

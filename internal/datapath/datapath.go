@@ -124,6 +124,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
 		HasReplica: node.Local.HasReplica, HasStartShards: codec.HasStartShards, CheckServable: node.checkServable,
 		Shedder: &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
+		AwaitTombstoneLookup: func(id videoid.ID) { node.feed.AwaitLookup(ctx, id) },
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)
 		},
@@ -254,6 +255,9 @@ func (node *Node) dropRebuilt(ids []videoid.ID) {
 
 // GetCachedChunk returns a chunk from memory, and never blocks.
 func (node *Node) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
+	if node.feed.NeedsLookup(id) {
+		return cache.Chunk{}, false
+	}
 	return node.Cache.Get(id, index)
 }
 

@@ -98,6 +98,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	startedAt, confirmedAt := time.Now(), state.getCoverage().until
 	if startedAt.Sub(state.answeredAt) > maxConfirmationAge {
 		state.disconnectedAt = startedAt
+		defer time.AfterFunc(backlogTimeout, state.enableLookups).Stop()
 	}
 	// After a cut between all regions every node is behind. By deliveryDeadline they have exchanged what they know.
 	hasCaughtUp := startedAt.Sub(state.disconnectedAt) >= deliveryDeadline && !state.isGapPending
@@ -113,6 +114,9 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		substitutes := state.listSubstitutes(view)
 		// An isolated node keeps its regional logs current for the end of the cut, and its budget full.
 		isIsolated := !reachesOtherRegion(view, slices.Concat(state.senders, substitutes))
+		if isIsolated {
+			state.recordIsolation()
+		}
 		pullFromAll := func(sources []clustermap.NodeIndex) []sourceReport {
 			if !isIsolated {
 				state.budget.chargeCalls(countResponsiveNodes(view, sources))
@@ -244,6 +248,7 @@ func (feed *Feed) limitCoverage(until time.Time) {
 
 // handleGap empties the cache, because the log may lack deletions from before completeSince.
 func (feed *Feed) handleGap(completeSince time.Time) {
+	feed.enableLookups()
 	feed.mutex.Lock()
 	feed.coverage = coverage{since: completeSince, until: time.Now()}
 	feed.resetHistoryLocked()

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -48,14 +49,18 @@ type Feed struct {
 	trigger, pullTrigger, historyTrigger wait.Trigger
 
 	recoveryLimiter *rate.Limiter
+	lookups         atomic.Pointer[lookupTable] // Nil unless a gap is recent.
 
 	mutex        sync.RWMutex
 	log          *deletionLog
 	coverage     coverage
 	history      history
 	regionalLogs regionalLogs
+	isolatedAt   time.Time        // When this node last reached no other region.
 	epoch        clustermap.Epoch // Of the map from which neighbors was computed.
 	neighbors    map[clustermap.NodeIndex]*neighbor
+
+	foundTombstones *deletionLog // The results of lookups. They are neither announced nor stored.
 }
 
 type neighbor struct {
@@ -72,12 +77,14 @@ func NewFeed(options Options) *Feed {
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
 		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
 		neighbors: map[clustermap.NodeIndex]*neighbor{}, recoveryLimiter: rate.NewLimiter(rate.Every(recoveryInterval), recoveryBurstCount),
+		foundTombstones: newDeletionLog(),
 	}
 	feed.resetHistoryLocked()
 	// A node that cannot get its caller's map still serves its cache.
 	peer.HandleWithAnyMap(options.Network, wire.Announce, feed.handleAnnounce)
 	peer.HandleWithAnyMap(options.Network, wire.PullDeletions, feed.handlePullDeletions)
 	peer.HandleWithAnyMap(options.Network, wire.DescribeLog, feed.handleDescribeLog)
+	peer.Handle(options.Network, wire.FindTombstone, feed.handleFindTombstone)
 	return feed
 }
 
@@ -85,7 +92,7 @@ func NewFeed(options Options) *Feed {
 func (feed *Feed) IsDeleted(id videoid.ID) bool {
 	feed.mutex.RLock()
 	defer feed.mutex.RUnlock()
-	return feed.log.containsID(id) || feed.history.copied.containsID(id)
+	return feed.log.containsID(id) || feed.history.copied.containsID(id) || feed.foundTombstones.containsID(id)
 }
 
 // Publish purges deleted videos from this node's memory and announces them.

@@ -49,8 +49,10 @@ type Options struct {
 	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
-	Shedder       *admission.Shedder
-	ShedCount     prometheus.Counter
+	// AwaitTombstoneLookup returns at once, unless this node may lack deletions. It takes at most a second.
+	AwaitTombstoneLookup func(id videoid.ID)
+	Shedder              *admission.Shedder
+	ShedCount            prometheus.Counter
 }
 
 // Reader serves reads as a gateway. It is safe for concurrent use.
@@ -71,7 +73,7 @@ func NewReader(options Options) *Reader { return &Reader{Options: options, budge
 // their disks. Neither a commit marker, nor the lack of a tombstone, nor a cached part shows that.
 func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
 	lastChunk := id.GetChunkCount() - 1
-	if err := reader.CheckServable(id); err != nil || reader.skipCachedChunks(id, 0, lastChunk) > lastChunk {
+	if err := reader.checkBeforeRead(id); err != nil || reader.skipCachedChunks(id, 0, lastChunk) > lastChunk {
 		return err
 	}
 	probe := reader.newStream(id, 0, false)
@@ -90,6 +92,12 @@ func (reader *Reader) IsColdInRegion(ctx context.Context, id videoid.ID) bool {
 	probe := reader.newStream(id, 0, true)
 	defer probe.Close()
 	return probe.locateChunk(ctx, 0) != nil && probe.route.IsCommitted
+}
+
+// checkBeforeRead is CheckServable for a read that has yet to use the cache or a holder.
+func (reader *Reader) checkBeforeRead(id videoid.ID) error {
+	reader.AwaitTombstoneLookup(id)
+	return reader.CheckServable(id)
 }
 
 // checkAfterWait returns waitErr, unless the video was deleted during the wait.
@@ -131,6 +139,9 @@ func (reader *Reader) skipCachedChunks(id videoid.ID, index, lastChunk int) int 
 func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.Manifest, error) {
 	if id.GetManifestBytes() == 0 {
 		return nil, reader.CheckVideo(ctx, id)
+	}
+	if err := reader.checkBeforeRead(id); err != nil {
+		return nil, err
 	}
 	if span, isCached := chunkfetch.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id}); isCached {
 		return span.Manifest, nil

@@ -95,7 +95,7 @@ func (stream *stream) probeChunks(ctx context.Context, index int) error {
 }
 
 func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if err := stream.reader.CheckServable(stream.id); err != nil {
+	if err := stream.reader.checkBeforeRead(stream.id); err != nil {
 		return cache.Chunk{}, err
 	}
 	for delay := time.Duration(0); stream.flight == nil || !stream.flight.HasChunk(index); delay = firstRetryDelay {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -117,7 +116,7 @@ func TestHolderServesNoDeletedVideoAfterGap(t *testing.T) {
 		for _, member := range cluster.listRegionNodes(0) {
 			expectNoBytes(cluster, member, deleted)
 		}
-		knownbug.ExpectFailure(cluster.t, violation)
+		cluster.requireSuccess(violation)
 	})
 }
 

@@ -50,4 +50,7 @@ const (
 	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91 // Releases up to 0.3.0 lack it.
 
 	ReservePinVersion Method[PinVersionRequest, PinVersionResponse] = 92 // Releases up to 0.3.0 lack it.
+
+	// FindTombstone makes the receiver ask the other regions. It answers StatusDeleted, StatusOK, or StatusFailed if none answers.
+	FindTombstone Method[IDList, StatusList] = 97 // Releases up to 0.3.0 lack it.
 )
