@@ -18,7 +18,7 @@ Twelve clients read for 40 s after the heal, on nine processes with an 80 ms rou
 
 | Deletes in the cut, link | Reads of deleted videos with `200` after 5 s, before | With lookups | Reads of 20 kept videos over 50 ms, before | With lookups |
 | --- | --- | --- | --- | --- |
-| 8,000, 2 Mbit/s | 1,701 of 5,436, until 27 s | 0 of 1,213 | 0 of 3,076 | 68 of 2,628 |
+| 8,000, 2 Mbit/s | 1,701 of 5,436, until 27 s | 1 of 3,241, at 21 s | 0 of 3,076 | 70 of 2,354 |
 | 60,000, 20 Mbit/s | 339 of 5,323, until 18 s | 16 of 522, until 12 s | 21 of 2,941 | 70 of 1,982 |
 
 No read of a kept video failed after 5 s, also when a region plus two machines were killed during the backlog.
