@@ -79,10 +79,11 @@ func (shared sharedSecrets) encodeFiles() []file {
 
 func encodeTokens(tokens []string) []byte { return []byte(strings.Join(tokens, "\n") + "\n") }
 
-// readTextFile drops the byte order mark that some editors add.
+// readTextFile drops the byte order mark that some editors add, and ends every line with LF.
 func readTextFile(path string) ([]byte, error) {
 	contents, err := os.ReadFile(path)
-	return []byte(strings.TrimPrefix(string(contents), "\uFEFF")), err
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(contents))
+	return []byte(strings.TrimPrefix(text, "\uFEFF")), err
 }
 
 func readClusterKey(directory string) ([]byte, error) {
