@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // The gateway's region is cut off at each half of a round trip of an upload.
@@ -32,6 +33,22 @@ func TestUploadThatIsRefusedInCutIsNotListed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The appends fail after 4 s, when too few candidates are left to issue an ID.
+func TestRefusalAfterLateAppendFailureIsTimely(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		cluster.waitUntilReady()
+		remoteHolders := cluster.getHolders(3, 4, 5, 6, 7, 8)
+		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.WriteReplica, remoteHolders...) })
+		time.AfterFunc(4*time.Second, func() { cluster.crashNodes(remoteHolders...) })
+		startedAt := time.Now()
+		_, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, streamedVideoBytes)
+		isRefused := errors.Is(err, upload.ErrNotDurable) && !errors.Is(err, upload.ErrOutcomeUnknown)
+		if duration := time.Since(startedAt); !isRefused || duration < 4*time.Second || duration > 5*time.Second {
+			cluster.t.Errorf("err=%v duration=%v, expected a refusal after 4 to 5 s", err, duration)
+		}
+	})
 }
 
 // The blocked replica writes complete later, and the gateway may not live to delete them.

@@ -15,8 +15,12 @@ import (
 // A refusal promises that nothing is published. That holds until the gateway sends the ID, and again once the
 // tombstone is stored. In between, the outcome is unknown.
 
-// maxRefusalDelay is how long after the end of its body a failed upload waits for its tombstones.
-const maxRefusalDelay = 4500 * time.Millisecond
+const (
+	// promisedRefusalDelay is the documented time from the end of a body to its refusal.
+	promisedRefusalDelay = 5 * time.Second
+	// maxRefusalDelay is how long after the end of its body a failed upload waits for its candidates or its tombstones.
+	maxRefusalDelay = 4500 * time.Millisecond
+)
 
 // ErrOutcomeUnknown reports a failed upload that may be stored. It must not reach the client as a refusal.
 var ErrOutcomeUnknown = errors.New("the video may be stored until this node reaches its holders")
@@ -32,12 +36,16 @@ func (transfer *transfer) checkCandidates(ctx context.Context) error {
 		return nil
 	}
 	// As in awaitDurability, a candidate has reconnectionTimeout to reconnect, and the end of ctx stops no timely upload.
+	timeout := reconnectionTimeout
+	if elapsed := time.Since(transfer.source.readAt); elapsed < promisedRefusalDelay { // On a full link, the appends alone take longer.
+		timeout = min(timeout, maxRefusalDelay-elapsed)
+	}
 	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
 		failures, isDurable := transfer.pingCandidates(context.WithoutCancel(ctx))
 		if isDurable {
 			return nil
 		}
-		if time.Since(startedAt) >= reconnectionTimeout {
+		if time.Since(startedAt) >= timeout {
 			transfer.updateState(func() { transfer.failures = failures })
 			return transfer.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
 		}
