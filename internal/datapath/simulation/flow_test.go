@@ -138,10 +138,19 @@ func TestColdReadsAvoidACutRegionWithinASecond(t *testing.T) {
 		}
 		gateway := cluster.getSpareNode(0)
 		cluster.requireSuccess(cluster.readVideo(gateway, colds[0]))
-		defer cluster.isolateRegion(1)()
+		heal := cluster.isolateRegion(1)
 		time.Sleep(time.Second)
 		for _, cold := range colds[1:] {
-			requireReadWithin(cluster, gateway, cold, crossRegionRoundTrip*5/4)
+			// The gateway asks a candidate, which asks the arbiter, and then reads the shards.
+			requireReadWithin(cluster, gateway, cold, 2*maxLocalRoundTrip+maxCrossRegionRoundTrip)
+		}
+		// A link delivers the requests that it has held once it heals.
+		requests := cluster.recordSteps(func(current step) bool { return isRequest(current, wire.ReadShards) && current.process.region == 1 }, func() {
+			heal()
+			time.Sleep(time.Second)
+		})
+		if len(requests) > 0 {
+			cluster.t.Errorf("the cut region got requestCount=%d shard requests, expected 0", len(requests))
 		}
 	})
 }

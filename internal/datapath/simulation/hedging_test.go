@@ -2,11 +2,17 @@ package simulation
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // These scenarios bound the simulated time of the first cold read after a silent failure.
+
+// maxLocalRoundTrip includes the simulated jitter of both directions.
+const maxLocalRoundTrip = localRoundTrip * 5 / 4
 
 func requireReadWithin(cluster *cluster, gateway *node, subject *video, limit time.Duration) {
 	cluster.t.Helper()
@@ -43,11 +49,23 @@ func TestColdReadAvoidsPausedArbiterInEveryPeriod(t *testing.T) {
 func TestColdReadDoesNotWaitForPausedResolver(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		const cycle = 32 * time.Second // A multiple of the rotation's.
+		const maxFailoverDelay = 203 * time.Millisecond
 		cold, gateway := cluster.createColdVideo(), cluster.getHolder(0)
 		for _, paused := range cluster.selectNodes(func(member *node) bool { return member.region == 0 && member != gateway }) {
 			time.Sleep(time.Until(time.Now().Truncate(cycle).Add(cycle)))
 			resume := cluster.pauseNode(paused)
-			requireReadWithin(cluster, gateway, cold, unresponsiveTimeout)
+			var rebuildStartedAt atomic.Pointer[time.Time]
+			cluster.setInterceptor(func(current step) error {
+				if isRequest(current, wire.ReadShards) {
+					rebuildStartedAt.CompareAndSwap(nil, new(time.Now()))
+				}
+				return nil
+			})
+			startedAt := time.Now()
+			requireReadWithin(cluster, gateway, cold, maxFailoverDelay+maxCrossRegionRoundTrip)
+			if delay := rebuildStartedAt.Load().Sub(startedAt); delay > maxFailoverDelay {
+				cluster.t.Errorf("the rebuild started after delay=%v, expected at most %v", delay, maxFailoverDelay)
+			}
 			resume()
 		}
 	})

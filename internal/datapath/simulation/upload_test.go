@@ -85,6 +85,7 @@ func (cluster *cluster) requireUploadWithin(maxDuration time.Duration, sizeBytes
 // The limit follows from a control upload without the stall.
 func TestUploadDoesNotWaitForStalledDisk(t *testing.T) {
 	const margin = crossRegionRoundTrip * 3 / 4
+	const forwardingTime = 25 * time.Millisecond // A write in the forwarder's region, and the forwarder's grace period.
 	// Slot 0 is in the gateway's region, slot 3 forwards the first chunk, and slot 4 receives it.
 	for _, slot := range []int{0, 3, 4} {
 		for _, sizeBytes := range []int{smallVideoBytes, streamedVideoBytes} {
@@ -93,12 +94,11 @@ func TestUploadDoesNotWaitForStalledDisk(t *testing.T) {
 					cluster.waitUntilReady()
 					startedAt := time.Now()
 					cluster.requireUploadWithin(2*crossRegionRoundTrip+margin, sizeBytes)
-					// Only the control's whole round trips count, so its disk latency and jitter add no margin.
-					networkTime := time.Since(startedAt).Truncate(crossRegionRoundTrip)
+					roundTripCount := time.Since(startedAt).Milliseconds() / crossRegionRoundTrip.Milliseconds()
 					time.Sleep(peer.LagTimeout) // The control's sixth write ends before the stall.
 					resume := cluster.stallDisks(cluster.getHolder(slot))
 					for range 3 {
-						cluster.requireUploadWithin(networkTime+margin, sizeBytes)
+						cluster.requireUploadWithin(time.Duration(roundTripCount)*maxCrossRegionRoundTrip+forwardingTime, sizeBytes)
 						time.Sleep(peer.LagTimeout)
 					}
 					resume()
