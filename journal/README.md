@@ -169,6 +169,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A node that was upgraded during its repair counted as complete](upgrade-during-repair.md)
 - [A node with full disks could not start with `--replace`](replace-on-full-disk.md)
 - [A node's first purge fell into a simulated scenario](initial-purge-in-scenario.md)
+- [A partial CHECKPOINT.tmp took the space of deletes](partial-checkpoint-file-took-space-of-deletes.md)
 - [A pause of 0.3 s made a demotion send a fragment across regions](demotion-omitted-paused-holder.md)
 - [A promotion of many videos reported healthy nodes as unreachable](promotion-of-many-videos.md)
 - [A pull forgot the gap that it had skipped](pulled-gap-was-forgotten.md)
@@ -189,6 +190,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A replica followed a forced demotion](replica-after-forced-demotion.md)
 - [A restart cleared the alert for overdue erasure](restart-cleared-erasure-alert.md)
 - [A restart during an index rebuild left the node unsynchronized](restart-during-index-rebuild.md)
+- [A restart on a full disk kept the records of deleted videos](restart-on-full-disk-kept-deleted-records.md)
 - [A restarted gateway cached a deleted video](restarted-gateway-caches-deleted-video.md)
 - [A restore in place made deleted videos readable](restore-in-place-served-deleted.md)
 - [A restored node trusted an index that its files did not match](restored-index.md)
@@ -206,6 +208,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
 - [A stall sent the scrubber back to its start](stall-reset-scrub.md)
 - [A stopped index used a whole core](stopped-index-used-a-core.md)
+- [A tokens file with bare CR line endings became one token](tokens-with-carriage-returns.md)
 - [A trailer with a bare LF was accepted](trailer-bare-lf.md)
 - [A verification continued after its client had left](verification-outlived-its-client.md)
 - [A viral video whose start was cached queued behind cold reads](viral-slices-behind-cold-reads.md)
@@ -217,6 +220,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [An import filled only the first cell](import-filled-one-cell.md)
 - [An intact log counted as truncated](intact-log-counted-as-truncated.md)
 - [An interrupted `demote` ended the pins of a later `promote`](demotion-ended-later-pin.md)
+- [An interrupted scan kept the bytes of a deleted video](interrupted-scan-kept-deleted-bytes.md)
 - [An overload fails hot reads (open)](overload-fails-hot-reads.md)
 - [An upgrade let an earlier `demote` end a pin](upgrade-ended-later-pin.md)
 - [An upgrade replaces a pin by an earlier, shorter one](upgrade-restores-shorter-pin.md)
@@ -247,6 +251,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Full disks kept a node from following the map](map-on-full-disks.md)
 - [Growth and the Dead region runbook did not work as written](small-cluster-growth-formed-no-cell.md)
 - [Handoffs on stale evidence](handoff-stale-evidence.md)
+- [Holders served deleted videos after a long cut](holders-served-deletions-of-gap.md)
 - [Hot reads queued behind cold reads, and behind other clients](hot-reads-behind-cold-ones.md)
 - [Latency and connections at scale: not fixed](open-latency-at-scale.md)
 - [Listings omitted the groups of a newer map](listing-omitted-new-groups.md)
@@ -277,13 +282,16 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: a holder that answers other calls is hedged late](answering-holder-is-hedged-late.md)
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
+- [Open: a video is not demoted if its fragments take over 10 s to read](verification-outlasts-lease.md)
 - [Open: an upgrade undoes a `demote`](upgrade-undoes-demotion.md)
-- [Open: an upload fails late when disks stall again](late-refusal-in-repeated-stall.md)
-- [Open: holders serve deleted videos after a long cut](holders-served-deletions-of-gap.md)
+- [Open: an upload fails late when disks have just stalled](late-refusal-in-repeated-stall.md)
+- [Open: cells fill unevenly if uploads enter at few nodes](cells-fill-by-gateway.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Open: promoted replicas move without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
 - [Open: rebalancing can take over 100 plans](slow-rebalancing.md)
 - [Open: separate faults empty every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
+- [Open: the first nodes of a wiped region exceed repair's cross-region bound](first-node-of-wiped-region.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
@@ -297,6 +305,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Safe to stop with a certificate that no peer trusts](untrusted-certificate-safe-to-stop.md)
 - [Slots did not return to a node whose disk had recovered](slots-did-not-return.md)
 - [Stalled disks could exceed the thread limit](stalled-disks-exceed-thread-limit.md)
+- [The Debian package failed to install if its group existed](package-with-existing-group.md)
 - [The Go client took a full link for a stall](client-full-link.md)
 - [The Go client waited 200 ms for a hung node](client-hedge.md)
 - [The cache expired chunks that were seconds old](cache-expired-new-chunks.md)
@@ -304,6 +313,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The dashboard named wrong causes](dashboard-wrong-causes.md)
 - [The end of a move hid a stopped last holder](move-forgot-stopped-last-holder.md)
 - [The end of a move hid an unmounted disk with a last replica](move-forgot-unmounted-disk.md)
+- [The footprint test failed for a block of ext4's extent tree](footprint-test-counted-extent-block.md)
 - [The fsync of a large upload counted as a stalled disk](large-upload-counted-as-stall.md)
 - [The load generator's failover test failed by chance](uncounted-failover.md)
 - [The memory test outlasted the timeout of its own uploads](memory-test-outlasted-upload-timeout.md)
@@ -345,6 +355,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`demote` waited for a stalled disk, and failed after its releases](release-on-stalled-disk.md)
 - [`download` ignored SIGTERM while its output was blocked](blocked-output-ignored-sigterm.md)
 - [`init --add` gave an HTTPS cluster a plain HTTP node](added-node-scheme.md)
+- [`status` blamed a controller's disk after a cut](false-controller-stall-after-cut.md)
 - [`upload --resume` trusted its file](resume-verification.md)
 - [`upload` and `download` used other files than those named](command-line-paths.md)
 - [confirm-copies ignored a volume that opened late](late-copy-was-not-confirmed.md)
