@@ -177,6 +177,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A reassigned move hid a stopped node with a last replica](move-forgot-stopped-receiver.md)
 - [A rebuilt region gave a cell too little capacity](rebuilt-region-undersized-cell.md)
 - [A recovered panic would have blocked a chunk until a restart](panic-leaked-flight-and-window.md)
+- [A refusal after a cut took up to 5.5 s](refusal-waited-for-reconnection.md)
 - [A refused or abandoned upload stayed published](refused-upload-stayed-published.md)
 - [A refused upload was reset if its client paused](refused-upload-reset.md)
 - [A removal among old copies lost newer videos](removal-among-old-copies.md)
@@ -334,6 +335,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The stored pins broke a rollback to 0.3.0](rollback-restores-ended-pin.md)
 - [The traffic test failed for one hedged shard](traffic-test-counted-hedges.md)
 - [Three checks of demotion had been loosened](restored-demotion-tests.md)
+- [Three latency limits were below the simulation's worst case](latency-limits-below-simulated-jitter.md)
 - [Three loosened tests are restored, and one is not](restored-memory-coalescing-and-certificate-tests.md)
 - [Traffic hid a missing replica](traffic-hides-missing-replica.md)
 - [Two slow disks failed the reads of a video with four healthy replicas](slow-local-replicas.md)
