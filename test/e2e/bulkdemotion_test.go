@@ -42,12 +42,13 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 	c := startExclusiveCluster(t, 10, 9, "heat.half_life=1s", "cache.memory_bytes=0")
 	totals := map[string]int{}
 	var interrupted []video
-	var readCount, unavailableReadCount int64
+	var readCount, unavailableReadCount, uploadCount, unknownOutcomeCount int64
 	for _, targets := range [][]string{
 		{"west", "east-3", "east-7"}, {"central", "east-1", "west-2"}, {"west", "central-4", "central-5"}, {"central", "west-0", "west-1"},
 	} {
 		load := killDuringBulkDemotion(c, targets)
 		readCount, unavailableReadCount = readCount+load.readCount.Load(), unavailableReadCount+load.unavailableReadCount.Load()
+		uploadCount, unknownOutcomeCount = uploadCount+int64(len(load.videos)), unknownOutcomeCount+load.unknownOutcomeCount.Load()
 		c.runDev("wipe", targets...)
 		verifyAndFetchPlacements(c, interrupted) // The previous wipe interrupted these, so they now depend on repair.
 		counts := map[string]int{}
@@ -72,6 +73,7 @@ func TestRegionWipedDuringBulkDemotion(t *testing.T) {
 	c.expect(slices.ContainsFunc(interrupted, func(target video) bool { return len(target.content) > smallBytes }),
 		"no wipe interrupted the demotion of a real-size video")
 	c.expect(unavailableReadCount*1000 < readCount, "unavailableReadCount=%d, expected under 0.1%% of readCount=%d", unavailableReadCount, readCount)
+	c.expect(unknownOutcomeCount*100 < uploadCount, "unknownOutcomeCount=%d, expected under 1%% of uploadCount=%d", unknownOutcomeCount, uploadCount)
 	c.expect(len(totals) == 4, "totals=%v, expected a wipe at each of the four steps", totals)
 }
 
@@ -124,6 +126,7 @@ type demotionLoad struct {
 
 	areVictimsKilled                atomic.Bool
 	readCount, unavailableReadCount atomic.Int64
+	unknownOutcomeCount             atomic.Int64 // Uploads that got 504 before the kill.
 
 	videosMutex sync.Mutex
 	videos      []video         // Acknowledged.
@@ -178,6 +181,9 @@ func (load *demotionLoad) selectGateway() devcluster.NodeState {
 
 func (load *demotionLoad) uploadVideo(sizeBytes int) (video, error) {
 	added, err := load.cluster.tryUpload(load.selectGateway(), generateContent(sizeBytes))
+	if errors.Is(err, errOutcomeUnknown) && !load.areVictimsKilled.Load() {
+		load.unknownOutcomeCount.Add(1)
+	}
 	if err == nil {
 		load.videosMutex.Lock()
 		defer load.videosMutex.Unlock()

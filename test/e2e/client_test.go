@@ -122,10 +122,17 @@ func isRetryable(err error) bool {
 	return errors.Is(err, errUnavailable) || errors.Is(err, errOutcomeUnknown)
 }
 
-// retryUnavailable repeats action while it gets 503, or an upload gets 504, as clients are told to. Any other error is final.
+// retryUnavailable repeats action while it gets 503, as clients are told to. Any other error is final, except
+// an upload's first two 504s: each takes a new fault during the last round trip.
 func retryUnavailable(action func() error) error {
+	const maxUnknownOutcomeCount = 2
+	unknownOutcomeCount := 0
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		if err := action(); !isRetryable(err) || time.Now().After(deadline) {
+		err := action()
+		if errors.Is(err, errOutcomeUnknown) {
+			unknownOutcomeCount++
+		}
+		if !isRetryable(err) || unknownOutcomeCount > maxUnknownOutcomeCount || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -146,6 +153,7 @@ func (c cluster) tryUpload(node devcluster.NodeState, content []byte) (video, er
 	received, err := c.tryRequest(http.StatusCreated, http.MethodPost, node.URL+"/v1/videos", content)
 	if received.status == http.StatusGatewayTimeout {
 		err = fmt.Errorf("%w: %w", errOutcomeUnknown, err)
+		c.Log(err)
 	}
 	var result struct{ ID string }
 	if err == nil {

@@ -62,6 +62,7 @@ func TestReplicaProgress(t *testing.T) {
 		stored, unreachable, full, silent, slow clustermap.SlotSet
 		elapsed                                 time.Duration
 		expected                                clustermap.SlotSet // The replacements.
+		isBlocked                               bool               // The pending slots cannot make the video durable.
 		isRefused                               bool
 	}{
 		"both links are full":  {stored: 0b000_000_011, elapsed: time.Hour},
@@ -73,24 +74,24 @@ func TestReplicaProgress(t *testing.T) {
 		"silent region":        {stored: 0b000_011_011, silent: 0b111_000_000, expected: 0b000_100_100},
 		"two silent regions":   {stored: 0b000_000_011, silent: 0b111_111_000},
 		"silent forwarder":     {stored: 0b000_011_011, silent: 0b001_000_000, slow: 0b010_000_000, expected: 0b100_000_000},
-		"untried slot first":   {stored: 0b000_011_011, unreachable: 0b011_000_000, expected: 0b100_000_000},
+		"untried slot first":   {stored: 0b000_011_011, unreachable: 0b011_000_000, expected: 0b100_000_000, isBlocked: true},
 		"slow replacement needed": {
 			stored: 0b000_011_011, silent: 0b011_000_100, slow: 0b100_000_000, expected: 0b100_000_000,
 		},
 		"dropped region": {
-			stored: 0b000_011_011, unreachable: 0b011_000_000, slow: 0b011_000_000, expected: 0b000_100_100,
+			stored: 0b000_011_011, unreachable: 0b011_000_000, slow: 0b011_000_000, expected: 0b000_100_100, isBlocked: true,
 		},
 		"second attempt": {
-			stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expected: 0b010_010_000,
+			stored: 0b001_001_011, unreachable: 0b010_010_000, silent: 0b100_100_000, expected: 0b010_010_000, isBlocked: true,
 		},
 		"candidates may reconnect": {
-			stored: 0b000_011_011, unreachable: 0b011_000_000, silent: 0b111_100_000, elapsed: reconnectionTimeout - 1,
+			stored: 0b000_011_011, unreachable: 0b011_000_000, silent: 0b111_100_000, elapsed: reconnectionTimeout - 1, isBlocked: true,
 		},
 		"candidates stay silent": {
-			stored: 0b000_011_011, unreachable: 0b011_000_000, silent: 0b111_100_000, elapsed: reconnectionTimeout, isRefused: true,
+			stored: 0b000_011_011, unreachable: 0b011_000_000, silent: 0b111_100_000, elapsed: reconnectionTimeout, isBlocked: true, isRefused: true,
 		},
-		"one region at the deadline": {stored: 0b000_000_011, unreachable: 0b011_011_000, elapsed: refusalDeadline, isRefused: true},
-		"full disks":                 {stored: 0b000_000_011, full: 0b011_011_000, isRefused: true},
+		"one region at the deadline": {stored: 0b000_000_011, unreachable: 0b011_011_000, elapsed: refusalDeadline, isBlocked: true, isRefused: true},
+		"full disks":                 {stored: 0b000_000_011, full: 0b011_011_000, isBlocked: true, isRefused: true},
 	}
 	for name, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
@@ -107,6 +108,10 @@ func TestReplicaProgress(t *testing.T) {
 			actual, isRefused := progress.chooseReplacements(responsive, testCase.slow), !progress.canSucceed(responsive)
 			if actual != testCase.expected || isRefused != testCase.isRefused {
 				t.Errorf("%s: replacements=%09b isRefused=%t, expected %+v", name, actual, isRefused, testCase)
+			}
+			time.Sleep(reconnectionTimeout) // Without a responsive replacement, a blocked upload is then refused.
+			if isBlocked := !progress.canSucceed(responsive & progress.pending); isBlocked != testCase.isBlocked {
+				t.Errorf("%s: isBlocked=%t, expected %t", name, isBlocked, testCase.isBlocked)
 			}
 		})
 	}
