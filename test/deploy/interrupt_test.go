@@ -76,7 +76,8 @@ func TestUploadReportsEveryStoredVideoAfterItsTerminalOrOutputCloses(t *testing.
 }
 
 func TestInterruptedUploadReportsTheIDsThatItsBlockedOutputCannotTake(t *testing.T) {
-	const fileCount = 80
+	// The pipe takes 39 IDs. A blocked output also stops the uploads that have not read their file yet.
+	const fileCount, minStoredCount = 80, 40
 	cluster := testcluster.Deploy(t, testcluster.Options{})
 	inputDirectory := t.TempDir()
 	for index := range fileCount {
@@ -91,10 +92,9 @@ func TestInterruptedUploadReportsTheIDsThatItsBlockedOutputCannotTake(t *testing
 	command.Stdout, command.Stderr = writer, &reported
 	testcluster.Require(t, errors.Join(err, command.Start(), writer.Close()))
 	defer time.AfterFunc(2*responseTimeout, func() { _ = command.Process.Kill() }).Stop()
-	var ids []string
-	testcluster.WaitUntil(t, "every file is stored", func() error {
+	testcluster.WaitUntil(t, "the stored IDs exceed the pipe's capacity", func() error {
 		output, err := cluster.TryRun("list")
-		if ids = strings.Fields(output); len(ids) < fileCount {
+		if ids := strings.Fields(output); len(ids) < minStoredCount {
 			return errors.Join(err, fmt.Errorf("videoCount=%d", len(ids)))
 		}
 		return nil
@@ -105,6 +105,10 @@ func TestInterruptedUploadReportsTheIDsThatItsBlockedOutputCannotTake(t *testing
 	}
 	_, err = reported.ReadFrom(reader)
 	testcluster.Require(t, err)
+	ids := strings.Fields(cluster.Run("list"))
+	if len(ids) < minStoredCount {
+		t.Errorf("videoCount=%d, expected at least %d", len(ids), minStoredCount)
+	}
 	for _, id := range ids {
 		if !strings.Contains(reported.String(), id) {
 			t.Fatalf("id=%s is stored, but was not reported", id)
