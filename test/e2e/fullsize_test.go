@@ -14,8 +14,9 @@ import (
 	"github.com/coralreel/coralreel/internal/api/status"
 )
 
+// It runs without concurrent clusters for the same reason as TestCrossRegionTraffic.
 func TestThirtyNodes(t *testing.T) {
-	c := startCluster(t, 10, 9, "cache.memory_bytes=0")
+	c := startExclusiveCluster(t, 10, 9, "cache.memory_bytes=0")
 	var realSizeVideos []video
 	c.runStep("storage of cold real-size videos", func(c cluster) { realSizeVideos = checkColdStorageRatio(c) })
 	c.runStep("ffmpeg decodes and seeks in every tier", checkPlayback)
