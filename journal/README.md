@@ -333,6 +333,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The status waited twice for a paused node](status-waits-twice.md)
 - [The status's bound omitted videos of holders under repair](status-bound-omitted-videos.md)
 - [The stored pins broke a rollback to 0.3.0](rollback-restores-ended-pin.md)
+- [The test of an interrupted upload waited for uploads that its own pipe blocked](interrupt-test-waited-for-blocked-uploads.md)
 - [The traffic test failed for one hedged shard](traffic-test-counted-hedges.md)
 - [Three checks of demotion had been loosened](restored-demotion-tests.md)
 - [Three latency limits were below the simulation's worst case](latency-limits-below-simulated-jitter.md)

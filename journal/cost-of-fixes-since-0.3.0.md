@@ -46,6 +46,12 @@ A small read now costs 1.15 times as much, probably because small videos vote on
 it first uploads and demotes 60,000 videos, and each `demote` now [reserves a version](pin-versions.md). Neither cause was profiled.
 An independent review on a busy machine saw a bulk `promote` take twice as long, and 5.7 times for the node's own region, but no slower `demote`.
 
+| Small, 48,000 reads/s (01225c9, with [tombstone lookups](holders-served-deletions-of-gap.md)) | 0.3.0 | Fixed |
+| --- | --- | --- |
+| CPU µs per read | 70.0, 71.5, 69.2 | 81.7, 81.6, 78.6 |
+| Hot p99, ms | 6.8, 6.7, 6.7 | 6.8, 6.7, 6.6 |
+| Cold p99, ms | 148, 148, 145 | 152, 152, 150 |
+
 ## 900 local nodes
 
 `dev up --nodes-per-region 300` and 20 s of the small mix at 1,000 reads/s, on all 32 cores, after the fixes that make each node confirm its deletions and sample a neighbor's log every second.
