@@ -98,18 +98,28 @@ func (c *controller) publishLocalMap(ctx context.Context, active *session) error
 // startSession makes one attempt to resume or to join. It returns only the errors that end the process.
 func (c *controller) startSession(ctx context.Context) error {
 	generation := c.store.GetMap().Epoch.GetGeneration()
-	replies := c.pollControllers(ctx, pollRequest{Generation: generation})
+	request := pollRequest{Generation: generation}
 	var err error
-	if c.directory.hasMember(generation) {
-		err = c.resumeSession(generation, replies)
-	} else {
-		err = c.joinSession(ctx, generation, replies)
+	if !c.directory.hasMember(generation) {
+		err = c.joinSession(ctx, generation, c.pollControllers(ctx, request))
+	} else if err = c.checkOwnAddress(ctx, request); err == nil {
+		err = c.resumeSession(generation, c.pollControllers(ctx, request))
 	}
 	if errors.Is(err, etcdmember.ErrUnusable) {
 		return err
 	}
 	if err != nil && ctx.Err() == nil && *c.waitReason.Swap(new(err.Error())) != err.Error() {
 		c.logger.Warn("etcd is not running", "reason", err)
+	}
+	return nil
+}
+
+// checkOwnAddress fails if another process with this controller's certificate answers at its address in the map.
+// A failed call is no error: behind NAT or a proxy, a controller may be unable to reach its own address.
+func (c *controller) checkOwnAddress(ctx context.Context, request pollRequest) error {
+	reply, err := protocol.Call[pollReply](ctx, c.transport, c.self.Name, protocol.MethodPoll, pollTimeout, request)
+	if err == nil && reply.Incarnation != c.incarnation {
+		return fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it is a clone", c.self.Name, c.self.Address)
 	}
 	return nil
 }
