@@ -54,3 +54,27 @@ func TestBatchesOfOneCellAreEvenlySpread(t *testing.T) {
 		previous = delay
 	}
 }
+
+func TestDecreasedRankAdvancesStart(t *testing.T) {
+	const rankDelay, changeDelay = maxPeriod*4/3 + retryDelay, time.Minute
+	id, _ := videotest.GenerateVideo(1, 0, 1)
+	for _, testCase := range []struct {
+		previousRank, rank int
+		expectedDelay      time.Duration
+	}{
+		{5, 0, changeDelay + retryDelay},
+		{5, 1, changeDelay + retryDelay + rankDelay},
+		{3, 2, dueGracePeriod + 3*rankDelay}, // A decrease never postpones the start.
+		{3, 3, dueGracePeriod + 3*rankDelay},
+		{3, 5, dueGracePeriod + 3*rankDelay},
+	} {
+		subject, dueAt := &scheduler{period: maxPeriod}, time.Unix(1e9, 0)
+		subject.selectStartable([]dueReplica{{id: id, rank: testCase.previousRank}}, dueAt)
+		for _, elapsed := range []time.Duration{changeDelay, testCase.expectedDelay - 1, testCase.expectedDelay} {
+			isSelected := len(subject.selectStartable([]dueReplica{{id: id, rank: testCase.rank}}, dueAt.Add(elapsed))) == 1
+			if isSelected != (elapsed == testCase.expectedDelay) {
+				t.Errorf("testCase=%+v elapsed=%v: isSelected=%t", testCase, elapsed, isSelected)
+			}
+		}
+	}
+}
