@@ -117,6 +117,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A cell cannot be removed (open)](cell-cannot-be-removed.md)
 - [A changed move made healthy holders withhold their fragments](moving-slots-stopped-serving.md)
 - [A client without a token held admin connections](admin-write-timeout.md)
+- [A clone of a running controller resumed as the same etcd member](controller-clone-resumes.md)
 - [A controller in a restart loop blocked mark-downs and removals](restarting-controller-blocked-repair.md)
 - [A controller with a damaged database panicked at every start](damaged-controller-database.md)
 - [A corrupt last tombstone passed for a torn tail](corrupt-last-tombstone-passed-for-torn-tail.md)
@@ -204,6 +205,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A signal could fail a volume, and a start could shrink the ballast](interrupted-system-calls.md)
 - [A silent download failed only after 11 minutes](silent-download-waited-eleven-minutes.md)
 - [A silent holder cost a large range four round trips](silent-shard-holder.md)
+- [A slot move waited for the leaving node's former coordinator rank](move-waits-for-former-rank.md)
 - [A small cold read waited for a resolver that had just missed its vote](paused-arbiter-was-elected.md)
 - [A small growth step left the old nodes full](growth-left-new-nodes-empty.md)
 - [A source whose `Seek` does nothing uploaded a suffix](inert-seek.md)
@@ -357,6 +359,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`demote` released the replicas, and then failed as unsafe](failed-demote-released-replicas.md)
 - [`demote` waited for a stalled disk, and failed after its releases](release-on-stalled-disk.md)
 - [`download` ignored SIGTERM while its output was blocked](blocked-output-ignored-sigterm.md)
+- [`import` reported an unreadable video as already present](import-skips-latent-damage.md)
 - [`init --add` gave an HTTPS cluster a plain HTTP node](added-node-scheme.md)
 - [`status` blamed a controller's disk after a cut](false-controller-stall-after-cut.md)
 - [`upload --resume` trusted its file](resume-verification.md)
