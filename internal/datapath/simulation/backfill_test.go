@@ -195,7 +195,9 @@ func TestLeastRedundantVideosOfWholeBacklogComeFirst(t *testing.T) {
 		ordinary, urgent, replaced := idLists[0], idLists[1], cluster.getHolder(0)
 		others := cluster.getHolders(3, 6)
 		cluster.failSteps(func(current step) bool { return isFragmentWrite(current, others...) })
-		cluster.startNodes(cluster.listNodes()...)
+		// A holder that has not started when it is first called counts as lacking every video, which makes all equally urgent.
+		cluster.startNodes(cluster.selectNodes(func(candidate *node) bool { return candidate != replaced })...)
+		cluster.startNodes(replaced)
 		cluster.waitForFragments(replaced, ordinary, 1, 10*time.Second)
 		if urgentCount := cluster.countFragments(replaced, urgent); urgentCount != len(urgent) {
 			t.Errorf("urgentCount=%d of %d at the first ordinary fragment", urgentCount, len(urgent))
