@@ -23,12 +23,16 @@ Twelve clients read for 40 s after the heal, on nine processes with an 80 ms rou
 
 No read of a kept video failed after 5 s, also when a region plus two machines were killed during the backlog.
 
-**Cost.** In those 2 minutes, each node's first read of a video waits for a round trip between regions, and up to 1 s on a full link, even if the video is hot. A node remembers 65,536 lookups.
+An independent review found that lookups could fill a slow link: at 3,000 reads/s of 30,000 videos and 2 Mbit/s, 31 and 33 of 60 uploads failed.
+A node now runs at most 64 at once, and none failed. The table precedes that limit.
+
+**Cost.** A region that starts seconds before the others enables lookups too. In those 2 minutes, each node's first read of a video waits for a round trip between regions, and up to 1 s on a full link, even if the video is hot. A node remembers 65,536 lookups.
 At other times a read costs one more atomic load per chunk. `FindTombstone` is a new method, so a candidate of 0.3.0 or earlier asks for no gateway of another cell.
 
 **Open.** A deleted video is still served after 5 s in these cases:
 
 - Its lookup takes over 1 s, because it waits behind the backlog. A longer wait would again make videos unreadable.
+- Its node is already running 64 lookups.
 - Repair takes over 2 minutes, or a second cut follows within them.
 - The gap follows a pause of the holder, not an isolation.
 

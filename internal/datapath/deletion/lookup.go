@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -26,11 +27,14 @@ const (
 	maxLookupWait = time.Second
 	// maxLookupCount is how many lookups a node remembers. Beyond it, videos are looked up again.
 	maxLookupCount = 1 << 16
+	// maxRunningLookupCount keeps lookups from filling a slow link. Beyond it, a read proceeds without one.
+	maxRunningLookupCount = 64
 )
 
 // lookupTable holds the lookups of one lookupDuration.
 type lookupTable struct {
-	startedAt time.Time
+	startedAt    time.Time
+	runningCount atomic.Int32
 
 	mutex sync.RWMutex
 	waits map[uint64]context.Context // By ID.GetHash. Each ends when the video's reads may proceed.
@@ -42,8 +46,8 @@ func (feed *Feed) recordIsolation() {
 	feed.isolatedAt = time.Now()
 }
 
-// enableLookups applies only if an isolation has outlasted the latest confirmation, so neither a start nor a full link delays
-// a read. It keeps the current table, because a slow link reports one gap repeatedly.
+// enableLookups applies only if an isolation has outlasted the latest confirmation, so a full link alone delays no read.
+// A start seconds before the other regions counts as an isolation. It keeps the current table, because a slow link reports one gap repeatedly.
 func (feed *Feed) enableLookups() {
 	feed.mutex.RLock()
 	defer feed.mutex.RUnlock()
@@ -79,22 +83,32 @@ func (feed *Feed) NeedsLookup(id videoid.ID) bool {
 // it serves every read of the video.
 func (feed *Feed) AwaitLookup(nodeContext context.Context, id videoid.ID) {
 	if table := feed.findLookupTable(&id); table != nil && !feed.IsDeleted(id) {
-		<-feed.joinLookup(nodeContext, table, id)
+		if done := feed.joinLookup(nodeContext, table, id); done != nil {
+			<-done
+		}
 	}
 }
 
+// joinLookup returns nil if maxRunningLookupCount lookups of other videos are running.
 func (feed *Feed) joinLookup(ctx context.Context, table *lookupTable, id videoid.ID) <-chan struct{} {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if waitContext, isStarted := table.waits[id.GetHash()]; isStarted {
 		return waitContext.Done()
 	}
+	if table.runningCount.Load() >= maxRunningLookupCount {
+		return nil
+	}
 	if len(table.waits) == maxLookupCount {
 		clear(table.waits)
 	}
 	waitContext, endWait := context.WithTimeout(ctx, maxLookupWait)
 	table.waits[id.GetHash()] = waitContext
-	go feed.runLookup(ctx, id, endWait)
+	table.runningCount.Add(1)
+	go func() {
+		defer table.runningCount.Add(-1)
+		feed.runLookup(ctx, id, endWait)
+	}()
 	return waitContext.Done()
 }
 

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,6 +86,36 @@ func TestLateLookupDelaysOneReadAndPurgesVideo(t *testing.T) {
 		cluster.requireSuccess(err)
 		time.Sleep(lookupDelay)
 		expectNoBytes(cluster, gateway, deleted)
+	})
+}
+
+func TestRunningLookupsAreBounded(t *testing.T) {
+	const maxRunningLookupCount = 64
+	simulateCachedVideo(t, func(cluster *cluster, _ *node, deleted *video) {
+		videos := make([]*video, maxRunningLookupCount+16)
+		for index := range videos {
+			videos[index] = cluster.createHotVideo()
+		}
+		cluster.deleteDuringGap(deleted)
+		cluster.delayLookups(6 * time.Second)
+		time.Sleep(deletionDelay)
+		var reads sync.WaitGroup
+		var delayedCount atomic.Int32
+		for _, subject := range videos {
+			reads.Go(func() {
+				startedAt := time.Now()
+				if err := cluster.readVideo(cluster.getHolder(0), subject); err != nil {
+					t.Error(err)
+				}
+				if time.Since(startedAt) >= time.Second {
+					delayedCount.Add(1)
+				}
+			})
+		}
+		reads.Wait()
+		if actual := delayedCount.Load(); actual == 0 || actual > maxRunningLookupCount {
+			t.Errorf("delayedCount=%d, expected 1 to %d", actual, maxRunningLookupCount)
+		}
 	})
 }
 
