@@ -282,6 +282,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [One slow, paused or killed resolver failed the cold reads of its region](slow-or-lost-resolver.md)
 - [One stray file stopped an import](stray-file-stopped-import.md)
 - [One version orders `promote` and `demote`](pin-versions.md)
+- [Open: `status` has no finding for a controller that stalls in an election](controller-stall-in-election.md)
 - [Open: a holder that answers other calls is hedged late](answering-holder-is-hedged-late.md)
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
@@ -336,6 +337,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The status's bound omitted videos of holders under repair](status-bound-omitted-videos.md)
 - [The stored pins broke a rollback to 0.3.0](rollback-restores-ended-pin.md)
 - [The test of an interrupted upload waited for uploads that its own pipe blocked](interrupt-test-waited-for-blocked-uploads.md)
+- [The test of repair's order raced with the start of its holders](backfill-test-raced-with-start.md)
 - [The traffic test failed for one hedged shard](traffic-test-counted-hedges.md)
 - [Three checks of demotion had been loosened](restored-demotion-tests.md)
 - [Three latency limits were below the simulation's worst case](latency-limits-below-simulated-jitter.md)

@@ -4,6 +4,6 @@
 
 **Cause.** A controller counts as stalled if it names a leader, but its probe has failed for 5 s. The time without a quorum counted towards those.
 
-**Fix.** The timeout restarts each second while etcd names no leader. A member whose disk stalls keeps naming its last leader, so it is detected as before. **Cost:** none.
+**Fix.** The timeout restarts each second while etcd names no leader. A member that stalls while it names a leader is detected as before; [one that names none](controller-stall-in-election.md) never was. **Cost:** none.
 
 **Test.** `TestTimeWithoutQuorumIsNoStall`.
