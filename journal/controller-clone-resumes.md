@@ -12,3 +12,5 @@ A failed call refuses nothing, because NAT or a proxy can keep a controller from
 **Cost.** An attempt to resume takes up to 1.5 s longer if packets to the controller's own address are dropped.
 
 **Test.** `controller.TestCloneOfRunningControllerIsRefused`.
+
+**Open.** In one run of an independent review, the refused clone resumed during a restart of the original, which then panicked. It started again once the clone was stopped. That case has no fix and no test.
