@@ -68,6 +68,8 @@ type callExchange struct {
 	request   wire.ReadChunksRequest
 	sentCount int
 	nodeCount int // The sources after these are backups.
+	// corruptNodes have returned wrong bytes in earlier exchanges of the call.
+	corruptNodes []clustermap.NodeIndex
 
 	// The best reply so far.
 	node       clustermap.NodeIndex
@@ -79,7 +81,14 @@ type callExchange struct {
 // Run returns the first decisive answer. Without one, the error is wire.ErrCommitted if any node answered
 // so, and otherwise the last one.
 func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer {
+	return call.runWithout(ctx, nodes, nil)
+}
+
+// runWithout is Run after corruptNodes, which nodes omits, have returned wrong bytes. They are no backups either,
+// so each repetition has one source fewer.
+func (call *Call) runWithout(ctx context.Context, nodes, corruptNodes []clustermap.NodeIndex) Answer {
 	exchange := call.planExchange(nodes)
+	exchange.corruptNodes = corruptNodes
 	if err := exchange.Run(ctx, func(index int) func() { return call.sendRequest(exchange, index) }); err != nil {
 		exchange.parseResponse().Span.Release()
 		return Answer{Err: err}
@@ -92,8 +101,8 @@ func (call *Call) Run(ctx context.Context, nodes ...clustermap.NodeIndex) Answer
 		answer.Span.Release()
 		// Unless a gateway asks, the holder verifies its replica itself, and discards it if the bytes on its disk are wrong.
 		peer.Notify(call.View, exchange.node, wire.ReadChunks, &wire.ReadChunksRequest{Range: call.Request.Range}, call.Options)
-		index := slices.Index(nodes, exchange.node)
-		return call.Run(ctx, slices.Concat(nodes[:index], nodes[index+1:])...)
+		isCorrupt := func(node clustermap.NodeIndex) bool { return node == exchange.node }
+		return call.runWithout(ctx, slices.DeleteFunc(slices.Clone(nodes), isCorrupt), append(corruptNodes, exchange.node))
 	}
 	return answer
 }
@@ -127,6 +136,9 @@ func (exchange *callExchange) addRemoteCandidates() {
 func (exchange *callExchange) addSources(nodes []clustermap.NodeIndex, handlerTime, hedgeDelay time.Duration) {
 	plan := &exchange.Plan
 	for _, node := range nodes {
+		if slices.Contains(exchange.corruptNodes, node) {
+			continue
+		}
 		region := exchange.View.Nodes[node].Region
 		plan.Sources = append(plan.Sources, Source{Node: node, Region: uint8(region), Parts: 1})
 		if plan.Latencies[region].Limit == 0 {
