@@ -1,13 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -23,22 +24,17 @@ const (
 var errIsolated = errors.New("the node reaches no other region, so uploads and cold reads fail through it")
 
 // regionProbe tells load balancers whether this node's region is isolated.
-type regionProbe struct {
-	network *peer.Network
+type regionProbe struct{ result *workers.SharedResult[error] }
 
-	mutex     sync.Mutex
-	checkedAt time.Time
-	result    error
+func newRegionProbe(network *peer.Network) regionProbe {
+	return regionProbe{workers.NewSharedResult(func(ctx context.Context) error {
+		return pingOtherRegions(ctx, network.GetView())
+	})}
 }
 
-func (probe *regionProbe) checkRegions(ctx context.Context) error {
-	probe.mutex.Lock()
-	defer probe.mutex.Unlock()
-	if time.Since(probe.checkedAt) > regionProbeLifetime {
-		probe.result = pingOtherRegions(ctx, probe.network.GetView())
-		probe.checkedAt = time.Now()
-	}
-	return probe.result
+func (probe regionProbe) checkRegions(ctx context.Context) error {
+	pingErr, waitErr := probe.result.GetEndedWithin(ctx, regionProbeLifetime)
+	return cmp.Or(waitErr, pingErr)
 }
 
 func pingOtherRegions(ctx context.Context, view peer.View) error {

@@ -2,10 +2,9 @@ package node
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -14,10 +13,13 @@ import (
 // check does not reach the node that has its read. Like regionProbe, it reuses each result.
 type slowReadSearch struct {
 	network *peer.Network
+	result  *workers.SharedResult[bool]
+}
 
-	mutex      sync.Mutex
-	searchedAt time.Time
-	isFound    bool
+func newSlowReadSearch(network *peer.Network) *slowReadSearch {
+	return &slowReadSearch{network, workers.NewSharedResult(func(ctx context.Context) bool {
+		return askCellForSlowRead(ctx, network.GetView())
+	})}
 }
 
 // registerHandler answers the searches of other nodes.
@@ -28,13 +30,8 @@ func (search *slowReadSearch) registerHandler(hasSlowRead func() bool) {
 }
 
 func (search *slowReadSearch) findSlowRead(ctx context.Context) bool {
-	search.mutex.Lock()
-	defer search.mutex.Unlock()
-	if time.Since(search.searchedAt) > regionProbeLifetime {
-		search.isFound = askCellForSlowRead(ctx, search.network.GetView())
-		search.searchedAt = time.Now()
-	}
-	return search.isFound
+	isFound, err := search.result.GetEndedWithin(ctx, regionProbeLifetime)
+	return err == nil && isFound
 }
 
 func askCellForSlowRead(ctx context.Context, view peer.View) bool {

@@ -22,6 +22,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
+	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
 // Options are the dependencies of the admin API.
@@ -35,12 +36,12 @@ type Options struct {
 
 type server struct {
 	Options
-	statuses *statusCache
+	statuses *workers.SharedResult[Status] // Shared, because each collection calls every node.
 }
 
 // NewHandler returns the handler of the admin listener.
 func NewHandler(options Options) http.Handler {
-	server := server{Options: options, statuses: newStatusCache(options.collectStatus)}
+	server := server{Options: options, statuses: workers.NewSharedResult(options.collectStatus)}
 	protected := http.NewServeMux()
 	protected.Handle("GET /v1/status", gzhttp.GzipHandler(http.HandlerFunc(server.serveStatus)))
 	protected.HandleFunc("GET /v1/status/metrics", server.serveStatusMetrics)

@@ -28,37 +28,6 @@ type Status struct {
 	AgeSeconds float64 `json:"age_seconds"`
 }
 
-// statusCache runs one collection at a time, because each calls every node.
-type statusCache struct {
-	collect func(context.Context) Status
-	lock    chan struct{} // A mutex that a canceled request stops waiting for. It guards the rest.
-
-	latest    Status
-	startedAt time.Time
-}
-
-func newStatusCache(collect func(context.Context) Status) *statusCache {
-	return &statusCache{collect: collect, lock: make(chan struct{}, 1)}
-}
-
-// getStatus returns a status whose collection started at most maxAge before the call. So a maxAge
-// of zero reflects all that happened earlier, and concurrent callers still share one collection.
-func (cache *statusCache) getStatus(ctx context.Context, maxAge time.Duration) (Status, error) {
-	oldestStart := time.Now().Add(-maxAge)
-	select {
-	case cache.lock <- struct{}{}:
-		defer func() { <-cache.lock }()
-	case <-ctx.Done():
-		return Status{}, ctx.Err()
-	}
-	if cache.startedAt.Before(oldestStart) {
-		cache.startedAt = time.Now()
-		// A canceled collection would report every node as unreachable to the other callers.
-		cache.latest = cache.collect(context.WithoutCancel(ctx))
-	}
-	return cache.latest, nil
-}
-
 func (options Options) collectStatus(ctx context.Context) (result Status) {
 	var calls sync.WaitGroup
 	var controlPlane membership.ControllerStatus
@@ -86,7 +55,7 @@ func (server server) serveStatus(writer http.ResponseWriter, request *http.Reque
 			return
 		}
 	}
-	if current, err := server.statuses.getStatus(request.Context(), maxAge); err == nil {
+	if current, err := server.statuses.GetStartedWithin(request.Context(), maxAge); err == nil {
 		current.AgeSeconds = time.Since(current.CollectedAt).Seconds()
 		writeJSON(writer, current)
 	}
@@ -94,7 +63,7 @@ func (server server) serveStatus(writer http.ResponseWriter, request *http.Reque
 
 // serveStatusMetrics exports what no single node knows, for alerts.
 func (server server) serveStatusMetrics(writer http.ResponseWriter, request *http.Request) {
-	current, err := server.statuses.getStatus(request.Context(), metricsMaxAge)
+	current, err := server.statuses.GetStartedWithin(request.Context(), metricsMaxAge)
 	if err != nil {
 		return
 	}
