@@ -128,6 +128,7 @@ type Group struct {
 type Map struct {
 	ClusterID        string
 	Epoch            Epoch
+	FormatVersion    FormatVersion
 	Width            int
 	Regions          [RegionCount]string
 	Machines         []string
@@ -160,6 +161,7 @@ func (m *Map) cloneSharingSlots() *Map {
 	return &Map{
 		ClusterID:        m.ClusterID,
 		Epoch:            m.Epoch,
+		FormatVersion:    m.FormatVersion,
 		Width:            m.Width,
 		Regions:          m.Regions,
 		Machines:         slices.Clone(m.Machines),

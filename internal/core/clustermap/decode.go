@@ -35,7 +35,7 @@ func (m *Map) ApplyDelta(data []byte) (*Map, error) {
 }
 
 func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
-	body, err := openEnvelope(magic, data)
+	version, body, err := openEnvelope(magic, data)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +46,7 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 		expectedChecksum, actualChecksum = uint32(d.readUint(math.MaxUint32)), base.computeContentChecksum()
 	}
 	m := d.readHeader()
+	m.FormatVersion = version
 	if d.err != nil {
 		return nil, d.err
 	}
@@ -72,19 +73,17 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 }
 
 // openEnvelope checks the magic, the version and the checksum, and returns the
-// bytes between them.
-func openEnvelope(magic string, data []byte) ([]byte, error) {
+// version and the bytes between it and the checksum.
+func openEnvelope(magic string, data []byte) (FormatVersion, []byte, error) {
 	end := len(data) - checksumBytes
 	if end <= len(magic) || string(data[:len(magic)]) != magic {
-		return nil, fmt.Errorf("%w: too short, or does not start with %q", ErrCorrupt, magic)
+		return 0, nil, fmt.Errorf("%w: too short, or does not start with %q", ErrCorrupt, magic)
 	}
 	if expected, actual := binary.LittleEndian.Uint32(data[end:]), computeChecksum(data[:end]); expected != actual {
-		return nil, fmt.Errorf("%w: expectedChecksum=%08x actualChecksum=%08x", ErrCorrupt, expected, actual)
+		return 0, nil, fmt.Errorf("%w: expectedChecksum=%08x actualChecksum=%08x", ErrCorrupt, expected, actual)
 	}
-	if version := data[len(magic)]; version != formatVersion {
-		return nil, fmt.Errorf("format version %d is not supported: this release reads version %d", version, formatVersion)
-	}
-	return data[len(magic)+1 : end], nil
+	version := FormatVersion(data[len(magic)])
+	return version, data[len(magic)+1 : end], version.validate()
 }
 
 // decoder keeps its first error, after which every read returns zero.

@@ -6,12 +6,13 @@ import (
 	"slices"
 )
 
-// Wire and disk format, version 1. A full map is a delta from the empty map, so
+// Wire and disk format. A full map is a delta from the empty map, so
 // both share one layout. Integers are unsigned varints unless a size is given,
 // and a string is its length followed by its bytes.
 //
 //	magic        4 bytes: "CRMF" (full map) or "CRMD" (delta)
-//	version      1 byte
+//	version      1 byte: Map.FormatVersion, so a release cannot read the map of a cluster
+//	             that it cannot follow. Versions 1 and 2 have the same layout
 //	base epoch   0 in a full map
 //	base         only in a delta: the checksum of the base's full encoding
 //	header       cluster ID, epoch, width, 3 region names, demotion paused (0 or 1)
@@ -30,7 +31,6 @@ import (
 const (
 	magicFull     = "CRMF"
 	magicDelta    = "CRMD"
-	formatVersion = 1
 	checksumBytes = 4
 
 	resumesDrainingBit NodeState = 1 << 2
@@ -54,7 +54,7 @@ func (m *Map) computeContentChecksum() uint32 {
 }
 
 func encodeMap(magic string, base, target *Map) []byte {
-	e := &encoder{data: append([]byte(magic), formatVersion)}
+	e := &encoder{data: append([]byte(magic), byte(target.FormatVersion))}
 	e.writeUint(uint64(base.Epoch))
 	if magic == magicDelta {
 		e.writeUint(uint64(base.computeContentChecksum()))

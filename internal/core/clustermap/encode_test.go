@@ -24,7 +24,9 @@ func buildHistory(t testing.TB) []*clustermap.Map {
 	third := planChange(t, second, placement.Change{Add: []placement.NodeSpec{{Name: "west-é", Region: "west"}}, Grow: true, MarkDown: []string{"east-0"}})
 	fourth := third.Clone()
 	fourth.Epoch, fourth.IsDemotionPaused, fourth.Controllers = clustermap.NewEpoch(3, 1), true, nil
-	return []*clustermap.Map{first, second, third, fourth}
+	unfinalized := first.Clone()
+	unfinalized.FormatVersion = clustermap.FormatVersion1
+	return []*clustermap.Map{first, second, third, fourth, unfinalized}
 }
 
 func TestEncodingRoundTrips(t *testing.T) {
@@ -48,6 +50,7 @@ func TestEncodingRoundTrips(t *testing.T) {
 // Maps are persisted, so every release must read and write these bytes.
 func TestFormatVersion1IsStable(t *testing.T) {
 	m := &clustermap.Map{ClusterID: "c", Epoch: 2, Width: 3, Regions: [3]string{"x", "y", "z"}, IsDemotionPaused: true}
+	m.FormatVersion = clustermap.FormatVersion1
 	m.Controllers = []clustermap.Controller{{Name: "k", Region: 1, PeerURL: "p"}}
 	m.Groups = []clustermap.Group{{UploadWeight: 100, Created: 1, Version: 2}}
 	for index := range 10 {
@@ -78,6 +81,15 @@ func TestDamagedBytesAreRejected(t *testing.T) {
 				t.Fatalf("offset=%d: err=%v", offset, err)
 			}
 		}
+	}
+}
+
+func TestLaterFormatVersionIsUnsupportedAndNotCorrupt(t *testing.T) {
+	later := createMap(t, 3, 3).Clone()
+	later.FormatVersion++
+	_, err := clustermap.Decode(later.Encode())
+	if !errors.Is(err, clustermap.ErrUnsupportedFormat) || errors.Is(err, clustermap.ErrCorrupt) {
+		t.Errorf("formatVersion=%d: err=%v", later.FormatVersion, err)
 	}
 }
 

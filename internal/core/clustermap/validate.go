@@ -29,7 +29,7 @@ func (m *Map) validateHeader() error {
 			return fmt.Errorf("regions=%q must be %d distinct, non-empty names", m.Regions, RegionCount)
 		}
 	}
-	return nil
+	return m.FormatVersion.validate()
 }
 
 func (m *Map) validateMembers() error {

@@ -108,7 +108,10 @@ func CreateMap(spec ClusterSpec) (*clustermap.Map, error) {
 }
 
 func createMap(spec ClusterSpec) (*clustermap.Map, error) {
-	m := &clustermap.Map{ClusterID: spec.ClusterID, Epoch: 1, Width: spec.Width, Controllers: slices.Clone(spec.Controllers)}
+	m := &clustermap.Map{
+		ClusterID: spec.ClusterID, Epoch: 1, FormatVersion: clustermap.NewestFormatVersion,
+		Width: spec.Width, Controllers: slices.Clone(spec.Controllers),
+	}
 	if m.Width < clustermap.MinWidth || m.Width > clustermap.MaxWidth {
 		return nil, fmt.Errorf("stripe width %d is outside [%d, %d]", m.Width, clustermap.MinWidth, clustermap.MaxWidth)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -49,6 +50,8 @@ type settings struct {
 	cacheBytes        int64
 	schedulingDelay   time.Duration // How long each process seems to wait for a core.
 	skipsReadyWait    bool          // The scenario starts while some holders may still be catching up.
+
+	formatVersion clustermap.FormatVersion // Of the first map; 0 means the newest. See finalizeUpgrade.
 }
 
 // cluster is the simulated nodes, network and history of one run.
@@ -182,6 +185,7 @@ func createMap(t *testing.T, settings settings) *clustermap.Map {
 		t.Fatal(err)
 	}
 	created = created.Clone()
+	created.FormatVersion = cmp.Or(settings.formatVersion, created.FormatVersion)
 	created.Groups = created.Groups[:settings.groupCount]
 	return created
 }

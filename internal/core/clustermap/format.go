@@ -1,0 +1,42 @@
+package clustermap
+
+import (
+	"errors"
+	"fmt"
+)
+
+// FormatVersion says which stored formats and protocols the members of a cluster may use. A new cluster starts at
+// NewestFormatVersion. In an upgraded one, the operator raises it once every member runs the new release, which ends
+// the possibility of a rollback. It never decreases from one epoch to a later one.
+//
+// Guard only the code that writes a new format or starts a new protocol, with Map.AllowsFormat. Readers and handlers
+// must accept both forms at every version, because a process can hold an older map than its peers and its own
+// disks have seen: it may lag, or have restarted from its bootstrap map.
+type FormatVersion uint8
+
+// Format versions. A release that introduces a format which its predecessor cannot follow adds one.
+const (
+	// FormatVersion1 allows only what release 0.4.0 can follow. Every map of that release or an older one has it.
+	FormatVersion1 FormatVersion = iota + 1
+	// FormatVersion2 allows the formats and protocols of release 0.5.0.
+	FormatVersion2
+
+	// NewestFormatVersion is the highest version that this release supports.
+	NewestFormatVersion = FormatVersion2
+)
+
+// ErrUnsupportedFormat means that an intact map has a higher version than NewestFormatVersion.
+var ErrUnsupportedFormat = errors.New("the cluster was upgraded beyond this release: install the release that its other members run")
+
+// AllowsFormat reports whether the formats and protocols of version may be used, because every member supports them.
+func (m *Map) AllowsFormat(version FormatVersion) bool { return m.FormatVersion >= version }
+
+func (version FormatVersion) validate() error {
+	switch {
+	case version < FormatVersion1:
+		return fmt.Errorf("formatVersion=%d is below %d", version, FormatVersion1)
+	case version > NewestFormatVersion:
+		return fmt.Errorf("formatVersion=%d exceeds newestFormatVersion=%d: %w", version, NewestFormatVersion, ErrUnsupportedFormat)
+	}
+	return nil
+}
