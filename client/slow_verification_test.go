@@ -18,7 +18,8 @@ func (slowVerifier) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Header.Get("Authorization") != "" && !wait.Sleep(request.Context(), time.Minute) {
 		return nil, context.Cause(request.Context())
 	}
-	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+	header := http.Header{"Coralreel-Verification": {"device"}}
+	return &http.Response{StatusCode: http.StatusNoContent, Header: header, Body: http.NoBody}, nil
 }
 
 func TestVerificationOnSlowDisksSucceeds(t *testing.T) {

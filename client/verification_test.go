@@ -8,31 +8,39 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-func TestVerifyVideoUsesStatOnlyWithoutVerificationPath(t *testing.T) {
+func TestVerifyVideoAcceptsOnlyDeviceVerification(t *testing.T) {
 	id, _ := videotest.GenerateVideo(1, 0, 10)
-	for _, testCase := range []struct {
-		verificationStatus, headStatus int
-		expectedErr                    error
-	}{
-		{http.StatusNoContent, http.StatusGone, nil},
-		{http.StatusServiceUnavailable, http.StatusOK, ErrUnavailable},
-		{http.StatusNotFound, http.StatusOK, nil},
-		{http.StatusNotFound, http.StatusGone, ErrDeleted},
-		{http.StatusNotFound, http.StatusNotFound, ErrNotFound},
-	} {
+	// Every other request, such as HEAD, succeeds.
+	startNode := func(verificationStatus int, fieldValue string) string {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if strings.HasSuffix(request.URL.Path, "/verification") && request.Header.Get("Authorization") == "Bearer admin" {
-				writer.WriteHeader(testCase.verificationStatus)
-			} else {
-				writer.WriteHeader(testCase.headStatus)
+				writer.Header().Set(httputil.VerificationField, fieldValue)
+				writer.WriteHeader(verificationStatus)
 			}
 		}))
 		t.Cleanup(server.Close)
-		err := newTestClient(t, []string{server.URL}, Options{Token: "admin", MaxAttempts: 1}).VerifyVideo(t.Context(), id.String())
-		if !errors.Is(err, testCase.expectedErr) {
-			t.Errorf("testCase=%+v err=%v", testCase, err)
+		return server.URL
+	}
+	upgradedNode := startNode(http.StatusNoContent, httputil.DeviceVerification)
+	oldNode := startNode(http.StatusNoContent, "")
+	for index, testCase := range []struct {
+		endpoints   []string
+		expectedErr error
+	}{
+		{[]string{upgradedNode}, nil},
+		{[]string{oldNode}, ErrUnavailable},
+		{[]string{oldNode, upgradedNode}, nil},
+		{[]string{upgradedNode, oldNode}, nil},
+		{[]string{startNode(http.StatusServiceUnavailable, "")}, ErrUnavailable},
+		{[]string{startNode(http.StatusGone, "")}, ErrDeleted},
+		{[]string{startNode(http.StatusNotFound, "")}, ErrNotFound},
+	} {
+		videos := newTestClient(t, testCase.endpoints, Options{Token: "admin", MaxAttempts: 2})
+		if err := videos.VerifyVideo(t.Context(), id.String()); !errors.Is(err, testCase.expectedErr) {
+			t.Errorf("index=%d err=%v expectedErr=%v", index, err, testCase.expectedErr)
 		}
 	}
 }

@@ -176,7 +176,10 @@ paths:
       summary: Read the whole video back from the disks, without sending it
       security: [{uploadToken: []}, {adminToken: []}]
       responses:
-        "204": {description: A replica or enough fragments are intact}
+        "204":
+          description: A whole replica, or enough whole fragments, are intact on their devices
+          headers:
+            Coralreel-Verification: {required: true, schema: {type: string, enum: [device]}}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}

@@ -24,6 +24,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)
 - [Writes that need a slow holder](slow-holders-of-writes.md)
 - [What a tombstone costs](tombstone-size.md)
+- [Verification by one holder, on the device](verification-on-the-device.md)
 
 ## Reads and transport
 

@@ -17,6 +17,7 @@ func TestResumeFailsForLatentDamage(t *testing.T) {
 		case "/v1/videos/" + ids[0] + "/verification":
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		case "/v1/videos/" + ids[1] + "/verification":
+			writer.Header().Set("Coralreel-Verification", "device")
 			writer.WriteHeader(http.StatusNoContent)
 		default:
 			next.ServeHTTP(writer, request)

@@ -82,7 +82,7 @@ func TestResumePrintsOnlyReadableVideos(t *testing.T) {
 	ids := strings.Fields(stdout)
 	f.runCommand(exitSuccess, "delete", ids[0])
 	f.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if strings.HasSuffix(request.URL.Path, ids[2]) {
+		if strings.Contains(request.URL.Path, ids[2]) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}

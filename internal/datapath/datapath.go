@@ -157,6 +157,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	peer.Handle(network, wire.Ping, node.handlePing)
+	peer.Handle(network, wire.VerifyReplicas, node.handleVerifyReplicas)
 	node.closeCacheIfRemoved()
 	node.announceReplayedTombstones()
 	return node, nil

@@ -1,8 +1,11 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"slices"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -11,33 +14,102 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// VerifyVideo is CheckVideo, and also fails unless the disks deliver every byte of the video. It adds no heat.
+// minVerifiedBytesPerSecond is the rate of a holder's disk that a verification's timeout allows for.
+const minVerifiedBytesPerSecond = 4 << 20
+
+var errUnverified = errors.New("no reachable holder has read an intact replica back from its disk, " +
+	"and too few have read an intact fragment")
+
+// VerifyVideo is CheckVideo, and also fails unless one holder reads a whole replica back from its device, or as many
+// holders as a rebuild needs read a whole fragment each. It adds no heat.
+//
+// A read of the video would not do. It takes each range from any holder, and from the page cache. A holder discards
+// its whole record for one corrupt range, so that read can succeed and leave no record of the earlier ranges.
 func (node *Node) VerifyVideo(ctx context.Context, id videoid.ID) error {
-	if err := node.CheckVideo(ctx, id); err != nil || node.IsColdInRegion(ctx, id) && node.hasIntactStripe(ctx, id) {
+	// The records come first, so that a failure has made the holders discard every corrupt one, as Import requires.
+	isIntact := node.hasIntactRecords(ctx, id)
+	if err := cmp.Or(ctx.Err(), node.CheckVideo(ctx, id)); err != nil || isIntact {
 		return err
 	}
-	// Only a read also finds the replicas, the fragments of moving slots, and the intact shards of damaged fragments.
-	for chunkRange := range wire.SplitVideo(id) {
-		if err := ctx.Err(); err != nil { // The read of a local replica ignores ctx.
-			return err
-		}
-		span, err := node.resolver.FetchInBackground(ctx, chunkRange, clustermap.NoNode)
-		if err != nil {
-			return fmt.Errorf("read firstChunk=%d chunkCount=%d: %w", chunkRange.First, chunkRange.Count, err)
-		}
-		span.Release()
+	return errUnverified
+}
+
+// hasIntactRecords tries the likely tier first. Replicas are released only after the stripe
+// is committed, so a concurrent demotion cannot hide both.
+func (node *Node) hasIntactRecords(ctx context.Context, id videoid.ID) bool {
+	if ctx.Err() != nil || !node.Network.GetView().HasGroup(id.GetGroup()) {
+		return false
 	}
-	return nil
+	if node.IsColdInRegion(ctx, id) {
+		return node.hasIntactStripe(ctx, id) || node.hasIntactReplica(ctx, id)
+	}
+	return node.hasIntactReplica(ctx, id) || ctx.Err() == nil && node.hasIntactStripe(ctx, id)
+}
+
+func getVerificationOptions(id videoid.ID) peer.Options {
+	options := replicate.GetBulkOptions()
+	options.Timeout += time.Duration(id.GetSizeBytes()/minVerifiedBytesPerSecond) * time.Second
+	return options
 }
 
 // hasIntactStripe reports whether as many fragments as a rebuild needs pass their checksums. It transfers none of them.
 func (node *Node) hasIntactStripe(ctx context.Context, id videoid.ID) bool {
 	view := node.Network.GetView()
-	if !view.HasGroup(id.GetGroup()) {
-		return false
-	}
 	isSufficient := func(_ int, slots, _ clustermap.SlotSet) bool { return slots.Count() >= view.GetDataFragmentCount() }
 	holders := peer.SelectEach(view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots()))
-	locations := peer.InspectRecordsUntilSufficient(ctx, view, []videoid.ID{id}, holders, isSufficient, true, replicate.GetBulkOptions())[0]
+	options := getVerificationOptions(id)
+	locations := peer.InspectRecordsUntilSufficient(ctx, view, []videoid.ID{id}, holders, isSufficient, true, options)[0]
 	return isSufficient(0, locations.Fragments, 0)
+}
+
+// hasIntactReplica asks one candidate at a time, this region's first, so that normally one disk reads the video.
+func (node *Node) hasIntactReplica(ctx context.Context, id videoid.ID) bool {
+	view := node.Network.GetView()
+	for regionOffset := range clustermap.RegionCount {
+		candidateSlots := view.GetRegionCandidates((view.Region + regionOffset) % clustermap.RegionCount)
+		for _, holder := range view.GetHolders(id.GetGroup(), view.GetResponsiveSlots(id.GetGroup(), candidateSlots)) {
+			if ctx.Err() == nil && isReplicaIntact(ctx, view, holder, id) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isReplicaIntact(ctx context.Context, view peer.View, holder clustermap.NodeIndex, id videoid.ID) bool {
+	request := &wire.IDList{IDs: []videoid.ID{id}}
+	response, err := peer.Call(ctx, view, holder, wire.VerifyReplicas, request, getVerificationOptions(id))
+	if peer.IsUnknownMethod(err) {
+		response, err = verifyByRestore(ctx, view, holder, id)
+	}
+	return err == nil && slices.Equal(response.Statuses, []wire.Status{wire.StatusOK})
+}
+
+// verifyByRestore replaces wire.VerifyReplicas for a holder of release 0.4.0. That holder acknowledges wire.Restore
+// once it has read its replica back in the same way, or has replaced it. It refuses a committed video.
+func verifyByRestore(
+	ctx context.Context, view peer.View, holder clustermap.NodeIndex, id videoid.ID,
+) (*wire.StatusList, error) {
+	ids, options := []videoid.ID{id}, getVerificationOptions(id)
+	inspection, err := peer.Call(ctx, view, holder, wire.Inspect, &wire.InspectRequest{IDs: ids}, options)
+	if err != nil {
+		return nil, err
+	}
+	if len(inspection.Holdings) != 1 || !inspection.Holdings[0].HasReplica { // wire.Restore would create one.
+		return nil, wire.ErrMissing
+	}
+	return peer.Call(ctx, view, holder, wire.Restore, &wire.RestoreRequest{IDs: ids, Source: clustermap.NoNode}, options)
+}
+
+func (node *Node) handleVerifyReplicas(_ context.Context, _ peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
+	statuses := make([]wire.Status, len(request.IDs))
+	for index, id := range request.IDs {
+		statuses[index] = wire.GetStatus(node.Local.RunUnlessStalled(func() error {
+			if _, err := node.Local.GetServingEntry(id); err != nil {
+				return err
+			}
+			return node.Local.VerifyReplica(id)
+		}))
+	}
+	return &wire.StatusList{Statuses: statuses}, nil
 }

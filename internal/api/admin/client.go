@@ -113,9 +113,13 @@ func (c *Client) callJSON(ctx context.Context, timeout time.Duration, method, pa
 // sendRequest is httputil.SendJSON to this client's node, with the errors of package client.
 func (c *Client) sendRequest(ctx context.Context, request httputil.Request, input, output any) error {
 	request.Endpoint, request.Token = c.endpoint, c.token
-	err := httputil.SendJSON(ctx, request, input, output)
+	return convertStatusError(httputil.SendJSON(ctx, request, input, output))
+}
+
+// convertStatusError lets errors.Is match an error response with the errors of package client.
+func convertStatusError(err error) error {
 	if status, isStatus := errors.AsType[*httputil.StatusError](err); isStatus {
-		return &client.StatusError{Endpoint: c.endpoint, StatusCode: status.StatusCode, Detail: status.Detail}
+		return &client.StatusError{Endpoint: status.Endpoint, StatusCode: status.StatusCode, Detail: status.Detail}
 	}
 	return err
 }

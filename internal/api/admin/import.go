@@ -69,6 +69,7 @@ func (server server) serveImport(writer http.ResponseWriter, request *http.Reque
 	case errors.Is(err, videoid.ErrDigestMismatch), errors.Is(err, errIncompleteBody):
 		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
 	case errors.Is(err, upload.ErrAlreadyStored):
+		writer.Header().Set(httputil.VerificationField, httputil.DeviceVerification)
 		httputil.WriteProblem(writer, http.StatusConflict, err.Error())
 	case errors.Is(err, videoid.ErrDeleted):
 		httputil.WriteProblem(writer, http.StatusGone, err.Error())

@@ -114,8 +114,15 @@ func (c *Client) putVideo(ctx context.Context, id videoid.ID, content io.ReaderA
 			}
 		}
 	}()
-	return c.sendRequest(ctx, httputil.Request{
+	err := httputil.SendJSON(ctx, httputil.Request{
+		Endpoint: c.endpoint, Token: c.token,
 		Method: http.MethodPut, Path: "/v1/videos/" + id.String(), Header: http.Header{"Expect": {"100-continue"}},
 		Body: io.NewSectionReader(content, 0, id.GetSizeBytes()), Timeout: maxTransferDuration,
 	}, nil, &ImportResponse{})
+	if status, isAnswered := errors.AsType[*httputil.StatusError](err); isAnswered && status.StatusCode == http.StatusConflict {
+		if err := httputil.CheckVerification(status.Header); err != nil {
+			return fmt.Errorf("endpoint=%s: %w", c.endpoint, err) // It is no status, so callWithFailover tries another node.
+		}
+	}
+	return convertStatusError(err)
 }

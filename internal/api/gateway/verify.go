@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/http"
 	"strings"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
 const verificationSuffix = "/verification"
@@ -16,5 +18,9 @@ func (server *Server) handleVerification(request *http.Request) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	return response{status: http.StatusNoContent}, server.options.Backend.VerifyVideo(request.Context(), id)
+	if err := server.options.Backend.VerifyVideo(request.Context(), id); err != nil {
+		return response{}, err
+	}
+	header := http.Header{httputil.VerificationField: {httputil.DeviceVerification}}
+	return response{status: http.StatusNoContent, header: header}, nil
 }

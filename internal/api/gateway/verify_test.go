@@ -23,7 +23,7 @@ func TestVerificationStatuses(t *testing.T) {
 	expectStatus(t, fixture.sendRequest("GET", path, nil, uploadAuthorization), 204)
 	expectProblem(t, fixture.sendRequest("GET", videoPath+"a"+verificationSuffix, nil, adminAuthorization), 404, "invalid video ID")
 	expectProblem(t, fixture.sendRequest("DELETE", path, nil, adminAuthorization), 405, "DELETE")
-	expectStatus(t, fixture.sendRequest("GET", path, nil, adminAuthorization), 204, "Cache-Control: no-store")
+	expectStatus(t, fixture.sendRequest("GET", path, nil, adminAuthorization), 204, "Cache-Control: no-store", "Coralreel-Verification: device")
 	expectStatus(t, fixture.sendRequest("DELETE", videoPath, nil, adminAuthorization), 204)
 	expectProblem(t, fixture.sendRequest("GET", path, nil, adminAuthorization), 410, "deleted")
 }

@@ -31,6 +31,8 @@ func TestVerificationSucceedsWithinFaultBudget(t *testing.T) {
 			cluster.requireSuccess(cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, subject.id))
 		}
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Inspect) })
-		cluster.requireSuccess(cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, cold.id))
+		if cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, cold.id) == nil {
+			t.Error("the cold video was confirmed, although no holder has read its fragment back")
+		}
 	})
 }

@@ -43,6 +43,7 @@ type StatusError struct {
 	StatusCode int
 	// Detail is the cause that the node named. It is empty if Body is not a problem document.
 	Detail string
+	Header http.Header
 	Body   []byte
 }
 
@@ -67,7 +68,10 @@ func Send(ctx context.Context, request Request) ([]byte, error) {
 	if response.StatusCode >= http.StatusMultipleChoices {
 		var details Problem
 		_ = json.Unmarshal(body, &details) // A proxy's error page has no details.
-		return nil, &StatusError{Endpoint: request.Endpoint, StatusCode: response.StatusCode, Detail: details.Detail, Body: body}
+		return nil, &StatusError{
+			Endpoint: request.Endpoint, StatusCode: response.StatusCode, Detail: details.Detail,
+			Header: response.Header, Body: body,
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the response of endpoint=%s: %w", request.Endpoint, err)

@@ -54,6 +54,7 @@ func Start(t testing.TB, nodeCount int) *Cluster {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /v1/videos/{id}", cluster.handleRead)
 	routes.HandleFunc("GET /v1/videos/{id}/manifest", cluster.handleManifest)
+	routes.HandleFunc("GET /v1/videos/{id}/verification", requireToken(cluster.handleVerification))
 	routes.Handle("POST /v1/videos", requireToken(cluster.handleUpload))
 	routes.Handle("DELETE /v1/videos/{id}", requireToken(cluster.handleDelete))
 	routes.Handle("GET /v1/videos", requireToken(cluster.handleList))
@@ -146,6 +147,13 @@ func (c *Cluster) handleRead(writer http.ResponseWriter, request *http.Request) 
 func (c *Cluster) handleManifest(writer http.ResponseWriter, request *http.Request) {
 	if video, ok := c.findVideo(writer, request); ok {
 		_, _ = writer.Write(video.manifest)
+	}
+}
+
+func (c *Cluster) handleVerification(writer http.ResponseWriter, request *http.Request) {
+	if _, ok := c.findVideo(writer, request); ok {
+		writer.Header().Set(httputil.VerificationField, httputil.DeviceVerification)
+		writer.WriteHeader(http.StatusNoContent)
 	}
 }
 
