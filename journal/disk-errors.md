@@ -70,3 +70,17 @@ and it refused every call of a node that had it, announcements of deletions incl
 
 With that change, three runs had no violation: seed 7 on 12 nodes and seed 11 on 15, for 5 minutes each, and seed 3 on 30 nodes for 6.
 Each replaced two nodes and injected 11 to 13 disk faults. Together they made 219,000 requests, on a machine that other work shared.
+
+## Which errors are bad sectors
+
+Release 0.4.0 knew only `EIO`. Once the scrubber read with `O_DIRECT`, one medium error failed the whole volume, and again after each restart: the page cache turns every error
+of the device into `EIO`, but a direct read returns the block layer's own errno, here `ENODATA`. No test noticed, because both fault injectors also knew only `EIO`.
+
+| Option | Result |
+| --- | --- |
+| Add `ENODATA` | `EILSEQ` from dm-integrity, or the timeout of a drive that retries a sector, still fails the volume, although a buffered read of the same sector costs one record |
+| Every errno is a bad sector | A transport that fails twice between two successful probes, or a misaligned request, costs an intact record |
+| **Repeat every failed read, and classify the second error** | Chosen. `isRangeError` lists 9 errnos. The other 9 of `blk_errors` fail the volume, and `ENOMEM` and `ENOSPC` are shortages |
+
+`EBADE` is both the checksum error of ZFS and a reservation conflict. The probe tells them apart, because a conflict fails every read.
+`TestOnlyRangeErrorIsBadSector` and `TestTransientReadErrorCostsNothing` run with all 18.

@@ -111,7 +111,8 @@ func newDevDiskCommand(flags *devFlags) *cobra.Command {
 A FAULT replaces the disk's previous one, and outlasts restarts:
   full          all free space is taken away, and a write that extends a file returns ENOSPC;
                 the space of deleted files is reusable, but not that of holes
-  bad-sectors   reads of 16 random sectors of the present files return EIO, until those files are deleted
+  bad-sectors   reads of 16 random sectors of the present files return EIO, ENODATA, EILSEQ or EBADMSG,
+                until those files are deleted
   write-errors  every write returns EIO
   sync-errors   every fsync returns EIO
   dead          every operation returns EIO

@@ -37,7 +37,7 @@ type Kind uint32
 const (
 	KindHealthy     Kind = iota
 	KindFull             // Only the space of files that are removed from now on is available; a write beyond it returns ENOSPC.
-	KindBadSectors       // A read of Fault.BadSectors returns EIO.
+	KindBadSectors       // A read of Fault.BadSectors returns EIO, ENODATA, EILSEQ or EBADMSG.
 	KindWriteErrors      // Every write returns EIO.
 	KindSyncErrors       // Every fsync returns EIO.
 	KindDead             // Every operation returns EIO.

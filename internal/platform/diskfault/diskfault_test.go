@@ -91,6 +91,18 @@ func TestFaultAffectsOnlyItsOperationsAndDisk(t *testing.T) {
 	}
 }
 
+func TestBadSectorsReturnDifferentErrnos(t *testing.T) {
+	f := newFixture(t)
+	sector := requireValue(diskfault.DrawSectors(f.directories[0]))[0]
+	for sectorIndex, expected := range []syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG} {
+		sectors := append(make([]diskfault.Sector, sectorIndex), sector)
+		f.control.SetFault(0, diskfault.Fault{Kind: diskfault.KindBadSectors, BadSectors: sectors})
+		if actual := f.tryOperations(0).readSecondSector; actual != expected {
+			t.Errorf("sectorIndex=%d actualErrno=%v expectedErrno=%v", sectorIndex, actual, expected)
+		}
+	}
+}
+
 func TestFullDiskOffersTheSpaceOfRemovedFiles(t *testing.T) {
 	f := newFixture(t)
 	f.control.SetFault(0, diskfault.Fault{Kind: diskfault.KindFull})

@@ -33,10 +33,17 @@ func (f *faultyFile) injectReadFault(offset, length int64) error {
 	for index := range f.disk.badSectorCount.Load() {
 		sector := &f.disk.badSectors[index]
 		if start := sector.offset.Load(); sector.inode.Load() == info.Sys().(*syscall.Stat_t).Ino && start < offset+length && offset < start+SectorBytes {
-			return newInjectedError(f.path, syscall.EIO)
+			return newInjectedError(f.path, getSectorErrno(index))
 		}
 	}
 	return nil
+}
+
+// getSectorErrno returns the error of Fault.BadSectors[sectorIndex]. In turn, those are the errors of a buffered read,
+// of a direct read after a medium error and after an integrity error, and of a file system's checksum.
+func getSectorErrno(sectorIndex uint32) syscall.Errno {
+	errnos := [...]syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG}
+	return errnos[int(sectorIndex)%len(errnos)]
 }
 
 func getAllocatedBytes(info vfs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks * 512 }

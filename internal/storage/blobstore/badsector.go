@@ -3,7 +3,7 @@ package blobstore
 import (
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -19,7 +19,31 @@ const maxBadSectorCount = 1024
 // counts as corrupt, and compaction of its segment finds the other records in that sector.
 var errBadSector = fmt.Errorf("bad sector: %w", errFileDamaged)
 
-// checkedFile is a segment, a blob or a table of the index. It returns errBadSector in place of an EIO
+// isRangeError reports whether the cause of err can be confined to the range that was read. A buffered read returns
+// EIO for every error of the device, but a direct one returns the errno of blk_errors in Linux's block/blk-core.c.
+// The errnos of that table that are absent here describe the request, the transport or the whole device.
+func isRangeError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{
+		syscall.EIO,
+		syscall.ENODATA,   // BLK_STS_MEDIUM
+		syscall.EILSEQ,    // BLK_STS_PROTECTION: a mismatch in T10 protection information or in dm-integrity
+		syscall.EREMOTEIO, // BLK_STS_TARGET
+		syscall.ETIMEDOUT, // BLK_STS_TIMEOUT: a drive may retry a sector for longer than the kernel waits
+		syscall.ETIME,     // BLK_STS_DURATION_LIMIT: the drive has ended those retries itself
+		syscall.EBADMSG,   // EFSBADCRC of ext4, XFS and F2FS, as in a block of the file's extent tree
+		syscall.EUCLEAN,   // their EFSCORRUPTED
+		syscall.EBADE,     // ECKSUM of ZFS. As BLK_STS_RESV_CONFLICT it also fails probeDisk.
+	}, errno)
+}
+
+// isDiskError reports whether a system call has failed for another reason than a shortage.
+func isDiskError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !isShortage(err)
+}
+
+// checkedFile is a segment, a blob or a table of the index. It returns errBadSector in place of an error
 // whose cause is a range that a working disk cannot read.
 type checkedFile struct {
 	vfs.File
@@ -37,8 +61,8 @@ func (file *checkedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) {
 	byteCount, err := file.File.ReadAt(buffer, offset)
-	if errors.Is(err, syscall.EIO) {
-		return file.badSectors.retryRead(file.File, file.path, buffer, offset)
+	if isDiskError(err) {
+		return file.retryRead(buffer, offset, err)
 	}
 	return byteCount, err
 }
@@ -46,7 +70,7 @@ func (file *checkedFile) readFromDisk(buffer []byte, offset int64) (int, error) 
 // WriteAt implements vfs.File. The kernel reads a page before it overwrites a part of it.
 func (file *checkedFile) WriteAt(data []byte, offset int64) (int, error) {
 	byteCount, err := file.File.WriteAt(data, offset)
-	if errors.Is(err, syscall.EIO) {
+	if isRangeError(err) {
 		pageOffset := offset % pageBytes // After a failed append, only these bytes of the page are within the file.
 		if _, readErr := file.ReadAt(make([]byte, int(pageOffset)+len(data)), offset-pageOffset); errors.Is(readErr, errBadSector) {
 			return byteCount, readErr
@@ -76,14 +100,15 @@ type filePage struct {
 	pageIndex int64
 }
 
-// retryRead follows a ReadAt of the file at path that returned EIO. It returns errBadSector only if
+// retryRead follows a ReadAt that returned firstErr. It returns errBadSector only if
 // the disk reads another file and then fails the same read again, so a transient error costs nothing.
-func (tracker *badSectorTracker) retryRead(file io.ReaderAt, path string, buffer []byte, offset int64) (int, error) {
+func (file *checkedFile) retryRead(buffer []byte, offset int64, firstErr error) (int, error) {
+	tracker, path := file.badSectors, file.path
 	if err := tracker.probeDisk(); err != nil {
-		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, syscall.EIO, err)
+		return 0, fmt.Errorf("read path=%q offset=%d: %w; probe the disk: %w", path, offset, firstErr, err)
 	}
-	byteCount, err := file.ReadAt(buffer, offset)
-	if !errors.Is(err, syscall.EIO) {
+	byteCount, err := file.File.ReadAt(buffer, offset)
+	if !isRangeError(err) {
 		return byteCount, err
 	}
 	if probeErr := tracker.probeDisk(); probeErr != nil {

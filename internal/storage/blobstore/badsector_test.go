@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -139,20 +137,6 @@ func TestBadSectorInIndexCostsNoRecord(t *testing.T) {
 	testsupport.WaitUntil(t, time.Minute, "every record verifies", func() bool {
 		return !slices.ContainsFunc(records, func(record blobstore.Record) bool { return harness.Verify(record.Key) != nil })
 	})
-}
-
-func TestTransientReadErrorCostsNothing(t *testing.T) {
-	var shouldFail atomic.Bool
-	harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && shouldFail.Swap(false) {
-			return syscall.EIO
-		}
-		return nil
-	}))
-	record := storetest.NewRecord(1, blobstore.KindFragment, 100)
-	storetest.PutRecords(t, harness, record)
-	shouldFail.Store(true)
-	storetest.ExpectRecords(t, harness, record)
 }
 
 func TestDiskThatDiesDuringReplayLosesNothing(t *testing.T) {

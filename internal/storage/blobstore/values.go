@@ -1,18 +1,24 @@
 package blobstore
 
-import "maps"
+import (
+	"maps"
+	"strings"
+)
 
 const (
 	// AbortsValueName names the IDs of the refused uploads that still lack a durable tombstone. It has the format's version.
 	AbortsValueName = "pending-aborts-v1"
 	// ScrubValueName names the scrubber's cursor.
 	ScrubValueName = "scrub"
+	// PinLevelValuePrefix starts the name of each level of the pin table.
+	PinLevelValuePrefix = "pins-"
 )
 
 // dependsOnRecords reports whether a loss of records voids the named value. The exceptions claim nothing about
 // the records, and an older version of one is safe.
 func dependsOnRecords(name string) bool {
-	return name != PinsValueName && name != HeatValueName && name != AbortsValueName && name != ScrubValueName
+	return name != PinsValueName && name != HeatValueName && name != AbortsValueName && name != ScrubValueName &&
+		!strings.HasPrefix(name, PinLevelValuePrefix)
 }
 
 // DeleteDependentValues removes the values that a loss of records voids.

@@ -3,10 +3,11 @@
 //   - A power loss keeps only what was fsynced. A process crash keeps the page cache.
 //   - A failed fsync marks its pages clean. Reads return them until they are evicted, later fsyncs
 //     succeed, and the disk keeps its old bytes, or zeros beyond the old size.
-//   - A read that overlaps a bad sector returns EIO, and so does a write that starts or ends inside one.
+//   - A read that overlaps a bad sector returns BadSectorErrno, and so does a write that starts or ends inside one.
 package diskmodel
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -25,6 +26,8 @@ type FileSystem struct {
 	*vfs.MemFS
 	// InjectSyncError, if set, is called before each fsync of a file or a directory, and fails it with its result.
 	InjectSyncError func(path string) error
+	// BadSectorErrno is EIO if it is zero.
+	BadSectorErrno syscall.Errno
 
 	mutex         sync.Mutex
 	inodes        map[string]*inode // by path
@@ -72,7 +75,7 @@ func (f *FileSystem) AddCachedBadSector(path string, offset int64) {
 	node.cachedBadSectors = append(node.cachedBadSectors, offset/SectorBytes*SectorBytes)
 }
 
-// SetDeadDirectory makes every read under directory return EIO. The empty string selects none.
+// SetDeadDirectory makes every read under directory fail like a bad sector. The empty string selects none.
 func (f *FileSystem) SetDeadDirectory(directory string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -169,7 +172,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	isDead := f.fileSystem.deadDirectory != "" && strings.HasPrefix(f.path, f.fileSystem.deadDirectory+"/")
 	hasBadSector := slices.ContainsFunc(f.badSectors, func(start int64) bool { return start < offset+int64(byteCount) && offset < start+SectorBytes })
 	if byteCount > 0 && (isDead || hasBadSector) {
-		return 0, syscall.EIO
+		return 0, cmp.Or(f.fileSystem.BadSectorErrno, syscall.EIO)
 	}
 	if offset < int64(len(f.cachedBytes)) {
 		copy(buffer, f.cachedBytes[offset:])
@@ -182,7 +185,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.fileSystem.mutex.Unlock()
 	isInside := func(position, start int64) bool { return start < position && position < start+SectorBytes }
 	if slices.ContainsFunc(f.badSectors, func(start int64) bool { return isInside(offset, start) || isInside(offset+int64(len(data)), start) }) {
-		return 0, syscall.EIO
+		return 0, cmp.Or(f.fileSystem.BadSectorErrno, syscall.EIO)
 	}
 	oldBytes := make([]byte, len(data))
 	if _, err := f.File.ReadAt(oldBytes, offset); err != nil && !errors.Is(err, io.EOF) {
