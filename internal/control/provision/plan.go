@@ -92,7 +92,7 @@ func (p *plan) addRegion(regionIndex int, region Region) error {
 			return fmt.Errorf("nodes[%d] (host %q): %w", index, node.Host, err)
 		}
 	}
-	return nil
+	return checkDefaultMachines(region.Nodes)
 }
 
 func (p *plan) addNode(regionName string, node Node) error {
@@ -128,7 +128,7 @@ func (p *plan) addNode(regionName string, node Node) error {
 	spec := placement.NodeSpec{
 		Name:     process.Name,
 		Region:   regionName,
-		Machine:  cmp.Or(normalizeName(node.Machine), process.Host),
+		Machine:  node.getMachineName(),
 		Weight:   weight,
 		Endpoint: process.getEndpoint(process.Port + 2),
 		URL:      publicURL,
@@ -257,8 +257,9 @@ func (p *plan) claimEndpoint(process Process, endpoint clustermap.Endpoint) erro
 
 // claimOnHost reserves listen addresses or directories on the host of process.
 func (p *plan) claimOnHost(process Process, resources ...string) error {
+	host := placement.NormalizeMachineName(process.Host)
 	for _, resource := range resources {
-		if err := p.claimResource(fmt.Sprintf("%q on host %s", path.Clean(resource), process.Host), process.Name); err != nil {
+		if err := p.claimResource(fmt.Sprintf("%q on host %s", path.Clean(resource), host), process.Name); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -77,16 +78,21 @@ func addNodes(m *clustermap.Map, specs []NodeSpec) (regionNodes, error) {
 	return added, nil
 }
 
-// normalizeMachineName keeps two spellings of one host name from counting as
-// two failure domains.
-func normalizeMachineName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+// NormalizeMachineName keeps two spellings of one host name or IP address from counting as two failure domains.
+func NormalizeMachineName(name string) string {
+	name = strings.TrimRight(strings.ToLower(strings.TrimSpace(name)), ".")
+	if address, err := netip.ParseAddr(strings.Trim(name, "[]")); err == nil {
+		return address.Unmap().String()
+	}
+	return name
+}
 
 func (r nodeRegistry) registerNode(index clustermap.NodeIndex) {
 	node := r.m.Nodes[index]
 	r.nodeByName[node.Name] = index
 	if node.State != clustermap.StateRemoved {
 		r.nameByAddress[regionAddress{node.Region, node.Address}] = node.Name
-		r.nodeByMachine[normalizeMachineName(r.m.Machines[node.Machine])] = index
+		r.nodeByMachine[NormalizeMachineName(r.m.Machines[node.Machine])] = index
 	}
 }
 
@@ -114,7 +120,7 @@ func (r nodeRegistry) buildNode(spec NodeSpec) (clustermap.Node, error) {
 }
 
 func (r nodeRegistry) findOrAddMachine(name string, region int) (int, error) {
-	index, ok := r.nodeByMachine[normalizeMachineName(name)]
+	index, ok := r.nodeByMachine[NormalizeMachineName(name)]
 	if !ok {
 		r.m.Machines = append(r.m.Machines, name)
 		return len(r.m.Machines) - 1, nil

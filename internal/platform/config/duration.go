@@ -12,6 +12,10 @@ import (
 var (
 	longUnitPattern = regexp.MustCompile(`(\d)(?:(s)ec(?:ond)?|(m)in(?:ute)?|(h)(?:ou)?r|(d)ay)s?`)
 	daysPattern     = regexp.MustCompile(`[\d.]+d`)
+	// monthsPattern matches an "M" that follows no larger unit. In "1H 30M" it can only mean minutes.
+	monthsPattern = regexp.MustCompile(`^\+? *[\d.]+ *M($|[^a-zA-Z])`)
+	// splitNumberPattern matches two numbers that the removal of spaces would join.
+	splitNumberPattern = regexp.MustCompile(`[\d.] +[\d.]`)
 )
 
 // parseDuration extends the syntax of time.ParseDuration by days, spelled-out units, spaces and upper case.
@@ -28,6 +32,12 @@ func parseDuration(text string) (time.Duration, error) {
 
 func newDurationParser(minimum time.Duration) func(string) (time.Duration, error) {
 	return func(text string) (time.Duration, error) {
+		if monthsPattern.MatchString(text) {
+			return 0, errors.New(`the unit M can mean minutes or months: write min or d, such as "1min" or "30d"`)
+		}
+		if splitNumberPattern.MatchString(text) {
+			return 0, errors.New(`expected a unit between two numbers, as in "1h 30min"`)
+		}
 		duration, err := parseDuration(text)
 		if err != nil {
 			return 0, errors.New(`expected a duration in ms, s, min, h or d, such as "90s" or "2h"`)

@@ -25,6 +25,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
@@ -42,6 +43,13 @@ const (
 
 	clusterKeyBytes = 32
 	minTokenLength  = 16
+)
+
+var (
+	// tokenPattern is the b64token of RFC 6750. It excludes quotes, NAME=TOKEN and unexpanded variables.
+	tokenPattern = regexp.MustCompile(`^[\w.~+/-]+=*$`)
+	// emptyAssignmentPattern matches a line such as ADMIN_TOKEN=, which tokenPattern takes for padded Base64.
+	emptyAssignmentPattern = regexp.MustCompile(`^[A-Z\d]+(_[A-Z\d]+)+=$`)
 )
 
 // sharedSecrets are the files that the authority and every process have in common.
@@ -111,8 +119,9 @@ func readTokens(path string) ([]string, error) {
 		if token == "" || token[0] == '#' {
 			continue
 		}
-		if len(token) < minTokenLength || strings.ContainsAny(token, " \t") {
-			return nil, fmt.Errorf("parse tokens: path=%q line=%d: a token has at least %d characters and no spaces",
+		if len(token) < minTokenLength || !tokenPattern.MatchString(token) || emptyAssignmentPattern.MatchString(token) {
+			return nil, fmt.Errorf("parse tokens: path=%q line=%d: a token has at least %d characters and no spaces, "+
+				"quotes or NAME= prefix: use only letters, digits, -._~+/ and trailing =",
 				path, lineIndex+1, minTokenLength)
 		}
 		tokens = append(tokens, token)
