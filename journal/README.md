@@ -40,6 +40,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Slow clients](slow-clients.md)
 - [One fetch, on the request's goroutine](fetch.md)
 - [Proxies, and routing by video](route-by-video.md)
+- [nginx's cache after a power loss](nginx-cache-after-power-loss.md)
 - [Slow peers, timeouts and versions](slow-peers.md)
 - [Wake-ups, connections and the cost of a call](wake-ups.md)
 

@@ -39,6 +39,7 @@ func (site proxySite) startNginx(replacements ...string) (address string) {
 	connectionLimits := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(manual)[1]
 	path := filepath.Join(site.directory, "nginx.conf")
 	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, connectionLimits, includePath), 0o600))
+	site.runNginxDropIn()
 	command := exec.Command("nginx", "-p", site.directory, "-c", path)
 	if !site.hasNginxMaster {
 		command.Args = append(command.Args, "-g", "master_process off;")
