@@ -119,17 +119,6 @@ func newJSONResponse(status int, value any) (response, error) {
 	return response{status: status, header: http.Header{"Content-Type": {"application/json"}}, body: []byte(body.String())}, nil
 }
 
-func checkToken(request *http.Request, isValid func(token string) bool, tokenKind string) error {
-	token := httputil.GetBearerToken(request.Header.Get("Authorization"))
-	if token == "" {
-		return newRequestError(http.StatusUnauthorized, "missing token: send the %s token as \"Authorization: Bearer TOKEN\"", tokenKind)
-	}
-	if !isValid(token) {
-		return newRequestError(http.StatusUnauthorized, "wrong token: this request needs the %s token", tokenKind)
-	}
-	return nil
-}
-
 func (server *Server) handleDiscovery(request *http.Request) (response, error) {
 	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
 		return response{}, err
@@ -150,10 +139,7 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 }
 
 func (server *Server) handleDelete(request *http.Request) (response, error) {
-	if err := checkToken(request, server.options.IsAdminToken, "admin"); err != nil {
-		return response{}, err
-	}
-	id, err := server.authenticateID([]byte(request.URL.Path[len(videoPathPrefix):]))
+	id, err := server.authorizeChange(request, request.URL.Path[len(videoPathPrefix):], server.options.IsDeleteToken, "delete or admin")
 	if err != nil {
 		return response{}, err
 	}

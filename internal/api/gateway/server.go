@@ -37,8 +37,11 @@ const (
 type Options struct {
 	Backend Backend
 	Signer  *videoid.Signer
-	// IsUploadToken authorizes uploads and upload URLs; IsAdminToken authorizes deletes and discovery.
+	// IsUploadToken authorizes uploads and upload URLs; IsAdminToken authorizes discovery.
 	IsUploadToken, IsAdminToken func(token string) bool
+	// IsDeleteToken authorizes deletes. IsGatewayToken authorizes uploads, demotions and deletes of the videos
+	// of coralreel-s3. Both default to IsAdminToken.
+	IsDeleteToken, IsGatewayToken func(token string) bool
 	// UploadURLKey signs upload URLs and is equal on every node. It may be the cluster key.
 	// Without it, upload URLs are neither issued nor accepted.
 	UploadURLKey []byte
@@ -78,6 +81,12 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.MaxUploadBytes = cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.IsDeleteToken == nil {
+		options.IsDeleteToken = options.IsAdminToken
+	}
+	if options.IsGatewayToken == nil {
+		options.IsGatewayToken = options.IsAdminToken
+	}
 	server := &Server{
 		options:      options,
 		cacheControl: fmt.Sprintf("public, max-age=%d, immutable", int64(options.CacheMaxAge.Seconds())),

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -54,7 +55,7 @@ func (server *Server) handleUploadHealth(request *http.Request) (response, error
 	isWaiting := server.IsUploadWaiting(attemptKey)
 	// A search sends a message to every node, so it needs the token.
 	if _, isLocal := server.uploadAttempts.Load(attemptKey); !isLocal && server.options.FindWaitingUpload != nil &&
-		checkToken(request, server.options.IsUploadToken, "upload") == nil {
+		(hasToken(request, server.options.IsUploadToken) || hasToken(request, server.options.IsGatewayToken)) {
 		isWaiting = server.options.FindWaitingUpload(request.Context(), attemptKey)
 	}
 	if !isWaiting {
@@ -71,6 +72,9 @@ func (server *Server) IsUploadWaiting(attemptKey string) bool {
 
 // authorizeUpload returns the size limit of an upload that has a token or a signed URL.
 func (server *Server) authorizeUpload(request *http.Request) (maxBytes int64, err error) {
+	if videoid.FindMediaType(getContentType(request)).IsS3() {
+		return server.options.MaxUploadBytes, server.authorizeS3Upload(request)
+	}
 	if query := request.URL.Query(); query.Has(signatureParameter) {
 		maxBytes, err := verifyUploadURL(server.options.UploadURLKey, query, time.Now())
 		return min(maxBytes, server.options.MaxUploadBytes), err

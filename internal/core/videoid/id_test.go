@@ -127,7 +127,7 @@ func TestBucketsAreContiguousInByteOrder(t *testing.T) {
 }
 
 func TestMediaTypesAreSafeToServe(t *testing.T) {
-	safePattern := regexp.MustCompile(`^(video|audio|image)/[^+]+$|mpegurl$|/(dash\+xml|ttml\+xml|vtt|x-subrip|x-ssa)$`)
+	safePattern := regexp.MustCompile(`^(video|audio|image)/[^+]+$|mpegurl$|/(dash\+xml|ttml\+xml|vtt|x-subrip|x-ssa|vnd\.coralreel\.s3-(extent|journal))$`)
 	for code := range 256 {
 		contentType := videoid.MediaType(code).String()
 		if contentType == "application/octet-stream" {

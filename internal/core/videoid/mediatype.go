@@ -11,6 +11,18 @@ type MediaType uint8
 // MediaTypeUnknown is served as application/octet-stream.
 const MediaTypeUnknown MediaType = 0
 
+// The content types of the videos that coralreel-s3 stores: a piece of an object, and a piece of its journal.
+const (
+	ContentTypeS3Extent  = "application/vnd.coralreel.s3-extent"
+	ContentTypeS3Journal = "application/vnd.coralreel.s3-journal"
+)
+
+// The codes of ContentTypeS3Extent and ContentTypeS3Journal.
+const (
+	MediaTypeS3Extent  MediaType = 58
+	MediaTypeS3Journal MediaType = 59
+)
+
 // contentTypes is indexed by MediaType. Issued IDs hold these indexes, so entries are only appended.
 var contentTypes = [...]string{
 	"application/octet-stream",
@@ -23,6 +35,7 @@ var contentTypes = [...]string{
 	"text/vtt", "application/x-subrip", "application/ttml+xml", "text/x-ssa",
 	"image/jpeg", "image/png", "image/apng", "image/gif", "image/webp", "image/avif", "image/heic", "image/heif",
 	"image/heic-sequence", "image/heif-sequence", "image/jxl", "image/bmp", "image/tiff",
+	MediaTypeS3Extent: ContentTypeS3Extent, MediaTypeS3Journal: ContentTypeS3Journal,
 }
 
 // FindMediaType returns the code of a lower-case content type without parameters, or MediaTypeUnknown.
@@ -32,6 +45,11 @@ func FindMediaType(contentType string) MediaType {
 
 // IsXML reports whether a browser may parse the type as XML, in which it would run XHTML scripts.
 func (mediaType MediaType) IsXML() bool { return strings.HasSuffix(mediaType.String(), "+xml") }
+
+// IsS3 reports whether a video of this type belongs to coralreel-s3, which deletes it once no name refers to it.
+func (mediaType MediaType) IsS3() bool {
+	return mediaType == MediaTypeS3Extent || mediaType == MediaTypeS3Journal
+}
 
 // String returns the content type.
 func (mediaType MediaType) String() string {

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+)
+
+func checkToken(request *http.Request, isValid func(token string) bool, tokenKind string) error {
+	token := httputil.GetBearerToken(request.Header.Get("Authorization"))
+	if token == "" {
+		return newRequestError(http.StatusUnauthorized, "missing token: send the %s token as \"Authorization: Bearer TOKEN\"", tokenKind)
+	}
+	if !isValid(token) {
+		return newRequestError(http.StatusUnauthorized, "wrong token: this request needs the %s token", tokenKind)
+	}
+	return nil
+}
+
+func hasToken(request *http.Request, isValid func(token string) bool) bool {
+	return checkToken(request, isValid, "") == nil
+}
+
+// authorizeS3Upload keeps other uploaders from creating videos that coralreel-s3 would delete as orphans.
+// A node of release 0.4.0 does not know these media types, so they also need a finalized upgrade.
+func (server *Server) authorizeS3Upload(request *http.Request) error {
+	if err := checkToken(request, server.options.IsGatewayToken, "gateway"); err != nil {
+		return err
+	}
+	return server.requireFormat(clustermap.FormatVersion2)
+}
+
+func (server *Server) requireFormat(version clustermap.FormatVersion) error {
+	if server.options.GetMap != nil && !server.options.GetMap().AllowsFormat(version) {
+		return newRequestError(http.StatusConflict,
+			"this request needs formatVersion=%d: finalize the upgrade with 'coralreel cluster upgrade'", version)
+	}
+	return nil
+}
+
+// authorizeChange returns the ID in name, if the request has a token that isValid accepts, or a gateway token
+// and the video belongs to coralreel-s3.
+func (server *Server) authorizeChange(request *http.Request, name string, isValid func(token string) bool,
+	tokenKind string,
+) (videoid.ID, error) {
+	id, idErr := server.authenticateID([]byte(name))
+	if id.GetMediaType().IsS3() && hasToken(request, server.options.IsGatewayToken) {
+		return id, idErr
+	}
+	if err := checkToken(request, isValid, tokenKind); err != nil {
+		return videoid.ID{}, err
+	}
+	return id, idErr
+}
