@@ -64,6 +64,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Small writes](small-writes.md)
 - [Full disks](full-disks.md)
 - [Bad sectors, failed fsyncs and duplicates](disk-errors.md)
+- [An ambiguous log counts as lost records](ambiguous-logs.md)
 - [Stalled and slow disks](stalled-disks.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)

@@ -9,7 +9,7 @@ Comparing only the last valid header would miss the other tombstones of that com
 
 **Cost.** A header in a last commit that a power loss tears while compaction voids it now causes a catch-up, as it already did in any earlier commit.
 
-**Still open.** If a checkpoint covers that last commit and the index is lost too, the rebuild still takes the gap for a torn tail. The node can serve the video while the tombstone's other holders are silent.
+**Open in 0.4.0,** and [fixed since](ambiguous-logs.md). If a checkpoint covers that last commit and the index is lost too, the rebuild still takes the gap for a torn tail. The node can serve the video while the tombstone's other holders are silent.
 `CHECKPOINT` has the sizes of the segments, which include torn commits, so it does not tell the two apart. Counting every such gap as a loss would make [intact nodes count as replaced](intact-log-counted-as-truncated.md)
 after a power loss and the removal of `index/`. A fix needs the first gap of each segment in a stored format, and was not tried.
 

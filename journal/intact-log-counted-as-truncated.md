@@ -20,7 +20,7 @@ and its ends count whenever that file was recreated. A volume that started on a 
 
 **Cost.** One small file per volume, written once per epoch. The index's temporary table is now `ingest.tmp`; one that a crash leaves just before a rollback stays until the next upgrade.
 
-**Still open.** A restore that keeps `STATE` and the inode of `IDENTITY`, but removes or replaces the epoch gives the files of a rollback, and is not detected, as in 0.3.0. Start restored nodes with `--replace`.
+**Open in 0.4.0,** and [fixed since](ambiguous-logs.md). A restore that keeps `STATE` and the inode of `IDENTITY`, but removes or replaces the epoch gives the files of a rollback, and is not detected, as in 0.3.0. Start restored nodes with `--replace`.
 
 **Tests.** `TestIntactLogIsNeverTruncated` runs seeded histories of writes, unlogged drops, compactions, crashes within operations, rebuilds, and emulated rollbacks and upgrades.
 `TestCrashAfterLongRebuildIsNoTruncation` covers the third row, and `TestRestoreWithoutTemporaryFilesClearsValues` and `TestUpgradeOnFullDiskSavesLogEpochLater` the two gaps. `TestOlderLogWithoutEpochClearsValues` is the expected failure.

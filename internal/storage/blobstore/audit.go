@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,7 +24,12 @@ type checkpointDocument struct {
 	LogEnd        position `json:"log_end"`
 	// SegmentEnds has the size of each segment with live records.
 	SegmentEnds []position `json:"segment_ends,omitempty"`
-	LogEpoch    string     `json:"log_epoch,omitempty"`
+	// SkippedBytes has each segmentUsage.SkippedBytes above zero, by segment.
+	SkippedBytes map[uint32]int64 `json:"skipped_bytes,omitempty"`
+	// RebuildEnd is the end of the log in the index while a rebuild is unfinished.
+	RebuildEnd position `json:"rebuild_end,omitzero"`
+	// LogEpoch is stateDocument.LogEpoch.
+	LogEpoch string `json:"log_epoch,omitempty"`
 }
 
 func (directory directory) hasCopiedDocument() (bool, error) {
@@ -35,8 +41,9 @@ func (directory directory) hasCopiedDocument() (bool, error) {
 // checkCheckpointIsLatest fails if Pebble has loaded an older checkpoint, as it does if the end of its MANIFEST is
 // corrupt. Compaction may have removed the drops that followed that checkpoint.
 func (volume *volume) checkCheckpointIsLatest(latest checkpointDocument) error {
-	if logEnd := volume.index.summary.LogEnd; logEnd.isBefore(latest.LogEnd) {
-		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", errIndexCorrupt, logEnd, latest.LogEnd)
+	expectedLogEnd := cmp.Or(latest.RebuildEnd, latest.LogEnd)
+	if logEnd := volume.index.summary.LogEnd; logEnd.isBefore(expectedLogEnd) {
+		return fmt.Errorf("%w: logEnd=%+v is before expectedLogEnd=%+v", errIndexCorrupt, logEnd, expectedLogEnd)
 	}
 	return nil
 }

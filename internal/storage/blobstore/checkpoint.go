@@ -60,7 +60,7 @@ func encodeDigests(digests *[BucketCount]Digest) (encoded []byte) {
 type checkpoint struct {
 	version                    uint64
 	logEnd                     position
-	segmentEnds                []position
+	document                   checkpointDocument
 	tailRecordCount, tailBytes int64
 	metadata                   map[string][]byte   // 'c', 'd' and 's' keys
 	changes                    map[uint32][]change // per group
@@ -78,6 +78,9 @@ func (index *index) captureCheckpoint() *checkpoint {
 	captured := &checkpoint{
 		version: index.version, logEnd: index.summary.LogEnd, tailRecordCount: index.tailRecordCount, tailBytes: index.tailBytes,
 		metadata: map[string][]byte{string(rune(prefixSummary)): encodedSummary}, changes: map[uint32][]change{},
+		document: checkpointDocument{
+			FormatVersion: formatVersion, LogEnd: index.summary.LogEnd, SkippedBytes: map[uint32]int64{}, LogEpoch: index.logEpoch,
+		},
 	}
 	index.version++
 	for number, group := range index.groups {
@@ -87,7 +90,10 @@ func (index *index) captureCheckpoint() *checkpoint {
 	}
 	for number, segment := range index.segments {
 		if segment.LiveBytes > 0 {
-			captured.segmentEnds = append(captured.segmentEnds, position{number, uint32(segment.SizeBytes)})
+			captured.document.SegmentEnds = append(captured.document.SegmentEnds, position{number, uint32(segment.SizeBytes)})
+		}
+		if segment.SkippedBytes > 0 {
+			captured.document.SkippedBytes[number] = segment.SkippedBytes
 		}
 		switch {
 		case segment.isRemoved:
@@ -163,13 +169,15 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	if err := index.database.ingestChanges(captured.writeChanges); err != nil {
 		return fmt.Errorf("write checkpoint: recordCount=%d: %w", captured.tailRecordCount, err)
 	}
-	document := checkpointDocument{formatVersion, captured.logEnd, captured.segmentEnds, index.logEpoch}
-	if err := index.database.directory.writeDocument(checkpointFileName, document); err != nil {
+	if err := index.database.directory.writeDocument(checkpointFileName, captured.document); err != nil {
 		return fmt.Errorf("write %s: %w", checkpointFileName, err)
 	}
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	index.checkpointVersion = captured.version
+	if index.checkpointEnd.isBefore(captured.document.LogEnd) {
+		index.checkpointEnd = captured.document.LogEnd
+	}
 	index.tailRecordCount -= captured.tailRecordCount
 	index.tailBytes -= captured.tailBytes
 	index.sealedTailEnds = slices.DeleteFunc(index.sealedTailEnds, func(end position) bool { return !captured.logEnd.isBefore(end) })
@@ -230,7 +238,7 @@ func (index *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
 		index.replicas[videoid.ID(key)] = binary.LittleEndian.Uint32(value)
 	case prefix == prefixSegment && len(key) == 4:
 		segment := &segmentState{}
-		_, err = binary.Decode(slices.Concat(value, make([]byte, 8)), binary.LittleEndian, &segment.segmentUsage) // ErasedBytes may be absent.
+		_, err = binary.Decode(slices.Concat(value, make([]byte, 16)), binary.LittleEndian, &segment.segmentUsage) // The last two fields may be absent.
 		index.segments[binary.BigEndian.Uint32(key)] = segment
 		index.liveBytes += segment.LiveBytes
 		index.allocatedBytes += segment.getAllocatedBytes()

@@ -1,7 +1,6 @@
 package blobstore_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -44,7 +42,7 @@ func TestCorruptTombstoneInLastCommitClearsValues(t *testing.T) {
 }
 
 func TestLostDropDoesNotReviveDeletedReplica(t *testing.T) {
-	for _, fault := range []string{"older log", "older log without epoch", "corrupt drop"} {
+	for _, fault := range []string{"older log", "corrupt drop"} {
 		t.Run(fault, func(t *testing.T) {
 			harness, replica := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindReplica, 100)
 			harness.StopMaintenance()
@@ -60,9 +58,6 @@ func TestLostDropDoesNotReviveDeletedReplica(t *testing.T) {
 			} else {
 				harness.expectSuccess(harness.SetValue("name", []byte("synced")))
 				harness.expectSuccess(vfs.CopyAcrossFS(harness.memory, "/data/fast/STATE", image, "/data/fast/STATE"))
-			}
-			if fault == "older log without epoch" {
-				harness.expectSuccess(image.Remove("/data/fast/checkpoint.tmp"))
 			}
 			harness.expectSuccess(harness.Close()) // The checkpoint covers the tombstone.
 			harness.expectSuccess(image.RemoveAll("/data/capacity"))
@@ -112,21 +107,36 @@ func TestInterruptedScanAfterLogGapIsRepeated(t *testing.T) {
 	testsupport.WaitUntil(t, 20*time.Second, "the replica is dropped", func() bool { return harness.GetUsage().ReplicaCount == 0 })
 }
 
-// See journal/corrupt-last-tombstone-passed-for-torn-tail.md.
 func TestCorruptCheckpointedTombstoneClearsValuesInRebuild(t *testing.T) {
-	harness, tombstone := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindTombstone, 0)
-	storetest.PutRecords(t, harness, tombstone)
-	harness.expectSuccess(harness.SetValue("name", []byte("synced")))
-	path, offset := harness.LocateRecord(tombstone.Key)
-	corruptOffset := offset + blobstore.HeaderBytes - 20
-	harness.restartWith(func() {
-		harness.overwriteBytes(path, corruptOffset, []byte{^harness.readFile(path)[corruptOffset]})
-		harness.removeIndexes()
-	})
-	harness.expectMissing(tombstone)
-	value, err := harness.GetValue("name")
-	if harness.expectSuccess(err); value != nil {
-		err = errors.New("the values remain, although the rebuild has lost a tombstone")
+	for _, history := range []string{"last segment", "earlier segment", "lost checkpoint file", "torn commit after it"} {
+		t.Run(history, func(t *testing.T) {
+			harness, tombstone := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindTombstone, 0)
+			storetest.PutRecords(t, harness, tombstone)
+			path, offset := harness.LocateRecord(tombstone.Key)
+			if history == "torn commit after it" {
+				harness.overwriteBytes(path, offset+blobstore.HeaderBytes, make([]byte, 1000))
+			}
+			if history != "last segment" {
+				harness.crashAndRestart()
+				storetest.PutRecords(t, harness, storetest.NewRecord(1, blobstore.KindTombstone, 0))
+				harness.expectSuccess(harness.WriteCheckpoints())
+			}
+			harness.expectSuccess(harness.SetValue("name", []byte("synced")))
+			harness.restartWith(harness.removeIndexes)
+			harness.expectValue("synced")
+			corruptOffset := offset + blobstore.HeaderBytes - 20
+			harness.restartWith(func() {
+				harness.overwriteBytes(path, corruptOffset, []byte{^harness.readFile(path)[corruptOffset]})
+				harness.removeIndexes()
+				if history == "lost checkpoint file" {
+					harness.expectSuccess(harness.memory.Remove("/data/capacity/CHECKPOINT"))
+				}
+			})
+			harness.expectMissing(tombstone)
+			harness.expectValue("")
+			harness.expectSuccess(harness.SetValue("name", []byte("caught up")))
+			harness.restartWith(harness.removeIndexes)
+			harness.expectValue("caught up")
+		})
 	}
-	knownbug.ExpectFailure(t, err)
 }

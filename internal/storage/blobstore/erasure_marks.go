@@ -16,7 +16,7 @@ import (
 // The mark is the file's sticky bit, which needs no space and has no other meaning. The identity file is marked too,
 // so that a start of any other volume need not read the inode of every segment.
 
-// Releases up to 0.3.0 ignore the marks. Pebble rejects a directory that has rollbackMarkerName, so they rebuild the index instead.
+// Release 0.4.0 creates rollbackMarkerName beside the marks. It is hidden from Pebble, and removed with them.
 const (
 	rollbackMarkerName = "marker.unlogged-drops"
 	rollbackMarkerPath = indexDirectoryName + "/" + rollbackMarkerName
@@ -69,13 +69,7 @@ func (volume *volume) markBeforeErasure(number uint32) error {
 			return err
 		}
 	}
-	// A hard link needs no inode. The erasure proceeds if the link exists or is impossible, because nothing else frees space.
-	if isLinked := volume.fileSystem.Link(volume.getPath(lockFileName), volume.getPath(rollbackMarkerPath)) == nil; !isLinked {
-		return nil
-	}
-	indexDirectory := volume.directory
-	indexDirectory.path = volume.getPath(indexDirectoryName)
-	return indexDirectory.syncEntries()
+	return nil
 }
 
 func (volume *volume) clearErasureMarks() {

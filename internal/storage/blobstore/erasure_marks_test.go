@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -68,29 +67,25 @@ func TestErasedRecordOfUnloggedDropIsNotCountedAfterRestart(t *testing.T) {
 	}
 }
 
-func TestEarlierReleaseCannotOpenIndexThatListsErasedRecords(t *testing.T) {
+func TestMarkerOfEarlierReleaseIsRemoved(t *testing.T) {
 	t.Parallel()
 	harness, isFull := newFillableDiskHarness(t)
 	records := storetest.NewRecords(0, 30, blobstore.KindFragment, 70_000)
 	storetest.PutRecords(t, harness, records...)
 	path, _ := harness.LocateRecord(records[0].Key)
-	openIndex := func() error {
-		database, err := pebble.Open(filepath.Join(filepath.Dir(path), "index"), &pebble.Options{ReadOnly: true})
-		if err != nil {
-			return err
-		}
-		return database.Close()
-	}
+	markerPath := filepath.Join(filepath.Dir(path), "index", "marker.unlogged-drops")
 	harness.restartWith(func() {})
 	isFull.Store(true)
 	harness.expectSuccess(harness.Evict([]blobstore.Key{records[0].Key}))
 	_ = harness.ReclaimSpace() // The compaction that follows the erasure has no space.
 	harness.restartWith(func() {
-		if isFull.Store(false); openIndex() == nil {
-			t.Error("the index opens, although it lists an erased record")
-		}
+		isFull.Store(false)
+		harness.expectSuccess(os.WriteFile(markerPath, nil, 0o600))
 	})
 	harness.restartWith(func() {}) // Close writes a checkpoint.
 	harness.expectSuccess(harness.ReclaimSpace())
-	harness.restartWith(func() { harness.expectSuccess(openIndex()) })
+	_, err := os.Stat(markerPath)
+	storetest.ExpectError(t, err, fs.ErrNotExist)
+	harness.expectMissing(records[0])
+	storetest.ExpectRecords(t, harness, records[1:]...)
 }

@@ -50,7 +50,8 @@ type index struct {
 	tailBytes                 int64
 	sealedTailEnds            []position        // see listTailEnds
 	contiguousEnds            map[uint32]uint32 // see replayer
-	logEpoch                  string            // empty during the replay, and constant after it
+	logEpoch                  string            // see stateDocument.LogEpoch
+	checkpointEnd             position          // see getCheckpointEnd
 
 	// Work for reclamation. It is not persisted: Open derives it again.
 	deadBlobs       []deadRecord

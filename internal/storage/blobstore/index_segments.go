@@ -9,6 +9,8 @@ type segmentUsage struct {
 	SizeBytes, LiveBytes, HoleBytes int64
 	// ErasedBytes is the part of SizeBytes-LiveBytes that holds no payload. It is absent from checkpoints of release 0.1.0.
 	ErasedBytes int64
+	// SkippedBytes is the part of SizeBytes in which a replay found no valid header. Releases up to 0.4.0 omit it.
+	SkippedBytes int64
 }
 
 func (usage segmentUsage) getAllocatedBytes() int64 { return usage.SizeBytes - usage.HoleBytes }

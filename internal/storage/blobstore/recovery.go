@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -34,9 +35,6 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 		return result, err
 	}
 	if volume.isCopy, err = volume.hasCopiedDocument(); err != nil {
-		return result, err
-	}
-	if volume.identityBirthTime, _, err = volume.getFileTimes(identityFileName); err != nil {
 		return result, err
 	}
 	lock, err := volume.fileSystem.Lock(volume.getPath(lockFileName))
@@ -143,21 +141,13 @@ func (volume *volume) recoverIndex(isRebuild bool) (result recovery, err error) 
 	if err != nil {
 		return result, err
 	}
-	epoch, err := volume.readLogEpoch()
-	if err != nil {
-		return result, err
-	}
-	replay := replayer{volume: volume, blobs: blobs, latest: latest, contiguousEnds: map[uint32]uint32{}}
-	replayStart := volume.index.summary.LogEnd
+	replay := volume.newReplayer(latest, blobs)
 	replay.suspectIDs = slices.Collect(maps.Keys(volume.index.suspects))
 	clear(volume.index.suspects)
 	if err := replay.replaySegments(segments, isRebuild); err != nil {
 		return result, err
 	}
-	if err := volume.initializeLogEpoch(); err != nil {
-		return result, fmt.Errorf("start a log epoch: %w", err)
-	}
-	replay.compareWithDocuments(replayStart, epoch)
+	replay.compareWithDocuments()
 	volume.auditSegments(segments)
 	if err := volume.verifyMarkedSegments(segments); err != nil {
 		return result, err
@@ -207,10 +197,25 @@ type replayer struct {
 	recovery
 	volume *volume
 	blobs  map[uint32]bool
+	start  position
+	state  *stateDocument // empty if the volume has none
 	latest checkpointDocument
 	// contiguousEnds has, per replayed segment, the offset of the first byte after latest.LogEnd that no valid header covers.
-	contiguousEnds       map[uint32]uint32
-	hasWrittenCheckpoint bool
+	contiguousEnds map[uint32]uint32
+}
+
+// newReplayer also gives the index what the documents of the volume say about its log.
+func (volume *volume) newReplayer(latest checkpointDocument, blobs map[uint32]bool) *replayer {
+	index, state := volume.index, cmp.Or(volume.storedState, &stateDocument{})
+	index.logEpoch = state.LogEpoch
+	index.checkpointEnd = latest.LogEnd
+	if latest.LogEnd.isBefore(state.CheckpointEnd) { // The checkpoint file is lost, or is an old one.
+		index.checkpointEnd = state.CheckpointEnd
+	}
+	return &replayer{
+		volume: volume, blobs: blobs, start: index.summary.LogEnd, state: state, latest: latest,
+		contiguousEnds: map[uint32]uint32{},
+	}
 }
 
 func (replayer *replayer) replaySegments(segments []uint32, isRebuild bool) error {
@@ -264,11 +269,7 @@ func (replayer *replayer) replaySegment(from position) error {
 		}
 		return replayer.replayRecord(records, record, at)
 	})
-	volume.hasLogGap = volume.hasLogGap || records.hasOpenGap
-	replayer.hasLostRecords = replayer.hasLostRecords || records.hasLostRecords || records.hasBadSector
-	if records.hasBadSector {
-		volume.index.updateSegment(from.Segment, func(segment *segmentState) { segment.isDamaged = true })
-	}
+	replayer.checkSkippedBytes(records)
 	return err
 }
 
@@ -293,22 +294,28 @@ func (replayer *replayer) replayRecord(records *scanner, record *header, at posi
 	if volume.index.getUsage().tailRecordCount < maxReplayRecordCount {
 		return nil
 	}
-	// This is a rebuild. The checkpoint bounds its memory, but later replays start after it and cannot find
-	// suspectIDs again, so reconciliation must scan every video.
+	return replayer.writeIntermediateCheckpoint(records, at)
+}
+
+// writeIntermediateCheckpoint bounds the memory of a rebuild that has reached scannedEnd, and lets a restart resume it.
+func (replayer *replayer) writeIntermediateCheckpoint(records *scanner, scannedEnd position) error {
+	volume := replayer.volume
+	// Later replays start after the checkpoint and cannot find suspectIDs again, so reconciliation must scan every video.
 	replayer.suspectIDs = nil
+	volume.index.requestReconciliation()
 	// Nor can they find a loss again. Without its state file, the volume does not pass for intact after a crash.
-	if replayer.hasLostRecords || records.hasLostRecords || records.hasBadSector {
+	replayer.checkSkippedBytes(records)
+	replayer.checkRecordedEnds(scannedEnd)
+	if replayer.hasLostRecords {
 		if err := errors.Join(volume.removeFile(stateFileName), volume.syncEntries()); err != nil {
 			return err
 		}
 	}
-	// This checkpoint may decrease the LogEnd of the checkpoint file.
-	replayer.hasWrittenCheckpoint = true
-	if err := errors.Join(volume.removeFile(epochFileName), volume.syncEntries()); err != nil {
-		return err
-	}
-	volume.index.requestReconciliation()
-	return volume.index.persistCheckpoint(volume.index.captureCheckpoint())
+	captured := volume.index.captureCheckpoint()
+	captured.document = replayer.latest // It still describes the log.
+	captured.document.FormatVersion = formatVersion
+	captured.document.RebuildEnd = captured.logEnd
+	return volume.index.persistCheckpoint(captured)
 }
 
 // isPayloadIntact reports false for a torn, corrupt or reclaimed record, which must not replace the older one in entry.

@@ -18,7 +18,8 @@ type scanner struct {
 	offset       int64 // where the next header is expected
 	window       []byte
 	windowOffset int64
-	hasOpenGap   bool // invalid bytes were skipped, and no group commit has started since
+	skippedBytes int64    // those that no valid header covers
+	firstGap     position // of the first skipped byte
 
 	// hasLostRecords reports invalid bytes before the start of a later group commit. Those bytes had
 	// been fsynced, so they are corruption and not a torn tail.
@@ -39,6 +40,9 @@ func (scanner *scanner) scanRecords(visit func(record *header, at position) erro
 	for {
 		source, err := scanner.peekBytes(scanner.offset, headerBytes)
 		if err != nil || len(source) < headerBytes {
+			if scanner.skippedBytes > 0 { // The count must not change when an erasure zeroes these bytes.
+				scanner.skippedBytes += int64(len(source))
+			}
 			return err
 		}
 		at := position{Segment: scanner.segment, Offset: uint32(scanner.offset)}
@@ -47,7 +51,7 @@ func (scanner *scanner) scanRecords(visit func(record *header, at position) erro
 			scanner.skipToNextMagic(source)
 			continue
 		}
-		scanner.hasLostRecords = scanner.hasLostRecords || (scanner.hasOpenGap && record.isBatchStart)
+		scanner.hasLostRecords = scanner.hasLostRecords || (scanner.skippedBytes > 0 && record.isBatchStart)
 		scanner.offset += record.getRecordBytes()
 		if err := visit(&record, at); err != nil {
 			return err
@@ -56,12 +60,15 @@ func (scanner *scanner) scanRecords(visit func(record *header, at position) erro
 }
 
 func (scanner *scanner) skipToNextMagic(source []byte) {
-	scanner.hasOpenGap = true
-	if distance := bytes.IndexByte(source[1:], headerMagic); distance >= 0 {
-		scanner.offset += int64(1 + distance)
-	} else {
-		scanner.offset += int64(len(source))
+	if scanner.skippedBytes == 0 {
+		scanner.firstGap = position{Segment: scanner.segment, Offset: uint32(scanner.offset)}
 	}
+	distance := len(source)
+	if magicIndex := bytes.IndexByte(source[1:], headerMagic); magicIndex >= 0 {
+		distance = 1 + magicIndex
+	}
+	scanner.offset += int64(distance)
+	scanner.skippedBytes += int64(distance)
 }
 
 // peekBytes returns the buffered bytes from offset on: at least minimumBytes, unless the file ends first.

@@ -245,11 +245,8 @@ func (state *nodeState) writeCopy(volume *volume, document *stateDocument) error
 		if !state.isTokenUnsaved.Load() && volume.hasSpaceOnlyForTombstones() {
 			return syscall.ENOSPC
 		}
-		if err := volume.saveLogEpoch(); err != nil {
-			return err
-		}
 		ownCopy := *document
-		ownCopy.IdentityBirthTime = volume.identityBirthTime
+		ownCopy.CheckpointEnd = volume.index.getCheckpointEnd()
 		ownCopy.TailEnds, ownCopy.LogEpoch = volume.index.listTailEnds(), volume.index.logEpoch
 		return volume.writeDocument(stateFileName, &ownCopy)
 	})

@@ -40,10 +40,10 @@ type stateDocument struct {
 	HasJoinedCopy bool `json:"has_joined_copy,omitempty"`
 	// TailEnds is index.listTailEnds of the volume that has this copy. Releases up to 0.3.0 omit it.
 	TailEnds []position `json:"tail_ends,omitempty"`
-	// LogEpoch is the epoch in which TailEnds is valid.
+	// CheckpointEnd is index.getCheckpointEnd of that volume. Releases up to 0.4.0 omit it.
+	CheckpointEnd position `json:"checkpoint_end,omitzero"`
+	// LogEpoch is only preserved. After a rollback, release 0.4.0 ignores the recorded ends without it.
 	LogEpoch string `json:"log_epoch,omitempty"`
-	// IdentityBirthTime is the birth time of the identity file beside this copy.
-	IdentityBirthTime int64 `json:"identity_birth_time,omitempty"`
 }
 
 // getID identifies the volume by its secret, without revealing that.

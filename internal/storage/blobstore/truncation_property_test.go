@@ -3,10 +3,7 @@ package blobstore_test
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
 	"math/rand/v2"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -125,63 +122,6 @@ func (history *logHistory) runProcess() *vfs.MemFS {
 	return history.cloneCrashImage(0, 0)
 }
 
-// swapImageFile replaces the file at path, and returns its previous content. Empty content is a missing file.
-func (harness *harness) swapImageFile(image *vfs.MemFS, path, content string) (previous string) {
-	if _, err := image.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		previous = string(readImageFile(harness.t, image, path))
-		harness.expectSuccess(image.Remove(path))
-	}
-	if content != "" {
-		file, err := image.Create(path, vfs.WriteCategoryUnspecified)
-		harness.expectSuccess(err)
-		_, err = file.Write([]byte(content))
-		harness.expectSuccess(errors.Join(err, file.Sync(), file.Close())) // The next start fsyncs the directory.
-	}
-	return previous
-}
-
-func readImageFile(t storetest.T, image *vfs.MemFS, path string) []byte {
-	return (&harness{t: t, options: blobstore.Options{FileSystem: image}}).readFile(path)
-}
-
-var logFieldsPattern = regexp.MustCompile(`,"tail_ends":\[[^]]*]|,"log_epoch":"\w*"|(?s)\n.*`)
-
-// removeLogFields converts a STATE file to one of release 0.3.0.
-func removeLogFields(content string) string {
-	line := logFieldsPattern.ReplaceAllString(content, "")
-	return fmt.Sprintf("%s\n%08x\n", line, crc32.Checksum([]byte(line), crc32.MakeTable(crc32.Castagnoli)))
-}
-
-// runEarlierRelease emulates releases up to 0.3.0. They neither read nor write CHECKPOINT and the ends in STATE,
-// need not rewrite STATE, and unlink checkpoint.tmp.
-func (history *logHistory) runEarlierRelease(image *vfs.MemFS) *vfs.MemFS {
-	preserved := map[string]string{}
-	keepsState := history.random.IntN(2) == 0
-	convertFiles := func(replacements map[string]string) map[string]string {
-		previous := map[string]string{}
-		for _, directory := range history.listDirectories() {
-			checkpointPath, statePath := directory+"/CHECKPOINT", directory+"/STATE"
-			state := replacements[statePath]
-			if state == "" || !keepsState {
-				state = removeLogFields(string(readImageFile(history.t, image, statePath)))
-			}
-			previous[statePath] = history.swapImageFile(image, statePath, state)
-			previous[checkpointPath] = history.swapImageFile(image, checkpointPath, replacements[checkpointPath])
-			history.swapImageFile(image, directory+"/checkpoint.tmp", "")
-		}
-		return previous
-	}
-	for index := range 1 + history.random.IntN(3) {
-		if previous := convertFiles(nil); index == 0 {
-			preserved = previous
-		}
-		history.openImage(image)
-		image = history.runProcess()
-	}
-	convertFiles(preserved)
-	return image
-}
-
 func TestIntactLogIsNeverTruncated(t *testing.T) {
 	t.Parallel()
 	const seedCount, processCount = 100, 30
@@ -191,9 +131,6 @@ func TestIntactLogIsNeverTruncated(t *testing.T) {
 			history.expectSuccess(history.SetValue("name", []byte("value")))
 			image := history.cloneCrashImage(0, 0)
 			for range processCount {
-				if hasRollbacks := seed%2 == 0; hasRollbacks && history.random.IntN(4) == 0 {
-					image = history.runEarlierRelease(image)
-				}
 				history.openImage(image)
 				image = history.runProcess()
 			}

@@ -93,20 +93,17 @@ func TestOlderLogOnFullDiskClearsValues(t *testing.T) {
 	knownbug.ExpectFailure(t, err)
 }
 
-// See journal/intact-log-counted-as-truncated.md.
-func TestOlderLogWithoutEpochClearsValues(t *testing.T) {
+func TestOlderLogWithoutTemporaryFilesClearsValues(t *testing.T) {
 	harness, tombstone := newMemoryHarness(t), storetest.NewRecord(0, blobstore.KindTombstone, 0)
 	storetest.PutRecords(t, harness, tombstone)
 	harness.expectSuccess(harness.SetValue("name", []byte("synced")))
 	path, _ := harness.LocateRecord(tombstone.Key)
 	harness.restartWith(func() {
 		harness.removeIndexes()
-		harness.expectSuccess(errors.Join(harness.memory.Remove(path), harness.memory.Remove("/data/capacity/checkpoint.tmp")))
+		for _, path := range append(harness.listFiles("/data/capacity", ".tmp"), path) {
+			harness.expectSuccess(harness.memory.Remove(path))
+		}
 	})
 	harness.expectMissing(tombstone)
-	value, err := harness.GetValue("name")
-	if harness.expectSuccess(err); value != nil {
-		err = errors.New("the values remain, although the log has lost a tombstone")
-	}
-	knownbug.ExpectFailure(t, err)
+	harness.expectValue("")
 }

@@ -38,8 +38,6 @@ type volume struct {
 	storedState           *stateDocument // as open found it; nil if it was missing or unreadable
 	replayedTombstones    []videoid.ID   // constant after open
 	hasLogGap             bool           // the replay skipped invalid bytes; constant after open
-	identityBirthTime     int64          // 0 if unknown
-	isLogEpochSaved       atomic.Bool
 	handle                *diskhandle.Handle
 	lock                  io.Closer
 	shouldRewriteSegments bool // those that are copy-on-write

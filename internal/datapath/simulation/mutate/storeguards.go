@@ -84,5 +84,10 @@ func listStoreGuards() []guard {
 			"indexErr = errVolumeCopied", "",
 			"TestRestoreOverFilesErasesAgain",
 		},
+		{
+			"the store takes no corrupt checkpointed record for a torn commit", storeDirectory + "truncation.go",
+			"records.skippedBytes > recordedBytes", "recordedBytes == 0",
+			"TestCorruptCheckpointedTombstoneClearsValuesInRebuild",
+		},
 	}
 }
