@@ -66,6 +66,11 @@ linters:
           list-mode: lax
           deny: *internal
           allow: [*core, *platform]
+        s3:
+          files: ["**/internal/s3/**", "!$test", "!**/internal/s3/**/*test/*"]
+          list-mode: lax
+          deny: *internal
+          allow: [*core, *platform, github.com/coralreel/coralreel/internal/s3]
         tools:
           files: ["**/internal/tools/**", "!$test", "!**/internal/tools/**/*test/*"]
           list-mode: lax

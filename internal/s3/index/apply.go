@@ -1,0 +1,137 @@
+package index
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// Usage is the logical size of a bucket's objects, and of the parts of its unfinished uploads.
+type Usage struct {
+	ObjectCount int64 `json:"object_count"`
+	ObjectBytes int64 `json:"object_bytes"`
+	PartCount   int64 `json:"part_count"`
+	PartBytes   int64 `json:"part_bytes"`
+}
+
+// counterDeltas are the changes of s3_videos and s3_usage. Both tables are functions of s3_rows.
+type counterDeltas struct {
+	referenceCounts map[string]int64
+	usages          map[int64]Usage
+}
+
+// computeCounterDeltas subtracts previousRows from changes, so it yields nothing for a repeated change.
+func computeCounterDeltas(changes changeSet, previousRows map[string]row) (counterDeltas, error) {
+	deltas := counterDeltas{referenceCounts: map[string]int64{}, usages: map[int64]Usage{}}
+	for _, changedRow := range changes.Rows {
+		if err := deltas.addRow(previousRows[changedRow.Key], -1); err != nil {
+			return counterDeltas{}, err
+		}
+		if err := deltas.addRow(changedRow, 1); err != nil {
+			return counterDeltas{}, err
+		}
+	}
+	maps.DeleteFunc(deltas.referenceCounts, func(_ string, delta int64) bool { return delta == 0 })
+	for _, videoID := range changes.UnusedVideoIDs {
+		deltas.referenceCounts[videoID] += 0 // Creates the row, from which collection finds the video.
+	}
+	return deltas, nil
+}
+
+func (d counterDeltas) addRow(countedRow row, sign int64) error {
+	if !countedRow.isPresent() || getKind(countedRow.Key) != kindObject && getKind(countedRow.Key) != kindPart {
+		return nil
+	}
+	extents, err := decodeExtents(countedRow)
+	if err != nil {
+		return err
+	}
+	for _, videoID := range listVideoIDs(extents) {
+		d.referenceCounts[videoID] += sign
+	}
+	bucketID := getBucketID(countedRow.Key)
+	usage := d.usages[bucketID]
+	if getKind(countedRow.Key) == kindObject {
+		usage.ObjectCount += sign
+		usage.ObjectBytes += sign * sumExtentBytes(extents)
+	} else {
+		usage.PartCount += sign
+		usage.PartBytes += sign * sumExtentBytes(extents)
+	}
+	d.usages[bucketID] = usage
+	return nil
+}
+
+// decodeExtents returns the extents of an object or a part, and nil for any other row.
+func decodeExtents(storedRow row) ([]Extent, error) {
+	switch {
+	case !storedRow.isPresent():
+		return nil, nil
+	case getKind(storedRow.Key) == kindObject:
+		var content Content
+		err := decodeValue(storedRow.Content, &content)
+		return content.Extents, err
+	case getKind(storedRow.Key) == kindPart:
+		var part Part
+		err := decodeValue(storedRow.Summary, &part)
+		return part.Extents, err
+	default:
+		return nil, nil
+	}
+}
+
+// applyChanges writes changes to s3_rows, s3_videos and s3_usage. It reads the previous state of each
+// changed row, unless previousRows has it.
+func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previousRows map[string]row) error {
+	var rowKeys []string
+	var deletedKeys, rowValues []any
+	for _, changedRow := range changes.Rows {
+		rowKeys = append(rowKeys, changedRow.Key)
+		if changedRow.isPresent() {
+			rowValues = append(rowValues, []byte(changedRow.Key), changedRow.Summary, changedRow.Content)
+		} else {
+			deletedKeys = append(deletedKeys, []byte(changedRow.Key))
+		}
+	}
+	if err := loadRows(ctx, q, rowKeys, previousRows); err != nil {
+		return err
+	}
+	deltas, err := computeCounterDeltas(changes, previousRows)
+	if err != nil {
+		return err
+	}
+	if err := sqldb.QueryKeys(ctx, q, "DELETE FROM s3_rows WHERE row_key IN (%s)", deletedKeys, nil); err != nil {
+		return err
+	}
+	const upsertRows = `INSERT INTO s3_rows VALUES %s
+		ON CONFLICT (row_key) DO UPDATE SET summary = excluded.summary, content = excluded.content`
+	if err := sqldb.InsertTuples(ctx, q, upsertRows, 3, rowValues); err != nil {
+		return err
+	}
+	return applyCounterDeltas(ctx, q, deltas)
+}
+
+func applyCounterDeltas(ctx context.Context, q sqldb.Querier, deltas counterDeltas) error {
+	nowMillis := time.Now().UnixMilli()
+	var videoValues, usageValues []any
+	for _, videoID := range slices.Sorted(maps.Keys(deltas.referenceCounts)) {
+		videoValues = append(videoValues, encodeVideoID(videoID), deltas.referenceCounts[videoID], nowMillis)
+	}
+	const upsertVideos = `INSERT INTO s3_videos VALUES %s ON CONFLICT (video_id) DO UPDATE SET
+		reference_count = s3_videos.reference_count + excluded.reference_count, changed_at = excluded.changed_at`
+	if err := sqldb.InsertTuples(ctx, q, upsertVideos, 3, videoValues); err != nil {
+		return err
+	}
+	for bucketID, usage := range deltas.usages {
+		usageValues = append(usageValues, bucketID, usage.ObjectCount, usage.ObjectBytes, usage.PartCount, usage.PartBytes)
+	}
+	const upsertUsage = `INSERT INTO s3_usage VALUES %s ON CONFLICT (bucket_id) DO UPDATE SET
+		object_count = s3_usage.object_count + excluded.object_count,
+		object_bytes = s3_usage.object_bytes + excluded.object_bytes,
+		part_count = s3_usage.part_count + excluded.part_count,
+		part_bytes = s3_usage.part_bytes + excluded.part_bytes`
+	return sqldb.InsertTuples(ctx, q, upsertUsage, 5, usageValues)
+}

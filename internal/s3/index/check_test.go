@@ -1,0 +1,87 @@
+package index
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/journal"
+)
+
+func (f *fixture) runCheck(options CheckOptions) CheckReport {
+	f.t.Helper()
+	time.Sleep(2 * time.Millisecond) // An ID has its time in milliseconds.
+	report, err := f.Check(f.t.Context(), options)
+	requireSuccess(f.t, err)
+	return report
+}
+
+func testOrphans(t testing.TB, f *fixture) {
+	nativeID := f.videos.AddVideo("image/png", []byte("not an extent"))
+	f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+		_, duplicateErr := upload()
+		videoID, err := upload()
+		return videoID, errors.Join(duplicateErr, err)
+	})
+	f.putObject("key", "text")
+	f.videos.setUploadHook(nil)
+	f.putPart(f.createUpload("upload"), 1, "part", nil)
+	lateRequest := f.buildPut("late", "text")
+
+	requireEqual(t, "report", f.runCheck(CheckOptions{OrphanAge: DefaultOrphanAge, ShouldDeleteOrphans: true}),
+		CheckReport{ObjectCount: 1, ExtentCount: 2, MissingExtents: []MissingExtent{}, Problems: []string{}})
+	// The orphans are the late extent, and the duplicates of a segment and a marker.
+	requireEqual(t, "orphanCount", f.runCheck(CheckOptions{}).OrphanCount, 3)
+	requireEqual(t, "deletedOrphanCount", f.runCheck(CheckOptions{ShouldDeleteOrphans: true}).DeletedOrphanCount, 3)
+	requireEqual(t, "orphanCount", f.runCheck(CheckOptions{}).OrphanCount, 0)
+
+	f.submitRequest(lateRequest, ErrExtentExpired)
+	requireSuccess(t, f.videos.Stat(t.Context(), nativeID))
+	f.collectAllGarbage(2)
+	f.requireEqualRebuild()
+}
+
+func testDamageIsReported(t testing.TB, f *fixture) {
+	f.deleteSegment(f.putObject("key", "text").Version)
+	videoID := f.requireText("key", "text").Extents[0].VideoID
+	requireSuccess(t, f.videos.Delete(t.Context(), videoID))
+	report := f.runCheck(CheckOptions{})
+	requireEqual(t, "missingExtents", report.MissingExtents, []MissingExtent{{Bucket: testBucket, Key: "key", VideoID: videoID}})
+	requireEqual(t, "problemCount", len(report.Problems), 1)
+
+	f.putObject("key", "replacement")
+	requireEqual(t, "problemCount", len(f.runCheck(CheckOptions{}).Problems), 1)
+	requireSuccess(t, f.WriteCheckpoint(t.Context()))
+	requireEqual(t, "problems", f.runCheck(CheckOptions{}).Problems, []string{})
+
+	_, err := f.database.Execute(t.Context(), "DELETE FROM s3_videos")
+	requireSuccess(t, err)
+	requireEqual(t, "problemCount", len(f.runCheck(CheckOptions{ShouldDeleteOrphans: true}).Problems), 1)
+	f.requireText("key", "replacement")
+}
+
+func testUnregisteredCheckpoint(t testing.TB, f *fixture) {
+	requireSuccess(t, f.WriteCheckpoint(t.Context()))
+	f.putObject("key", "text")
+	requireSuccess(t, f.WriteCheckpoint(t.Context()))
+	inventory, err := f.readInventory(t.Context(), func(client.Video) error { return nil })
+	requireSuccess(t, err)
+	c := &consistencyCheck{Index: f.Index, start: f.getHead(), orphanCutoff: time.Now()}
+	c.checkJournal(inventory, c.start)
+	for _, video := range inventory.videos {
+		if video.Kind == journal.KindPage || video.Kind == journal.KindCheckpoint {
+			video.UnixMillis -= 2 * DefaultOrphanAge.Milliseconds()
+			requireEqual(t, "mayBeOrphan", c.mayBeOrphan(video), video.Sequence < c.start.Applied.Sequence)
+		}
+	}
+}
+
+func testForeignJournalStopsFsck(t testing.TB, f *fixture) {
+	f.videos.AddVideo(videoid.ContentTypeS3Journal, []byte("segment of another index"))
+	f.videos.AddVideo(videoid.ContentTypeS3Extent, []byte("extent of another index"))
+	requireEqual(t, "problemCount", len(f.runCheck(CheckOptions{ShouldDeleteOrphans: true}).Problems), 1)
+	f.collectAllGarbage(1)
+	requireEqual(t, "foreignCount", f.requireEqualRebuild().ForeignCount, 1)
+}

@@ -1,0 +1,95 @@
+package index
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const (
+	// collectedVideosPerSecond limits the load of collection on the store.
+	collectedVideosPerSecond = 1000
+	// deletionConcurrency reaches that rate at 128 ms for each deletion.
+	deletionConcurrency = 128
+)
+
+// collectGarbage deletes the videos that have had no reference for Options.CollectionDelay.
+//
+// It needs no fence. A count reaches 0 only through a durable batch or checkpoint, and never rises again:
+// a request references either its own new videos, or those of a current row.
+func (x *Index) collectGarbage(ctx context.Context) error {
+	for {
+		startedAt := time.Now()
+		var videoCount int
+		err := runWithTimeout(ctx, time.Minute, func(ctx context.Context) (err error) {
+			videoCount, err = x.collectVideos(ctx, startedAt)
+			return err
+		})
+		if err != nil || videoCount < collectedVideosPerSecond {
+			return err
+		}
+		wait.Sleep(ctx, time.Second-time.Since(startedAt))
+	}
+}
+
+func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount int, err error) {
+	const selectGarbage = `SELECT video_id FROM s3_videos WHERE reference_count = 0 AND changed_at <= ?
+		AND (SELECT collection_paused_until <= ? AND NOT is_stale FROM s3_head) ORDER BY changed_at LIMIT ?`
+	arguments := []any{now.Add(-x.options.CollectionDelay).UnixMilli(), now.UnixMilli(), collectedVideosPerSecond}
+	garbageIDs := videoIDSet{}
+	if err := x.database.Query(ctx, selectGarbage, arguments, garbageIDs.addRow); err != nil {
+		return 0, err
+	}
+	deletionContext, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	undeletedIDs, deletionErr := x.deleteVideos(deletionContext, slices.Collect(maps.Keys(garbageIDs)))
+
+	// A video that cannot be deleted moves to the end of the order, so that it does not block the others.
+	const postpone = "UPDATE s3_videos SET changed_at = ? WHERE video_id = ?"
+	for _, videoID := range undeletedIDs {
+		delete(garbageIDs, videoID)
+		if _, err := x.database.Execute(ctx, postpone, now.UnixMilli(), encodeVideoID(videoID)); err != nil {
+			return 0, err
+		}
+	}
+	deletedIDs := slices.Collect(maps.Keys(garbageIDs))
+	x.metrics.collectedVideos.Add(float64(len(deletedIDs)))
+	const deleteRows = "DELETE FROM s3_videos WHERE video_id IN (%s)"
+	if _, err := queryVideoIDs(ctx, x.database, deleteRows, deletedIDs); err != nil {
+		return 0, err
+	}
+	return len(deletedIDs), deletionErr
+}
+
+// deleteVideos deletes videos from the store in parallel. It returns those that remain, and the first error.
+func (s *storage) deleteVideos(ctx context.Context, videoIDs []string) (undeletedIDs []string, err error) {
+	var mutex sync.Mutex
+	var deletions errgroup.Group
+	deletions.SetLimit(deletionConcurrency)
+	for _, videoID := range videoIDs {
+		deletions.Go(func() error {
+			err := s.store.Delete(ctx, videoID)
+			if err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				undeletedIDs = append(undeletedIDs, videoID)
+			}
+			return err
+		})
+	}
+	err = deletions.Wait()
+	return undeletedIDs, err
+}
+
+// PauseCollection keeps unreferenced videos in the store until the given time, for an export.
+// Deletions that are in progress end within a minute.
+func (x *Index) PauseCollection(ctx context.Context, until time.Time) error {
+	_, err := x.database.Execute(ctx, "UPDATE s3_head SET collection_paused_until = ?", until.UnixMilli())
+	return err
+}

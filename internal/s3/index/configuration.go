@@ -1,0 +1,147 @@
+package index
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/s3/journal"
+)
+
+// configuration has all buckets and access keys, with their secrets decrypted. It is immutable.
+type configuration struct {
+	buckets     map[string]*Bucket
+	bucketsByID map[int64]*Bucket
+	accessKeys  map[string]*AccessKey
+}
+
+func (s *storage) loadConfiguration(ctx context.Context) (*configuration, error) {
+	loaded := &configuration{
+		buckets:     map[string]*Bucket{},
+		bucketsByID: map[int64]*Bucket{},
+		accessKeys:  map[string]*AccessKey{},
+	}
+	err := scanRange(ctx, s.database, scanSummariesStatement, configurationRows, func(rows []row) error {
+		for _, storedRow := range rows {
+			addRow := loaded.addAccessKey
+			if getKind(storedRow.Key) == kindBucket {
+				addRow = loaded.addBucket
+			}
+			if err := addRow(storedRow.Summary, s.key); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return loaded, err
+}
+
+func (c *configuration) addBucket(encoded []byte, key *journal.Key) error {
+	bucket := &Bucket{}
+	if err := decodeValue(encoded, bucket); err != nil {
+		return err
+	}
+	for keyIndex, ciphertext := range bucket.ReadKeys {
+		readKey, err := key.DecryptSecret(ciphertext)
+		if err != nil {
+			return err
+		}
+		bucket.ReadKeys[keyIndex] = readKey
+	}
+	c.buckets[bucket.Name] = bucket
+	c.bucketsByID[bucket.ID] = bucket
+	return nil
+}
+
+func (c *configuration) addAccessKey(encoded []byte, key *journal.Key) error {
+	accessKey := &AccessKey{}
+	if err := decodeValue(encoded, accessKey); err != nil {
+		return err
+	}
+	secret, err := key.DecryptSecret([]byte(accessKey.Secret))
+	accessKey.Secret = string(secret)
+	c.accessKeys[accessKey.ID] = accessKey
+	return err
+}
+
+// findBucketID returns 0 for an absent bucket.
+func (c *configuration) findBucketID(name string) int64 {
+	if bucket := c.buckets[name]; bucket != nil {
+		return bucket.ID
+	}
+	return 0
+}
+
+// encryptSecrets returns a copy of request in which the secrets are encrypted.
+func encryptSecrets(request Request, key *journal.Key) Request {
+	encryptReadKeys := func(settings *BucketSettings) {
+		var ciphertexts [][]byte
+		for _, readKey := range settings.ReadKeys {
+			ciphertexts = append(ciphertexts, key.EncryptSecret(readKey))
+		}
+		settings.ReadKeys = ciphertexts
+	}
+	switch {
+	case request.CreateBucket != nil:
+		request.CreateBucket = new(*request.CreateBucket)
+		encryptReadKeys(&request.CreateBucket.Settings)
+	case request.UpdateBucket != nil:
+		request.UpdateBucket = new(*request.UpdateBucket)
+		encryptReadKeys(&request.UpdateBucket.Settings)
+	case request.CreateAccessKey != nil:
+		accessKey := request.CreateAccessKey.AccessKey
+		accessKey.Secret = string(key.EncryptSecret([]byte(accessKey.Secret)))
+		request.CreateAccessKey = &CreateAccessKey{AccessKey: accessKey}
+	}
+	return request
+}
+
+// GetBucket returns a bucket from memory, or ErrNoSuchBucket.
+func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
+	current, err := x.getConfiguration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return findByName(current.buckets, name, ErrNoSuchBucket)
+}
+
+// ListBuckets returns all buckets in the order of their names.
+func (x *Index) ListBuckets(ctx context.Context) ([]*Bucket, error) {
+	current, err := x.getConfiguration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return sortByName(current.buckets), nil
+}
+
+// GetAccessKey returns an access key from memory, or ErrNoSuchAccessKey.
+func (x *Index) GetAccessKey(ctx context.Context, id string) (*AccessKey, error) {
+	current, err := x.getConfiguration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return findByName(current.accessKeys, id, ErrNoSuchAccessKey)
+}
+
+// ListAccessKeys returns all access keys in the order of their IDs.
+func (x *Index) ListAccessKeys(ctx context.Context) ([]*AccessKey, error) {
+	current, err := x.getConfiguration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return sortByName(current.accessKeys), nil
+}
+
+func findByName[T any](values map[string]*T, name string, absence Refusal) (*T, error) {
+	if value := values[name]; value != nil {
+		return value, nil
+	}
+	return nil, absence
+}
+
+func sortByName[T any](values map[string]*T) (sortedValues []*T) {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		sortedValues = append(sortedValues, values[name])
+	}
+	return sortedValues
+}

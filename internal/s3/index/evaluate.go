@@ -1,0 +1,179 @@
+package index
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+const (
+	// A batch ends at maxBatchRequestCount, or with the request that takes its rows above maxBatchBytes.
+	maxBatchRequestCount = 1 << 12
+	maxBatchBytes        = 8 << 20
+)
+
+// snapshot has the stored rows of a readSet, and the object counts of its buckets.
+type snapshot struct {
+	rows         map[string]row
+	objectCounts map[int64]int64
+}
+
+// evaluation applies the requests of one batch to a snapshot, without I/O. An operation returns its
+// Refusal before it writes any row.
+type evaluation struct {
+	snapshot           snapshot
+	position           position
+	time               time.Time
+	orphanCutoffMillis int64
+
+	responses    []response
+	writtenRows  map[string]row
+	writtenBytes int
+	// objectCounts includes the effect of writtenRows.
+	objectCounts map[int64]int64
+	// partKeys maps a result of encodePartPrefix to the parts that are in the snapshot or were written.
+	partKeys    map[string][]string
+	newVideoIDs []string
+}
+
+// evaluateBatch evaluates a prefix of submissions as the batch state.Pending. It has one response for each.
+func evaluateBatch(stored snapshot, submissions []submission, state headState) (batch, error) {
+	e := &evaluation{
+		snapshot:           stored,
+		position:           state.Pending,
+		time:               time.UnixMilli(state.Pending.UnixMillis),
+		orphanCutoffMillis: state.OrphanCutoffMillis,
+		writtenRows:        map[string]row{},
+		objectCounts:       map[int64]int64{},
+		partKeys:           map[string][]string{},
+	}
+	maps.Copy(e.objectCounts, stored.objectCounts)
+	for rowKey := range stored.rows {
+		e.registerPartKey(rowKey)
+	}
+	for _, submitted := range submissions {
+		if e.writtenBytes > maxBatchBytes || len(e.responses) == maxBatchRequestCount {
+			break
+		}
+		answer := response{SubmissionID: submitted.ID, Result: Result{Version: e.position.Sequence, ModifiedAt: e.time}}
+		err := e.evaluateSubmission(submitted, &answer.Result)
+		if err != nil && !errors.As(err, &answer.Refusal) {
+			return batch{}, err
+		}
+		e.responses = append(e.responses, answer)
+	}
+	return e.buildBatch()
+}
+
+func (e *evaluation) evaluateSubmission(submitted submission, result *Result) error {
+	request := submitted.Request
+	newVideoIDs := listNewVideoIDs(request)
+	e.newVideoIDs = append(e.newVideoIDs, newVideoIDs...)
+	switch {
+	case e.time.After(submitted.Deadline):
+		return errDeadlinePassed
+	case slices.ContainsFunc(newVideoIDs, e.isBeforeOrphanCutoff):
+		return ErrExtentExpired
+	case request.PutObject != nil:
+		return e.putObject(request.PutObject)
+	case request.DeleteObjects != nil:
+		return e.deleteObjects(request.DeleteObjects, result)
+	case request.CreateUpload != nil:
+		return e.createUpload(request.CreateUpload, result)
+	case request.PutPart != nil:
+		return e.putPart(request.PutPart)
+	case request.CompleteUpload != nil:
+		return e.completeUpload(request.CompleteUpload, result)
+	case request.AbortUpload != nil:
+		return e.abortUpload(request.AbortUpload)
+	case request.ExpireUpload != nil:
+		return e.expireUpload(request.ExpireUpload)
+	case request.CreateBucket != nil:
+		return e.createBucket(request.CreateBucket)
+	case request.UpdateBucket != nil:
+		return e.updateBucket(request.UpdateBucket)
+	case request.DeleteBucket != nil:
+		return e.deleteBucket(request.DeleteBucket)
+	case request.CreateAccessKey != nil:
+		return e.createAccessKey(request.CreateAccessKey)
+	case request.DeleteAccessKey != nil:
+		return e.deleteAccessKey(request.DeleteAccessKey)
+	case request.Barrier != nil:
+		return nil // beginBatch has raised the cutoff.
+	default:
+		return ErrInvalidRequest // A gateway of a later release has submitted an unknown operation.
+	}
+}
+
+func (e *evaluation) isBeforeOrphanCutoff(videoID string) bool {
+	id, err := videoid.Parse(videoID)
+	return err != nil || id.GetCreatedAt().UnixMilli() < e.orphanCutoffMillis
+}
+
+// getSerialNumber returns a positive number that increases with each request of the index.
+func (e *evaluation) getSerialNumber() int64 {
+	const responseIndexBits = 16
+	return e.position.Sequence<<responseIndexBits | int64(len(e.responses))
+}
+
+func (e *evaluation) readRow(rowKey string) row {
+	if writtenRow, isWritten := e.writtenRows[rowKey]; isWritten {
+		return writtenRow
+	}
+	return e.snapshot.rows[rowKey]
+}
+
+// readSummary decodes the Summary of a row into value, or returns absence.
+func (e *evaluation) readSummary(rowKey string, value msgp.Unmarshaler, absence Refusal) error {
+	currentRow := e.readRow(rowKey)
+	if !currentRow.isPresent() {
+		return absence
+	}
+	return decodeValue(currentRow.Summary, value)
+}
+
+func (e *evaluation) writeRow(newRow row) {
+	e.registerPartKey(newRow.Key)
+	e.writtenRows[newRow.Key] = newRow
+	e.writtenBytes += newRow.getSizeBytes()
+}
+
+func (e *evaluation) deleteRow(rowKey string) {
+	if e.readRow(rowKey).isPresent() {
+		e.writeRow(row{Key: rowKey})
+	}
+}
+
+func (e *evaluation) registerPartKey(rowKey string) {
+	if getKind(rowKey) == kindPart {
+		prefix := getPartPrefix(rowKey)
+		e.partKeys[prefix] = append(e.partKeys[prefix], rowKey)
+	}
+}
+
+func (e *evaluation) buildBatch() (batch, error) {
+	built := batch{Outcome: outcome{Position: e.position, Responses: e.responses}}
+	usedVideoIDs := map[string]bool{}
+	for _, rowKey := range slices.Sorted(maps.Keys(e.writtenRows)) {
+		writtenRow := e.writtenRows[rowKey]
+		built.Changes.Rows = append(built.Changes.Rows, writtenRow)
+		// Gateways hold every configuration row, so they also know which ones are absent.
+		if configurationRows.containsKey(rowKey) || getKind(rowKey) == kindObject && e.snapshot.rows[rowKey].isPresent() {
+			built.Outcome.InvalidatedKeys = append(built.Outcome.InvalidatedKeys, rowKey)
+		}
+		extents, err := decodeExtents(writtenRow)
+		if err != nil {
+			return batch{}, err
+		}
+		for _, extent := range extents {
+			usedVideoIDs[extent.VideoID] = true
+		}
+	}
+	built.Changes.UnusedVideoIDs = slices.DeleteFunc(e.newVideoIDs, func(id string) bool { return usedVideoIDs[id] })
+	return built, nil
+}

@@ -1,0 +1,104 @@
+package index
+
+import (
+	"errors"
+	"strings"
+)
+
+func (e *evaluation) putObject(put *PutObject) error {
+	bucket, err := e.readBucket(put.Bucket)
+	if err != nil {
+		return err
+	}
+	object := put.Object
+	if put.Source != nil {
+		source, err := e.readCopySource(put.Source)
+		if err != nil {
+			return err
+		}
+		object.Extents = source.Extents
+		object.SizeBytes = source.SizeBytes
+	}
+	return e.writeObject(bucket.ID, put.Key, &object, put.Condition)
+}
+
+// readCopySource returns a current row, so a copy never references a video whose count has reached 0.
+func (e *evaluation) readCopySource(source *CopySource) (*Object, error) {
+	bucket, err := e.readBucket(source.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	sourceRow := e.readRow(encodeObjectKey(bucket.ID, source.Key))
+	if !sourceRow.isPresent() {
+		return nil, ErrSourceChanged
+	}
+	object, err := decodeObject(sourceRow)
+	if err == nil && object.Version != source.Version {
+		return nil, ErrSourceChanged
+	}
+	return object, err
+}
+
+// writeObject sets the Version and ModifiedAt of object, and stores it if condition holds.
+func (e *evaluation) writeObject(bucketID int64, key string, object *Object, condition Condition) error {
+	rowKey := encodeObjectKey(bucketID, key)
+	if err := e.checkCondition(rowKey, condition); err != nil {
+		return err
+	}
+	if !e.readRow(rowKey).isPresent() {
+		e.objectCounts[bucketID]++
+	}
+	object.Version = e.position.Sequence
+	object.ModifiedAt = e.time
+	e.writeRow(row{Key: rowKey, Summary: encodeValue(&object.Summary), Content: encodeValue(&object.Content)})
+	return nil
+}
+
+func (e *evaluation) deleteObjects(request *DeleteObjects, result *Result) error {
+	bucket, err := e.readBucket(request.Bucket)
+	if err != nil {
+		return err
+	}
+	result.KeyRefusals = make([]Refusal, len(request.Objects))
+	for keyIndex, deletion := range request.Objects {
+		rowKey := encodeObjectKey(bucket.ID, deletion.Key)
+		err := e.checkCondition(rowKey, deletion.Condition)
+		if err != nil && !errors.As(err, &result.KeyRefusals[keyIndex]) {
+			return err
+		}
+		if err == nil && e.readRow(rowKey).isPresent() {
+			e.objectCounts[bucket.ID]--
+			e.deleteRow(rowKey)
+		}
+	}
+	return nil
+}
+
+func (e *evaluation) checkCondition(rowKey string, condition Condition) error {
+	if condition.IfAbsent && e.readRow(rowKey).isPresent() {
+		return ErrPreconditionFailed
+	}
+	if condition.IfETag == "" && condition.IfVersion == 0 {
+		return nil
+	}
+	var current Summary
+	if err := e.readSummary(rowKey, &current, ErrNoSuchKey); err != nil {
+		return err
+	}
+	matchesETag := condition.IfETag == "" || condition.IfETag == "*" || areETagsEqual(condition.IfETag, current.ETag)
+	matchesVersion := condition.IfVersion == 0 || condition.IfVersion == current.Version
+	if !matchesETag || !matchesVersion {
+		return ErrPreconditionFailed
+	}
+	return nil
+}
+
+func areETagsEqual(left, right string) bool {
+	return strings.Trim(left, `"`) == strings.Trim(right, `"`)
+}
+
+func decodeObject(objectRow row) (*Object, error) {
+	object := &Object{}
+	err := errors.Join(decodeValue(objectRow.Summary, &object.Summary), decodeValue(objectRow.Content, &object.Content))
+	return object, err
+}

@@ -1,0 +1,127 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+)
+
+func (e *evaluation) createUpload(request *CreateUpload, result *Result) error {
+	bucket, err := e.readBucket(request.Bucket)
+	if err != nil {
+		return err
+	}
+	upload := request.Upload
+	upload.ID = fmt.Sprintf("%016x%x", e.getSerialNumber(), e.position.BatchID[:8])
+	upload.CreatedAt = e.time
+	upload.Completion = nil
+	e.writeRow(row{Key: encodeUploadKey(bucket.ID, upload.Key, upload.ID), Summary: encodeValue(&upload)})
+	result.UploadID = upload.ID
+	return nil
+}
+
+func (e *evaluation) putPart(put *PutPart) error {
+	bucketID, _, err := e.readUpload(put.UploadName)
+	if err != nil {
+		return err
+	}
+	part := put.Part
+	part.Version = e.position.Sequence
+	part.ModifiedAt = e.time
+	e.writeRow(row{Key: encodePartKey(bucketID, put.UploadID, part.Number), Summary: encodeValue(&part)})
+	return nil
+}
+
+func (e *evaluation) completeUpload(request *CompleteUpload, result *Result) error {
+	bucketID, upload, err := e.readUpload(request.UploadName)
+	uploadKey := encodeUploadKey(bucketID, request.Key, request.UploadID)
+	if errors.Is(err, ErrNoSuchUpload) {
+		return e.repeatCompletion(getCompletionKey(uploadKey), request.Fingerprint, result)
+	}
+	if err != nil {
+		return err
+	}
+	object := request.Object
+	object.Extents, err = e.concatenateParts(bucketID, request)
+	if err != nil {
+		return err
+	}
+	if err := e.writeObject(bucketID, request.Key, &object, request.Condition); err != nil {
+		return err
+	}
+	e.deleteParts(bucketID, upload.ID)
+	upload.Completion = &Completion{Fingerprint: request.Fingerprint, Summary: object.Summary}
+	e.deleteRow(uploadKey)
+	e.writeRow(row{Key: getCompletionKey(uploadKey), Summary: encodeValue(&upload)})
+	return nil
+}
+
+func (e *evaluation) repeatCompletion(completionKey, fingerprint string, result *Result) error {
+	var upload Upload
+	if err := e.readSummary(completionKey, &upload, ErrNoSuchUpload); err != nil {
+		return err
+	}
+	if upload.Completion.Fingerprint != fingerprint {
+		return ErrNoSuchUpload
+	}
+	result.Version = upload.Completion.Summary.Version
+	result.ModifiedAt = upload.Completion.Summary.ModifiedAt
+	return nil
+}
+
+func (e *evaluation) concatenateParts(bucketID int64, request *CompleteUpload) ([]Extent, error) {
+	var extents []Extent
+	for _, completedPart := range request.Parts {
+		var part Part
+		partKey := encodePartKey(bucketID, request.UploadID, completedPart.Number)
+		if err := e.readSummary(partKey, &part, ErrInvalidPart); err != nil {
+			return nil, err
+		}
+		if !areETagsEqual(part.ETag, completedPart.ETag) {
+			return nil, ErrInvalidPart
+		}
+		extents = append(extents, part.Extents...)
+	}
+	if len(extents) > MaxExtentCount {
+		return nil, ErrTooManyExtents
+	}
+	if sumExtentBytes(extents) != request.Object.SizeBytes {
+		return nil, ErrInvalidPart
+	}
+	return extents, nil
+}
+
+func (e *evaluation) abortUpload(request *AbortUpload) error {
+	bucket, err := e.readBucket(request.Bucket)
+	if err != nil {
+		return err
+	}
+	return e.expireUpload(&ExpireUpload{BucketID: bucket.ID, Key: request.Key, UploadID: request.UploadID})
+}
+
+func (e *evaluation) expireUpload(request *ExpireUpload) error {
+	uploadKey := encodeUploadKey(request.BucketID, request.Key, request.UploadID)
+	if request.IsCompleted {
+		uploadKey = getCompletionKey(uploadKey)
+	}
+	if !e.readRow(uploadKey).isPresent() {
+		return ErrNoSuchUpload
+	}
+	e.deleteParts(request.BucketID, request.UploadID)
+	e.deleteRow(uploadKey)
+	return nil
+}
+
+func (e *evaluation) readUpload(name UploadName) (bucketID int64, upload Upload, err error) {
+	bucket, err := e.readBucket(name.Bucket)
+	if err != nil {
+		return 0, Upload{}, err
+	}
+	err = e.readSummary(encodeUploadKey(bucket.ID, name.Key, name.UploadID), &upload, ErrNoSuchUpload)
+	return bucket.ID, upload, err
+}
+
+func (e *evaluation) deleteParts(bucketID int64, uploadID string) {
+	for _, partKey := range e.partKeys[encodePartPrefix(bucketID, uploadID)] {
+		e.deleteRow(partKey)
+	}
+}

@@ -1,0 +1,175 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const (
+	defaultAbortUploadDays = 7
+	completedUploadDays    = 1
+	// expiryPagePeriod paces the scans at 50,000 rows a second.
+	expiryPagePeriod = 20 * time.Millisecond
+)
+
+// calendar counts days as S3's lifecycle rules do: they end at midnight UTC.
+type calendar struct {
+	now         time.Time
+	dayDuration time.Duration
+}
+
+func (c calendar) getMidnight() time.Time { return c.now.Truncate(c.dayDuration) }
+
+func (c calendar) getAgeDays(createdAt time.Time) int {
+	return int(c.getMidnight().Sub(createdAt) / c.dayDuration)
+}
+
+// findRuleDays returns the least positive day count of the enabled rules that match key, or 0.
+func findRuleDays(rules []LifecycleRule, key string, getDays func(LifecycleRule) int) (minDays int) {
+	for _, rule := range rules {
+		days := getDays(rule)
+		if days > 0 && !rule.IsDisabled && strings.HasPrefix(key, rule.Prefix) && (minDays == 0 || days < minDays) {
+			minDays = days
+		}
+	}
+	return minDays
+}
+
+func (c calendar) isObjectExpired(bucket *Bucket, key string, summary Summary) bool {
+	days := findRuleDays(bucket.Lifecycle, key, func(rule LifecycleRule) int { return rule.ExpirationDays })
+	return days > 0 && c.getAgeDays(summary.ModifiedAt) >= days
+}
+
+// isUploadExpired takes a nil bucket for one that is deleted.
+func (c calendar) isUploadExpired(bucket *Bucket, upload Upload) bool {
+	if bucket == nil {
+		return true
+	}
+	if upload.Completion != nil {
+		return c.getAgeDays(upload.Completion.Summary.ModifiedAt) >= completedUploadDays
+	}
+	days := findRuleDays(bucket.Lifecycle, upload.Key, func(rule LifecycleRule) int { return rule.AbortUploadDays })
+	if days == 0 {
+		days = defaultAbortUploadDays
+	}
+	return c.getAgeDays(upload.CreatedAt) >= days
+}
+
+// listExpiringPrefixes returns disjoint prefixes that cover every key that a rule can expire.
+func listExpiringPrefixes(rules []LifecycleRule) (prefixes []string) {
+	byPrefix := func(left, right LifecycleRule) int { return strings.Compare(left.Prefix, right.Prefix) }
+	for _, rule := range slices.SortedFunc(slices.Values(rules), byPrefix) {
+		isCovered := len(prefixes) > 0 && strings.HasPrefix(rule.Prefix, prefixes[len(prefixes)-1])
+		if rule.ExpirationDays > 0 && !rule.IsDisabled && !isCovered {
+			prefixes = append(prefixes, rule.Prefix)
+		}
+	}
+	return prefixes
+}
+
+// expireIfDue applies the lifecycle rules once after each midnight.
+func (x *Index) expireIfDue(ctx context.Context) error {
+	today := calendar{time.Now(), x.options.DayDuration}
+	if x.getHead().expiredAtMillis == today.getMidnight().UnixMilli() {
+		return nil
+	}
+	return x.runLongTask(ctx, func(ctx context.Context) error { return x.expireRows(ctx, today) })
+}
+
+func (x *Index) expireRows(ctx context.Context, today calendar) error {
+	buckets, err := x.ListBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	scan := func(prefix string, expirePage func(context.Context, calendar, []row) error) error {
+		return scanRange(ctx, x.database, scanSummariesStatement, getPrefixRange(prefix), func(rows []row) error {
+			wait.Sleep(ctx, expiryPagePeriod)
+			return expirePage(ctx, today, rows)
+		})
+	}
+	for _, bucket := range buckets {
+		for _, prefix := range listExpiringPrefixes(bucket.Lifecycle) {
+			if err := scan(encodeObjectKey(bucket.ID, prefix), x.expireObjects); err != nil {
+				return err
+			}
+		}
+	}
+	if err := errors.Join(scan(kindUpload, x.expireUploads), scan(kindCompletion, x.expireUploads)); err != nil {
+		return err
+	}
+	_, err = x.database.Execute(ctx, "UPDATE s3_head SET expired_at = ?", today.getMidnight().UnixMilli())
+	return err
+}
+
+// expireObjects deletes the expired objects among rows of one bucket. It uses the bucket's current
+// rules, and spares an object that was replaced after the scan read it.
+func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) error {
+	current, err := x.getConfiguration(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := current.bucketsByID[getBucketID(rows[0].Key)]
+	if bucket == nil {
+		return nil
+	}
+	request := &DeleteObjects{Bucket: bucket.Name}
+	for _, objectRow := range rows {
+		var summary Summary
+		if err := decodeValue(objectRow.Summary, &summary); err != nil {
+			return err
+		}
+		if key := objectRow.Key[bucketPrefixBytes:]; today.isObjectExpired(bucket, key, summary) {
+			request.Objects = append(request.Objects, Deletion{key, Condition{IfVersion: summary.Version}})
+		}
+	}
+	if len(request.Objects) == 0 {
+		return nil
+	}
+	result, err := x.Submit(ctx, Request{DeleteObjects: request})
+	for _, refusal := range result.KeyRefusals {
+		if refusal == "" {
+			x.metrics.expiredObjects.Inc()
+		}
+	}
+	return ignoreRefusal(err)
+}
+
+func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) error {
+	// The configuration in memory may lack a new bucket, whose uploads would then count as abandoned.
+	current, err := x.loadConfiguration(ctx)
+	if err != nil {
+		return err
+	}
+	var requests []*ExpireUpload
+	for _, uploadRow := range rows {
+		var upload Upload
+		if err := decodeValue(uploadRow.Summary, &upload); err != nil {
+			return err
+		}
+		if bucketID := getBucketID(uploadRow.Key); today.isUploadExpired(current.bucketsByID[bucketID], upload) {
+			requests = append(requests, &ExpireUpload{bucketID, upload.Key, upload.ID, upload.Completion != nil})
+		}
+	}
+	var submissions errgroup.Group
+	for _, request := range requests {
+		submissions.Go(func() error {
+			_, err := x.Submit(ctx, Request{ExpireUpload: request})
+			return ignoreRefusal(err)
+		})
+	}
+	return submissions.Wait()
+}
+
+func ignoreRefusal(err error) error {
+	if _, isRefusal := errors.AsType[Refusal](err); isRefusal {
+		return nil
+	}
+	return err
+}

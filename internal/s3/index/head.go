@@ -1,0 +1,79 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// head is the only row of s3_head.
+type head struct {
+	headState
+	// databaseID is drawn by each Initialize and Rebuild.
+	databaseID int64
+	lease      lease
+	// isStale is set once a gateway has found that the database lacks a batch of the journal.
+	isStale                     bool
+	collectionPausedUntilMillis int64
+	// expiredAtMillis is the midnight before the last complete lifecycle scan.
+	expiredAtMillis int64
+}
+
+// generateID returns a positive random number.
+func generateID() int64 { return rand.Int64() | 1 }
+
+func insertHead(ctx context.Context, q sqldb.Querier, state headState) error {
+	_, err := q.Execute(ctx, "INSERT INTO s3_head (singleton, database_id, sequence, state) VALUES (1, ?, ?, ?)",
+		generateID(), state.Applied.Sequence, encodeValue(&state))
+	return err
+}
+
+func readHead(ctx context.Context, q sqldb.Querier) (head, error) {
+	const statement = `SELECT state, database_id, writer_id, renewal_count, is_stale, collection_paused_until,
+		expired_at FROM s3_head`
+	var h head
+	var state []byte
+	isFound, err := sqldb.QueryRow(ctx, q, statement, nil, &state, &h.databaseID, &h.lease.writerID,
+		&h.lease.renewalCount, &h.isStale, &h.collectionPausedUntilMillis, &h.expiredAtMillis)
+	if err != nil {
+		return head{}, err
+	}
+	if !isFound {
+		return head{}, ErrNotInitialized
+	}
+	err = decodeValue(state, &h.headState)
+	return h, err
+}
+
+func writeHeadState(ctx context.Context, q sqldb.Querier, state headState) error {
+	_, err := q.Execute(ctx, "UPDATE s3_head SET sequence = ?, state = ?", state.Applied.Sequence, encodeValue(&state))
+	return err
+}
+
+// verifyMarkers returns ErrStaleDatabase if one of markerIDs is deleted although the database still names it.
+func (s *storage) verifyMarkers(ctx context.Context, markerIDs []string) error {
+	for _, markerID := range markerIDs {
+		err := s.store.Stat(ctx, markerID)
+		if errors.Is(err, client.ErrDeleted) {
+			err = s.markStaleIf(ctx, func(current head) bool { return current.hasMarker(markerID) })
+		}
+		if err != nil {
+			return fmt.Errorf("verify the database's marker in the store: %w", err)
+		}
+	}
+	return nil
+}
+
+// markStaleIf makes every gateway refuse the database if isStale holds for its current head.
+func (s *storage) markStaleIf(ctx context.Context, isStale func(head) bool) error {
+	current, err := readHead(ctx, s.database)
+	if err != nil || !isStale(current) {
+		return err
+	}
+	_, err = s.database.Execute(ctx, "UPDATE s3_head SET is_stale = TRUE WHERE database_id = ?", current.databaseID)
+	return errors.Join(ErrStaleDatabase, err)
+}

@@ -1,0 +1,167 @@
+package index
+
+import (
+	"context"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// ListQuery selects a page of a listing.
+type ListQuery struct {
+	Prefix string
+	// Keys that contain Delimiter after Prefix are grouped into common prefixes.
+	Delimiter string
+	// The page has only keys and common prefixes that are greater than After.
+	After string
+	// With AfterUploadID, ListUploads also returns those uploads of the key After whose ID is greater.
+	AfterUploadID string
+	// Limit bounds the sum of entries and common prefixes. A page with the limit 0 is not truncated.
+	Limit int
+}
+
+// Entry is an element of a listing.
+type Entry[T any] struct {
+	Key   string
+	Value T
+}
+
+// Page is a part of a listing, in the byte order of its keys.
+type Page[T any] struct {
+	Entries        []Entry[T]
+	CommonPrefixes []string
+	// If IsTruncated, NextAfter and NextAfterUploadID select the next page.
+	IsTruncated       bool
+	NextAfter         string
+	NextAfterUploadID string
+}
+
+// List returns a page of a bucket's objects, or ErrNoSuchBucket.
+func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (Page[Summary], error) {
+	bucket, err := x.GetBucket(ctx, bucketName)
+	if err != nil {
+		return Page[Summary]{}, err
+	}
+	scanner := listScanner[Summary]{
+		query:        query,
+		encodePrefix: func(prefix string) string { return encodeObjectKey(bucket.ID, prefix) },
+		decodeKey:    func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
+		decodeValue:  func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
+	}
+	return scanner.readPage(ctx, x.database, encodeObjectKey(bucket.ID, query.After))
+}
+
+// ListUploads returns a page of a bucket's uploads that are not completed, or ErrNoSuchBucket.
+func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQuery) (Page[Upload], error) {
+	bucket, err := x.GetBucket(ctx, bucketName)
+	if err != nil {
+		return Page[Upload]{}, err
+	}
+	scanner := listScanner[Upload]{
+		query:        query,
+		encodePrefix: func(prefix string) string { return encodeBucketPrefix(kindUpload, bucket.ID) + escapeString(prefix) },
+		decodeKey:    decodeTerminatedKey,
+		decodeValue:  func(encoded []byte, upload *Upload) error { return decodeValue(encoded, upload) },
+	}
+	afterUploadID := query.AfterUploadID
+	if afterUploadID == "" {
+		afterUploadID = "\xff" // Follows every ID.
+	}
+	return scanner.readPage(ctx, x.database, encodeUploadKey(bucket.ID, query.After, afterUploadID))
+}
+
+// listScanner builds a page from range scans of one kind of row.
+type listScanner[T any] struct {
+	query ListQuery
+	// encodePrefix returns the prefix of the rows whose object key starts with prefix.
+	encodePrefix func(prefix string) string
+	decodeKey    func(rowKey string) (key, uploadID string)
+	decodeValue  func(encoded []byte, value *T) error
+
+	// remainingKeys starts after the last entry, or after all rows of the last common prefix.
+	remainingKeys keyRange
+	page          Page[T]
+}
+
+func (s *listScanner[T]) readPage(ctx context.Context, q sqldb.Querier, afterRowKey string) (Page[T], error) {
+	if s.query.Limit <= 0 {
+		return Page[T]{}, nil
+	}
+	s.remainingKeys = getPrefixRange(s.encodePrefix(s.query.Prefix))
+	s.remainingKeys.start = max(s.remainingKeys.start, afterRowKey+"\x00")
+	rowLimit := scanPageRowCount + 1
+	if s.query.Delimiter != "" {
+		rowLimit = 16
+	}
+	for {
+		previousCount := s.getElementCount()
+		rowLimit = min(rowLimit, min(s.query.Limit-previousCount, scanPageRowCount)+1)
+		rowCount, err := s.scanRows(ctx, q, rowLimit)
+		if err != nil {
+			return Page[T]{}, err
+		}
+		if s.page.IsTruncated {
+			return s.page, nil
+		}
+		if rowCount < rowLimit {
+			return Page[T]{Entries: s.page.Entries, CommonPrefixes: s.page.CommonPrefixes}, nil
+		}
+		// Rows within a common prefix are read in vain, so the next scan is sized by the yield of this one.
+		rowLimit = 4 * max(1, s.getElementCount()-previousCount)
+	}
+}
+
+func (s *listScanner[T]) getElementCount() int {
+	return len(s.page.Entries) + len(s.page.CommonPrefixes)
+}
+
+func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit int) (rowCount int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	rows, err := readRange(ctx, q, scanSummariesStatement, s.remainingKeys, rowLimit)
+	if err != nil {
+		return 0, wrapUnavailable(err)
+	}
+	for _, scannedRow := range rows {
+		if s.page.IsTruncated || scannedRow.Key < s.remainingKeys.start {
+			continue
+		}
+		if err := s.addRow(scannedRow); err != nil {
+			return 0, err
+		}
+	}
+	return len(rows), nil
+}
+
+func (s *listScanner[T]) addRow(scannedRow row) error {
+	key, uploadID := s.decodeKey(scannedRow.Key)
+	commonPrefix := findCommonPrefix(key, s.query)
+	s.remainingKeys.start = scannedRow.Key + "\x00"
+	if commonPrefix != "" {
+		s.remainingKeys.start = getPrefixRange(s.encodePrefix(commonPrefix)).end
+	}
+	switch {
+	case commonPrefix != "" && commonPrefix <= s.query.After:
+	case s.getElementCount() == s.query.Limit:
+		s.page.IsTruncated = true
+	case commonPrefix != "":
+		s.page.CommonPrefixes = append(s.page.CommonPrefixes, commonPrefix)
+		s.page.NextAfter = commonPrefix
+		s.page.NextAfterUploadID = ""
+	default:
+		s.page.Entries = append(s.page.Entries, Entry[T]{Key: key})
+		s.page.NextAfter = key
+		s.page.NextAfterUploadID = uploadID
+		return s.decodeValue(scannedRow.Summary, &s.page.Entries[len(s.page.Entries)-1].Value)
+	}
+	return nil
+}
+
+// findCommonPrefix returns the common prefix under which query groups key, or "".
+func findCommonPrefix(key string, query ListQuery) string {
+	offset := strings.Index(key[len(query.Prefix):], query.Delimiter)
+	if query.Delimiter == "" || offset < 0 {
+		return ""
+	}
+	return key[:len(query.Prefix)+offset+len(query.Delimiter)]
+}

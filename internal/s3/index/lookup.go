@@ -1,0 +1,177 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+const (
+	standbyTimeout = 250 * time.Millisecond
+	// standbyRetryDelay is how long lookups avoid a standby after an error.
+	standbyRetryDelay = 5 * time.Second
+)
+
+// Lookup returns an object, ErrNoSuchBucket or ErrNoSuchKey. It reflects every write that any gateway
+// acknowledged before the call.
+func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, error) {
+	bucket, err := x.GetBucket(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	rowKey := encodeObjectKey(bucket.ID, key)
+	x.mutex.Lock()
+	object := x.cache.getObject(rowKey)
+	x.mutex.Unlock()
+	if object != nil {
+		x.metrics.cacheHits.Inc()
+		return object, nil
+	}
+
+	objectRow, version, err := x.readObjectRow(ctx, rowKey)
+	if err != nil {
+		return nil, wrapUnavailable(err)
+	}
+	if !objectRow.isPresent() {
+		return nil, ErrNoSuchKey
+	}
+	object, err = decodeObject(objectRow)
+	if err != nil {
+		return nil, err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.cache.addObject(objectRow, object, version)
+	return object, nil
+}
+
+// readObjectRow accepts the standby's answer where it would accept the cache's: the row is present, and
+// the standby has every batch that this gateway has seen. The creation of a key is acknowledged without
+// delay, so only the primary can report an absence.
+func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersion, error) {
+	if x.standby != nil {
+		objectRow, version := x.standby.readRow(ctx, rowKey)
+		x.mutex.Lock()
+		isCurrent := x.cache.isCurrent(version)
+		x.mutex.Unlock()
+		if isCurrent && objectRow.isPresent() {
+			x.metrics.standbyLookups.Inc()
+			return objectRow, version, nil
+		}
+	}
+	x.metrics.primaryLookups.Inc()
+	return readVersionedRow(ctx, x.database, rowKey, readTimeout)
+}
+
+// readVersionedRow reads a row and the head in one statement, and so from one snapshot.
+func readVersionedRow(ctx context.Context, q sqldb.Querier, rowKey string, timeout time.Duration) (row, rowVersion, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	const statement = "SELECT database_id, sequence, summary, content FROM s3_head LEFT JOIN s3_rows ON row_key = ?"
+	storedRow := row{Key: rowKey}
+	var version rowVersion
+	hasHead, err := sqldb.QueryRow(ctx, q, statement, []any{[]byte(rowKey)},
+		&version.databaseID, &version.sequence, &storedRow.Summary, &storedRow.Content)
+	if err == nil && !hasHead {
+		err = ErrNotInitialized
+	}
+	return storedRow, version, err
+}
+
+// standby is a read-only replica of the database.
+type standby struct {
+	database sqldb.Database
+	failedAt atomic.Pointer[time.Time]
+}
+
+func openStandby(options Options) (*standby, error) {
+	if sqldb.DetectEngine(options.Database) == sqldb.SQLite || sqldb.DetectEngine(options.Standby) == sqldb.SQLite {
+		return nil, errors.New("with a standby, both the database and the standby must be postgres:// URLs")
+	}
+	database, err := sqldb.Open(options.Standby)
+	if err != nil {
+		return nil, err
+	}
+	return &standby{database: database}, nil
+}
+
+// readRow returns the zero values if the standby does not answer.
+func (s *standby) readRow(ctx context.Context, rowKey string) (row, rowVersion) {
+	if failedAt := s.failedAt.Load(); failedAt != nil && time.Since(*failedAt) < standbyRetryDelay {
+		return row{}, rowVersion{}
+	}
+	storedRow, version, err := readVersionedRow(context.WithoutCancel(ctx), s.database, rowKey, standbyTimeout)
+	if err != nil {
+		s.failedAt.Store(new(time.Now()))
+		return row{}, rowVersion{}
+	}
+	return storedRow, version
+}
+
+// GetUsage returns the usage of a bucket, or ErrNoSuchBucket.
+func (x *Index) GetUsage(ctx context.Context, bucketName string) (Usage, error) {
+	bucket, err := x.GetBucket(ctx, bucketName)
+	if err != nil {
+		return Usage{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	usage, err := readUsage(ctx, x.database, bucket.ID)
+	return usage, wrapUnavailable(err)
+}
+
+// GetUpload returns a multipart upload, which may be completed, or ErrNoSuchBucket or ErrNoSuchUpload.
+func (x *Index) GetUpload(ctx context.Context, name UploadName) (*Upload, error) {
+	bucket, err := x.GetBucket(ctx, name.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	uploadKey := encodeUploadKey(bucket.ID, name.Key, name.UploadID)
+	for _, rowKey := range []string{uploadKey, getCompletionKey(uploadKey)} {
+		uploadRow, _, err := readVersionedRow(ctx, x.database, rowKey, readTimeout)
+		if err != nil {
+			return nil, wrapUnavailable(err)
+		}
+		if uploadRow.isPresent() {
+			upload := &Upload{}
+			return upload, decodeValue(uploadRow.Summary, upload)
+		}
+	}
+	return nil, ErrNoSuchUpload
+}
+
+// ListParts returns at most limit parts whose number exceeds afterNumber, and whether more follow.
+// A completed upload gives ErrNoSuchUpload.
+func (x *Index) ListParts(ctx context.Context, name UploadName, afterNumber, limit int) ([]Part, bool, error) {
+	bucket, err := x.GetBucket(ctx, name.Bucket)
+	if err != nil {
+		return nil, false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	limit = min(max(limit, 0), MaxPartNumber)
+	keys := getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID))
+	keys.start = encodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), MaxPartNumber)+1)
+	rows, err := readRange(ctx, x.database, scanSummariesStatement, keys, limit+1)
+	if err != nil {
+		return nil, false, wrapUnavailable(err)
+	}
+	// The upload is read last, so that a concurrent completion cannot yield an active upload without parts.
+	upload, err := x.GetUpload(ctx, name)
+	if err != nil {
+		return nil, false, err
+	}
+	if upload.Completion != nil {
+		return nil, false, ErrNoSuchUpload
+	}
+	parts := make([]Part, min(len(rows), limit))
+	for partIndex := range parts {
+		if err := decodeValue(rows[partIndex].Summary, &parts[partIndex]); err != nil {
+			return nil, false, err
+		}
+	}
+	return parts, len(rows) > limit, nil
+}

@@ -1,0 +1,117 @@
+package index
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// collectAllGarbage runs collection as if Options.CollectionDelay had passed.
+func (f *fixture) collectAllGarbage(expectedExtentCount int) {
+	f.t.Helper()
+	_, err := f.collectVideos(f.t.Context(), time.Now().Add(DefaultCollectionDelay))
+	requireSuccess(f.t, err)
+	requireEqual(f.t, "extentCount", countVideos(f.t, f.videos.Store, videoid.ContentTypeS3Extent), expectedExtentCount)
+}
+
+func (f *fixture) setLifecycle(rules ...LifecycleRule) {
+	f.submitRequest(Request{UpdateBucket: &UpdateBucket{testBucket, FieldLifecycle, BucketSettings{Lifecycle: rules}}}, nil)
+}
+
+// getLaterCalendar returns the first calendar in which a row that is written now has ageDays.
+func getLaterCalendar(ageDays int) calendar {
+	return calendar{time.Now().Add(time.Duration(ageDays+1)*DefaultDayDuration - time.Millisecond), DefaultDayDuration}
+}
+
+func testCollection(t testing.TB, f *fixture) {
+	f.putObject("source", "shared")
+	f.submitRequest(buildCopy("copy", "source", f.requireText("source", "shared")), nil)
+	f.submitRequest(buildCopy("copy", "copy", f.requireText("copy", "shared")), nil)
+	f.putObject("source", "replacement")
+	f.collectAllGarbage(2)
+	f.requireText("copy", "shared")
+
+	f.submitRequest(buildDelete("copy"), nil)
+	requireSuccess(t, f.collectGarbage(t.Context()))
+	requireSuccess(t, f.PauseCollection(t.Context(), time.Now().Add(time.Hour)))
+	f.collectAllGarbage(2)
+	requireSuccess(t, f.PauseCollection(t.Context(), time.Now()))
+	f.collectAllGarbage(1)
+	f.requireText("source", "replacement")
+	requireEqual(t, "videoRowCount", len(dumpTables(t, f.database, "s3_videos")["s3_videos"])/columnCounts["s3_videos"], 1)
+}
+
+func testLifecycle(t testing.TB, f *fixture) {
+	f.setLifecycle(
+		LifecycleRule{Prefix: "stories/", ExpirationDays: 10},
+		LifecycleRule{Prefix: "stories/short/", ExpirationDays: 3},
+		LifecycleRule{Prefix: "disabled/", ExpirationDays: 1, IsDisabled: true},
+		LifecycleRule{Prefix: "long/", ExpirationDays: math.MaxInt32},
+		LifecycleRule{AbortUploadDays: 1},
+	)
+	f.putObjects([]string{"stories/a", "stories/short/a", "disabled/a", "long/a", "other"})
+	requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(1)))
+	f.collectAllGarbage(5)
+	requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(3)))
+	f.collectAllGarbage(4)
+	f.requireText("stories/short/a", "")
+
+	scannedRows, err := readRange(t.Context(), f.database, scanSummariesStatement, getPrefixRange(kindObject), 10)
+	requireSuccess(t, err)
+	f.putObject("stories/a", "replaced after the scan")
+	requireSuccess(t, f.expireObjects(t.Context(), getLaterCalendar(100), scannedRows))
+	f.requireText("stories/a", "replaced after the scan")
+	requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(100)))
+	f.requireText("stories/a", "")
+	f.collectAllGarbage(3)
+}
+
+func testUploadExpiry(t testing.TB, f *fixture) {
+	f.setLifecycle(LifecycleRule{Prefix: "early", AbortUploadDays: 3}, LifecycleRule{Prefix: "late", AbortUploadDays: 30})
+	names := map[string]UploadName{}
+	for _, key := range []string{"early", "default", "late", "completed"} {
+		names[key] = f.createUpload(key)
+		f.putPart(names[key], 1, "text", nil)
+	}
+	f.submitRequest(buildCompletion(names["completed"], CompletedPart{1, "text"}), nil)
+	for _, step := range []struct{ ageDays, expectedExtentCount int }{{1, 4}, {3, 3}, {7, 2}} {
+		requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(step.ageDays)))
+		f.collectAllGarbage(step.expectedExtentCount)
+	}
+	_, err := f.GetUpload(t.Context(), names["completed"])
+	requireError(t, err, ErrNoSuchUpload)
+	f.requireText("completed", "text")
+
+	f.submitRequest(buildDelete("completed"), nil)
+	f.submitRequest(Request{DeleteBucket: &DeleteBucket{testBucket}}, nil)
+	requireSuccess(t, f.expireRows(t.Context(), getLaterCalendar(0)))
+	f.collectAllGarbage(0)
+}
+
+func TestAgeIsCountedToMidnight(t *testing.T) {
+	createdAt := time.Date(2030, 1, 15, 10, 30, 0, 0, time.UTC)
+	midnight := time.Date(2030, 1, 19, 0, 0, 0, 0, time.UTC)
+	requireEqual(t, "ageDays", calendar{midnight.Add(-time.Second), DefaultDayDuration}.getAgeDays(createdAt), 2)
+	requireEqual(t, "ageDays", calendar{midnight, DefaultDayDuration}.getAgeDays(createdAt), 3)
+}
+
+func TestMaintenanceRunsWithoutCommands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.Close())
+		options := f.options
+		options.DayDuration = 2 * time.Second
+		options.CollectionDelay = time.Second
+		f = f.openProcess(options)
+		f.setLifecycle(LifecycleRule{Prefix: "stories/", ExpirationDays: 1})
+		f.putObjects([]string{"stories/a", "kept"})
+		time.Sleep((checkpointDays + 2) * options.DayDuration)
+
+		f.requireText("stories/a", "")
+		requireEqual(t, "extentCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Extent), 1)
+		requireEqual(t, "journalVideoCount", countVideos(t, f.videos.Store, videoid.ContentTypeS3Journal), minJournalVideoCount)
+	})
+}

@@ -1,0 +1,201 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+const (
+	idlePollPeriod = 250 * time.Millisecond
+	// busyPollPeriod applies while a request waits for the writer of another process.
+	busyPollPeriod = 25 * time.Millisecond
+	// readTimeout limits a poll, and the statements of one read.
+	readTimeout = 5 * time.Second
+)
+
+// newFailureReporter returns a function that counts the errors of a background task, and logs some of them.
+func (x *Index) newFailureReporter(ctx context.Context, task string) func(error) {
+	failures := x.metrics.failures.WithLabelValues(task)
+	logLimiter := rate.Sometimes{Interval: 10 * time.Second}
+	return func(err error) {
+		if err != nil && ctx.Err() == nil {
+			failures.Inc()
+			logLimiter.Do(func() { x.options.Logger.Warn("index task failed", "task", task, "error", err) })
+		}
+	}
+}
+
+func (x *Index) runPollLoop(ctx context.Context) {
+	reportFailure := x.newFailureReporter(ctx, "poll")
+	for x.pollTrigger.Wait(ctx, x.getPollPeriod()) {
+		reportFailure(x.joinPoll(ctx))
+	}
+}
+
+func (x *Index) getPollPeriod() time.Duration {
+	if x.hasWaiters() {
+		return busyPollPeriod
+	}
+	return idlePollPeriod
+}
+
+func (x *Index) hasWaiters() bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return len(x.waiters) > 0
+}
+
+// joinPoll waits for the running poll, or starts one.
+func (x *Index) joinPoll(ctx context.Context) error {
+	results := x.polls.DoChan("", func() (any, error) {
+		pollContext, cancel := context.WithTimeout(context.Background(), readTimeout)
+		defer cancel()
+		return nil, x.pollHead(pollContext)
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// getConfiguration returns once the memory of this process reflects every write that was acknowledged
+// before the call. Each read starts with it.
+func (x *Index) getConfiguration(ctx context.Context) (*configuration, error) {
+	// The first poll may have started before this call, but the second cannot have.
+	const sufficientPollCount = 2
+	for pollCount := 0; ; pollCount++ {
+		x.mutex.Lock()
+		current := x.configuration
+		validatedAt := x.validatedAt
+		x.mutex.Unlock()
+		isValid := x.options.IsGateway && clock.Clock{}.GetElapsed(validatedAt) < cacheValidity
+		if isValid || pollCount == sufficientPollCount {
+			return current, nil
+		}
+		if err := x.joinPoll(ctx); err != nil {
+			return nil, wrapUnavailable(err)
+		}
+	}
+}
+
+// pollHead reads the new outcomes, invalidates the cache and answers the waiting requests.
+// Only one call runs at a time.
+func (x *Index) pollHead(ctx context.Context) error {
+	startedAt := clock.Clock{}.GetInstant()
+	current, err := readHead(ctx, x.database)
+	if err != nil {
+		return err
+	}
+	roundTrip := clock.Clock{}.GetElapsed(startedAt)
+	previous := x.getHead()
+	if err := x.detectLostBatch(ctx, previous, current); err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	x.election.observeLease(current.lease, roundTrip, time.Now())
+	x.mutex.Unlock()
+
+	outcomes, err := x.readOutcomes(ctx, previous, current)
+	if err != nil {
+		return err
+	}
+	newConfiguration, err := x.refreshConfiguration(ctx, current, outcomes)
+	if err != nil {
+		return err
+	}
+
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.cache.advanceToHead(current, outcomes, time.Now())
+	x.head = current
+	x.configuration = newConfiguration
+	x.validatedAt = startedAt
+	x.metrics.sequence.Set(float64(current.Applied.Sequence))
+	for _, next := range outcomes {
+		for _, answer := range next.Responses {
+			if waiter := x.waiters[answer.SubmissionID]; waiter != nil {
+				waiter <- answer
+				delete(x.waiters, answer.SubmissionID)
+			}
+		}
+	}
+	return nil
+}
+
+func (x *Index) getHead() head {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.head
+}
+
+func (x *Index) getElection() *election {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return new(x.election)
+}
+
+// detectLostBatch returns ErrStaleDatabase if current lacks a batch that this or another process has seen.
+func (x *Index) detectLostBatch(ctx context.Context, previous, current head) error {
+	if current.isStale {
+		return ErrStaleDatabase
+	}
+	lacksBatch := func(h head) bool {
+		return h.databaseID == previous.databaseID && h.getLastSequence() < previous.Applied.Sequence
+	}
+	if lacksBatch(current) {
+		return x.markStaleIf(ctx, lacksBatch)
+	}
+	return nil
+}
+
+// readOutcomes returns the retained outcomes of the batches between two heads.
+func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outcomes []outcome, err error) {
+	if current.databaseID != previous.databaseID || current.Applied == previous.Applied {
+		return nil, nil
+	}
+	if current.Applied.Sequence < previous.Applied.Sequence {
+		return nil, fmt.Errorf("the database has lost a commit, which the writer has to repeat: sequence=%d",
+			previous.Applied.Sequence)
+	}
+	const statement = "SELECT outcome FROM s3_outcomes WHERE sequence > ? AND sequence <= ? ORDER BY sequence"
+	arguments := []any{previous.Applied.Sequence, current.Applied.Sequence}
+	err = x.database.Query(ctx, statement, arguments, func(scan sqldb.ScanFunc) error {
+		var encoded []byte
+		if err := scan(&encoded); err != nil {
+			return err
+		}
+		outcomes = append(outcomes, outcome{})
+		return decodeValue(encoded, &outcomes[len(outcomes)-1])
+	})
+	return outcomes, err
+}
+
+// refreshConfiguration returns a configuration that reflects at least current. If this process has missed
+// a batch, the database may be another one, so it first verifies the markers.
+func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes []outcome) (*configuration, error) {
+	x.mutex.Lock()
+	previousConfiguration := x.configuration
+	isContinued := x.cache.isContinuedBy(current, outcomes)
+	x.mutex.Unlock()
+	if !isContinued {
+		if err := x.verifyMarkers(ctx, current.listMarkerIDs()); err != nil {
+			return nil, err
+		}
+	}
+	changesConfiguration := func(next outcome) bool {
+		return slices.ContainsFunc(next.InvalidatedKeys, configurationRows.containsKey)
+	}
+	if isContinued && !slices.ContainsFunc(outcomes, changesConfiguration) {
+		return previousConfiguration, nil
+	}
+	return x.loadConfiguration(ctx)
+}

@@ -1,0 +1,20 @@
+//go:build external
+
+package index
+
+import (
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+)
+
+func TestPostgreSQLConformance(t *testing.T) {
+	t.Parallel()
+	server := indextest.StartPostgreSQL(t)
+	for name, runCase := range conformanceCases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCase(t, newFixture(t, server.CreateDatabase))
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// maxDequeueBytes limits the encoded submissions of one batch or one row of s3_requests. It also bounds
+// the keys of a batch of deletions, and so the duration of its transactions.
+const maxDequeueBytes = 2 << 20
+
+// requestQueue has the encoded submissions that this process has yet to evaluate or to forward.
+//
+// Invariant: a submission is evaluated at most once, so a video whose reference count has reached 0 is
+// never referenced again. A submission is therefore dropped, not retried, if the outcome of the statement
+// that moves it is unknown.
+type requestQueue struct {
+	mutex       sync.Mutex
+	submissions [][]byte
+}
+
+func (q *requestQueue) pushBack(encoded ...[]byte) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.submissions = append(q.submissions, encoded...)
+}
+
+func (q *requestQueue) pushFront(encoded ...[]byte) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.submissions = slices.Insert(q.submissions, 0, encoded...)
+}
+
+func (q *requestQueue) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.submissions)
+}
+
+// popBatch removes as many submissions as one batch can have.
+func (q *requestQueue) popBatch() [][]byte {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for sizeBytes := 0; count < min(len(q.submissions), maxBatchRequestCount) && sizeBytes < maxDequeueBytes; count++ {
+		sizeBytes += len(q.submissions[count])
+	}
+	encoded := slices.Clone(q.submissions[:count])
+	q.submissions = slices.Delete(q.submissions, 0, count)
+	return encoded
+}
+
+// forwardSubmissions moves the queue to s3_requests, for the writer of another process.
+func (q *requestQueue) forwardSubmissions(ctx context.Context, database sqldb.Querier) error {
+	encoded := q.popBatch()
+	if len(encoded) == 0 {
+		return nil
+	}
+	_, err := database.Execute(ctx, "INSERT INTO s3_requests (submissions) VALUES (?)", bytes.Join(encoded, nil))
+	return err
+}
+
+// receiveSubmissions moves rows of s3_requests to the queue.
+func (q *requestQueue) receiveSubmissions(ctx context.Context, database sqldb.Querier) error {
+	// This read spares an idle writer the write lock of SQLite.
+	hasRow, err := sqldb.QueryRow(ctx, database, "SELECT id FROM s3_requests ORDER BY id LIMIT 1", nil, new(int64))
+	if err != nil || !hasRow {
+		return err
+	}
+	const statement = `DELETE FROM s3_requests WHERE id IN (SELECT id FROM s3_requests ORDER BY id LIMIT ?)
+		RETURNING submissions`
+	var received [][]byte
+	err = database.Query(ctx, statement, []any{maxBatchRequestCount}, func(scan sqldb.ScanFunc) error {
+		var joined []byte
+		if err := scan(&joined); err != nil {
+			return err
+		}
+		for len(joined) > 0 {
+			remainder, err := msgp.Skip(joined)
+			if err != nil {
+				return fmt.Errorf("split submissions: %w", err)
+			}
+			received = append(received, joined[:len(joined)-len(remainder)])
+			joined = remainder
+		}
+		return nil
+	})
+	if err == nil {
+		q.pushBack(received...)
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package index
+
+// readSet names the rows on which the evaluation of requests depends.
+type readSet struct {
+	rowKeys []string
+	// partPrefixes select all parts of an upload.
+	partPrefixes []string
+}
+
+// addRequest adds the rows of request. The rows within a bucket are added only if findBucketID returns
+// its ID, which is never 0.
+func (s *readSet) addRequest(request Request, findBucketID func(name string) int64) {
+	addBucket := func(name string) int64 {
+		s.rowKeys = append(s.rowKeys, kindBucket+name)
+		return findBucketID(name)
+	}
+	switch {
+	case request.PutObject != nil:
+		s.addObject(addBucket(request.PutObject.Bucket), request.PutObject.Key)
+		if source := request.PutObject.Source; source != nil {
+			s.addObject(addBucket(source.Bucket), source.Key)
+		}
+	case request.DeleteObjects != nil:
+		bucketID := addBucket(request.DeleteObjects.Bucket)
+		for _, deletion := range request.DeleteObjects.Objects {
+			s.addObject(bucketID, deletion.Key)
+		}
+	case request.CreateUpload != nil:
+		addBucket(request.CreateUpload.Bucket)
+	case request.PutPart != nil:
+		put := request.PutPart
+		if bucketID := addBucket(put.Bucket); bucketID != 0 {
+			s.rowKeys = append(s.rowKeys,
+				encodeUploadKey(bucketID, put.Key, put.UploadID),
+				encodePartKey(bucketID, put.UploadID, put.Part.Number))
+		}
+	case request.CompleteUpload != nil:
+		name := request.CompleteUpload.UploadName
+		bucketID := addBucket(name.Bucket)
+		s.addObject(bucketID, name.Key)
+		s.addUploadWithParts(bucketID, name.Key, name.UploadID)
+	case request.AbortUpload != nil:
+		name := request.AbortUpload.UploadName
+		s.addUploadWithParts(addBucket(name.Bucket), name.Key, name.UploadID)
+	case request.ExpireUpload != nil:
+		s.addUploadWithParts(request.ExpireUpload.BucketID, request.ExpireUpload.Key, request.ExpireUpload.UploadID)
+	case request.CreateBucket != nil:
+		addBucket(request.CreateBucket.Name)
+	case request.UpdateBucket != nil:
+		addBucket(request.UpdateBucket.Name)
+	case request.DeleteBucket != nil:
+		addBucket(request.DeleteBucket.Name)
+	case request.CreateAccessKey != nil:
+		s.rowKeys = append(s.rowKeys, kindAccessKey+request.CreateAccessKey.AccessKey.ID)
+	case request.DeleteAccessKey != nil:
+		s.rowKeys = append(s.rowKeys, kindAccessKey+request.DeleteAccessKey.ID)
+	}
+}
+
+func (s *readSet) addObject(bucketID int64, key string) {
+	if bucketID != 0 {
+		s.rowKeys = append(s.rowKeys, encodeObjectKey(bucketID, key))
+	}
+}
+
+func (s *readSet) addUploadWithParts(bucketID int64, key, uploadID string) {
+	if bucketID != 0 {
+		uploadKey := encodeUploadKey(bucketID, key, uploadID)
+		s.rowKeys = append(s.rowKeys, uploadKey, getCompletionKey(uploadKey))
+		s.partPrefixes = append(s.partPrefixes, encodePartPrefix(bucketID, uploadID))
+	}
+}
+
+// listNewVideoIDs returns the videos that the gateway uploaded for request.
+func listNewVideoIDs(request Request) []string {
+	switch {
+	case request.PutObject != nil && request.PutObject.Source == nil:
+		return listVideoIDs(request.PutObject.Object.Extents)
+	case request.PutPart != nil:
+		return listVideoIDs(request.PutPart.Part.Extents)
+	default:
+		return nil
+	}
+}
+
+func listVideoIDs(extents []Extent) (videoIDs []string) {
+	for _, extent := range extents {
+		if extent.VideoID != "" {
+			videoIDs = append(videoIDs, extent.VideoID)
+		}
+	}
+	return videoIDs
+}

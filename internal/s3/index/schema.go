@@ -1,0 +1,82 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+const schemaVersion = 1
+
+// tableDefinitions are in PostgreSQL's dialect. docs/s3-index.md describes each table.
+var tableDefinitions = []struct{ name, modifier, columns string }{
+	{name: "s3_schema", columns: "version BIGINT NOT NULL, key_fingerprint BYTEA NOT NULL"},
+	{name: "s3_head", columns: `singleton BIGINT PRIMARY KEY, database_id BIGINT NOT NULL, sequence BIGINT NOT NULL,
+		state BYTEA NOT NULL, writer_id BIGINT NOT NULL DEFAULT 0, renewal_count BIGINT NOT NULL DEFAULT 0,
+		is_stale BOOLEAN NOT NULL DEFAULT FALSE, collection_paused_until BIGINT NOT NULL DEFAULT 0,
+		expired_at BIGINT NOT NULL DEFAULT 0`},
+	{name: "s3_rows", columns: "row_key BYTEA PRIMARY KEY, summary BYTEA NOT NULL, content BYTEA"},
+	{name: "s3_videos", columns: "video_id BYTEA PRIMARY KEY, reference_count BIGINT NOT NULL, changed_at BIGINT NOT NULL"},
+	{name: "s3_usage", columns: `bucket_id BIGINT PRIMARY KEY, object_count BIGINT NOT NULL,
+		object_bytes BIGINT NOT NULL, part_count BIGINT NOT NULL, part_bytes BIGINT NOT NULL`},
+	{name: "s3_requests", modifier: "UNLOGGED", columns: "id BIGSERIAL PRIMARY KEY, submissions BYTEA NOT NULL"},
+	{name: "s3_pending", columns: "batch BYTEA NOT NULL"},
+	{name: "s3_outcomes", columns: "sequence BIGINT PRIMARY KEY, outcome BYTEA NOT NULL"},
+	{name: "s3_journal", columns: `video_id BYTEA PRIMARY KEY, kind BIGINT NOT NULL, sequence BIGINT NOT NULL,
+		size_bytes BIGINT NOT NULL, created_at BIGINT NOT NULL`},
+}
+
+var sqliteDialect = strings.NewReplacer("BYTEA", "BLOB", "BIGSERIAL", "INTEGER", "UNLOGGED", "")
+
+// replaceSchema replaces the index's tables with empty ones. Until insertHead, they are not an index.
+func replaceSchema(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, key *journal.Key) error {
+	var statements []string
+	for _, table := range tableDefinitions {
+		statements = append(statements,
+			"DROP TABLE IF EXISTS "+table.name,
+			fmt.Sprintf("CREATE %s TABLE %s (%s)", table.modifier, table.name, table.columns))
+	}
+	statements = append(statements, "CREATE INDEX s3_garbage ON s3_videos (changed_at) WHERE reference_count = 0")
+	for _, statement := range statements {
+		if engine == sqldb.SQLite {
+			statement = sqliteDialect.Replace(statement)
+		}
+		if _, err := q.Execute(ctx, statement); err != nil {
+			return err
+		}
+	}
+	_, err := q.Execute(ctx, "INSERT INTO s3_schema VALUES (?, ?)", schemaVersion, key.GetFingerprint())
+	return err
+}
+
+// readVerifiedHead returns the head, after it has checked the schema's version and names.key.
+func readVerifiedHead(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, key *journal.Key) (head, error) {
+	statement := "SELECT to_regclass('s3_schema') IS NOT NULL"
+	if engine == sqldb.SQLite {
+		statement = "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 's3_schema'"
+	}
+	var hasSchema bool
+	if _, err := sqldb.QueryRow(ctx, q, statement, nil, &hasSchema); err != nil {
+		return head{}, err
+	}
+	if !hasSchema {
+		return head{}, ErrNotInitialized
+	}
+	var version int64
+	var fingerprint []byte
+	_, err := sqldb.QueryRow(ctx, q, "SELECT version, key_fingerprint FROM s3_schema", nil, &version, &fingerprint)
+	if err != nil {
+		return head{}, err
+	}
+	if version != schemaVersion {
+		return head{}, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrUnknownSchema, version, schemaVersion)
+	}
+	if !bytes.Equal(fingerprint, key.GetFingerprint()) {
+		return head{}, ErrWrongKey
+	}
+	return readHead(ctx, q)
+}

@@ -1,0 +1,107 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/journal"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// storeConcurrency limits the parallel store reads of a rebuild or a check.
+const storeConcurrency = 64
+
+// Store is a Coralreel cluster. Its errors match those of package client.
+type Store interface {
+	// UploadJournalVideo returns the ID of a new, durable video with the journal's media type.
+	UploadJournalVideo(ctx context.Context, video []byte) (string, error)
+	// ReadPrefix returns the first maxBytes of a video, or all of it if maxBytes is negative.
+	ReadPrefix(ctx context.Context, videoID string, maxBytes int64) ([]byte, error)
+	Stat(ctx context.Context, videoID string) error
+	Delete(ctx context.Context, videoID string) error
+	List(ctx context.Context) iter.Seq2[client.Video, error]
+}
+
+// ClientStore implements Store with the Go client.
+type ClientStore struct {
+	*client.Client
+}
+
+// UploadJournalVideo implements Store.
+func (s ClientStore) UploadJournalVideo(ctx context.Context, video []byte) (string, error) {
+	uploaded, err := s.Upload(ctx, bytes.NewReader(video), client.UploadOptions{ContentType: videoid.ContentTypeS3Journal})
+	if err != nil {
+		return "", err
+	}
+	if uploaded.ContentType != videoid.ContentTypeS3Journal {
+		return "", fmt.Errorf("upload journal video: contentType=%q expectedContentType=%q: upgrade every node",
+			uploaded.ContentType, videoid.ContentTypeS3Journal)
+	}
+	return uploaded.ID, nil
+}
+
+// ReadPrefix implements Store.
+func (s ClientStore) ReadPrefix(ctx context.Context, videoID string, maxBytes int64) ([]byte, error) {
+	reader, err := s.OpenRange(ctx, videoID, 0, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	var prefix bytes.Buffer
+	_, err = reader.WriteTo(&prefix)
+	return prefix.Bytes(), err
+}
+
+// Stat implements Store.
+func (s ClientStore) Stat(ctx context.Context, videoID string) error {
+	_, err := s.Client.Stat(ctx, videoID)
+	return err
+}
+
+// storage is the two places in which an index is stored.
+type storage struct {
+	database sqldb.Database
+	store    Store
+	key      *journal.Key
+}
+
+func (s *storage) uploadJournalVideo(ctx context.Context, header journal.Header, payload []byte) (journal.Video, error) {
+	encoded := s.key.Encode(header, payload)
+	videoID, err := s.store.UploadJournalVideo(ctx, encoded)
+	if err != nil {
+		return journal.Video{}, fmt.Errorf("upload journal video: kind=%d sequence=%d: %w", header.Kind, header.Sequence, err)
+	}
+	return journal.Video{Header: header, ID: videoID, SizeBytes: int64(len(encoded))}, nil
+}
+
+func (s *storage) downloadPayload(ctx context.Context, videoID string, payload msgp.Unmarshaler) error {
+	video, err := s.store.ReadPrefix(ctx, videoID, -1)
+	if err != nil {
+		return err
+	}
+	_, encoded, err := s.key.Decode(video)
+	if err != nil {
+		return err
+	}
+	return decodeValue(encoded, payload)
+}
+
+// registerJournalVideos inserts videos into s3_journal. A checkpoint that starts after a video's sequence
+// releases it. The videos of a checkpoint are registered under its StartSequence.
+func registerJournalVideos(ctx context.Context, q sqldb.Querier, videos ...journal.Video) error {
+	var values []any
+	for _, video := range videos {
+		sequence := video.Sequence
+		if video.Kind == journal.KindCheckpoint {
+			sequence = video.StartSequence
+		}
+		values = append(values, encodeVideoID(video.ID), int64(video.Kind), sequence, video.SizeBytes, video.UnixMillis)
+	}
+	return sqldb.InsertTuples(ctx, q, "INSERT INTO s3_journal VALUES %s ON CONFLICT DO NOTHING", 5, values)
+}

@@ -1,0 +1,84 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+)
+
+const (
+	// requestLifetime is how long after its submission the writer still evaluates a request.
+	requestLifetime = 10 * time.Second
+	submitTimeout   = 15 * time.Second
+)
+
+// Submit returns once the request's batch is durable in the store, and visible through every gateway.
+// A Refusal is definite. After ErrUnavailable, the request may still take effect.
+//
+// Unless the error is ErrInvalidRequest, the index owns the request's videos: the caller must neither
+// delete them nor submit them again.
+func (x *Index) Submit(ctx context.Context, request Request) (Result, error) {
+	if err := validateRequest(request); err != nil {
+		return Result{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	if err := x.CheckHealth(ctx); err != nil {
+		// No writer will see these videos. fsck finds those whose deletion fails.
+		_, _ = x.deleteVideos(ctx, listNewVideoIDs(request))
+		return Result{}, err
+	}
+	answer, err := x.awaitResponse(ctx, encryptSecrets(request, x.key))
+	if err != nil {
+		return Result{}, wrapUnavailable(err)
+	}
+	if delay := x.getAcknowledgementDelay(request); delay > 0 && !wait.Sleep(ctx, delay) {
+		return Result{}, wrapUnavailable(ctx.Err())
+	}
+	switch answer.Refusal {
+	case "":
+		return answer.Result, nil
+	case errDeadlinePassed:
+		return Result{}, wrapUnavailable(errors.New(string(errDeadlinePassed)))
+	default:
+		return Result{}, answer.Refusal
+	}
+}
+
+func (x *Index) awaitResponse(ctx context.Context, request Request) (response, error) {
+	submitted := submission{ID: rand.Uint64(), Deadline: time.Now().Add(requestLifetime), Request: request}
+	responses := make(chan response, 1)
+	x.mutex.Lock()
+	x.waiters[submitted.ID] = responses
+	x.mutex.Unlock()
+	defer func() {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		delete(x.waiters, submitted.ID)
+	}()
+	x.queue.pushBack(encodeValue(&submitted))
+	x.writerTrigger.Fire()
+	select {
+	case answer := <-responses:
+		return answer, nil
+	case <-x.closed:
+		return response{}, errors.New("the index is closed")
+	case <-ctx.Done():
+		return response{}, fmt.Errorf("wait for the writer to journal the request: %w", ctx.Err())
+	}
+}
+
+func (x *Index) getAcknowledgementDelay(request Request) time.Duration {
+	if x.gatewayLock != nil {
+		return 0 // The only cache is this one, and the poll that delivered the response has updated it.
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	var reads readSet
+	reads.addRequest(request, x.configuration.findBucketID)
+	return time.Until(x.cache.getAcknowledgementTime(reads.rowKeys))
+}

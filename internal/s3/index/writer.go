@@ -1,0 +1,179 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+const (
+	// requestPollPeriod is how often an idle writer looks for the requests of other processes.
+	requestPollPeriod = 25 * time.Millisecond
+	// batchTimeout limits the three steps of a batch together.
+	batchTimeout = 30 * time.Second
+	// reelectionDelay follows a term. It exceeds idlePollPeriod, so that another gateway can take over.
+	reelectionDelay = 500 * time.Millisecond
+)
+
+var errFenced = errors.New("another process is the writer, or the database has lost a commit")
+
+// writer is the goroutine that commits batches while its process holds the lease, and otherwise
+// forwards the process's requests.
+type writer struct {
+	*Index
+	processID int64
+	// state equals that of the head during a term. A term ends at any error that leaves this in doubt.
+	state       headState
+	termEndedAt time.Time
+}
+
+func newWriter(x *Index) *writer {
+	return &writer{Index: x, processID: x.getElection().processID}
+}
+
+func (w *writer) runLoop(ctx context.Context) {
+	reportFailure := w.newFailureReporter(ctx, "write")
+	for ctx.Err() == nil {
+		switch observed := w.getElection(); {
+		case w.shouldClaim(observed):
+			reportFailure(w.runTerm(ctx, observed.observedLease))
+			w.termEndedAt = time.Now()
+		case w.queue.getLength() > 0:
+			reportFailure(w.forwardRequests(ctx))
+		default:
+			w.writerTrigger.Wait(ctx, requestPollPeriod)
+		}
+	}
+}
+
+// isCandidate holds for a gateway, and for another process while one of its requests is unanswered.
+func (w *writer) isCandidate() bool { return w.options.IsGateway || w.hasWaiters() }
+
+func (w *writer) shouldClaim(observed *election) bool {
+	if !w.isCandidate() || time.Since(w.termEndedAt) < reelectionDelay {
+		return false
+	}
+	// The holder of gatewayLock knows that no other gateway is alive.
+	return w.gatewayLock != nil || observed.shouldClaim(time.Now())
+}
+
+func (w *writer) forwardRequests(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	defer w.pollTrigger.Fire() // Ends a wait of idlePollPeriod.
+	return w.queue.forwardSubmissions(ctx, w.database)
+}
+
+// runTerm replaces previousLease, commits batches until an error or a reason to resign, and resigns.
+func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
+	isElected, err := w.claimLease(ctx, previousLease)
+	w.pollTrigger.Fire()
+	if err != nil || !isElected {
+		return err
+	}
+	w.metrics.isWriter.Set(1)
+	defer w.metrics.isWriter.Set(0)
+
+	termContext, endTerm := context.WithCancelCause(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() { endTerm(w.renewLeaseRepeatedly(termContext)) })
+	endTerm(w.commitBatches(termContext))
+	renewal.Wait()
+
+	err = w.resignLease(ctx)
+	if cause := context.Cause(termContext); !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	return err
+}
+
+func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err = w.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		const statement = `UPDATE s3_head SET writer_id = ?, renewal_count = renewal_count + 1
+			WHERE writer_id = ? AND renewal_count = ? AND NOT is_stale RETURNING state`
+		state, err := updateLease(ctx, q, statement, w.processID, previousLease.writerID, previousLease.renewalCount)
+		if err != nil {
+			return err
+		}
+		w.state = state.startEpoch(time.Now())
+		return writeHeadState(ctx, q, w.state)
+	})
+	if errors.Is(err, errFenced) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// resignLease lets another process take over at once. It also runs after ctx has ended.
+func (w *writer) resignLease(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_, err := w.database.Execute(ctx, "UPDATE s3_head SET writer_id = 0 WHERE writer_id = ?", w.processID)
+	return err
+}
+
+// renewLease also locks the head until the end of the transaction, if q is one.
+func (w *writer) renewLease(ctx context.Context, q sqldb.Querier) (headState, error) {
+	const statement = `UPDATE s3_head SET renewal_count = renewal_count + 1
+		WHERE writer_id = ? AND NOT is_stale RETURNING state`
+	return updateLease(ctx, q, statement, w.processID)
+}
+
+func updateLease(ctx context.Context, q sqldb.Querier, statement string, arguments ...any) (state headState, err error) {
+	var encoded []byte
+	isUpdated, err := sqldb.QueryRow(ctx, q, statement, arguments, &encoded)
+	if err != nil {
+		return headState{}, err
+	}
+	if !isUpdated {
+		return headState{}, errFenced
+	}
+	err = decodeValue(encoded, &state)
+	return state, err
+}
+
+func (w *writer) renewLeaseRepeatedly(ctx context.Context) error {
+	for wait.Sleep(ctx, leaseRenewalPeriod) {
+		// A renewal may have to wait for the lock of this writer's own transaction.
+		renewalContext, cancel := context.WithTimeout(ctx, batchTimeout)
+		_, err := w.renewLease(renewalContext, w.database)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commitBatches returns nil if the writer should resign.
+func (w *writer) commitBatches(ctx context.Context) error {
+	if err := runWithTimeout(ctx, batchTimeout, w.recoverPendingBatch); err != nil {
+		return err
+	}
+	electedAt := time.Now()
+	for !w.shouldResign(time.Since(electedAt)) {
+		if err := runWithTimeout(ctx, batchTimeout, w.commitNextBatch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) shouldResign(termDuration time.Duration) bool {
+	if !w.isCandidate() {
+		return termDuration >= leaseDuration
+	}
+	return w.longTaskCount.Load() == 0 && w.gatewayLock == nil && w.getElection().shouldResign(termDuration)
+}
+
+func runWithTimeout(ctx context.Context, timeout time.Duration, action func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return action(ctx)
+}

@@ -1,0 +1,149 @@
+// Package sqldb runs the same SQL on SQLite and PostgreSQL. Statements use ? as their placeholder.
+package sqldb
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// ScanFunc copies the columns of the current row to destinations.
+type ScanFunc func(destinations ...any) error
+
+// Querier executes statements, inside or outside a transaction.
+type Querier interface {
+	// Execute returns the number of affected rows.
+	Execute(ctx context.Context, statement string, arguments ...any) (int64, error)
+	// Query calls visit for each row of the result.
+	Query(ctx context.Context, statement string, arguments []any, visit func(ScanFunc) error) error
+}
+
+// Database is a connection pool.
+type Database interface {
+	Querier
+	// RunTransaction commits if body returns nil. After an error of the commit, the outcome is unknown.
+	RunTransaction(ctx context.Context, body func(Querier) error) error
+	GetEngine() Engine
+	Close() error
+}
+
+// executor is *sql.DB or *sql.Tx.
+type executor interface {
+	ExecContext(ctx context.Context, query string, arguments ...any) (sql.Result, error)
+	QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error)
+}
+
+type querier struct {
+	executor executor
+	engine   Engine
+}
+
+func (q querier) Execute(ctx context.Context, statement string, arguments ...any) (int64, error) {
+	result, err := q.executor.ExecContext(ctx, q.bindPlaceholders(statement), arguments...)
+	if err != nil {
+		return 0, wrapError(statement, err)
+	}
+	return result.RowsAffected()
+}
+
+func (q querier) Query(ctx context.Context, statement string, arguments []any, visit func(ScanFunc) error) error {
+	rows, err := q.executor.QueryContext(ctx, q.bindPlaceholders(statement), arguments...)
+	if err != nil {
+		return wrapError(statement, err)
+	}
+	defer rows.Close()
+	scan := rows.Scan
+	for rows.Next() {
+		if err := visit(scan); err != nil {
+			return err
+		}
+	}
+	return wrapError(statement, rows.Err())
+}
+
+func wrapError(statement string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("execute SQL: statement=%.48q: %w", statement, err)
+}
+
+func (q querier) bindPlaceholders(statement string) string {
+	if q.engine == SQLite {
+		return statement
+	}
+	var bound strings.Builder
+	for position, text := range strings.Split(statement, "?") {
+		if position > 0 {
+			bound.WriteByte('$')
+			bound.WriteString(strconv.Itoa(position))
+		}
+		bound.WriteString(text)
+	}
+	return bound.String()
+}
+
+type pool struct {
+	querier
+	connections *sql.DB
+}
+
+func (p pool) RunTransaction(ctx context.Context, body func(Querier) error) error {
+	transaction, err := p.connections.BeginTx(ctx, nil)
+	if err != nil {
+		return wrapError("BEGIN", err)
+	}
+	defer func() { _ = transaction.Rollback() }() // It has no effect after Commit.
+	if err := body(querier{transaction, p.engine}); err != nil {
+		return err
+	}
+	return wrapError("COMMIT", transaction.Commit())
+}
+
+func (p pool) GetEngine() Engine { return p.engine }
+
+func (p pool) Close() error { return p.connections.Close() }
+
+// QueryRow scans a result of at most one row, and reports whether it had one.
+func QueryRow(ctx context.Context, q Querier, statement string, arguments []any, destinations ...any) (bool, error) {
+	isFound := false
+	err := q.Query(ctx, statement, arguments, func(scan ScanFunc) error {
+		isFound = true
+		return scan(destinations...)
+	})
+	return isFound, err
+}
+
+// maxTupleCount limits the tuples of one statement.
+const maxTupleCount = 128
+
+// InsertTuples executes statement, whose %s stands for a VALUES list, until all of values are inserted.
+// Each tuple has columnCount consecutive values.
+func InsertTuples(ctx context.Context, q Querier, statement string, columnCount int, values []any) error {
+	tuple := "(" + joinCopies("?", columnCount) + ")"
+	for chunk := range slices.Chunk(values, maxTupleCount*columnCount) {
+		tuples := joinCopies(tuple, len(chunk)/columnCount)
+		if _, err := q.Execute(ctx, fmt.Sprintf(statement, tuples), chunk...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// QueryKeys executes statement, whose %s stands for the elements of an IN list, until all keys are covered.
+// For a statement that returns no rows, visit may be nil.
+func QueryKeys(ctx context.Context, q Querier, statement string, keys []any, visit func(ScanFunc) error) error {
+	for chunk := range slices.Chunk(keys, maxTupleCount) {
+		if err := q.Query(ctx, fmt.Sprintf(statement, joinCopies("?", len(chunk))), chunk, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func joinCopies(text string, count int) string {
+	return text + strings.Repeat(","+text, count-1)
+}
