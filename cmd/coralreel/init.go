@@ -36,7 +36,8 @@ Both HTTP listeners get TLS under the cluster's CA, unless the topology supplies
 or says plaintext = true. stripe.width defaults to the machines of the smallest region, up to 9.
 
 With --add, write the directories of the nodes that were appended to the topology of a
-running cluster. Those that its map lacks are added to the map, and slots start to move to them.`,
+running cluster. Those that its map lacks are added to the map, and slots start to move to them.
+Any other difference from the cluster is an error or a warning, and is not applied.`,
 		Example: `  coralreel init --example > topology.toml
   coralreel init topology.toml --output deployment
   coralreel init topology.toml --output deployment --add
@@ -101,7 +102,10 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 
 func runAddNodes(command *cobra.Command, topology provision.Topology, flags initFlags) error {
 	output := command.OutOrStdout()
-	issued, err := provision.AddNodes(command.Context(), topology, flags.outputDirectory)
+	issued, warnings, err := provision.AddNodes(command.Context(), topology, flags.outputDirectory)
+	for _, warning := range warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "coralreel: not applied:", warning)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -38,7 +38,7 @@ func checkStorage(configuration config.Config, options RunOptions) error {
 	return blobstore.CheckIdentities(storeOptions)
 }
 
-// loadCredentials first checks that the required settings are present.
+// loadCredentials first checks that the required settings are present, and last that they agree with the map.
 func (process *process) loadCredentials() (err error) {
 	configuration := process.configuration
 	if err := configuration.Require("name", "credentials_directory", "map_file", "network.listen_address",
@@ -52,5 +52,13 @@ func (process *process) loadCredentials() (err error) {
 		return fmt.Errorf("credentials_directory=%q was issued to %q, not to name=%q",
 			configuration.CredentialsDirectory, name, configuration.Name)
 	}
-	return nil
+	return checkStripeWidth(configuration)
+}
+
+func checkStripeWidth(configuration config.Config) error {
+	bootstrapMap, err := readMap(configuration.MapFile)
+	if err != nil {
+		return err
+	}
+	return configuration.Stripe.CheckWidth(bootstrapMap.Width)
 }

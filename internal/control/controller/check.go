@@ -46,6 +46,9 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 		return nil, err
 	}
 	current := store.GetMap()
+	if err := configuration.Stripe.CheckWidth(current.Width); err != nil {
+		return nil, err
+	}
 	index, ok := protocol.FindController(current, configuration.Name)
 	if !ok {
 		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)

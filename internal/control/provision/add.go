@@ -18,15 +18,20 @@ import (
 // AddNodes writes the directory of every node of topology that has none in
 // outputDirectory. A bootstrap map must contain its node, so AddNodes first adds
 // to the running cluster those that its map lacks. It is safe to repeat.
-func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([]IssuedProcess, error) {
+//
+// It applies no other difference between topology and the cluster. One in the identity of a process
+// or in the stripe width is an error, before any change. The rest are in warnings.
+func AddNodes(
+	ctx context.Context, topology Topology, outputDirectory string,
+) (issued []IssuedProcess, warnings []string, err error) {
 	topology.IsPlaintext = topology.IsPlaintext || isPlaintextDeployment(outputDirectory)
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
-		return nil, fmt.Errorf("invalid topology: %w", err)
+		return nil, nil, fmt.Errorf("invalid topology: %w", err)
 	}
 	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
 	if err != nil {
-		return nil, fmt.Errorf("adding nodes needs the output directory of the existing cluster: %w", err)
+		return nil, nil, fmt.Errorf("adding nodes needs the output directory of the existing cluster: %w", err)
 	}
 	var newNodes, existingNodes []placement.NodeSpec
 	var newProcesses []processPlan
@@ -36,29 +41,31 @@ func AddNodes(ctx context.Context, topology Topology, outputDirectory string) ([
 		case errors.Is(err, fs.ErrNotExist):
 			newNodes, newProcesses = append(newNodes, node), append(newProcesses, process)
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		default:
 			existingNodes = append(existingNodes, node)
 		}
 	}
 	if len(newNodes) == 0 {
-		return []IssuedProcess{}, nil
+		warnings, err = clusterPlan.compareWithDeployment(outputDirectory)
+		return []IssuedProcess{}, warnings, err
 	}
 	contacts := existingNodes
 	if len(contacts) == 0 { // The operator has kept only the authority.
 		contacts = newNodes
 	}
-	clusterMap, err := registerNodes(ctx, authority, contacts, newNodes)
+	clusterMap, err := registerNodes(ctx, authority, clusterPlan, contacts, newNodes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := checkSchemes(clusterMap, newNodes); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := writeProcesses(authority, newProcesses, clusterMap.Encode(), outputDirectory); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return listIssued(newProcesses, outputDirectory), nil
+	warnings = append(clusterPlan.listUnappliedNodeChanges(clusterMap), clusterPlan.listUnappliedSettings(outputDirectory)...)
+	return listIssued(newProcesses, outputDirectory), warnings, nil
 }
 
 // FindNewNodes returns the nodes of topology that clusterMap lacks.
@@ -67,6 +74,9 @@ func FindNewNodes(topology Topology, clusterMap *clustermap.Map) ([]protocol.New
 	clusterPlan, err := buildPlan(topology)
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
+	}
+	if err := clusterPlan.checkWidthAndNodes(clusterMap); err != nil {
+		return nil, err
 	}
 	missingNodes, err := findMissingNodes(clusterMap, clusterPlan.cluster.Nodes)
 	return describeNodes(missingNodes), err
@@ -87,7 +97,7 @@ func (p *plan) findProcess(name string) processPlan {
 	return p.processes[slices.IndexFunc(p.processes, func(process processPlan) bool { return process.name == name })]
 }
 
-// findMissingNodes returns those of nodes that clusterMap lacks. A different node under the same name is an error.
+// findMissingNodes returns those of nodes that clusterMap lacks. The name of a removed node is an error.
 func findMissingNodes(clusterMap *clustermap.Map, nodes []placement.NodeSpec) ([]placement.NodeSpec, error) {
 	var missingNodes []placement.NodeSpec
 	for _, node := range nodes {
@@ -96,12 +106,8 @@ func findMissingNodes(clusterMap *clustermap.Map, nodes []placement.NodeSpec) ([
 			missingNodes = append(missingNodes, node)
 			continue
 		}
-		existing := clusterMap.Nodes[index]
-		if existing.State == clustermap.StateRemoved {
+		if clusterMap.Nodes[index].State == clustermap.StateRemoved {
 			return nil, fmt.Errorf("node %s was removed from the cluster, and its name cannot be used again: delete it from the topology", node.Name)
-		}
-		if region := clusterMap.Regions[existing.Region]; region != node.Region || existing.Endpoint != node.Endpoint {
-			return nil, fmt.Errorf("the cluster already has a different node %s: region=%s address=%s", node.Name, region, existing.Address)
 		}
 	}
 	return missingNodes, nil

@@ -44,7 +44,7 @@ func TestAddNodesRefusesAnotherSchemeThanTheMapHas(t *testing.T) {
 	testsupport.RequireSuccess(t, os.RemoveAll(nodeDirectory))
 
 	node.URL = ""
-	if issued, err := AddNodes(t.Context(), topology, outputDirectory); err == nil || !strings.Contains(err.Error(), "the cluster map has url=https://") {
+	if issued, _, err := AddNodes(t.Context(), topology, outputDirectory); err == nil || !strings.Contains(err.Error(), "the cluster map has url=https://") {
 		t.Errorf("issued=%v err=%v", issued, err)
 	}
 }

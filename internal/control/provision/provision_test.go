@@ -186,7 +186,7 @@ func TestAddNodesRegistersOnceAndIssuesTheNewMap(t *testing.T) {
 	_, admin.clusterMap = loadProcess(t, deployment.Processes[0].Directory)
 
 	topology.Regions[1].Nodes = append(topology.Regions[1].Nodes, Node{Process: Process{Host: "new.example.com"}, AdminURL: server.URL})
-	issued, err := AddNodes(t.Context(), topology, outputDirectory)
+	issued, _, err := AddNodes(t.Context(), topology, outputDirectory)
 	if err != nil || len(issued) != 1 || admin.changeCount != 1 {
 		t.Fatalf("err=%v issued=%v changeCount=%d", err, issued, admin.changeCount)
 	}
@@ -194,13 +194,13 @@ func TestAddNodesRegistersOnceAndIssuesTheNewMap(t *testing.T) {
 	if _, isFound := clusterMap.FindNode("new.example.com"); !isFound {
 		t.Error("the bootstrap map lacks the new node")
 	}
-	if repeated, err := AddNodes(t.Context(), topology, outputDirectory); err != nil || len(repeated) != 0 {
+	if repeated, _, err := AddNodes(t.Context(), topology, outputDirectory); err != nil || len(repeated) != 0 {
 		t.Errorf("repetition: err=%v issued=%v", err, repeated)
 	}
 
 	testsupport.RequireSuccess(t, os.RemoveAll(issued[0].Directory))
 	topology.Regions[1].Nodes[3].Port = 8000
-	if _, err := AddNodes(t.Context(), topology, outputDirectory); err == nil || !strings.Contains(err.Error(), "different node") {
+	if _, _, err := AddNodes(t.Context(), topology, outputDirectory); err == nil || !strings.Contains(err.Error(), "different node") {
 		t.Errorf("changed address: err=%v", err)
 	}
 }

@@ -31,12 +31,15 @@ var errRetryable = errors.New("cluster unavailable")
 type registrar struct {
 	client    *http.Client
 	token     string
+	plan      *plan
 	nodes     []placement.NodeSpec
 	isApplied bool
 }
 
 // registerNodes returns a map that contains newNodes, asking each of contacts in turn.
-func registerNodes(ctx context.Context, authority *secrets.Authority, contacts, newNodes []placement.NodeSpec) (*clustermap.Map, error) {
+func registerNodes(
+	ctx context.Context, authority *secrets.Authority, clusterPlan *plan, contacts, newNodes []placement.NodeSpec,
+) (*clustermap.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	roots, err := authority.LoadListenerRoots()
@@ -45,7 +48,9 @@ func registerNodes(ctx context.Context, authority *secrets.Authority, contacts, 
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}}
 	defer transport.CloseIdleConnections()
-	r := &registrar{client: &http.Client{Transport: transport}, token: authority.GetAdminToken(), nodes: newNodes}
+	r := &registrar{
+		client: &http.Client{Transport: transport}, token: authority.GetAdminToken(), plan: clusterPlan, nodes: newNodes,
+	}
 	var lastFailure error
 	order := rand.Perm(len(contacts)) // leaves a dead region sooner than the order of the topology
 	for attempt := 0; ; attempt++ {
@@ -65,6 +70,9 @@ func registerNodes(ctx context.Context, authority *secrets.Authority, contacts, 
 func (r *registrar) attemptRegistration(ctx context.Context, adminURL string) (*clustermap.Map, error) {
 	clusterMap, err := r.fetchMap(ctx, adminURL)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.plan.checkFixedFields(clusterMap); err != nil {
 		return nil, err
 	}
 	missingNodes, err := findMissingNodes(clusterMap, r.nodes)

@@ -97,7 +97,11 @@ type Delete struct{ EraseWithin time.Duration }
 type Upload struct{ MaxBytes int64 }
 
 // Stripe configures the erasure code of a new cluster.
-type Stripe struct{ Width int }
+type Stripe struct {
+	Width int
+	// IsWidthSet is false while Width is only the default, which says nothing about an existing cluster.
+	IsWidthSet bool
+}
 
 // Log configures logging.
 type Log struct{ Level slog.Level }

@@ -157,8 +157,10 @@ func TestDocumentationListsEveryKeyWithItsDefault(t *testing.T) {
 		t.Errorf("documentedKeys=%v\nexpectedKeys=%v", documentedKeys, ListKeys())
 	}
 	var documented Config
-	if err := documented.Apply(documentedValues, ""); err != nil || !reflect.DeepEqual(documented, Default()) {
-		t.Errorf("err=%v documented=%+v\nexpected=%+v", err, documented, Default())
+	expected := Default()
+	expected.Stripe.IsWidthSet = true
+	if err := documented.Apply(documentedValues, ""); err != nil || !reflect.DeepEqual(documented, expected) {
+		t.Errorf("err=%v documented=%+v\nexpected=%+v", err, documented, expected)
 	}
 }
 

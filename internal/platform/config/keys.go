@@ -45,7 +45,7 @@ func (c *Config) getFields() map[string]field {
 		"scrub.interval":                    bindField(&c.Scrub.Interval, newDurationParser(time.Millisecond)),
 		"delete.erase_within":               bindField(&c.Delete.EraseWithin, newDurationParser(time.Second)),
 		"upload.max_bytes":                  bindField(&c.Upload.MaxBytes, newSizeParser(1, maxUploadBytes)),
-		"stripe.width":                      bindField(&c.Stripe.Width, newIntegerParser(minStripeWidth, maxStripeWidth)),
+		"stripe.width":                      c.Stripe.bindWidth(),
 		"log.level":                         bindField(&c.Log.Level, parseLogLevel),
 	}
 }

@@ -57,6 +57,6 @@ func (c *Cluster) provisionNodes(ctx context.Context, region, count int) error {
 		return err
 	}
 	m.Processes = selectMembers(m.Processes)
-	_, err = provision.AddNodes(ctx, m.buildTopology(), c.layout.getDeploymentDirectory())
+	_, _, err = provision.AddNodes(ctx, m.buildTopology(), c.layout.getDeploymentDirectory())
 	return err
 }

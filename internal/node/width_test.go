@@ -1,0 +1,44 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/control/controller"
+	"github.com/coralreel/coralreel/internal/control/provision"
+	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
+)
+
+// The example's cluster has a width of 3, and the default is 9.
+func TestCheckRefusesWidthThatMapContradicts(t *testing.T) {
+	directory := t.TempDir()
+	topologyPath := filepath.Join(directory, "topology.toml")
+	topologyText := strings.ReplaceAll(provision.ExampleTopology, "/var/lib/coralreel", directory)
+	testsupport.RequireSuccess(t, os.WriteFile(topologyPath, []byte(topologyText), 0o600))
+	topology, err := provision.ReadTopology(topologyPath)
+	testsupport.RequireSuccess(t, err)
+	deployment, err := provision.CreateCluster(topology, filepath.Join(directory, "deployment"), "")
+	testsupport.RequireSuccess(t, err)
+
+	for override, isValid := range map[string]bool{"log.level=info": true, "stripe.width=3": true, "stripe.width=9": false} {
+		loadConfiguration := func(processIndex int) config.Config {
+			path := filepath.Join(deployment.Processes[processIndex].Directory, provision.ConfigFileName)
+			configuration, err := config.Load(path, []string{override, "controller.data_directory=" + t.TempDir()})
+			testsupport.RequireSuccess(t, err)
+			return configuration
+		}
+		logger := slog.New(slog.DiscardHandler)
+		for role, err := range map[string]error{
+			"controller": controller.CheckConfiguration(loadConfiguration(0), controller.RunOptions{Initialize: true}, logger),
+			"node":       CheckConfiguration(loadConfiguration(1), RunOptions{Initialize: true}, logger),
+		} {
+			if isRefused := err != nil && strings.Contains(err.Error(), "stripe.width"); isRefused == isValid {
+				t.Errorf("role=%s override=%s err=%v", role, override, err)
+			}
+		}
+	}
+}
