@@ -65,7 +65,7 @@ func formatNodeStatus(current admin.Status, node status.Node) string {
 	fmt.Fprintf(table, "Node\t%s, on machine %s in %s, cell %d\n", node.Name, node.Machine, node.Region, node.Cell)
 	if node.IsReachable {
 		fmt.Fprintf(table, "State\t%s, reachable, %d failed volumes\n", node.State, node.FailedVolumes)
-		fmt.Fprintf(table, "Version\t%s\n", cmp.Or(node.Version, "unknown"))
+		fmt.Fprintf(table, "Version\t%s\n", node.Version)
 		fmt.Fprintf(table, "Fast tier\t%s\nCapacity tier\t%s\n", formatUsage(node.FastBytes, node.FastAvailableBytes),
 			formatUsage(node.CapacityBytes, node.CapacityAvailableBytes))
 		fmt.Fprintf(table, "Records\t%s replicas, %s fragments\n", formatInteger(node.Replicas), formatInteger(node.Fragments))
@@ -126,8 +126,7 @@ func formatVersions(nodes []status.Node) string {
 	namesByVersion := map[string][]string{}
 	for _, node := range nodes {
 		if node.IsReachable {
-			version := cmp.Or(node.Version, "unknown") // Release 0.2.0 collects no versions.
-			namesByVersion[version] = append(namesByVersion[version], node.Name)
+			namesByVersion[node.Version] = append(namesByVersion[node.Version], node.Name)
 		}
 	}
 	var parts []string

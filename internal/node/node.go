@@ -103,7 +103,8 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	process.transport = rpc.NewTransport(rpc.Options{
 		Credentials: process.credentials, SourceAddress: configuration.Network.SourceAddress,
 		Resolve: process.agent.Resolve, GetEpoch: func() uint64 { return uint64(process.agent.GetMap().Epoch) },
-		Handler: process.handleRPC, OnRecovery: func(peer string) { process.dataPath.Load().HandleRecovery(peer) },
+		GetFormatVersion: func() clustermap.FormatVersion { return process.agent.GetMap().FormatVersion },
+		Handler:          process.handleRPC, OnRecovery: func(peer string) { process.dataPath.Load().HandleRecovery(peer) },
 		Logger: process.logger, Registerer: process.metrics,
 	})
 

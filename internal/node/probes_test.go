@@ -35,7 +35,7 @@ type stubPeer struct {
 func (stub stubPeer) GetPeer(string) rpc.Peer { return stub }
 func (stubPeer) GetHealth() health.State      { return health.Responsive }
 func (stubPeer) GetRoundTrip() time.Duration  { return stubRoundTrip }
-func (stubPeer) GetVersion() rpc.Version      { return rpc.Version2 }
+func (stubPeer) IsConnected() bool            { return true }
 
 func (stub stubPeer) Send(request rpc.Request, done func(rpc.Response)) func() {
 	time.AfterFunc(stubRoundTrip, func() { done(rpc.Response{Body: stub.responseBody, Epoch: request.Epoch}) })

@@ -59,7 +59,7 @@ func (fixture storageFixture) runNode(options RunOptions) (isOriginal bool) {
 		fixture.requireSuccess((&process{logger: slog.New(slog.DiscardHandler)}).recordOrigin(store, options))
 		groups, err := store.GetValue("groups")
 		fixture.requireSuccess(err)
-		isOriginal = strings.Contains(string(groups), `"is_original":true`)
+		isOriginal = groups != nil && !strings.Contains(string(groups), `"is_replaced":true`)
 	})
 	return isOriginal
 }

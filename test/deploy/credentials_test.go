@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -20,7 +21,7 @@ import (
 func tryHandshake(address string, credentials *secrets.Credentials) error {
 	// The client accepts any server, and offers the protocols of the RPC and etcd listeners, so that
 	// the certificate is the only reason for which a server closes the connection.
-	configuration := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{rpc.ProtocolName, "h2", "http/1.1"}}
+	configuration := &tls.Config{InsecureSkipVerify: true, NextProtos: append(rpc.ListProtocolNames(clustermap.NewestFormatVersion), "h2", "http/1.1")}
 	if credentials != nil {
 		configuration.GetClientCertificate = credentials.NewClientTLSConfig(secrets.ClusterServerName).GetClientCertificate
 	}

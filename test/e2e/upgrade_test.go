@@ -18,8 +18,7 @@ import (
 // back. No request may fail meanwhile. It needs the repository's history.
 func TestRollingUpgradeAndRollback(t *testing.T) {
 	for release, commit := range map[string]string{
-		"0.2.0": "84f4a814637d8f0310c73e23f9200ed244578d28",
-		"0.3.0": "332be2e200abcbc390c2c166a8cac284b928ccde",
+		"0.4.0": "c277c344c10bc6453bec8b94e9dd5d8832343337",
 	} {
 		t.Run(release, func(t *testing.T) { checkUpgradeAndRollback(t, commit) })
 	}

@@ -20,9 +20,8 @@ type groupHealth struct {
 	// silentCandidates may have videos that the counts omit.
 	silentCandidates clustermap.SlotSet
 	blocked          clustermap.SlotSet // The result of findBlockedSlots.
-	// lacksVideoQuorum means that so many candidates are being repaired or unverified that a video's only records may be unreachable.
-	// lacksPresumedQuorum means the same even if every repair of release 0.3.0 or older has finished.
-	lacksVideoQuorum, lacksPresumedQuorum bool
+	// lacksVideoQuorum means that so many candidates are being repaired that a video's only records may be unreachable.
+	lacksVideoQuorum bool
 	// isUnproved means that the counts assume records which nothing has shown.
 	isUnproved bool
 	// hasUninspectedReplicas means that a holder which is no primary may have videos that the counts omit. Those are

@@ -82,7 +82,7 @@ func (cluster *Cluster) markUnrestartableNodes() {
 }
 
 // detectUntrustedFiles sets a RestartError if, with the files on its disk, the node and one of peers would not accept each
-// other. A peer of a release up to 0.3.0 reports no trust, and is taken to have that of the running node.
+// other. A certificate that reports no trust is taken to have that of the running node.
 func (node *Node) detectUntrustedFiles(peers []ownedCertificate) {
 	for index := range node.Certificates {
 		own := &node.Certificates[index]

@@ -85,9 +85,6 @@ func detectUnassessedGroups(cluster *Cluster) Finding {
 	if cluster.UnassessedGroups == 0 {
 		return Finding{}
 	}
-	if cluster.UnassessedGroups == cluster.unverifiedGroupCount {
-		return describeUnverifiedGroups(cluster)
-	}
 	finding := Finding{
 		Verdict: VerdictUnknown,
 		Summary: fmt.Sprintf("%s reaches too few holders of %s, or could not compare their records. The counts may omit their videos.",
@@ -100,19 +97,6 @@ func detectUnassessedGroups(cluster *Cluster) Finding {
 		} else if cluster.incompleteGroupCount == cluster.UnassessedGroups {
 			finding.FirstStep = "" // That of detectBlockedGroups applies.
 		}
-	}
-	return finding
-}
-
-func describeUnverifiedGroups(cluster *Cluster) Finding {
-	finding := Finding{
-		Verdict: VerdictUnknown,
-		Summary: fmt.Sprintf("The counts of %s may omit videos that only an unreachable node or disk has: release 0.3.0 or older, "+
-			"which the other holders run or ran, records no unfinished repair.", formatQuantity(cluster.UnassessedGroups, "group")),
-		FirstStep: "Wipe no disk. Bring back the unreachable nodes and the failed volumes with their data, and replace only those that are lost.",
-	}
-	if cluster.AtRiskVideos > 0 { // That proved verdict and its first step take precedence.
-		finding.Verdict, finding.FirstStep = VerdictDegraded, ""
 	}
 	return finding
 }

@@ -41,7 +41,7 @@ func collectReports(ctx context.Context, view peer.View, members []clustermap.No
 	requests := peer.BuildRequests(members, &wire.Empty{})
 	for range 2 {
 		for reply := range peer.Broadcast(ctx, view, wire.DescribeNode, maps.Clone(requests), getCollectOptions()) {
-			report := nodeReport{Version: unreportedVersion}
+			var report nodeReport
 			if reply.Err == nil && json.Unmarshal(reply.Response.JSON, &report) == nil {
 				reports[reply.Node] = report
 				delete(requests, reply.Node)

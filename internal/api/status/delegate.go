@@ -39,11 +39,12 @@ func delegateComparisons(ctx context.Context, view peer.View, reports nodeReport
 }
 
 // selectDelegate returns the holder with the lowest of groupCounts, or this node if no holder qualifies.
-// Only the holders of this region do, because they reach the same regions.
+// Only the holders of this region that are in reports do, because they reach the same regions.
 func selectDelegate(view peer.View, reports nodeReports, group wire.ComparedGroup, groupCounts map[clustermap.NodeIndex]int) clustermap.NodeIndex {
 	var nodes []clustermap.NodeIndex
 	for _, member := range group.Holders {
-		if member.Summary != nil && reports[member.Node].CanCompareGroups && view.Nodes[member.Node].Region == view.Nodes[view.Self].Region {
+		_, hasReport := reports[member.Node]
+		if hasReport && member.Summary != nil && view.Nodes[member.Node].Region == view.Nodes[view.Self].Region {
 			nodes = append(nodes, member.Node)
 		}
 	}

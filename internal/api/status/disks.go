@@ -38,7 +38,7 @@ type Disk struct {
 	State     DiskState `json:"state,omitempty"`
 	Failure   string    `json:"failure,omitempty"`
 	IsStalled bool      `json:"stalled"`
-	// The sizes are 0 for a failed disk, and on a node of release 0.2.0.
+	// The sizes are 0 for a failed disk.
 	AllocatedBytes int64 `json:"allocated_bytes"`
 	LimitBytes     int64 `json:"limit_bytes"`
 	AvailableBytes int64 `json:"available_bytes"`
@@ -140,7 +140,7 @@ func listDiskChecks() []check {
 	}
 }
 
-// detectFailedDisks names only the node if that does not list its failed disks, as one of release 0.2.0 does not.
+// detectFailedDisks names only the node if its Disks, which are read after FailedVolumes, show no failure.
 func detectFailedDisks(cluster *Cluster) (finding Finding) {
 	var failedNames, openingNames, openingNodes []string
 	for index := range cluster.Nodes {

@@ -113,7 +113,7 @@ func explainUnsafeStop(cluster *Cluster) string {
 	switch {
 	case !slices.ContainsFunc(cluster.Nodes, func(node Node) bool { return !node.IsSafeToStop && node.UnsafeToStopReason == "" }):
 		return cluster.findNodeUnsafeToStopReason()
-	case cluster.UnassessedGroups > cluster.restartableGroupCount:
+	case cluster.UnassessedGroups > 0:
 		return "the state of " + formatQuantity(cluster.UnassessedGroups, "group") + " is unknown"
 	case cluster.AtRiskVideos > 0:
 		return formatQuantity(cluster.AtRiskVideos, "video") + " already at risk"

@@ -86,10 +86,23 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 			health.silentCandidates = health.silentCandidates.Without(member.slot)
 		}
 	}
-	summaries := group.getCandidateSummaries(reports)
-	health.lacksPresumedQuorum = !repair.HasPresumedVideoQuorum(group.clusterMap, group.number, summaries)
-	health.lacksVideoQuorum = !repair.HasVideoQuorum(group.clusterMap, group.number, summaries)
+	health.lacksVideoQuorum = !repair.HasVideoQuorum(group.clusterMap, group.number, group.getCandidateSummaries())
 	return health
+}
+
+// getCandidateSummaries returns the summaries of the candidates, completed by what only their reports tell.
+func (group *groupHolders) getCandidateSummaries() map[clustermap.NodeIndex]wire.Summary {
+	summaries := map[clustermap.NodeIndex]wire.Summary{}
+	for _, member := range group.holders {
+		if member.summary == nil || !group.clusterMap.GetCandidateSlots().Has(member.slot) {
+			continue
+		}
+		summary := *member.summary
+		// A summary omits the records of a stalled disk.
+		summary.HasAllVolumes = summary.HasAllVolumes && !member.hasStalledDisk
+		summaries[member.node] = summary
+	}
+	return summaries
 }
 
 // mayHaveOtherFragments reports whether the digest of a holder that answered may include fragments of another slot.

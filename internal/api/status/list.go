@@ -3,7 +3,6 @@ package status
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -102,13 +101,7 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 		}
 	}
 	if missing := findMissingSlots(view.Map, group, answers); !view.IsWithinFaultBudget(group, missing) {
-		return Page{}, fmt.Errorf("list group=%d: %d of %d replica candidates are unreachable or catching up",
-			group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
-	}
-	if names := findRequiredAbsentNodes(view, group, answers); len(names) > 0 {
-		return Page{}, fmt.Errorf("list group=%d: an unreachable node or a failed disk (%s) may have a video's last replica, because the other holders ran "+
-			"release 0.3.0 or older, which records no unfinished repair: start the node, replace it or its failed disk, or, if it is lost, "+
-			"run `coralreel cluster remove --accept-data-loss`", group, formatNames(names))
+		return Page{}, explainMissingSlots(view, group, missing, answers)
 	}
 	for id, hasTombstone := range isDeleted {
 		if hasTombstone == listsDeleted && (page.Next == nil || videoid.Compare(id, *page.Next) <= 0) {
@@ -117,6 +110,24 @@ func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.
 	}
 	slices.SortFunc(page.IDs, videoid.Compare)
 	return page, nil
+}
+
+// explainMissingSlots names the silent holders of missing, because the others may be waiting for them.
+func explainMissingSlots(view peer.View, group uint32, missing clustermap.SlotSet,
+	answers map[clustermap.NodeIndex]*wire.ListVideosResponse,
+) error {
+	err := fmt.Errorf("list group=%d: %d of %d replica candidates are unreachable or catching up",
+		group, missing.Count(), clustermap.RegionCount*clustermap.CandidateCount)
+	var silentNames []string
+	for _, node := range view.GetHolders(group, missing) {
+		if answers[node] == nil {
+			silentNames = append(silentNames, view.Nodes[node].Name)
+		}
+	}
+	if silentNames == nil {
+		return err
+	}
+	return fmt.Errorf("%w: no answer from %s", err, formatNames(silentNames))
 }
 
 // queryCandidates asks the previous holders before the current ones, so that a record which is handed
@@ -136,35 +147,14 @@ func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clus
 	for slot := range clusterMap.GetCandidateSlots().All() {
 		holders := clusterMap.Groups[group].Slots[slot]
 		switch current, previous := answers[holders.Node], answers[holders.Previous]; {
-		case current != nil && current.IsSynced:
-		case current != nil && current.IsIntact && previous != nil && previous.IsIntact && clusterMap.Nodes[holders.Previous].State != clustermap.StateDown:
+		case current == nil || !current.IsVerified:
+			missing = missing.With(slot)
+		case current.IsSynced:
+		case current.IsIntact && previous != nil && previous.IsVerified && previous.IsIntact &&
+			clusterMap.Nodes[holders.Previous].State != clustermap.StateDown:
 		default:
 			missing = missing.With(slot)
 		}
 	}
 	return missing
-}
-
-// findRequiredAbsentNodes names the candidates that are silent or have a failed volume, if too few of the others are verified to do without them.
-// It names none while a candidate runs release 0.3.0 or older: that is never verified, so any restart of a rolling upgrade would fail listings.
-func findRequiredAbsentNodes(view peer.View, group uint32, answers map[clustermap.NodeIndex]*wire.ListVideosResponse) (names []string) {
-	verified := maps.Clone(answers)
-	for node, answer := range answers {
-		if !answer.TracksRepairs {
-			return nil
-		}
-		if !answer.IsVerified {
-			delete(verified, node)
-		}
-	}
-	missing := findMissingSlots(view.Map, group, verified)
-	if view.IsWithinFaultBudget(group, missing) {
-		return nil
-	}
-	for _, node := range view.GetHolders(group, missing) {
-		if answer := answers[node]; view.Nodes[node].State != clustermap.StateRemoved && (answer == nil || answer.HasFailedVolume) {
-			names = append(names, view.Nodes[node].Name)
-		}
-	}
-	return names
 }

@@ -63,7 +63,7 @@ func (condition nodeCheck) detect(cluster *Cluster) Finding {
 	return Finding{Verdict: condition.verdict, Summary: fmt.Sprintf(condition.summaryFormat, formatNames(names)), FirstStep: condition.firstStep, Nodes: names}
 }
 
-// detectNearlyFullNodes names only the node if its disks have no sizes, as those of release 0.2.0 do not.
+// detectNearlyFullNodes names only the node if a tier is nearly full although none of its disks is.
 func detectNearlyFullNodes(cluster *Cluster) Finding {
 	var names []string
 	for index := range cluster.Nodes {

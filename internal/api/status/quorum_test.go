@@ -13,7 +13,7 @@ import (
 
 // holderFaults is what happened to a holder after the group's only video was acknowledged on its primaries.
 type holderFaults struct {
-	isStopped, isReplaced, hasFailedVolume, hasStalledDisk, isLegacy, hasEmptyQueue bool
+	isStopped, isReplaced, hasFailedVolume, hasStalledDisk, isUnverified, hasEmptyQueue bool
 }
 
 // faultOutcome has the true state of that video, and the verdicts.
@@ -34,11 +34,12 @@ func assessFaults(clusterMap *clustermap.Map, getFaults func(holder) holderFault
 		if faults.isStopped {
 			continue
 		}
-		summary, report := &wire.Summary{IsSynced: !faults.isLegacy || !faults.hasFailedVolume}, nodeReport{CanCompareGroups: !faults.isLegacy}
-		if !faults.isLegacy {
-			summary.LacksVideos, summary.HasAllVolumes = isEmpty || isHidden, !faults.hasFailedVolume
-			summary.IsVerified, summary.HasFailedVolume = true, faults.hasFailedVolume
+		// An unverified holder presumes that its repair has finished.
+		summary := &wire.Summary{
+			IsSynced: true, IsVerified: !faults.isUnverified, HasFailedVolume: faults.hasFailedVolume,
+			LacksVideos: !faults.isUnverified && (isEmpty || isHidden), HasAllVolumes: faults.isUnverified || !faults.hasFailedVolume,
 		}
+		var report nodeReport
 		if hasReplica && !isHidden {
 			summary.Hot, summary.HotCount, outcome.hasReachableReplica = wire.Digest{Count: 1, Sum: 1}, 1, true
 		}
@@ -75,11 +76,11 @@ func TestVerdictsAreNeverSaferThanUnreachableRecords(t *testing.T) {
 		}
 	}
 	hidingFaults := []holderFaults{{isStopped: true}, {hasFailedVolume: true}, {hasStalledDisk: true}}
-	anyFaults := append([]holderFaults{{}, {isReplaced: true}, {isLegacy: true}}, hidingFaults...)
+	anyFaults := append([]holderFaults{{}, {isReplaced: true}, {isUnverified: true}}, hidingFaults...)
 	for name, replaced := range map[string]holderFaults{
-		"upgraded":                {isReplaced: true, hasEmptyQueue: true},
-		"legacy":                  {isReplaced: true, isLegacy: true},
-		"legacy with empty queue": {isReplaced: true, isLegacy: true, hasEmptyQueue: true},
+		"upgraded":                    {isReplaced: true, hasEmptyQueue: true},
+		"unverified":                  {isReplaced: true, isUnverified: true},
+		"unverified with empty queue": {isReplaced: true, isUnverified: true, hasEmptyQueue: true},
 	} {
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
 			slots := clusterMap.Groups[0].Slots
@@ -126,7 +127,7 @@ func TestVideoQuorumKeepsProvableVerdicts(t *testing.T) {
 	}{
 		"rebuilt region and two stopped machines": {holderFaults{}, map[int]holderFaults{0: stopped, 3: stopped, 6: replaced, 7: replaced, 8: replaced}, false},
 		"eight replaced nodes, all reachable":     {replaced, map[int]holderFaults{0: {}}, true},
-		"legacy nodes, all reachable":             {holderFaults{isLegacy: true}, nil, false},
+		"unverified nodes, all reachable":         {holderFaults{isUnverified: true}, nil, true},
 	} {
 		outcome := assessFaults(clusterMap, func(member holder) holderFaults {
 			if faults, isListed := testCase.faultsBySlot[member.slot]; isListed {
@@ -140,28 +141,14 @@ func TestVideoQuorumKeepsProvableVerdicts(t *testing.T) {
 	}
 }
 
-func TestStatusCoversReplacedLegacyNodesWithEmptyQueues(t *testing.T) {
+func TestStatusCoversReplacedUnverifiedNodesWithEmptyQueues(t *testing.T) {
 	outcome := assessFaults(placementtest.CreateMap(t, 3, 4), func(member holder) holderFaults {
-		return holderFaults{isStopped: member.slot == 0, isReplaced: member.slot != 0, isLegacy: true, hasEmptyQueue: true}
+		return holderFaults{isStopped: member.slot == 0, isReplaced: member.slot != 0, isUnverified: true, hasEmptyQueue: true}
 	})
 	if outcome.hasReachableReplica || !outcome.hasUnreachableReplica {
 		t.Fatalf("hasReachableReplica=%t hasUnreachableReplica=%t", outcome.hasReachableReplica, outcome.hasUnreachableReplica)
 	}
 	if outcome.cluster.UnassessedGroups == 0 {
 		t.Error("unassessedGroups=0, although every replica is unreachable")
-	}
-}
-
-// These answers are also those of a group with a second video, whose last replica is on the stopped node.
-func TestStoppedNodeAmongLegacyNodesBlocksRemovalButNoRestart(t *testing.T) {
-	clusterMap := placementtest.CreateMap(t, 3, 4)
-	outcome := assessFaults(clusterMap, func(member holder) holderFaults { return holderFaults{isStopped: member.slot == 0, isLegacy: true} })
-	cluster := &outcome.cluster
-	if cluster.UnassessedGroups != 1 || cluster.Videos != 1 || outcome.removalErr == nil {
-		t.Errorf("unassessedGroups=%d videos=%d removalErr=%v", cluster.UnassessedGroups, cluster.Videos, outcome.removalErr)
-	}
-	cluster.addNodes(clusterMap, []clustermap.NodeIndex{0, 1}, nodeReports{0: {}, 1: {}}, map[int]bool{clusterMap.Nodes[0].Machine: true})
-	if critical, other := cluster.Nodes[0], cluster.Nodes[1]; critical.IsSafeToStop || !other.IsSafeToStop {
-		t.Errorf("isSafeToStop=%t on a critical machine, and isSafeToStop=%t on another", critical.IsSafeToStop, other.IsSafeToStop)
 	}
 }

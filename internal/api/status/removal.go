@@ -68,7 +68,7 @@ func checkRemainingRecords(clusterMap *clustermap.Map, reports nodeReports, grou
 	// This refusal comes last, because it implies that every known video stays readable.
 	if index := slices.IndexFunc(groups, func(group uint32) bool { return healths[group].lacksVideoQuorum }); index >= 0 {
 		return fmt.Errorf("every known video stays readable, but an unreachable node or disk of group %d may have the last replica of another, "+
-			"because release 0.3.0 or older, which its other holders run or ran, records no unfinished repair", groups[index])
+			"because too many of its other holders are being repaired", groups[index])
 	}
 	return nil
 }

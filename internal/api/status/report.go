@@ -75,7 +75,7 @@ type nodeReport struct {
 	GroupCount     int                    `json:"group_count,omitempty"` // In the node's map.
 	// OverdueDropGroups is the result of localstore.Store.ListOverdueDropGroups.
 	OverdueDropGroups []uint32 `json:"overdue_drop_groups,omitempty"`
-	CanCompareGroups  bool     `json:"can_compare_groups,omitempty"` // The node serves wire.CompareGroups.
+	CanCompareGroups  bool     `json:"can_compare_groups,omitempty"` // Always true. Release 0.4.0 reads it.
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.

@@ -43,10 +43,6 @@ type Cluster struct {
 	UnassessedGroups int `json:"unassessed_groups"`
 	// incompleteGroupCount is the part of UnassessedGroups that would be assessed if its reachable candidates were complete.
 	incompleteGroupCount int
-	// unverifiedGroupCount is the part of UnassessedGroups that would be assessed if its reachable candidates were verified.
-	unverifiedGroupCount int
-	// restartableGroupCount is the part of UnassessedGroups whose known videos decide which nodes are safe to stop.
-	restartableGroupCount int
 	// UnwritableGroups are those of UploadGroups with too few reachable candidates that have a working disk with free space.
 	UploadGroups     int `json:"upload_groups,omitempty"`
 	UnwritableGroups int `json:"unwritable_groups"`
@@ -109,7 +105,7 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused,
 	}
 	if mapErr != nil {
-		cluster.UnassessedGroups = 1 // An earlier release reports no GroupCount.
+		cluster.UnassessedGroups = 1 // The map that could not be fetched may have other groups or holders.
 	}
 	cluster.CollectedAt = time.Now()
 	for _, report := range reports { // A newer map may have more groups.
@@ -146,11 +142,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 	for _, name := range clusterMap.Regions {
 		cluster.Regions = append(cluster.Regions, Region{Name: name})
 	}
-	if reports.hasLegacyNode() {
-		// The upgrade that verifies these groups needs restarts, which affect no replica or commit marker of an omitted video.
-		cluster.restartableGroupCount = cluster.unverifiedGroupCount
-	}
-	isDurable := cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == cluster.restartableGroupCount
+	isDurable := cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == 0
 	viewRates := map[string]float64{}
 	for _, member := range members {
 		node := clusterMap.Nodes[member]
@@ -192,12 +184,9 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 		}
 		if health.isUnproved || !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
-		} else if health.lacksPresumedQuorum {
-			cluster.UnassessedGroups++
-			cluster.incompleteGroupCount++
 		} else if health.lacksVideoQuorum {
 			cluster.UnassessedGroups++
-			cluster.unverifiedGroupCount++
+			cluster.incompleteGroupCount++
 		}
 		for _, machine := range health.criticalMachines {
 			isMachineCritical[machine] = true

@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// unreportedVersion is the only release that can join a cluster and does not report its version.
-const unreportedVersion = "v0.2.0"
-
 // releaseVersion is in a file because deploy/release.sh reads it too. Go itself stamps no version into a build
 // from a linked worktree or a source archive.
 //

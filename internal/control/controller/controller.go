@@ -119,9 +119,10 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		Resolve: func(peer string) (rpc.Route, bool) {
 			return protocol.ResolveRoute(c.store.GetMap(), c.self.Region, peer)
 		},
-		GetEpoch: func() uint64 { return uint64(c.store.GetMap().Epoch) },
-		Handler:  c.handleRPC,
-		Logger:   logger,
+		GetEpoch:         func() uint64 { return uint64(c.store.GetMap().Epoch) },
+		GetFormatVersion: func() clustermap.FormatVersion { return c.store.GetMap().FormatVersion },
+		Handler:          c.handleRPC,
+		Logger:           logger,
 	})
 	logger.Info("controller started", "address", listener.Addr().String(), "epoch", c.store.GetMap().Epoch)
 

@@ -23,7 +23,7 @@ var (
 
 type joinRequest struct {
 	Generation uint64 `json:"generation"`
-	// Incarnation is that of the requester. Releases up to 0.3.0 send none.
+	// Incarnation is that of the requester.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
@@ -188,7 +188,7 @@ func (c *controller) handleJoin(ctx context.Context, peer string, request joinRe
 	if err != nil {
 		return etcdmember.Admission{}, fmt.Errorf("the leader cannot reach controller=%s: %w", peer, err)
 	}
-	if reply.IsMember || request.Incarnation != 0 && request.Incarnation != reply.Incarnation {
+	if reply.IsMember || request.Incarnation != reply.Incarnation {
 		return etcdmember.Admission{}, fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it was replaced",
 			peer, current.Controllers[index].Address)
 	}

@@ -15,7 +15,7 @@ func (a *Agent) EnsureGroup(ctx context.Context, group uint32) error {
 		return nil
 	}
 	if _, err := a.submitChange(ctx, protocol.ChangeRequest{MinGroupCount: minGroupCount, Apply: true}); err != nil {
-		return fmt.Errorf("add placement groups, which needs a quorum of controllers newer than 0.1.0: minGroupCount=%d: %w", minGroupCount, err)
+		return fmt.Errorf("add placement groups, which needs a quorum of controllers: minGroupCount=%d: %w", minGroupCount, err)
 	}
 	return nil
 }

@@ -39,22 +39,17 @@ type SlotState struct {
 
 // storedGroups is the JSON value that the store keeps under groupStateName.
 type storedGroups struct {
-	Version int `json:"version"`
-	// IsOriginal means that the disks have lost nothing since the node first joined the cluster. Releases up to 0.3.0 read it.
-	IsOriginal bool                 `json:"is_original"`
-	Slots      map[uint32]SlotState `json:"slots"`
+	Version int                  `json:"version"`
+	Slots   map[uint32]SlotState `json:"slots"`
 	// SyncedFormerGroups lists the groups whose slot is moving away from this node, and was synced here.
 	SyncedFormerGroups []uint32 `json:"synced_former_groups,omitempty"`
 	// LossGroups lists, ascending, the groups of which the node may have lost records that it has not yet accounted for.
 	LossGroups []uint32 `json:"loss_groups,omitempty"`
-	// UnverifiedGroups lists, ascending, the groups in which a repair that release 0.3.0 or older ran, here or on a peer, may be unfinished.
-	UnverifiedGroups []uint32 `json:"unverified_groups,omitempty"`
 	// IsReplaced means that the node may also have lost records of groups that only a newer map than its own assigns to it.
 	IsReplaced bool `json:"is_replaced,omitempty"`
 	// WasIntactWhenCopied means that the disks are a copy of ones that had accounted for every loss, and have lost no volume since.
 	WasIntactWhenCopied bool `json:"was_intact_when_copied,omitempty"`
-	// TracksLosses is set by every save. Releases up to 0.3.0 omit it, together with LossGroups and LacksVideos.
-	TracksLosses bool `json:"tracks_losses,omitempty"`
+	legacyGroups
 }
 
 // GroupTable holds the persistent SlotState of each slot, and which groups this process may serve.
@@ -81,7 +76,7 @@ type GroupTable struct {
 // MarkNew records that store belongs to a node that has never held a record, so that a new cluster
 // starts without waiting for all of its nodes. The SequenceTable of any peer can refute the claim.
 func MarkNew(store blobstore.Store) error {
-	return saveGroups(store, storedGroups{Version: groupStateVersion, IsOriginal: true})
+	return saveGroups(store, storedGroups{Version: groupStateVersion})
 }
 
 // MarkUnsynced records that store may have lost writes, so that its node catches up before it counts.
@@ -111,7 +106,7 @@ func MarkCopied(store blobstore.Store) error {
 		stored.Slots[group] = SlotState{Slot: state.Slot, WasSyncedWhenCopied: wasSynced, LacksVideos: lacksVideos, MoveVersion: state.MoveVersion}
 	}
 	copied := storedGroups{
-		Version: groupStateVersion, Slots: stored.Slots, UnverifiedGroups: stored.UnverifiedGroups, IsReplaced: true, WasIntactWhenCopied: wasIntact,
+		Version: groupStateVersion, Slots: stored.Slots, IsReplaced: true, WasIntactWhenCopied: wasIntact,
 	}
 	return clearValuesIfFull(store, saveGroups(store, copied))
 }
@@ -136,10 +131,7 @@ func loadGroups(store blobstore.Store) (storedGroups, error) {
 	if stored.Version != groupStateVersion {
 		return stored, fmt.Errorf("load group state: formatVersion=%d expectedFormatVersion=%d", stored.Version, groupStateVersion)
 	}
-	if !stored.TracksLosses && !stored.IsOriginal {
-		stored.UnverifiedGroups = slices.AppendSeq(slices.Clone(stored.SyncedFormerGroups), maps.Keys(stored.Slots))
-		slices.Sort(stored.UnverifiedGroups)
-	}
+	stored.migrate()
 	return stored, nil
 }
 
@@ -159,12 +151,6 @@ func openGroupTable(store blobstore.Store, drops *dropFence, view peer.View) (*G
 	stored, err := loadGroups(store)
 	if err != nil {
 		return nil, err
-	}
-	for group, state := range stored.Slots {
-		if !stored.TracksLosses && (!stored.IsOriginal || state.MoveVersion != 0) { // A repair or a move may be unfinished.
-			state.LacksVideos = true
-			stored.Slots[group] = state
-		}
 	}
 	table := &GroupTable{store: store, drops: drops, stored: stored, onIncomplete: wait.NewTrigger()}
 	table.stopServing()
@@ -216,7 +202,6 @@ func (table *GroupTable) FollowMap(view peer.View) {
 	table.continued.Store(&continued)
 	table.ready.Store(&ready)
 	table.epoch, table.groups = view.Epoch, groups
-	table.stored.UnverifiedGroups = slices.DeleteFunc(slices.Clone(groups), table.stored.isVerified)
 	lossGroups := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return !table.stored.IsReplaced && !table.stored.hasLoss(group) })
 	if !maps.Equal(slots, table.stored.Slots) || !slices.Equal(syncedFormerGroups, table.stored.SyncedFormerGroups) ||
 		!slices.Equal(lossGroups, table.stored.LossGroups) {
@@ -280,7 +265,7 @@ func (table *GroupTable) reset(isReplaced bool) (isSaved bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.generation++
-	table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil
+	table.stored.SyncedFormerGroups = nil
 	table.stored.IsReplaced = table.stored.IsReplaced || isReplaced
 	slots := map[uint32]SlotState{}
 	for group, state := range table.stored.Slots {
@@ -421,7 +406,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		return
 	}
 	slots, ready := maps.Clone(table.stored.Slots), maps.Clone(*table.ready.Load())
-	lossGroupCount, unverifiedCount := len(table.stored.LossGroups), len(table.stored.UnverifiedGroups)
+	lossGroupCount := len(table.stored.LossGroups)
 	for _, group := range groups {
 		if slices.Contains(observation.fencedGroups, group) {
 			continue
@@ -438,7 +423,7 @@ func (observation Observation) updateGroups(groups []uint32, isReady bool, chang
 		}
 	}
 	table.ready.Store(&ready)
-	if !maps.Equal(slots, table.stored.Slots) || len(table.stored.LossGroups) != lossGroupCount || len(table.stored.UnverifiedGroups) != unverifiedCount {
+	if !maps.Equal(slots, table.stored.Slots) || len(table.stored.LossGroups) != lossGroupCount {
 		table.stored.Slots = slots
 		table.saveLocked()
 	}

@@ -113,14 +113,14 @@ func IsInInventory(entry blobstore.Entry, inventory wire.Inventory) bool {
 func (local *Store) handleSummarize(_ context.Context, origin peer.Origin, request *wire.SummarizeRequest) (*wire.SummarizeResponse, error) {
 	summaries, hasFailedVolume := make([]wire.Summary, len(request.Groups)), local.HasFailedVolume()
 	for index, group := range request.Groups {
-		before := local.Groups.GetCompleteness(group)
+		wasComplete := local.Groups.isComplete(group)
 		isFenced := local.checkDropFence(group) != nil
 		summaries[index] = local.SummarizeGroup(group, time.UnixMilli(request.UnixMillis))
 		local.excludeStalledRecords(&summaries[index], group, time.UnixMilli(request.UnixMillis))
 		summaries[index].HasAllVolumes = !hasFailedVolume || local.Groups.areFailedVolumesRebuilt(group)
-		after := local.Groups.GetCompleteness(group)
-		summaries[index].LacksVideos = !before.IsPresumedComplete || !after.IsPresumedComplete || local.Blobs.GetResponsiveInventory() != nil
-		summaries[index].IsVerified, summaries[index].HasFailedVolume = before.IsVerified && after.IsVerified, hasFailedVolume
+		isComplete := local.Groups.isComplete(group)
+		summaries[index].LacksVideos = !wasComplete || !isComplete || local.Blobs.GetResponsiveInventory() != nil
+		summaries[index].IsVerified, summaries[index].HasFailedVolume = true, hasFailedVolume
 		summaries[index].IsStale = isFenced || !local.Network.GetView().IsUnchangedSince(group, origin.Epoch)
 	}
 	return &wire.SummarizeResponse{Summaries: summaries, HasUnsavedState: local.Groups.HasUnsavedState()}, nil

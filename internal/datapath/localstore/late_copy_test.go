@@ -39,7 +39,7 @@ func TestCopyDiscountsOnlyVolumeThatWasRebuiltBeforeIt(t *testing.T) {
 			blobs.FailVolume(0)
 		}
 		if local := openStore(t, blobs, current); name == "rebuilt" {
-			local.Groups.StartObservation(local.Network.GetView()).MarkComplete(current.GetNodeGroups(0), true)
+			local.Groups.StartObservation(local.Network.GetView()).MarkComplete(current.GetNodeGroups(0))
 		}
 		storetest.ExpectError(t, MarkCopied(blobs), nil)
 		blobs.FailVolume(0)

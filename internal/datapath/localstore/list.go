@@ -13,7 +13,7 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 		return nil, err
 	}
 	wasSynced, wasIntact := local.describeCoverage(request.Group)
-	wasVerified, hadFailedVolume := local.Groups.GetCompleteness(request.Group).IsVerified, local.HasFailedVolume()
+	hadFailedVolume := local.HasFailedVolume()
 	entries, err := local.Blobs.ListEntries(request.Group, request.After, request.Limit)
 	if err != nil {
 		return nil, fmt.Errorf("list videos: group=%d: %w", request.Group, err)
@@ -25,7 +25,7 @@ func (local *Store) handleListVideos(_ context.Context, origin peer.Origin, requ
 	isSynced, isIntact := local.describeCoverage(request.Group) // A volume may have failed meanwhile.
 	response := &wire.ListVideosResponse{
 		IsSynced: wasSynced && isSynced, IsIntact: wasIntact && isIntact, Videos: make([]wire.ListedVideo, len(entries)), TracksRepairs: true,
-		IsVerified: wasVerified && local.Groups.GetCompleteness(request.Group).IsVerified, HasFailedVolume: hadFailedVolume || local.HasFailedVolume(),
+		IsVerified: true, HasFailedVolume: hadFailedVolume || local.HasFailedVolume(),
 	}
 	for index, entry := range entries {
 		response.Videos[index] = wire.ListedVideo{ID: entry.ID, IsDeleted: entry.IsDeleted}

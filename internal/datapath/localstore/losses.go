@@ -11,18 +11,10 @@ import (
 
 // A slot is complete if each video that was acknowledged from it has a record on its holder, or is durable on the other
 // candidates. Only a complete slot counts toward a listing. A loss or a move makes it incomplete, until MarkComplete.
-//
-// Releases up to 0.3.0 do not record whether a repair has finished, so a conclusion that relies on their state or answers is
-// unverified. It suffices only for a listing, and only while a candidate still runs such a release.
 
 func (stored *storedGroups) hasLoss(group uint32) bool {
 	_, isListed := slices.BinarySearch(stored.LossGroups, group)
 	return isListed
-}
-
-func (stored *storedGroups) isVerified(group uint32) bool {
-	_, isListed := slices.BinarySearch(stored.UnverifiedGroups, group)
-	return !isListed
 }
 
 // setMembership returns the ascending groups with or without group.
@@ -110,28 +102,7 @@ func (table *GroupTable) areFailedVolumesRebuilt(group uint32) bool {
 
 // isComplete reports whether the node, as the current or the previous holder of a slot, lacks no video of it.
 func (table *GroupTable) isComplete(group uint32) bool {
-	return table.GetCompleteness(group).IsComplete
-}
-
-// Completeness is what a node knows about the videos of its slot in one group.
-type Completeness struct {
-	IsComplete bool
-	// IsPresumedComplete also holds for a slot that release 0.3.0 or older counted, until a comparison or a loss refutes that.
-	IsPresumedComplete bool
-	IsVerified         bool
-}
-
-// GetCompleteness describes the node as the current or the previous holder of a slot in group.
-func (table *GroupTable) GetCompleteness(group uint32) Completeness {
-	isAccountedFor := table.IsSynced(group) && table.IsIntact(group)
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	state, isVerified := table.stored.Slots[group], table.stored.isVerified(group)
-	return Completeness{
-		IsComplete:         isAccountedFor && !state.LacksVideos,
-		IsPresumedComplete: isAccountedFor && (!state.LacksVideos || !isVerified && state.MoveVersion == 0),
-		IsVerified:         isVerified,
-	}
+	return table.IsSynced(group) && table.IsIntact(group) && !table.GetState(group).LacksVideos
 }
 
 // CountIncompleteSlots returns the number of slots that do not count toward a listing, or would not after a restart.
@@ -155,7 +126,7 @@ func (table *GroupTable) ListIncompleteGroups() []uint32 {
 	defer table.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(table.groups), func(group uint32) bool {
 		state := table.stored.Slots[group]
-		return !state.IsSynced || !table.IsReady(group) || !state.LacksVideos && !table.stored.hasLoss(group) && table.stored.isVerified(group)
+		return !state.IsSynced || !table.IsReady(group) || !state.LacksVideos && !table.stored.hasLoss(group)
 	})
 }
 
@@ -165,7 +136,7 @@ func (table *GroupTable) WaitForIncompleteGroup(ctx context.Context, timeout tim
 }
 
 // MarkComplete records that every video of the groups has a record on this node, or is durable on the other candidates.
-func (observation Observation) MarkComplete(groups []uint32, isVerified bool) {
+func (observation Observation) MarkComplete(groups []uint32) {
 	table := observation.table
 	observation.updateGroups(groups, false, func(group uint32, state *SlotState) {
 		if observation.lossCount != table.lossCount {
@@ -173,17 +144,6 @@ func (observation Observation) MarkComplete(groups []uint32, isVerified bool) {
 		}
 		state.LacksVideos = false
 		table.stored.LossGroups = setMembership(table.stored.LossGroups, group, false)
-		table.stored.UnverifiedGroups = setMembership(table.stored.UnverifiedGroups, group, !isVerified)
-	})
-}
-
-// MarkRepairUnfinished ends the presumption for those of groups that have not been complete since the node's upgrade.
-func (observation Observation) MarkRepairUnfinished(groups []uint32) {
-	stored := &observation.table.stored
-	observation.updateGroups(groups, false, func(group uint32, state *SlotState) {
-		if state.LacksVideos && state.MoveVersion == 0 && !stored.isVerified(group) {
-			stored.LossGroups = setMembership(stored.LossGroups, group, true)
-		}
 	})
 }
 

@@ -69,7 +69,7 @@ func (table *GroupTable) releaseLateVolumes() {
 			return
 		}
 	}
-	table.stored.IsOriginal, table.stored.SyncedFormerGroups = false, nil
+	table.stored.SyncedFormerGroups = nil
 	table.recordLossLocked()
 	table.saveAndRemoveValue(blobstore.IncompleteValueName)
 }

@@ -141,7 +141,7 @@ func (rebuilder *Rebuilder) runCall(ctx context.Context, view peer.View, planned
 // chooseRelay returns a random usable node of this node's cell in region, or clustermap.NoNode.
 func chooseRelay(view peer.View, region int) clustermap.NodeIndex {
 	nodes := slices.DeleteFunc(slices.Clone(view.GetCellNodes(view.Nodes[view.Self].Cell, region)), func(node clustermap.NodeIndex) bool {
-		return !view.IsResponsive(node) || view.IsStalled(node) || view.GetVersion(node) < rpc.Version2
+		return !view.IsResponsive(node) || view.IsStalled(node) || !view.IsConnected(node)
 	})
 	if len(nodes) == 0 {
 		return clustermap.NoNode

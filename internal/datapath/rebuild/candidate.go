@@ -78,15 +78,6 @@ func isStripeUnreachable(view peer.View, group uint32) bool {
 	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots()).Count() < view.GetDataFragmentCount()
 }
 
-// checkRecords answers wire.ReadModeStatus. Only gateways up to release 0.3.0 send it, and take nil for a readable video.
-func (resolver *Resolver) checkRecords(id videoid.ID) error {
-	entry, err := resolver.Local.GetServingEntry(id)
-	if err == nil && !entry.HasReplica && (!entry.IsCommitted || isStripeUnreachable(resolver.Network.GetView(), id.GetGroup())) {
-		return wire.ErrMissing
-	}
-	return err
-}
-
 // selectResolver prefers the first gateway that asks, which saves a transfer and a digest of every byte.
 // A gateway of another cell has no connections to the remote holders, so this node resolves for it.
 func (resolver *Resolver) selectResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {

@@ -142,11 +142,8 @@ func (resolver *Resolver) handleReadChunks(
 	if parent := resolver.chooseParent(origin, request); parent != clustermap.NoNode {
 		return &wire.ReadChunksResponse{Status: wire.StatusRedirect, Target: parent}, nil
 	}
-	switch request.Mode {
-	case wire.ReadModeReplica:
+	if request.Mode == wire.ReadModeReplica {
 		return resolver.answerAsCandidate(origin, request), nil
-	case wire.ReadModeStatus:
-		return buildResponse(localstore.Span{}, resolver.checkRecords(chunkRange.ID)), nil
 	}
 	ctx, stop := origin.WatchCancel(ctx)
 	defer stop()

@@ -44,58 +44,40 @@ func (repairer *Repairer) completeGroups(ctx context.Context) (areComplete bool)
 	// A listing asks only the candidates.
 	needsNoCheck := func(group uint32) bool { return !view.HoldsSlotIn(group, view.GetCandidateSlots()) }
 	round := repairer.collectSummaries(ctx, view, slices.DeleteFunc(slices.Clone(groups), needsNoCheck))
-	round.confirmLegacyVolumes(ctx)
-	outcomes := make([]slotOutcome, len(groups))
+	isComplete := make([]bool, len(groups))
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentGroups)
 	for index, group := range groups {
 		checks.Go(func() error {
-			if needsNoCheck(group) {
-				outcomes[index] = slotVerified
-			} else if !round.isStale[group] {
-				outcomes[index] = repairer.checkSlot(ctx, round, group)
-			}
+			isComplete[index] = needsNoCheck(group) || !round.isStale[group] && repairer.isSlotComplete(ctx, round, group)
 			return nil
 		})
 	}
-	_ = checks.Wait() // Each result is in outcomes.
-	groupsByOutcome := map[slotOutcome][]uint32{}
+	_ = checks.Wait() // Each result is in isComplete.
+	var completeGroups []uint32
 	for index, group := range groups {
-		groupsByOutcome[outcomes[index]] = append(groupsByOutcome[outcomes[index]], group)
+		if isComplete[index] {
+			completeGroups = append(completeGroups, group)
+		}
 	}
-	observation.MarkComplete(groupsByOutcome[slotVerified], true)
-	observation.MarkComplete(groupsByOutcome[slotUnverified], false)
-	observation.MarkRepairUnfinished(groupsByOutcome[slotUnfinished])
+	observation.MarkComplete(completeGroups)
 	return len(table.ListIncompleteGroups()) == 0
 }
 
-// slotOutcome is the result of checkSlot.
-type slotOutcome int
-
-const (
-	slotUndecided  slotOutcome = iota
-	slotUnfinished             // The comparison with all candidates did not show it to be complete.
-	slotUnverified             // It is complete, unless a repair of release 0.3.0 or older was unfinished.
-	slotVerified
-)
-
 // HasAllVideos reports whether the sender of summary knows of no video that was acknowledged from its slot and is not accounted for.
-func HasAllVideos(summary wire.Summary) bool { return summary.IsSynced && !summary.LacksVideos }
+func HasAllVideos(summary wire.Summary) bool {
+	return summary.IsSynced && summary.IsVerified && !summary.LacksVideos
+}
 
 // HasVideoQuorum reports whether the nodes in summaries must have a record of every video of group that still exists.
 func HasVideoQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary) bool {
-	verified := maps.Clone(summaries)
+	summaries = maps.Clone(summaries)
 	for node, summary := range summaries {
-		if !summary.IsVerified {
-			summary.LacksVideos, summary.HasAllVolumes = true, summary.HasAllVolumes && !summary.HasFailedVolume
-			verified[node] = summary
+		if summary.HasFailedVolume && !summary.IsVerified {
+			summary.HasAllVolumes = false
+			summaries[node] = summary
 		}
 	}
-	return HasPresumedVideoQuorum(clusterMap, group, verified)
-}
-
-// HasPresumedVideoQuorum is HasVideoQuorum on the presumption that every repair of release 0.3.0 or older has finished.
-func HasPresumedVideoQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary) bool {
 	return hasRecordQuorum(clusterMap, group, summaries, HasAllVideos)
 }
 
@@ -108,31 +90,18 @@ func (repairer *Repairer) indexSummaries(answers []answer) map[clustermap.NodeIn
 	return summaries
 }
 
-func (repairer *Repairer) checkSlot(ctx context.Context, round *summaryRound, group uint32) slotOutcome {
+// isSlotComplete compares the node's slot with its complete previous holder, or else with a quorum of the candidates.
+func (repairer *Repairer) isSlotComplete(ctx context.Context, round *summaryRound, group uint32) bool {
 	view, summaries := round.view, repairer.indexSummaries(round.answers[group])
 	ownSlot, _ := view.FindSlot(group, view.Self)
-	own, previous := repairer.Local.Groups.GetCompleteness(group), view.Groups[group].Slots[ownSlot].Previous
-	sources, isVerified := round.answers[group], false
-	switch {
-	case !own.IsComplete && HasAllVideos(summaries[previous]) && repairer.Local.Groups.IsIntact(group):
-		sources, isVerified = []answer{{previous, summaries[previous]}}, own.IsVerified && summaries[previous].IsVerified
-	case HasVideoQuorum(view.Map, group, summaries):
-		isVerified = true
-	case own.IsComplete || !HasPresumedVideoQuorum(view.Map, group, summaries):
-		return slotUndecided
+	previous := view.Groups[group].Slots[ownSlot].Previous
+	sources := round.answers[group]
+	if HasAllVideos(summaries[previous]) && repairer.Local.Groups.IsIntact(group) {
+		sources = []answer{{previous, summaries[previous]}}
+	} else if !HasVideoQuorum(view.Map, group, summaries) {
+		return false
 	}
-	mayHideVideos := func(node clustermap.NodeIndex) bool {
-		return !summaries[node].HasAllVolumes && !HasAllVideos(summaries[node])
-	}
-	switch isComplete := repairer.hasVideosOfSources(ctx, round, group, summaries, sources); {
-	case isComplete && isVerified:
-		return slotVerified
-	case isComplete:
-		return slotUnverified
-	case slices.ContainsFunc(view.GetHolders(group, view.GetCandidateSlots()), mayHideVideos):
-		return slotUndecided // Otherwise one interrupted write could end the presumed quorum until that node returns.
-	}
-	return slotUnfinished
+	return repairer.hasVideosOfSources(ctx, round, group, summaries, sources)
 }
 
 // hasVideosOfSources reports whether each video of sources has a record on this node, or is durable on the other candidates.

@@ -228,7 +228,7 @@ func (state *peerState) GetSendIdleDuration() time.Duration {
 	return 0
 }
 
-func (state *peerState) GetVersion() rpc.Version { return rpc.CurrentVersion }
+func (state *peerState) IsConnected() bool { return true }
 
 func (state *peerState) Send(request rpc.Request, done func(rpc.Response)) (cancel func()) {
 	process := state.process

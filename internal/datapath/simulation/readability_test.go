@@ -9,7 +9,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/rebuild"
-	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -52,22 +51,6 @@ func TestOnlyAReadableVideoIsConfirmed(t *testing.T) {
 			cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards) && current.process.region != 0 })
 			cluster.expectConfirmation("too few fragments on responsive holders", gateway, cold.id, false)
 			cluster.setInterceptor(nil)
-		}
-	})
-}
-
-func TestCandidateWithoutRecordConfirmsNothingToOlderGateway(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
-		absentID, _ := videotest.GenerateVideo(3, 0, smallVideoBytes)
-		view := cluster.getProcess(cluster.getSpareNode(0)).dataPath.Network.GetView()
-		for id, expected := range map[videoid.ID]wire.Status{
-			absentID: wire.StatusMissing, cluster.createHotVideo().id: wire.StatusOK, cluster.createColdVideo().id: wire.StatusOK,
-		} {
-			request := &wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id}, Mode: wire.ReadModeStatus}
-			response, err := peer.Call(cluster.ctx, view, cluster.getHolder(0).index, wire.ReadChunks, request, peer.Options{Timeout: time.Second})
-			if cluster.requireSuccess(err); response.Status != expected {
-				t.Errorf("actual=%v expected=%v", response.Status, expected)
-			}
 		}
 	})
 }

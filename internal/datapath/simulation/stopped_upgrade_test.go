@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -41,34 +39,6 @@ func TestListingResumesWhenNodeReturnsAfterStoppedUpgrade(t *testing.T) {
 		cluster.requireCounts(gateway, 1, 0)
 		cluster.expectListed(gateway, subject)
 		cluster.requireSuccess(cluster.checkRemoval(gateway, candidates[1]))
-	})
-}
-
-// The same running nodes could hide a video: see journal/death-during-upgrade-left-status-unknown.md.
-func TestStatusAssessesRepairedGroupAfterUpgradeWithoutOneNode(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
-		cluster.createHotVideo()
-		replaced, gateway := cluster.getHolders(1, 3, 4, 6, 7), cluster.getSpareNode(0)
-		for _, member := range replaced {
-			cluster.wipeNodes(member)
-			cluster.startNodes(member)
-			time.Sleep(5 * time.Minute)
-		}
-		cluster.requireCounts(gateway, 0, 0)
-		cluster.crashNodes(cluster.getHolder(0))
-		for _, member := range replaced {
-			cluster.storeLegacyGroupState(member)
-			cluster.crashNodes(member)
-		}
-		cluster.startNodes(replaced...)
-		time.Sleep(2 * time.Minute)
-		var violation error
-		if cluster.collectStatus(gateway).UnassessedGroups > 0 {
-			violation = errors.New("the group is unassessed, although only one node is missing")
-		}
-		knownbug.ExpectFailure(t, violation)
-		_, listErr := cluster.listVideos(gateway, 10)
-		knownbug.ExpectFailure(t, listErr)
 	})
 }
 

@@ -90,7 +90,7 @@ func (chosen destination) pingTargets(ctx context.Context, slots clustermap.Slot
 // getUnconnectedTargets returns the targets that count as responsive only because this node has no connection to them.
 func (chosen destination) getUnconnectedTargets() (unconnected clustermap.SlotSet) {
 	for slot := range chosen.targets.All() {
-		if chosen.view.GetVersion(chosen.getNode(slot)) == 0 {
+		if !chosen.view.IsConnected(chosen.getNode(slot)) {
 			unconnected = unconnected.With(slot)
 		}
 	}

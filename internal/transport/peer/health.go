@@ -6,7 +6,6 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/transport/health"
-	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -50,12 +49,9 @@ func (view View) GetSendIdleDuration(node clustermap.NodeIndex) time.Duration {
 	return view.getPeer(node).GetSendIdleDuration()
 }
 
-// GetVersion returns the protocol version that a node understands, or 0 while it is not connected.
-func (view View) GetVersion(node clustermap.NodeIndex) rpc.Version {
-	if node == view.Self {
-		return rpc.CurrentVersion
-	}
-	return view.getPeer(node).GetVersion()
+// IsConnected reports whether node is this one, or has answered on a connection that is still open.
+func (view View) IsConnected(node clustermap.NodeIndex) bool {
+	return node == view.Self || view.getPeer(node).IsConnected()
 }
 
 // RecordResponse takes the outcome of a read from node.

@@ -8,14 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
 // session is an authenticated TLS connection and the socket below it.
 type session struct {
-	tls     *tls.Conn
-	socket  *socket
-	version Version
+	tls    *tls.Conn
+	socket *socket
+	// formatVersion is the highest one that both processes support.
+	formatVersion clustermap.FormatVersion
 }
 
 // receiver consumes the input of a connection, on its reading goroutine.

@@ -38,17 +38,17 @@ func (transport *Transport) runHandshake(ctx context.Context, raw net.Conn, isCr
 	if isCrossRegion {
 		below.markCrossRegion()
 	}
-	configuration.NextProtos = transport.protocolNames
+	configuration.NextProtos = ListProtocolNames(transport.options.GetFormatVersion())
 	secured := newTLS(below, configuration)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	actual := secured.ConnectionState().NegotiatedProtocol
-	if parseVersion(actual) == 0 {
-		return nil, fmt.Errorf("%w: protocol=%q expectedProtocol=%q", errProtocol, actual, ProtocolName)
+	formatVersion, err := parseProtocolName(secured.ConnectionState().NegotiatedProtocol, configuration.NextProtos)
+	if err != nil {
+		return nil, err
 	}
 	below.startBuffering()
-	return &session{tls: secured, socket: below, version: parseVersion(actual)}, nil
+	return &session{tls: secured, socket: below, formatVersion: formatVersion}, nil
 }
 
 // dial connects until ctx ends. It also returns the duration of the TLS handshake, which is an upper bound of the round trip.
@@ -131,9 +131,6 @@ func (peer *peer) installSession(target *outbound, established *session, roundTr
 		peer.lowerRoundTripLocked(roundTrip)
 		// In TLS 1.3 the server checks the client last, so only the pong proves that calls will work.
 		target.enqueuePingLocked(now)
-		if established.version == Version1 {
-			target.enqueueCancel(releaseCheckCallID)
-		}
 		isInstalled = peer.transport.startGoroutine(target.run)
 	}
 	peer.mutex.Unlock()

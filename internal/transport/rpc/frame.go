@@ -10,7 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
-// Wire format. TLS negotiates the Version and protects every byte. Inside
+// Wire format. TLS negotiates the version and protects every byte. Inside
 // TLS, each direction is a sequence of frames: a header, integers big-endian, then the payload.
 //
 //	offset size

@@ -22,11 +22,6 @@ type runningHandler struct {
 
 func (source *inbound) startHandler(request message) {
 	transport := source.transport
-	if source.session.version == Version1 && source.peer.isRefused.Load() {
-		request.releaseBudget()
-		source.sendError(request.callID, errUnsupportedRelease)
-		return
-	}
 	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
 		transport.handlerCount.Add(-1)
 		request.releaseBudget()

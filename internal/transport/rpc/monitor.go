@@ -202,7 +202,7 @@ func (target *outbound) expireCallsLocked(state *inspection) (pingAt instant) {
 }
 
 func (target *outbound) enqueueHandlerCheckLocked(callID uint64, pending call) {
-	if target.session != nil && target.session.version >= Version2 {
+	if target.session != nil {
 		target.enqueueControl(header{frameType: frameExpire, method: pending.method, callID: callID, epoch: uint64(pending.timer.Timeout)})
 	}
 }

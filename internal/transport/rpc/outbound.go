@@ -109,15 +109,15 @@ func (target *outbound) getPingDeadlineLocked(pending call) instant {
 }
 
 func (target *outbound) handleMessage(incoming message) error {
+	if err := target.transport.checkFormatVersion(target.session); err != nil {
+		return err
+	}
 	switch incoming.frameType {
 	case frameResponse:
 		target.completeCall(incoming.callID, Response{Body: incoming.body, Owner: incoming.owner, Epoch: incoming.epoch})
 	case frameExpire:
 		target.completeCall(incoming.callID, Response{Err: target.newTimeoutError(incoming.method, time.Duration(incoming.epoch))})
 	case frameError:
-		if incoming.callID == releaseCheckCallID {
-			return target.peer.refuse()
-		}
 		var err error = &RemoteError{Message: string(incoming.body)}
 		if err.Error() == errRequestBudget.Error() {
 			err = errRequestBudget
@@ -169,12 +169,9 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error
 	}
 	if peer.incarnation != 0 && peer.incarnation != incarnation {
 		peer.isRecoveryDue = true
-		peer.isRefused.Store(false)
 	}
-	if peer.incarnation = incarnation; peer.isRefused.Load() {
-		return errUnsupportedRelease
-	}
-	peer.version.Store(uint32(target.session.version))
+	peer.incarnation = incarnation
+	peer.isConnected.Store(true)
 	if peer.isKeptLocked(ClassBulk) && peer.connections[ClassBulk] == nil {
 		peer.transport.preconnectTrigger.Fire()
 	}
@@ -213,7 +210,7 @@ func (target *outbound) handleFailure(cause error) {
 func (target *outbound) removeLocked(cause error, failures []failure) []failure {
 	target.peer.connections[target.class] = nil
 	if target.peer.connections == [classCount]*outbound{} {
-		target.peer.version.Store(0) // the next connection may reach another process
+		target.peer.isConnected.Store(false) // the next connection may reach another process
 	}
 	_ = target.close(cause)
 	if target.cancelDial != nil {

@@ -17,12 +17,11 @@ type peer struct {
 	name      string
 
 	// Written under mutex, and read without it.
-	health    atomic.Uint32
-	roundTrip atomic.Int64
-	version   atomic.Uint32
-	checkAt   atomic.Int64 // the instant at which the monitor must call check, besides its sweeps
+	health      atomic.Uint32
+	roundTrip   atomic.Int64
+	isConnected atomic.Bool
+	checkAt     atomic.Int64 // the instant at which the monitor must call check, besides its sweeps
 
-	isRefused atomic.Bool // the process that answered last is of release 0.1.0
 	// calledAt is the instant of the latest request from the peer.
 	calledAt atomic.Int64
 	// sendProgressAt is the instant of the latest report that a large request is arriving at the peer.
@@ -75,8 +74,8 @@ func (peer *peer) GetHealth() health.State {
 	return state
 }
 
-// GetVersion implements Peer.
-func (peer *peer) GetVersion() Version { return Version(peer.version.Load()) }
+// IsConnected implements Peer.
+func (peer *peer) IsConnected() bool { return peer.isConnected.Load() }
 
 func (peer *peer) GetSilenceDuration() time.Duration {
 	peer.mutex.Lock()

@@ -46,7 +46,7 @@ func (transport *Transport) preconnectAny(class Class) bool {
 func (peer *peer) preconnect(class Class, hasCalled bool) bool {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	mayBeUp := peer.GetVersion() != 0 || class == ClassInteractive && (peer.downErr == nil || hasCalled)
+	mayBeUp := peer.IsConnected() || class == ClassInteractive && (peer.downErr == nil || hasCalled)
 	if !mayBeUp || !peer.isKeptLocked(class) || peer.connections[class] != nil {
 		return false
 	}

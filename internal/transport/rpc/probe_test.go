@@ -138,11 +138,11 @@ func TestPreconnectedPeersConnectWithoutCallsAndStayConnected(t *testing.T) {
 	cluster.routes.Store("server", Route{Address: strings.Replace(cluster.getAddress("server"), "127.0.0.1", "localhost", 1)})
 	client := cluster.startTransport("client", Options{})
 	client.Preconnect([]string{"server", "same-machine"})
-	testsupport.WaitUntil(t, testTimeout, "the server has answered", func() bool { return client.GetPeer("server").GetVersion() != 0 })
+	testsupport.WaitUntil(t, testTimeout, "the server has answered", func() bool { return client.GetPeer("server").IsConnected() })
 	if makeIdle(client); getInteractiveConnection(client) == nil {
 		t.Error("the idle connection was closed")
 	}
-	if other := client.getPeer("same-machine"); other.preconnect(ClassInteractive, true) || other.GetVersion() != 0 {
+	if other := client.getPeer("same-machine"); other.preconnect(ClassInteractive, true) || other.IsConnected() {
 		t.Error("a loopback address was dialed")
 	}
 }

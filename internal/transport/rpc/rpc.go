@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -155,8 +156,8 @@ type Peer interface {
 	GetSilenceDuration() time.Duration
 	// GetSendIdleDuration returns the time since the peer last reported that a large request is arriving.
 	GetSendIdleDuration() time.Duration
-	// GetVersion returns 0 unless the peer has answered on a connection that is still open.
-	GetVersion() Version
+	// IsConnected reports whether the peer has answered on a connection that is still open.
+	IsConnected() bool
 }
 
 // Directory finds peers.
@@ -196,7 +197,9 @@ type Options struct {
 	Resolve func(peer string) (Route, bool)
 	// GetEpoch returns the epoch for responses, and must not block.
 	GetEpoch func() uint64
-	Handler  Handler
+	// GetFormatVersion returns the version that every peer must support, and must not block. The default is the newest.
+	GetFormatVersion func() clustermap.FormatVersion
+	Handler          Handler
 	// OnRecovery runs on its own goroutine when a peer answers again after health.Unresponsive or
 	// health.Down, or has restarted.
 	OnRecovery func(peer string)

@@ -77,9 +77,6 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 	}
 	source.peer.probeIfDown()
 	source.peer.preconnect(ClassInteractive, true)
-	if established.version == Version1 {
-		source.peer.checkRelease()
-	}
 }
 
 // inbound is the server side of a connection.
@@ -120,6 +117,10 @@ func (source *inbound) resolveRegion() {
 }
 
 func (source *inbound) handleMessage(incoming message) error {
+	if err := source.transport.checkFormatVersion(source.session); err != nil {
+		incoming.releaseBudget()
+		return err
+	}
 	switch incoming.frameType {
 	case frameRequest:
 		if incoming.method == methodCancel {

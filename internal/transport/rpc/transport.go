@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -18,15 +19,14 @@ import (
 
 // Transport implements Caller, and serves the calls of other processes. It is safe for concurrent use.
 type Transport struct {
-	options       Options
-	origin        time.Time
-	protocolNames []string // in order of preference
-	incarnation   uint64   // random and not 0; a change tells peers that this process has restarted
-	metrics       metrics
-	buffers       bufferPool
-	yielder       pollYielder
-	workers       workers.Pool
-	monitor       monitor
+	options     Options
+	origin      time.Time
+	incarnation uint64 // random and not 0; a change tells peers that this process has restarted
+	metrics     metrics
+	buffers     bufferPool
+	yielder     pollYielder
+	workers     workers.Pool
+	monitor     monitor
 
 	// networkContext ends before handlerContext, so that no handler's shutdown error is sent.
 	networkContext, handlerContext context.Context
@@ -55,7 +55,6 @@ func NewTransport(options Options) *Transport {
 	transport := &Transport{
 		options:           applyDefaults(options),
 		origin:            time.Now(),
-		protocolNames:     []string{ProtocolName, previousProtocolName},
 		incarnation:       rand.Uint64() | 1,
 		metrics:           newMetrics(options.Registerer),
 		preconnectTrigger: wait.NewTrigger(),
@@ -77,6 +76,9 @@ func applyDefaults(options Options) Options {
 	}
 	if options.GetEpoch == nil {
 		options.GetEpoch = func() uint64 { return 0 }
+	}
+	if options.GetFormatVersion == nil {
+		options.GetFormatVersion = func() clustermap.FormatVersion { return clustermap.NewestFormatVersion }
 	}
 	if options.OnRecovery == nil {
 		options.OnRecovery = func(string) {}

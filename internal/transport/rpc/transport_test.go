@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
@@ -207,7 +208,7 @@ func TestServerRejectsClientsWithoutCredentials(t *testing.T) {
 	}
 	for name, modify := range modifications {
 		configuration := member.NewClientTLSConfig("server")
-		configuration.NextProtos = []string{ProtocolName}
+		configuration.NextProtos = ListProtocolNames(clustermap.NewestFormatVersion)
 		modify(configuration)
 		raw, err := new(net.Dialer).DialContext(t.Context(), "tcp", cluster.getAddress("server"))
 		testsupport.RequireSuccess(t, err)

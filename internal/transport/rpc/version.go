@@ -1,56 +1,46 @@
 package rpc
 
-import "errors"
+import (
+	"fmt"
+	"slices"
 
-// Version is the version of the protocol between two processes: the frames, and the methods that they carry.
-// TLS negotiates it through ALPN. Zero means that it is unknown.
-type Version uint8
-
-const (
-	// Version1 is the protocol of release 0.2.0.
-	Version1 Version = iota + 1
-	// Version2 adds frameExpire.
-	Version2
-
-	// CurrentVersion is the version that two processes of this release use.
-	CurrentVersion = Version2
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
-const (
-	// ProtocolName is the ALPN name of CurrentVersion.
-	ProtocolName         = "coralreel-rpc/2"
-	previousProtocolName = "coralreel-rpc/1"
-)
+// TLS negotiates, through ALPN, the highest clustermap.FormatVersion that both processes support. A process offers no
+// version below that of its map, and ends the connections that have one when its map is raised. A release that cannot
+// follow the cluster's formats therefore neither calls nor answers a process that uses them.
 
-// releaseCheckCallID belongs to no call. Release 0.1.0 also announces Version1, so a client cancels this ID on such a
-// connection: release 0.2.0 ignores that, and release 0.1.0 answers with an error, because it lacks methodCancel.
-const releaseCheckCallID = 0
-
-var errUnsupportedRelease = errors.New("release 0.1.0 cannot run beside this release: " +
-	"upgrade every process to 0.2.0 first, or stop the whole cluster and start it with this release")
-
-func parseVersion(protocolName string) Version {
-	switch protocolName {
-	case ProtocolName:
-		return CurrentVersion
-	case previousProtocolName:
-		return Version1
-	}
-	return 0
+// getProtocolName returns the ALPN name of version. The name with the number 1 belongs to an obsolete frame format.
+func getProtocolName(version clustermap.FormatVersion) string {
+	return fmt.Sprintf("coralreel-rpc/%d", version+1)
 }
 
-// refuse fails all calls to and from the peer, until another process answers under its name.
-func (peer *peer) refuse() error {
-	if !peer.isRefused.Swap(true) {
-		peer.transport.options.Logger.Error("peer is refused", "peer", peer.name, "error", errUnsupportedRelease)
+// ListProtocolNames returns the ALPN names from clustermap.NewestFormatVersion down to minVersion.
+func ListProtocolNames(minVersion clustermap.FormatVersion) (names []string) {
+	for version := clustermap.NewestFormatVersion; version >= minVersion; version-- {
+		names = append(names, getProtocolName(version))
 	}
-	return errUnsupportedRelease
+	return names
 }
 
-// checkRelease connects to a peer that has called with Version1, because only a client can tell the releases apart.
-func (peer *peer) checkRelease() {
-	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
-	// After an error the peer has no route, or is down, and then a probe connects.
-	_, _ = peer.getConnectionLocked(ClassInteractive, peer.transport.readClock())
+// parseProtocolName returns the version of the negotiated name. offeredNames is a result of ListProtocolNames.
+func parseProtocolName(name string, offeredNames []string) (clustermap.FormatVersion, error) {
+	index := slices.Index(offeredNames, name)
+	if index < 0 {
+		return 0, fmt.Errorf("%w: protocol=%q expectedProtocols=%q", errProtocol, name, offeredNames)
+	}
+	return clustermap.NewestFormatVersion - clustermap.FormatVersion(index), nil
+}
+
+// checkFormatVersion fails once the map's version exceeds the one that established has negotiated.
+func (transport *Transport) checkFormatVersion(established *session) error {
+	if established.formatVersion == clustermap.NewestFormatVersion {
+		return nil
+	}
+	if required := transport.options.GetFormatVersion(); established.formatVersion < required {
+		return fmt.Errorf("%w: the peer's release supports formatVersion=%d, and the cluster has formatVersion=%d",
+			errProtocol, established.formatVersion, required)
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ func SplitVideo(id videoid.ID) iter.Seq[ChunkRange] {
 
 // Validate checks the range, the mode and the priority.
 func (request *ReadChunksRequest) Validate() error {
-	if request.Mode > ReadModeStatus || request.Priority >= PriorityCount {
+	if request.Mode > ReadModeParent || request.Priority >= PriorityCount {
 		return fmt.Errorf("invalid read request: mode=%d priority=%d", request.Mode, request.Priority)
 	}
 	return request.Range.Validate()

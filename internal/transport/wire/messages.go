@@ -70,8 +70,6 @@ const (
 	ReadModeResolve
 	// ReadModeParent uses only what the node has cached or is fetching as a gateway.
 	ReadModeParent
-	// ReadModeStatus returns no bytes: only whether the video is deleted.
-	ReadModeStatus
 )
 
 // Priority orders the fetches that wait for a full link.
@@ -361,7 +359,7 @@ type Summary struct {
 	FragmentIndexes clustermap.SlotSet
 	HasAllVolumes   bool // No volume that has failed or is still opening may hold a record of the group.
 	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
-	// IsVerified means that LacksVideos relies on no state or answer of release 0.3.0 or older, which reports no unfinished repair.
+	// IsVerified is false only from an older release that cannot rule out an unfinished repair. That counts as LacksVideos.
 	IsVerified      bool
 	HasFailedVolume bool // HasAllVolumes then relies on a repair, as LacksVideos does.
 }
@@ -417,7 +415,7 @@ type ListVideosResponse struct {
 	IsSynced bool // The node alone has a record of every video that was acknowledged from its slot.
 	Videos   []ListedVideo
 	IsIntact bool // The node has lost none of those records, but may share them with the other holder of a moving slot.
-	// TracksRepairs is false in the answer of release 0.3.0 or older, which also lacks the fields after it.
+	// TracksRepairs is always true. Only release 0.4.0 reads it, and HasFailedVolume.
 	TracksRepairs   bool
 	IsVerified      bool // As in Summary.
 	HasFailedVolume bool

@@ -44,7 +44,7 @@ const (
 	FindSlowRead     Method[Empty, FindUploadResponse]               = 77 // The same. IsWaiting means a client's read that has waited over 5 s.
 	ProbeNodes       Method[NodeList, NodeList]                      = 43
 	ConfirmCopy      Method[Empty, Empty]                            = 44
-	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45 // Needs rpc.Version2.
+	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45
 
 	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83 // Releases up to 0.3.0 lack it.
 	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91 // Releases up to 0.3.0 lack it.

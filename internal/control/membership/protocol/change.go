@@ -30,7 +30,7 @@ type ChangeRequest struct {
 	Grow             bool      `json:"grow,omitempty"`
 	MinGroupCount    int       `json:"min_group_count,omitempty"`
 	IsDemotionPaused *bool     `json:"is_demotion_paused,omitempty"`
-	// SetURLs cannot be combined with another change, of which a 0.1.0 controller would apply only the rest.
+	// SetURLs cannot be combined with another change.
 	SetURLs []NodeURLs `json:"set_urls,omitempty"`
 
 	// AcceptDataLoss skips the proof that every video is readable without the removed nodes. The controllers' own checks remain.

@@ -58,7 +58,7 @@ type Heartbeat struct {
 	MoveEnds []placement.MoveEnd `json:"move_ends,omitempty"`
 	// CannotStore is true if the node has no working capacity volume. It then counts as silent, so that its slots move.
 	CannotStore bool `json:"cannot_store,omitempty"`
-	// FreeBytes is what its capacity tier can still accept. It is nil if unknown, as on release 0.2.0.
+	// FreeBytes is what its capacity tier can still accept. It is nil before the first measurement.
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
 }
 

@@ -8,7 +8,7 @@ type StateReply struct {
 	Certificates []secrets.CertificateStatus `json:"certificates,omitempty"`
 	// IsStarting means that the process has run for less time than its first election may take.
 	IsStarting bool `json:"is_starting,omitempty"`
-	// Disk is nil before the first measurement, and up to release 0.3.0.
+	// Disk is nil before the first measurement.
 	Disk *DiskSpace `json:"disk,omitempty"`
 }
 
