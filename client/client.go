@@ -53,8 +53,8 @@ type Options struct {
 	// AdminEndpoints are the admin URLs that List uses. By default they are
 	// discovered through Endpoints.
 	AdminEndpoints []string
-	// Token authorizes Upload (upload or admin token), and Delete and List
-	// (admin token). Reads never send it.
+	// Token authorizes Upload (upload token), Delete (delete token), or every
+	// method (admin token). Reads never send it.
 	Token string
 
 	// MaxAttempts limits consecutive failed attempts of an operation. Default 8.

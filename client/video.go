@@ -102,7 +102,7 @@ func (c *Client) Stat(ctx context.Context, id string) (Video, error) {
 }
 
 // Delete returns once the deletion is durable. It is idempotent, and needs the
-// admin token.
+// delete token or the admin token.
 func (c *Client) Delete(ctx context.Context, id string) error {
 	parsedID, err := parseID(id)
 	if err != nil {
@@ -111,6 +111,25 @@ func (c *Client) Delete(ctx context.Context, id string) error {
 	deletion := request{method: http.MethodDelete, path: getVideoPath(parsedID), header: c.newAuthorizedHeader()}
 	if err := c.executeRequest(ctx, c.endpoints, deletion, nil); err != nil {
 		return fmt.Errorf("delete video %s: %w", parsedID.GetLabel(), err)
+	}
+	return nil
+}
+
+// Demote returns once a video is in the cold tier, unless an operator has pinned it.
+// It needs the admin token, or a gateway token for a video of the S3 gateway.
+func (c *Client) Demote(ctx context.Context, id string) error {
+	parsedID, err := parseID(id)
+	if err != nil {
+		return err
+	}
+	demotion := request{
+		method:      http.MethodPost,
+		path:        getVideoPath(parsedID) + "/demote",
+		header:      c.newAuthorizedHeader(),
+		handlerTime: time.Minute,
+	}
+	if err := c.executeRequest(ctx, c.findRoute(ctx, parsedID, false), demotion, nil); err != nil {
+		return fmt.Errorf("demote video %s: %w", parsedID.GetLabel(), err)
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (flags *clientFlags) printLine(output io.Writer, value any, text string) (e
 func parseVideoArgument(argument string) (client.Video, error) {
 	video, err := client.ParseID(argument)
 	if err != nil {
-		return client.Video{}, usageError{err}
+		return client.Video{}, newUsageError("%w", err)
 	}
 	return video, nil
 }

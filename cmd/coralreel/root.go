@@ -4,14 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/platform/commandline"
 )
-
-const exitCodeHelp = `
-Exit codes:
-  0  success
-  1  failure; the cause is on stderr
-  2  invalid command line
-`
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -24,7 +18,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
+	root.SetUsageTemplate(root.UsageTemplate() + commandline.ExitCodeHelp)
 	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newListCommand(), newExportCommand(),
 		newImportCommand())
 	addHelpSection(root, "Operations", newStatusCommand(), newExplainCommand(), newPromoteCommand(), newDemoteCommand(), newClusterCommand(),
@@ -42,17 +36,4 @@ func addHelpSection(root *cobra.Command, title string, commands ...*cobra.Comman
 		command.GroupID = title
 	}
 	root.AddCommand(commands...)
-}
-
-// newGroupCommand returns a command that only holds subcommands. Unlike cobra's
-// default, it rejects an unknown subcommand instead of printing help and succeeding.
-func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{
-		Use:   use,
-		Short: short,
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(subcommands...)
-	return command
 }

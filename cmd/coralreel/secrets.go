@@ -43,8 +43,8 @@ The cluster key never changes, because every video ID depends on it.`
 	command.AddCommand(newEnableTLSCommand(&flags))
 	for _, step := range []rotationStep{
 		{"renew", "Give every process a new key and certificate", nil, ""},
-		{"add-tokens", "Generate new admin and upload tokens, and keep the old ones valid", (*secrets.Authority).AddTokens,
-			"Then give clients the first lines of authority/admin.tokens and upload.tokens, and run 'coralreel secrets retire-tokens'."},
+		{"add-tokens", "Generate a new token of each kind, and keep the old ones valid", (*secrets.Authority).AddTokens,
+			"Then give clients the first lines of authority/*.tokens, and run 'coralreel secrets retire-tokens'."},
 		{"retire-tokens", "Invalidate all but the newest tokens", (*secrets.Authority).RetireTokens, ""},
 		{"add-ca", "Generate the next CA, and trust it besides the current one", (*secrets.Authority).AddCA,
 			"Then give authority/ca.crt to every client, proxy and Prometheus that trusts the cluster's CA, and restart the\n" +

@@ -147,12 +147,12 @@ func (flags *simulateFlags) loadTrace() (*policysim.Trace, error) {
 	}
 	workload, err := policysim.NewWorkload(flags.workloadName, flags.seed, flags.readCount)
 	if err != nil {
-		return nil, usageError{err}
+		return nil, newUsageError("%w", err)
 	}
 	workload.DayCount = int(flags.dayCount)
 	trace, err := policysim.GenerateTrace(workload, flags.halfLife)
 	if err != nil {
-		return nil, usageError{err}
+		return nil, newUsageError("%w", err)
 	}
 	return trace, nil
 }
@@ -188,7 +188,7 @@ func (flags *simulateFlags) runReplay() error {
 	}
 	trace, err := policysim.GenerateCompressedTrace(flags.workloadName, flags.seed, halfLife)
 	if err != nil {
-		return usageError{err}
+		return newUsageError("%w", err)
 	}
 	var nodes []replay.Node
 	for _, node := range local.Nodes {

@@ -44,6 +44,8 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{readMethods, kindOther, server.handleManifest}, true
 	case isVideoPath && "/"+subpath == verificationSuffix:
 		return route{readMethods, kindOther, server.handleVerification}, true
+	case isVideoPath && "/"+subpath == demotionSuffix && server.options.DemoteVideo != nil:
+		return route{[]string{http.MethodPost}, kindOther, server.handleDemotion}, true
 	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.handleDelete}, true
 	case path == "/v1/upload-urls" && len(server.options.UploadURLKey) > 0:

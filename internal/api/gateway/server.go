@@ -42,6 +42,8 @@ type Options struct {
 	// IsDeleteToken authorizes deletes. IsGatewayToken authorizes uploads, demotions and deletes of the videos
 	// of coralreel-s3. Both default to IsAdminToken.
 	IsDeleteToken, IsGatewayToken func(token string) bool
+	// DemoteVideo moves a video to the cold tier, unless it is pinned. If it is nil, that path does not exist.
+	DemoteVideo func(ctx context.Context, id videoid.ID) error
 	// UploadURLKey signs upload URLs and is equal on every node. It may be the cluster key.
 	// Without it, upload URLs are neither issued nor accepted.
 	UploadURLKey []byte

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -37,7 +38,7 @@ type Authority struct {
 	ca        tls.Certificate
 }
 
-// CreateAuthority generates a CA, a cluster key, an admin token and an upload token in directory.
+// CreateAuthority generates a CA, a cluster key, the keys of read URLs and a token of each kind in directory.
 // It fails with fs.ErrExist if directory already has a cluster key.
 func CreateAuthority(directory string) (*Authority, error) {
 	clusterKey := make([]byte, clusterKeyBytes)
@@ -75,9 +76,9 @@ func createAuthorityFiles(directory string, clusterKey []byte) error {
 	shared := sharedSecrets{
 		caCertificatePEM: certificatePEM,
 		clusterKey:       clusterKey,
-		adminTokens:      []string{rand.Text()},
-		uploadTokens:     []string{rand.Text()},
+		tokens:           generateTokens(nil),
 	}
+	shared.tokens[ReadURLKeysFile] = RotateKeys(nil)
 	// The cluster key is written last, so an interrupted creation can be repeated.
 	return writeFiles(directory, append([]file{{caKeyFile, keyPEM}}, shared.encodeFiles()...)...)
 }
@@ -96,10 +97,24 @@ func LoadAuthority(directory string) (*Authority, error) {
 }
 
 // GetAdminToken returns the current admin token.
-func (authority *Authority) GetAdminToken() string { return authority.shared.adminTokens[0] }
+func (authority *Authority) GetAdminToken() string {
+	return authority.shared.tokens[adminTokensFile][0]
+}
 
 // GetUploadToken returns the current upload token.
-func (authority *Authority) GetUploadToken() string { return authority.shared.uploadTokens[0] }
+func (authority *Authority) GetUploadToken() string {
+	return authority.shared.tokens[uploadTokensFile][0]
+}
+
+// WriteGatewaySecrets copies the files that an S3 gateway needs to directory.
+func (authority *Authority) WriteGatewaySecrets(directory string) error {
+	tokens := maps.Clone(authority.shared.tokens)
+	maps.DeleteFunc(tokens, func(name string, _ []string) bool { return name != GatewayTokensFile && name != ReadURLKeysFile })
+	if tokens[GatewayTokensFile] == nil {
+		return fmt.Errorf("directory=%q has no %s: run 'coralreel secrets add-tokens'", authority.directory, GatewayTokensFile)
+	}
+	return writeFiles(directory, encodeTokenFiles(tokens)...)
+}
 
 // IssueCredentials writes the credentials directory of a process, with a new key and certificate.
 // It renews existing credentials of this cluster, and refuses to replace those of another cluster.

@@ -126,12 +126,31 @@ func (credentials *Credentials) GetPaths() Paths {
 
 // IsAdminToken reports whether token is a valid admin token.
 func (credentials *Credentials) IsAdminToken(token string) bool {
-	return containsToken(credentials.current.Load().adminTokens, token)
+	return containsToken(credentials.current.Load().tokens[adminTokensFile], token)
 }
 
 // IsUploadToken reports whether token is a valid upload token or admin token.
 func (credentials *Credentials) IsUploadToken(token string) bool {
-	return containsToken(credentials.current.Load().uploadTokens, token) || credentials.IsAdminToken(token)
+	return credentials.isScopedToken(uploadTokensFile, token)
+}
+
+// IsDeleteToken reports whether token is a valid delete token or admin token.
+func (credentials *Credentials) IsDeleteToken(token string) bool {
+	return credentials.isScopedToken(deleteTokensFile, token)
+}
+
+// IsGatewayToken reports whether token is a valid gateway token or admin token.
+func (credentials *Credentials) IsGatewayToken(token string) bool {
+	return credentials.isScopedToken(GatewayTokensFile, token)
+}
+
+func (credentials *Credentials) isScopedToken(fileName, token string) bool {
+	return containsToken(credentials.current.Load().tokens[fileName], token) || credentials.IsAdminToken(token)
+}
+
+// GetReadURLKeys returns the valid keys of read URLs, the one that signs first. The caller must not modify them.
+func (credentials *Credentials) GetReadURLKeys() []string {
+	return credentials.current.Load().tokens[ReadURLKeysFile]
 }
 
 // containsToken compares digests, so its duration reveals neither a prefix nor the length of a token.

@@ -10,6 +10,9 @@
 //	cluster.key    yes        yes          32 bytes in hexadecimal
 //	admin.tokens   yes        yes          one valid token per line, the current one first
 //	upload.tokens  yes        yes          the same
+//	delete.tokens  at times   at times     the same; a cluster from before release 0.5.0 may lack it
+//	gateway.tokens at times   at times     likewise
+//	read-url.keys  at times   at times     likewise: the current, the next and the previous key of read URLs
 //	process.crt    no         yes          PEM certificate; its common name is the process name
 //	process.key    no         yes          PEM PKCS #8 key of that certificate
 //	listener.crt   no         at times     PEM certificate of a node's HTTP listeners
@@ -23,9 +26,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
@@ -38,11 +44,24 @@ const (
 	clusterKeyFile    = "cluster.key"
 	adminTokensFile   = "admin.tokens"
 	uploadTokensFile  = "upload.tokens"
+	deleteTokensFile  = "delete.tokens"
 	certificateFile   = "process.crt"
 	keyFile           = "process.key"
 
 	clusterKeyBytes = 32
 	minTokenLength  = 16
+)
+
+// The files that an S3 gateway needs.
+const (
+	GatewayTokensFile = "gateway.tokens"
+	ReadURLKeysFile   = "read-url.keys"
+)
+
+var (
+	tokenFiles = []string{adminTokensFile, uploadTokensFile, deleteTokensFile, GatewayTokensFile}
+	// optionalFiles may be absent, and then no token or key of their kind is valid.
+	optionalFiles = []string{deleteTokensFile, GatewayTokensFile, ReadURLKeysFile}
 )
 
 var (
@@ -56,8 +75,8 @@ var (
 type sharedSecrets struct {
 	caCertificatePEM []byte
 	clusterKey       []byte
-	adminTokens      []string // never empty
-	uploadTokens     []string // never empty
+	// tokens has the lines of ReadURLKeysFile and of each of tokenFiles that exists. No value is empty.
+	tokens map[string][]string
 }
 
 func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
@@ -67,25 +86,32 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 	if shared.clusterKey, err = readClusterKey(directory); err != nil {
 		return sharedSecrets{}, err
 	}
-	if shared.adminTokens, err = readTokens(filepath.Join(directory, adminTokensFile)); err != nil {
-		return sharedSecrets{}, err
-	}
-	if shared.uploadTokens, err = readTokens(filepath.Join(directory, uploadTokensFile)); err != nil {
-		return sharedSecrets{}, err
+	shared.tokens = map[string][]string{}
+	for _, name := range slices.Concat(tokenFiles, []string{ReadURLKeysFile}) {
+		tokens, err := ReadTokens(filepath.Join(directory, name))
+		if errors.Is(err, fs.ErrNotExist) && slices.Contains(optionalFiles, name) {
+			continue
+		}
+		if err != nil {
+			return sharedSecrets{}, err
+		}
+		shared.tokens[name] = tokens
 	}
 	return shared, nil
 }
 
 func (shared sharedSecrets) encodeFiles() []file {
-	return []file{
-		{caCertificateFile, shared.caCertificatePEM},
-		{adminTokensFile, encodeTokens(shared.adminTokens)},
-		{uploadTokensFile, encodeTokens(shared.uploadTokens)},
-		{clusterKeyFile, []byte(hex.EncodeToString(shared.clusterKey) + "\n")},
-	}
+	return append(encodeTokenFiles(shared.tokens),
+		file{caCertificateFile, shared.caCertificatePEM},
+		file{clusterKeyFile, []byte(hex.EncodeToString(shared.clusterKey) + "\n")})
 }
 
-func encodeTokens(tokens []string) []byte { return []byte(strings.Join(tokens, "\n") + "\n") }
+func encodeTokenFiles(tokens map[string][]string) (files []file) {
+	for _, name := range slices.Sorted(maps.Keys(tokens)) {
+		files = append(files, file{name, []byte(strings.Join(tokens[name], "\n") + "\n")})
+	}
+	return files
+}
 
 // readTextFile drops the byte order mark that some editors add, and ends every line with LF.
 func readTextFile(path string) ([]byte, error) {
@@ -107,8 +133,8 @@ func readClusterKey(directory string) ([]byte, error) {
 	return key, nil
 }
 
-// readTokens ignores blank lines, surrounding spaces and lines that start with '#'.
-func readTokens(path string) ([]string, error) {
+// ReadTokens returns the tokens of a file, at least one. It ignores blank lines, surrounding spaces and lines that start with '#'.
+func ReadTokens(path string) ([]string, error) {
 	contents, err := readTextFile(path)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ func TestTokensFileWithAnyLineEnding(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	for _, lineEnding := range []string{"\n", "\r\n", "\r"} {
 		testsupport.RequireSuccess(t, os.WriteFile(path, []byte(strings.Join(expected, lineEnding)+lineEnding), 0o600))
-		if actual, err := readTokens(path); err != nil || !slices.Equal(actual, expected) {
+		if actual, err := ReadTokens(path); err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("lineEnding=%q tokens=%q err=%v", lineEnding, actual, err)
 		}
 	}

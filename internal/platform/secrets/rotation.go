@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -18,22 +19,54 @@ import (
 
 // AddTokens starts a token rotation: it generates new current tokens and keeps the others valid.
 func (authority *Authority) AddTokens() error {
-	return authority.replaceTokens(append([]string{rand.Text()}, authority.shared.adminTokens...),
-		append([]string{rand.Text()}, authority.shared.uploadTokens...))
+	return authority.replaceTokens(generateTokens(authority.shared.tokens))
+}
+
+// generateTokens returns, for each of tokenFiles, a new token followed by the previous ones.
+func generateTokens(previousTokens map[string][]string) map[string][]string {
+	tokens := map[string][]string{}
+	for _, name := range tokenFiles {
+		tokens[name] = append([]string{rand.Text()}, previousTokens[name]...)
+	}
+	return tokens
 }
 
 // RetireTokens ends a token rotation: only the current tokens stay valid.
 func (authority *Authority) RetireTokens() error {
-	return authority.replaceTokens(authority.shared.adminTokens[:1], authority.shared.uploadTokens[:1])
+	currentTokens := map[string][]string{}
+	for _, name := range tokenFiles {
+		if tokens := authority.shared.tokens[name]; tokens != nil {
+			currentTokens[name] = tokens[:1]
+		}
+	}
+	return authority.replaceTokens(currentTokens)
 }
 
-func (authority *Authority) replaceTokens(adminTokens, uploadTokens []string) error {
-	err := writeFiles(authority.directory,
-		file{adminTokensFile, encodeTokens(adminTokens)}, file{uploadTokensFile, encodeTokens(uploadTokens)})
-	if err != nil {
+// RotateReadURLKeys applies RotateKeys to the keys of read URLs.
+func (authority *Authority) RotateReadURLKeys() error {
+	keys := RotateKeys(authority.shared.tokens[ReadURLKeysFile])
+	return authority.replaceTokens(map[string][]string{ReadURLKeysFile: keys})
+}
+
+// RotateKeys advances a list of the current, the next and the previous key. Only the current key signs. The next
+// one is accepted beforehand, so a process that has not reloaded yet accepts the signatures of one that has.
+func RotateKeys(keys []string) []string {
+	switch len(keys) {
+	case 0:
+		return []string{rand.Text(), rand.Text()}
+	case 1:
+		return []string{keys[0], rand.Text()}
+	default:
+		return []string{keys[1], rand.Text(), keys[0]}
+	}
+}
+
+// replaceTokens replaces the files that are the keys of tokens.
+func (authority *Authority) replaceTokens(tokens map[string][]string) error {
+	if err := writeFiles(authority.directory, encodeTokenFiles(tokens)...); err != nil {
 		return fmt.Errorf("replace tokens: %w", err)
 	}
-	authority.shared.adminTokens, authority.shared.uploadTokens = adminTokens, uploadTokens
+	maps.Copy(authority.shared.tokens, tokens)
 	return nil
 }
 

@@ -19,7 +19,7 @@ func TestTokenLineIsOnlyAToken(t *testing.T) {
 		if err := os.WriteFile(path, []byte("# current\n"+line+"\n"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		_, err := readTokens(path)
+		_, err := ReadTokens(path)
 		if (err == nil) != isValid {
 			t.Errorf("line=%q err=%v isValid=%t", line, err, isValid)
 		}

@@ -1,0 +1,115 @@
+// Package settings reads the configuration file and the secrets of coralreel-s3, which docs/s3.md describes.
+package settings
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/config"
+)
+
+const (
+	// DefaultMinPartBytes is S3's limit, and the highest value of Settings.MinPartBytes.
+	DefaultMinPartBytes = 5 << 20
+	lowestMinPartBytes  = 1 << 20
+)
+
+var accessKeyPattern = regexp.MustCompile(`^[\w.-]{3,128}$`)
+
+// Duration is a time.Duration that TOML spells as a string, such as "15m".
+type Duration struct{ time.Duration }
+
+// UnmarshalText accepts only a positive duration.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(strings.TrimSpace(string(text)))
+	if err != nil || d.Duration <= 0 {
+		return fmt.Errorf("%q is not a positive duration such as \"15m\"", text)
+	}
+	return nil
+}
+
+// Settings is the content of the configuration file. Load makes its paths relative to that file's directory.
+type Settings struct {
+	// Endpoints are the public URLs of the nodes in the gateway's region.
+	Endpoints []string `toml:"endpoints"`
+	CAFile    string   `toml:"ca_file"`
+	// Database is the path of a SQLite file, or the postgres:// URL of the primary.
+	Database         string `toml:"database"`
+	StandbyDatabase  string `toml:"standby_database"`
+	SecretsDirectory string `toml:"secrets_directory"`
+	RootAccessKey    string `toml:"root_access_key"`
+
+	ListenAddress        string `toml:"listen_address"`
+	MetricsListenAddress string `toml:"metrics_listen_address"`
+	TLSCertificateFile   string `toml:"tls_certificate_file"`
+	TLSKeyFile           string `toml:"tls_key_file"`
+	// IsPlaintext permits a ListenAddress other than loopback without TLS.
+	IsPlaintext    bool `toml:"plaintext"`
+	MaxConnections int  `toml:"max_connections"`
+
+	MinPartBytes int64 `toml:"min_part_bytes"`
+	ExtentBytes  int64 `toml:"extent_bytes"`
+	// Zero selects the default of package index.
+	CacheBytes      int      `toml:"cache_bytes"`
+	CollectionDelay Duration `toml:"collection_delay"`
+	DayDuration     Duration `toml:"day_duration"`
+}
+
+// Load reads and validates the configuration file at path.
+func Load(path string) (*Settings, error) {
+	s := &Settings{
+		Database:             "index.db",
+		SecretsDirectory:     ".",
+		RootAccessKey:        "root",
+		ListenAddress:        "127.0.0.1:7480",
+		MetricsListenAddress: "127.0.0.1:7481",
+		MaxConnections:       10_000,
+		MinPartBytes:         DefaultMinPartBytes,
+		ExtentBytes:          64 << 20,
+	}
+	err := config.DecodeFile(path, s)
+	if err := cmp.Or(err, s.validateValues()); err != nil {
+		return nil, fmt.Errorf("read configuration: path=%q: %w", path, err)
+	}
+	for _, value := range []*string{&s.CAFile, &s.Database, &s.SecretsDirectory, &s.TLSCertificateFile, &s.TLSKeyFile} {
+		if *value != "" && !filepath.IsAbs(*value) && !strings.Contains(*value, "://") {
+			*value = filepath.Join(filepath.Dir(path), *value)
+		}
+	}
+	return s, nil
+}
+
+func (s *Settings) validateValues() error {
+	host, _, err := net.SplitHostPort(s.ListenAddress)
+	isLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
+	switch {
+	case len(s.Endpoints) == 0:
+		return errors.New("endpoints is empty: list the public URLs of the nodes in this region")
+	case s.Database == "" || s.SecretsDirectory == "" || s.MetricsListenAddress == "":
+		return errors.New("database, secrets_directory and metrics_listen_address must not be empty")
+	case err != nil:
+		return fmt.Errorf("listen_address: %w", err)
+	case (s.TLSCertificateFile == "") != (s.TLSKeyFile == ""):
+		return errors.New("tls_certificate_file and tls_key_file must be set together")
+	case s.TLSCertificateFile == "" && !isLoopback && !s.IsPlaintext:
+		return fmt.Errorf("listen_address=%q needs tls_certificate_file and tls_key_file, or plaintext = true", s.ListenAddress)
+	case !accessKeyPattern.MatchString(s.RootAccessKey):
+		return fmt.Errorf("root_access_key=%q must have 3 to 128 letters, digits, dots, hyphens or underscores", s.RootAccessKey)
+	case s.MinPartBytes < lowestMinPartBytes || s.MinPartBytes > DefaultMinPartBytes:
+		return fmt.Errorf("min_part_bytes=%d is outside %d to %d", s.MinPartBytes, lowestMinPartBytes, DefaultMinPartBytes)
+	case s.ExtentBytes < lowestMinPartBytes:
+		return fmt.Errorf("extent_bytes=%d is below %d", s.ExtentBytes, lowestMinPartBytes)
+	case s.MaxConnections < 1:
+		return fmt.Errorf("max_connections=%d is not positive", s.MaxConnections)
+	case s.CacheBytes < 0:
+		return fmt.Errorf("cache_bytes=%d is negative", s.CacheBytes)
+	default:
+		return nil
+	}
+}
