@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetUsageTemplate(root.UsageTemplate() + commandline.ExitCodeHelp)
 	flags := addGlobalFlags(root)
+	root.AddCommand(newServeCommand(flags))
 	root.AddCommand(newIndexCommands(flags)...)
 	return root
 }

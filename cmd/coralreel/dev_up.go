@@ -8,6 +8,7 @@ import (
 	"io"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,12 +28,19 @@ func newDevUpCommand(flags *devFlags) *cobra.Command {
 		Long: `Start one process per node and controller on loopback, and wait until uploads succeed in
 every region. An existing DIR is reopened with its stored data, shape and settings.`,
 		Example: `  coralreel dev up
+  coralreel dev up --s3
   coralreel dev up --detach --set heat.half_life=10s
   coralreel dev up --nodes-per-region 3 --set stripe.width=3`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.NodesPerRegion < 1 || options.ControllersPerRegion < 1 {
 				return newUsageError("--nodes-per-region and --controllers-per-region must be at least 1")
+			}
+			if command.Flags().Changed("s3-gateways") && options.S3.GatewayCount < 1 {
+				return newUsageError("--s3-gateways must be at least 1")
+			}
+			if !options.S3.IsEnabled && slices.ContainsFunc([]string{"s3-database", "s3-gateways", "s3-set"}, command.Flags().Changed) {
+				return newUsageError("--s3-database, --s3-gateways and --s3-set need --s3")
 			}
 			options.Directory = resolveDirectory(flags.directory)
 			return runDevUp(command, options, isDetached, flags.isJSON)
@@ -47,6 +55,10 @@ every region. An existing DIR is reopened with its stored data, shape and settin
 	flagSet.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first port; each process uses 4 (0 picks a free range)")
 	flagSet.StringVar(&options.AuthorityDirectory, "authority", "", authorityFlagUsage)
 	flagSet.StringArrayVar(&options.Settings, "set", nil, "setting of every process, as `KEY=VALUE` (repeatable)")
+	flagSet.BoolVar(&options.S3.IsEnabled, "s3", false, "also start coralreel-s3, from beside this executable or from PATH")
+	flagSet.StringVar(&options.S3.Database, "s3-database", "", "`URL` of a PostgreSQL database for the S3 index (default: embedded)")
+	flagSet.IntVar(&options.S3.GatewayCount, "s3-gateways", 0, "S3 gateways; several need --s3-database (default 1)")
+	flagSet.StringArrayVar(&options.S3.Settings, "s3-set", nil, "setting of every S3 gateway, as `KEY=VALUE` (repeatable)")
 	flagSet.BoolVar(&isDetached, "detach", false, "return once the cluster is ready, and leave it running")
 	return command
 }
@@ -132,5 +144,10 @@ func printClusterSummary(output io.Writer, state devcluster.State, directory str
 	fmt.Fprintf(output, "  Token      in %s, with every node's URL\n", filepath.Join(directory, "cluster.json"))
 	fmt.Fprintf(output, "  Logs       %s\n", filepath.Join(directory, "logs"))
 	fmt.Fprintf(output, "  Upload     coralreel upload%s FILE\n", directoryArgument)
+	if s3 := state.S3; s3 != nil {
+		fmt.Fprintf(output, "  S3         export AWS_ENDPOINT_URL=%s AWS_DEFAULT_REGION=us-east-1\n", s3.URL)
+		fmt.Fprintf(output, "             export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s\n", s3.AccessKey, s3.SecretKey)
+		fmt.Fprintf(output, "             export CORALREEL_S3_CONFIG=%q\n", s3.Gateways[0].ConfigFile)
+	}
 	fmt.Fprintf(output, "  Stop       %s\n", stopInstruction)
 }

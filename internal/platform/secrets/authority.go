@@ -205,7 +205,8 @@ func createCertificate(template *x509.Certificate, issuer *tls.Certificate) (cer
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), nil
 }
 
-func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+// ReadKeyPair reads PEM files with any line ending.
+func ReadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	certificatePEM, certificateErr := readTextFile(certificatePath)
 	keyPEM, keyErr := readTextFile(keyPath)
 	if err := errors.Join(certificateErr, keyErr); err != nil {

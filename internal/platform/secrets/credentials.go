@@ -86,7 +86,7 @@ func (credentials *Credentials) readSnapshot() (*snapshot, error) {
 		return nil, err
 	}
 	paths := credentials.GetPaths()
-	certificate, err := readKeyPair(paths.Certificate, paths.Key)
+	certificate, err := ReadKeyPair(paths.Certificate, paths.Key)
 	if err != nil {
 		return nil, err
 	}

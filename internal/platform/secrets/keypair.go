@@ -52,7 +52,7 @@ func (credentials *Credentials) getListeners() []*listenerKeyPair {
 
 func (listener *listenerKeyPair) readChain() (chain *certificateChain, err error) {
 	chain = &certificateChain{}
-	if chain.pair, err = readKeyPair(listener.certificatePath, listener.keyPath); err == nil {
+	if chain.pair, err = ReadKeyPair(listener.certificatePath, listener.keyPath); err == nil {
 		chain.certificates, err = x509.ParseCertificates(slices.Concat(chain.pair.Certificate...))
 	}
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 func readListenerPair(t *testing.T, directory string) tls.Certificate {
-	pair, err := readKeyPair(filepath.Join(directory, ListenerCertificateFile), filepath.Join(directory, ListenerKeyFile))
+	pair, err := ReadKeyPair(filepath.Join(directory, ListenerCertificateFile), filepath.Join(directory, ListenerKeyFile))
 	testsupport.RequireSuccess(t, err)
 	return pair
 }

@@ -27,6 +27,9 @@ func (l layout) getLogPath(p *process) string     { return l.getPath("logs", p.N
 func (l layout) getPIDPath(p *process) string     { return l.getPath("run", p.Name+".pid") }
 
 func (l layout) getConfigPath(p *process) string {
+	if p.Kind == kindGateway {
+		return filepath.Join(l.getS3Directory(), p.Name+".toml")
+	}
 	if p.Kind == kindController {
 		return filepath.Join(provision.GetControllerDirectory(l.getDeploymentDirectory(), p.Name), provision.ConfigFileName)
 	}
@@ -34,7 +37,11 @@ func (l layout) getConfigPath(p *process) string {
 }
 
 // getDataDirectories returns a node's fast and capacity directories, or a controller's data directory.
+// An S3 gateway is stateless: the index belongs to all of them.
 func (l layout) getDataDirectories(p *process) []string {
+	if p.Kind == kindGateway {
+		return nil
+	}
 	if p.Kind == kindController {
 		return []string{l.getPath("data", p.Name)}
 	}

@@ -37,6 +37,7 @@ const (
 	kindNode       processKind = "node"
 	kindController processKind = "controller"
 	kindSimulator  processKind = "simulator"
+	kindGateway    processKind = "s3"
 )
 
 const (
@@ -55,6 +56,7 @@ type manifest struct {
 	Cuts              netsim.Cuts      `json:"cuts"`
 	CapacityDiskCount int              `json:"capacity_disk_count,omitempty"` // of a new node
 	Processes         []*process       `json:"processes"`
+	S3                *s3Manifest      `json:"s3,omitempty"`
 }
 
 // process is one member of the cluster, running or not.
@@ -114,12 +116,15 @@ func selectRegion(processes []*process, region int) []*process {
 }
 
 // resolveTargets returns the nodes and controllers that targets name, directly or by region, once each.
+// An S3 gateway is a client of the cluster, so only its own name selects it.
 func (m *manifest) resolveTargets(targets []string) ([]*process, error) {
-	candidates := selectKind(m.Processes, kindNode, kindController)
+	candidates := selectKind(m.Processes, kindNode, kindController, kindGateway)
 	isSelected := map[*process]bool{}
 	for _, target := range targets {
 		name := normalizeName(target)
-		matches := selectProcesses(candidates, func(p *process) bool { return p.Name == name || regionNames[p.Region] == name && !p.IsRemoved })
+		matches := selectProcesses(candidates, func(p *process) bool {
+			return p.Name == name || regionNames[p.Region] == name && !p.IsRemoved && p.Kind != kindGateway
+		})
 		if len(matches) == 0 {
 			return nil, fmt.Errorf("unknown target %q: expected a region (%s) or a process name from %s, such as east-0 or east-controller-0",
 				target, strings.Join(regionNames[:], ", "), stateFileName)

@@ -58,6 +58,8 @@ func (m *manifest) getListenAddresses(p *process) []string {
 	switch p.Kind {
 	case kindNode:
 		return []string{p.getAddress(nodePublicOffset), p.getAddress(nodeAdminOffset), p.getAddress(nodeRPCOffset)}
+	case kindGateway:
+		return []string{p.getAddress(nodePublicOffset), p.getAddress(nodeAdminOffset)}
 	case kindController:
 		return []string{p.getAddress(controllerRPCOffset), p.getAddress(controllerPeerOffset), p.getMetricsAddress()}
 	default:

@@ -55,6 +55,14 @@ func (c *Cluster) startProcess(m *manifest, p *process) error {
 			}
 		}
 	}
+	if p.Kind == kindGateway {
+		executable, err := findS3Executable(m.Executable)
+		if err != nil {
+			return err
+		}
+		command := exec.Command(executable, "serve", "--config", c.layout.getConfigPath(p))
+		return startDetached(command, c.layout.getPIDPath(p), c.layout.getLogPath(p))
+	}
 	command := exec.Command(m.Executable, c.buildArguments(m, p)...)
 	command.Dir = string(c.layout)
 	// Up has stored the settings of its environment; those of a later command must not apply to some nodes only.

@@ -63,7 +63,7 @@ func (c *Cluster) waitUntilSynced(ctx context.Context, nodes []*process) error {
 
 func (c *Cluster) checkServing(ctx context.Context, p *process) error {
 	switch p.Kind {
-	case kindNode:
+	case kindNode, kindGateway:
 		_, err := sendRequest(ctx, httputil.Request{Endpoint: p.getAdminURL(), Path: "/metrics"})
 		return err
 	case kindController:

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -24,6 +25,7 @@ type State struct {
 	Nodes       []NodeState       `json:"nodes"`
 	Controllers []ControllerState `json:"controllers"`
 	OtherPIDs   []int             `json:"other_pids"`
+	S3          *S3State          `json:"s3,omitempty"`
 }
 
 // NodeState describes one node of a local cluster.
@@ -84,6 +86,8 @@ func (c *Cluster) buildState(m *manifest) (State, error) {
 				Name: p.Name, Region: regionNames[p.Region], MetricsURL: "http://" + p.getMetricsAddress() + "/metrics", PID: pid, DataDirectory: directories[0],
 				ConfigFile: c.layout.getConfigPath(p), LogFile: c.layout.getLogPath(p),
 			})
+		case p.Kind == kindGateway:
+			c.addGateway(&state, p, pid)
 		case pid != 0:
 			state.OtherPIDs = append(state.OtherPIDs, pid)
 		}
@@ -99,6 +103,9 @@ func (state State) CountRunningProcesses() int {
 	}
 	for _, controller := range state.Controllers {
 		count += min(controller.PID, 1)
+	}
+	for _, gateway := range cmp.Or(state.S3, &S3State{}).Gateways {
+		count += min(gateway.PID, 1)
 	}
 	return count
 }

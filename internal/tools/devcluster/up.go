@@ -33,6 +33,9 @@ const (
 // Longer than the default http.drain_period, so that nodes can stop gracefully.
 const shutdownGracePeriod = 6 * time.Second
 
+// errGatewayStart leaves the nodes running, because the remedy may be `coralreel-s3 rebuild`, which needs them.
+var errGatewayStart = errors.New("the nodes run until 'coralreel dev down', but the S3 gateways did not start")
+
 // Options describes the cluster that Up starts. The counts, the base port, the
 // round trip, the bandwidth and the authority apply only when the cluster is created.
 type Options struct {
@@ -46,6 +49,7 @@ type Options struct {
 	RegionBandwidth      netsim.Bandwidth // 0: unlimited
 	AuthorityDirectory   string           // reused for its cluster key; empty: a new key
 	Settings             []string         // KEY=VALUE; stored, and layered over those stored before
+	S3                   S3Options
 }
 
 // Up creates or reopens the cluster in options.Directory, starts or resumes
@@ -71,10 +75,15 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.updateManifest(ctx, func(m *manifest) error { return c.applyS3Options(ctx, m, options.S3) }); err != nil {
+		return nil, err
+	}
 	if err := c.updateManifest(ctx, func(m *manifest) error { return c.applySettings(ctx, m, settings) }); err != nil {
 		return nil, err
 	}
-	if err := c.startAll(ctx); err != nil {
+	if err := c.startAll(ctx); errors.Is(err, errGatewayStart) && ctx.Err() == nil {
+		return nil, err
+	} else if err != nil {
 		ctx := context.WithoutCancel(ctx)
 		return nil, errors.Join(err, c.updateManifest(ctx, func(m *manifest) error { return c.killProcesses(ctx, m.Processes) }))
 	}
@@ -132,12 +141,15 @@ func (c *Cluster) createDeployment(options Options, settings config.Values) (por
 	if err := validateShape(options, getStripeWidth(settings)); err != nil {
 		return nil, err
 	}
+	if _, err := mergeS3Options(nil, options.S3); err != nil {
+		return nil, err
+	}
 	var descriptorLimit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
 		return nil, fmt.Errorf("read the file descriptor limit: %w", err)
 	}
 	basePort, simulatorCount := options.BasePort, countSimulators(options.NodesPerRegion, descriptorLimit.Max)
-	processCount := len(regionNames)*(options.NodesPerRegion+options.ControllersPerRegion) + simulatorCount
+	processCount := len(regionNames)*(options.NodesPerRegion+options.ControllersPerRegion) + simulatorCount + options.S3.GatewayCount
 	if basePort == 0 {
 		if basePort, portReservation, err = reserveBasePort(processCount); err != nil {
 			return nil, err
@@ -210,7 +222,7 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.waitUntilServing(ctx, processes); err != nil {
+	if err := c.waitUntilServing(ctx, selectKind(processes, kindNode, kindController, kindSimulator)); err != nil {
 		return err
 	}
 	if err := c.waitUntilSynced(ctx, selectKind(processes, kindNode)); err != nil {
@@ -218,6 +230,9 @@ func (c *Cluster) startAll(ctx context.Context) error {
 	}
 	if err := c.probeRegions(ctx, selectKind(processes, kindNode)); err != nil {
 		return err
+	}
+	if err := c.startGateways(ctx, selectKind(processes, kindGateway)); err != nil {
+		return fmt.Errorf("%w: %w", errGatewayStart, err)
 	}
 	return c.updateManifest(ctx, func(*manifest) error { return c.checkRunning(processes) })
 }
@@ -229,7 +244,7 @@ func (c *Cluster) Down(ctx context.Context) error {
 
 // stopAll gives the nodes time to shut down gracefully, and then kills what remains.
 func (c *Cluster) stopAll(ctx context.Context, m *manifest) error {
-	nodes := selectKind(m.Processes, kindNode)
+	nodes := selectKind(m.Processes, kindNode, kindGateway)
 	_, terminateErr := c.signalProcesses(nodes, syscall.SIGTERM)
 	_, resumeErr := c.signalProcesses(nodes, syscall.SIGCONT)
 	_ = c.waitUntilStopped(ctx, nodes, shutdownGracePeriod)

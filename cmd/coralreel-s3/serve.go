@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+	"github.com/coralreel/coralreel/internal/s3/extents"
+	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/protocol"
+	"github.com/coralreel/coralreel/internal/s3/settings"
+)
+
+const metricsTimeout = 10 * time.Second
+
+func newServeCommand(flags *globalFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "serve",
+		Short: "Run a gateway",
+		Long: `Run a gateway until SIGINT or SIGTERM, after which it gives its requests 10 s to end.
+SIGHUP reloads its TLS certificate and read-url.keys.`,
+		Example: "  coralreel-s3 serve --config s3.toml",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runGateway(command, flags) },
+	}
+}
+
+// gatewayProcess is the state of `coralreel-s3 serve`.
+type gatewayProcess struct {
+	settings    *settings.Settings
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	hangups     chan os.Signal
+	certificate atomic.Pointer[tls.Certificate]
+}
+
+func runGateway(command *cobra.Command, flags *globalFlags) error {
+	loaded, err := flags.loadSettings()
+	if err != nil {
+		return err
+	}
+	options, err := flags.buildIndexOptions(command, loaded)
+	if err != nil {
+		return err
+	}
+	p := &gatewayProcess{settings: loaded, logger: options.Logger, registry: prometheus.NewRegistry(), hangups: make(chan os.Signal, 1)}
+	signal.Notify(p.hangups, syscall.SIGHUP)
+	defer signal.Stop(p.hangups)
+	if err := p.loadReloadableFiles(); err != nil {
+		return err
+	}
+	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	options.IsGateway = true
+	options.Standby = loaded.StandbyDatabase
+	options.Registerer = p.registry
+	names, err := index.Open(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	server, err := p.newServer(names, options.Store.(index.ClientStore).Client)
+	if err == nil {
+		err = p.serveListeners(command.Context(), server)
+	}
+	return errors.Join(err, names.Close())
+}
+
+// loadReloadableFiles changes nothing after an error.
+func (p *gatewayProcess) loadReloadableFiles() error {
+	if p.settings.TLSCertificateFile != "" {
+		certificate, err := secrets.ReadKeyPair(p.settings.TLSCertificateFile, p.settings.TLSKeyFile)
+		if err != nil {
+			return err
+		}
+		p.certificate.Store(&certificate)
+	}
+	return nil
+}
+
+func (p *gatewayProcess) newServer(names *index.Index, storeClient *client.Client) (*protocol.Server, error) {
+	rootSecret, err := p.settings.ReadSecret(settings.RootSecretFile)
+	if err != nil {
+		return nil, err
+	}
+	options := protocol.Options{
+		Index:          names,
+		Extents:        extents.NewStore(storeClient, p.settings.ExtentBytes, p.logger),
+		RootAccessKey:  p.settings.RootAccessKey,
+		RootSecret:     rootSecret,
+		MinPartBytes:   p.settings.MinPartBytes,
+		MaxConnections: p.settings.MaxConnections,
+		Logger:         p.logger,
+		Registerer:     p.registry,
+	}
+	if p.certificate.Load() != nil {
+		options.TLSConfig = &tls.Config{
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return p.certificate.Load(), nil },
+		}
+	}
+	return protocol.NewServer(options)
+}
+
+// serveListeners runs until ctx ends or a listener fails. /metrics answers only once the S3 listener is bound.
+func (p *gatewayProcess) serveListeners(ctx context.Context, server *protocol.Server) error {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
+	metricsServer := &http.Server{
+		Addr: p.settings.MetricsListenAddress, Handler: routes, ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout,
+	}
+	defer metricsServer.Close()
+	failures := make(chan error, 2)
+	go func() {
+		failures <- fmt.Errorf("listen_address: %w", server.Serve(p.settings.ListenAddress, func(address net.Addr) {
+			p.logger.Info("gateway is serving", "address", address)
+			go func() { failures <- fmt.Errorf("metrics_listen_address: %w", metricsServer.ListenAndServe()) }()
+		}))
+	}()
+	for {
+		select {
+		case err := <-failures:
+			return err
+		case <-ctx.Done():
+			if err := server.Shutdown(); err != nil {
+				p.logger.Warn("aborted the requests still in progress", "error", err)
+			}
+			return nil
+		case <-p.hangups:
+			if err := p.loadReloadableFiles(); err != nil {
+				p.logger.Error("reload failed; the previous files stay in use", "error", err)
+			} else {
+				p.logger.Info("reloaded the certificate and the keys of read URLs")
+			}
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"golang.org/x/time/rate"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+// indexContext is the context of every call of the index, which sets its own timeouts. The context of a request is
+// unsuitable: fasthttp reuses it, never cancels it on a disconnect, and cancels it when a graceful shutdown starts.
+var indexContext = context.Background()
+
+// objectBackend implements the library's backend.Backend. Its exported methods return only an s3err.S3Error.
+type objectBackend struct {
+	backend.BackendUnsupported
+	Options
+	failureLog rate.Sometimes
+}
+
+func newObjectBackend(options Options) *objectBackend {
+	return &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
+}
+
+func (b *objectBackend) String() string { return "Coralreel" }
+
+// StoresDotSegmentKeys says that "a/../b" is a key of its own.
+func (b *objectBackend) StoresDotSegmentKeys() bool { return true }
+
+// getRequest returns the request behind the context that the library passes to a backend.
+func getRequest(ctx context.Context) *fasthttp.RequestCtx { return ctx.(*fasthttp.RequestCtx) }
+
+// getAccessKey returns the key that signed the request, or "" for an anonymous one.
+func getAccessKey(ctx context.Context) string {
+	account, _ := ctx.Value(string(utils.ContextKeyAccount)).(auth.Account)
+	return account.Access
+}
+
+// submitRequest commits a change. newExtents are the videos that were uploaded for it.
+func (b *objectBackend) submitRequest(request index.Request, newExtents ...index.Extent) (index.Result, error) {
+	result, err := b.Index.Submit(indexContext, request)
+	if errors.Is(err, index.ErrInvalidRequest) {
+		b.Extents.DeleteVideos(newExtents)
+	}
+	return result, b.convertError(err)
+}

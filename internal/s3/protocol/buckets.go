@@ -1,0 +1,141 @@
+package protocol
+
+import (
+	"context"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coralreel/coralreel/internal/s3/access"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+func (b *objectBackend) findBucket(name string) (*index.Bucket, error) {
+	bucket, err := b.Index.GetBucket(indexContext, name)
+	return bucket, b.convertError(err)
+}
+
+// submitAsRoot refuses every other key, even one to which a policy grants s3:*.
+func (b *objectBackend) submitAsRoot(ctx context.Context, request index.Request) error {
+	if getAccessKey(ctx) != b.RootAccessKey {
+		return s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	_, err := b.submitRequest(request)
+	return err
+}
+
+func (b *objectBackend) updateBucket(ctx context.Context, name string, field index.BucketFields, values index.BucketSettings) error {
+	return b.submitAsRoot(ctx, index.Request{UpdateBucket: &index.UpdateBucket{Name: name, Fields: field, Settings: values}})
+}
+
+func (b *objectBackend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
+	if _, err := parseWriteOptions(ctx, "", nil); err != nil {
+		return err
+	}
+	if len(input.CreateBucketConfiguration.Tags) > 0 {
+		return newNotImplementedError("Tagging")
+	}
+	values := index.BucketSettings{ReadKeys: access.RotateReadKeys(nil)}
+	return b.submitAsRoot(ctx, index.Request{CreateBucket: &index.CreateBucket{Name: *input.Bucket, Settings: values}})
+}
+
+func (b *objectBackend) DeleteBucket(ctx context.Context, name string) error {
+	return b.submitAsRoot(ctx, index.Request{DeleteBucket: &index.DeleteBucket{Name: name}})
+}
+
+func (b *objectBackend) HeadBucket(_ context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
+	_, err := b.findBucket(*input.Bucket)
+	return &s3.HeadBucketOutput{}, err
+}
+
+func (b *objectBackend) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (s3response.ListAllMyBucketsResult, error) {
+	output := s3response.ListAllMyBucketsResult{Owner: s3response.CanonicalUser{ID: input.Owner}, Prefix: input.Prefix}
+	buckets, err := b.Index.ListBuckets(indexContext)
+	lastName := ""
+	for _, bucket := range buckets {
+		if bucket.Name <= input.ContinuationToken || !strings.HasPrefix(bucket.Name, input.Prefix) {
+			continue
+		}
+		if !input.IsAdmin {
+			if isVisible, err := input.IsVisible(ctx, bucket.Name, nil); err != nil {
+				return output, err
+			} else if !isVisible {
+				continue
+			}
+		}
+		if len(output.Buckets.Bucket) == int(input.MaxBuckets) {
+			output.ContinuationToken = lastName
+			break
+		}
+		entry := s3response.ListAllMyBucketsEntry{Name: bucket.Name, CreationDate: bucket.CreatedAt}
+		output.Buckets.Bucket = append(output.Buckets.Bucket, entry)
+		lastName = bucket.Name
+	}
+	return output, b.convertError(err)
+}
+
+// GetBucketAcl precedes every operation on a bucket. An empty ACL makes the root key its owner, and grants nothing.
+func (b *objectBackend) GetBucketAcl(_ context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
+	_, err := b.findBucket(*input.Bucket)
+	return nil, err
+}
+
+func (b *objectBackend) PutBucketPolicy(ctx context.Context, name string, policy []byte) error {
+	return b.updateBucket(ctx, name, index.FieldPolicy, index.BucketSettings{Policy: policy})
+}
+
+func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) error {
+	return b.PutBucketPolicy(ctx, name, nil)
+}
+
+func (b *objectBackend) GetBucketPolicy(_ context.Context, name string) ([]byte, error) {
+	bucket, err := b.findBucket(name)
+	if err != nil {
+		return nil, err
+	}
+	return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
+}
+
+func (b *objectBackend) PutBucketCors(ctx context.Context, name string, rules []byte) error {
+	return b.updateBucket(ctx, name, index.FieldCORS, index.BucketSettings{CORS: rules})
+}
+
+func (b *objectBackend) DeleteBucketCors(ctx context.Context, name string) error {
+	return b.PutBucketCors(ctx, name, nil)
+}
+
+func (b *objectBackend) GetBucketCors(_ context.Context, name string) ([]byte, error) {
+	bucket, err := b.findBucket(name)
+	if err != nil {
+		return nil, err
+	}
+	return requireDocument(bucket.CORS, s3err.ErrNoSuchCORSConfiguration)
+}
+
+func requireDocument(document []byte, absenceCode s3err.ErrorCode) ([]byte, error) {
+	if len(document) == 0 {
+		return nil, s3err.GetAPIError(absenceCode)
+	}
+	return document, nil
+}
+
+// The remaining methods report that a feature is off. Requests to turn one on get NotImplemented.
+
+func (b *objectBackend) GetBucketOwnershipControls(context.Context, string) (types.ObjectOwnership, error) {
+	return types.ObjectOwnershipBucketOwnerEnforced, nil
+}
+
+func (b *objectBackend) GetBucketVersioning(context.Context, string) (s3response.GetBucketVersioningOutput, error) {
+	return s3response.GetBucketVersioningOutput{}, nil
+}
+
+func (b *objectBackend) GetObjectLockConfiguration(context.Context, string) ([]byte, error) {
+	return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
+}
+
+func (b *objectBackend) GetBucketTagging(context.Context, string) (map[string]string, error) {
+	return nil, s3err.GetAPIError(s3err.ErrBucketTaggingNotFound)
+}

@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/middlewares"
+	"github.com/versity/versitygw/s3api/utils"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+const (
+	// defaultAlgorithm is computed if the client names none, as in S3.
+	defaultAlgorithm = string(types.ChecksumAlgorithmCrc64nvme)
+	fullObjectType   = string(types.ChecksumTypeFullObject)
+	compositeType    = string(types.ChecksumTypeComposite)
+)
+
+// Twelve request and response types have one *string field per algorithm, such as ChecksumCRC32.
+func getChecksumField(message any, algorithm string) reflect.Value {
+	return reflect.ValueOf(message).Elem().FieldByName("Checksum" + algorithm)
+}
+
+// listChecksums returns the values of the checksum fields of *message.
+func listChecksums(message any) (checksums []index.Checksum) {
+	for _, algorithm := range types.ChecksumAlgorithm("").Values() {
+		if value := aws.ToString(getChecksumField(message, string(algorithm)).Interface().(*string)); value != "" {
+			checksums = append(checksums, index.Checksum{Algorithm: string(algorithm), Value: value})
+		}
+	}
+	return checksums
+}
+
+// setChecksum sets the field of *message that belongs to the checksum's algorithm.
+func setChecksum(message any, checksum index.Checksum) {
+	if checksum.Value != "" {
+		getChecksumField(message, checksum.Algorithm).Set(reflect.ValueOf(&checksum.Value))
+	}
+}
+
+func getHashType(algorithm string) utils.HashType { return utils.HashType(strings.ToLower(algorithm)) }
+
+// findDeclaredChecksum returns the algorithm that an upload names, if any. It has a value unless that is absent or
+// in a trailer, which the library verifies.
+func findDeclaredChecksum(ctx context.Context, input any, algorithm types.ChecksumAlgorithm, body io.Reader) index.Checksum {
+	if checksums := listChecksums(input); len(checksums) > 0 {
+		return checksums[0] // The library refuses several.
+	}
+	if trailer, hasTrailer := body.(middlewares.ChecksumReader); hasTrailer && trailer.Algorithm() != "" {
+		return index.Checksum{Algorithm: strings.ToUpper(trailer.Algorithm())}
+	}
+	return cmp.Or(findQueryChecksum(ctx), index.Checksum{Algorithm: string(algorithm)})
+}
+
+// findQueryChecksum returns the checksum in a presigned URL. It ignores that of an empty body, which SDKs add by
+// default because they presign without the body.
+func findQueryChecksum(ctx context.Context) index.Checksum {
+	for name, value := range getRequest(ctx).QueryArgs().All() {
+		algorithm, isChecksum := strings.CutPrefix(strings.ToUpper(string(name)), "X-AMZ-CHECKSUM-")
+		if !isChecksum || !slices.Contains(types.ChecksumAlgorithm("").Values(), types.ChecksumAlgorithm(algorithm)) {
+			continue
+		}
+		if emptyChecksum, err := computeChecksum(http.NoBody, algorithm); err == nil && emptyChecksum.Value != string(value) {
+			return index.Checksum{Algorithm: algorithm, Value: string(value)}
+		}
+	}
+	return index.Checksum{}
+}
+
+func computeChecksum(body io.Reader, algorithm string) (index.Checksum, error) {
+	hash, err := utils.NewHash(getHashType(algorithm))
+	if err != nil {
+		return index.Checksum{}, err
+	}
+	_, err = io.Copy(hash, body)
+	return index.Checksum{Algorithm: algorithm, Type: fullObjectType, Value: utils.Base64SumString(hash.Sum(nil))}, err
+}
+
+// combineChecksums returns the checksum of a multipart object. It is zero if a part has another algorithm.
+func combineChecksums(algorithm, checksumType string, parts []index.Part) (index.Checksum, error) {
+	if slices.ContainsFunc(parts, func(part index.Part) bool { return part.Checksum.Algorithm != algorithm }) {
+		return index.Checksum{}, nil
+	}
+	combineValues := concatenateCRCs
+	if checksumType == compositeType {
+		combineValues = computeCompositeValue
+	}
+	value, err := combineValues(algorithm, parts)
+	return index.Checksum{Algorithm: algorithm, Type: checksumType, Value: value}, err
+}
+
+func concatenateCRCs(algorithm string, parts []index.Part) (value string, err error) {
+	value = parts[0].Checksum.Value
+	for _, part := range parts[1:] {
+		value, err = utils.AddCRCChecksum(types.ChecksumAlgorithm(algorithm), value, part.Checksum.Value, part.SizeBytes)
+		if err != nil {
+			return "", err
+		}
+	}
+	return value, nil
+}
+
+func computeCompositeValue(algorithm string, parts []index.Part) (string, error) {
+	composite, err := utils.NewCompositeChecksumReader(getHashType(algorithm))
+	if err != nil {
+		return "", err
+	}
+	for _, part := range parts {
+		if err := composite.Process(part.Checksum.Value); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%s-%d", composite.Sum(), len(parts)), nil
+}

@@ -1,0 +1,154 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+// maxCopyAttempts bounds the attempts to copy a source that is overwritten meanwhile.
+const maxCopyAttempts = 4
+
+// copySource is the object that x-amz-copy-source names.
+type copySource struct {
+	*index.Object
+	name index.CopySource
+}
+
+func (b *objectBackend) findCopySource(header string, expectedOwner *string, conditions backend.PreConditions) (copySource, error) {
+	bucket, key, versionID, err := backend.ParseCopySource(header)
+	if err := cmp.Or(err, validateVersionID(versionID)); err != nil {
+		return copySource{}, err
+	}
+	if owner := aws.ToString(expectedOwner); owner != "" && owner != b.RootAccessKey {
+		return copySource{}, s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	object, err := b.Index.Lookup(indexContext, bucket, key)
+	if err != nil {
+		return copySource{}, b.convertError(err)
+	}
+	source := copySource{object, index.CopySource{Bucket: bucket, Key: key, Version: object.Version}}
+	return source, backend.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions)
+}
+
+// CopyObject moves no bytes: the copy refers to the extents of its source.
+func (b *objectBackend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (
+	output s3response.CopyObjectOutput, err error,
+) {
+	options, optionsErr := parseWriteOptions(ctx, *input.Key, input.Metadata)
+	condition, conditionErr := parseWriteCondition(input.IfMatch, input.IfNoneMatch)
+	if err := cmp.Or(optionsErr, conditionErr); err != nil {
+		return output, err
+	}
+	for range maxCopyAttempts {
+		output.CopyObjectResult, err = b.attemptCopy(&input, options, condition)
+		if !errors.Is(err, errConflict) {
+			break
+		}
+	}
+	return output, err
+}
+
+func (b *objectBackend) attemptCopy(input *s3response.CopyObjectInput, options writeOptions, condition index.Condition) (
+	*s3response.CopyObjectResult, error,
+) {
+	source, err := b.findCopySource(*input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
+		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
+		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return nil, err
+	}
+	object, err := b.deriveCopy(source, input, options)
+	if err != nil {
+		return nil, b.convertError(err)
+	}
+	put := &index.PutObject{Bucket: *input.Bucket, Key: *input.Key, Object: object, Condition: condition, Source: &source.name}
+	result, err := b.submitRequest(index.Request{PutObject: put})
+	if err != nil {
+		return nil, err
+	}
+	output := &s3response.CopyObjectResult{
+		ETag: &object.ETag, LastModified: &result.ModifiedAt, ChecksumType: types.ChecksumType(object.Checksum.Type),
+	}
+	setChecksum(output, object.Checksum)
+	return output, nil
+}
+
+// deriveCopy returns the row of a copy, without extents. It reads the source only to compute another kind of checksum.
+func (b *objectBackend) deriveCopy(source copySource, input *s3response.CopyObjectInput, options writeOptions) (index.Object, error) {
+	object := *source.Object
+	object.Extents = nil
+	object.StorageClass = options.storageClass
+	algorithm := strings.ToUpper(string(input.ChecksumAlgorithm))
+	isSameKey := source.name.Bucket == *input.Bucket && source.name.Key == *input.Key
+	if input.MetadataDirective == types.MetadataDirectiveReplace {
+		object.Metadata = options.metadata
+		object.Headers = buildHeaders(input.ContentType, input.ContentEncoding, input.ContentDisposition,
+			input.ContentLanguage, input.CacheControl, input.Expires)
+	} else if isSameKey && input.StorageClass == "" && algorithm == "" {
+		return object, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
+	if algorithm == "" || algorithm == source.Checksum.Algorithm && source.Checksum.Type == fullObjectType {
+		return object, nil
+	}
+	body, err := b.Extents.OpenRange(source.Extents, 0, source.SizeBytes)
+	if err != nil {
+		return object, err
+	}
+	defer body.Close()
+	object.Parts = slices.Clone(object.Parts)
+	for partIndex := range object.Parts {
+		object.Parts[partIndex].Checksum = ""
+	}
+	object.Checksum, err = computeChecksum(body, algorithm)
+	return object, err
+}
+
+// UploadPartCopy streams the bytes, because a range need not consist of whole extents.
+func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (
+	output s3response.CopyPartResult, err error,
+) {
+	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	upload, err := b.findActiveUpload(ctx, name)
+	if err != nil {
+		return output, err
+	}
+	source, err := b.findCopySource(*input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
+		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
+		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return output, err
+	}
+	offset, length, err := backend.ParseCopySourceRange(source.SizeBytes, aws.ToString(input.CopySourceRange))
+	if err != nil {
+		return output, err
+	}
+	length = min(length, source.SizeBytes-offset) // For "bytes=N-", the library returns one byte too many.
+	if length > maxBodyBytes {
+		return output, s3err.GetCopySourceObjectTooLargeErr(maxBodyBytes)
+	}
+	body, err := b.Extents.OpenRange(source.Extents, offset, length)
+	if err != nil {
+		return output, b.convertError(err)
+	}
+	defer body.Close()
+	part, err := b.storePart(name, upload, *input.PartNumber, body, index.Checksum{})
+	output = s3response.CopyPartResult{ETag: &part.ETag, LastModified: part.ModifiedAt}
+	if upload.Checksum.Algorithm != "" {
+		setChecksum(&output, part.Checksum)
+	}
+	return output, err
+}

@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+func (b *objectBackend) DeleteObject(_ context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+	keyErrors, err := b.deleteKeys(*input.Bucket, []types.ObjectIdentifier{{
+		Key: input.Key, VersionId: input.VersionId,
+		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
+	}})
+	return &s3.DeleteObjectOutput{}, cmp.Or(err, keyErrors[0])
+}
+
+func (b *objectBackend) DeleteObjects(_ context.Context, input *s3.DeleteObjectsInput) (output s3response.DeleteResult, err error) {
+	keyErrors, err := b.deleteKeys(*input.Bucket, input.Delete.Objects)
+	if err != nil {
+		return output, err
+	}
+	for objectIndex, object := range input.Delete.Objects {
+		if keyErr := keyErrors[objectIndex]; keyErr != nil {
+			output.Error = append(output.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, keyErr))
+		} else {
+			output.Deleted = append(output.Deleted, types.DeletedObject{Key: object.Key, VersionId: object.VersionId})
+		}
+	}
+	return output, nil
+}
+
+// deleteKeys deletes objects in one request, and returns the outcome of each.
+func (b *objectBackend) deleteKeys(bucket string, objects []types.ObjectIdentifier) (keyErrors []error, err error) {
+	keyErrors = make([]error, len(objects))
+	request := &index.DeleteObjects{Bucket: bucket}
+	var submittedIndexes []int
+	for objectIndex, object := range objects {
+		condition, err := b.buildDeleteCondition(bucket, object)
+		keyErrors[objectIndex] = b.convertError(err)
+		if err == nil {
+			request.Objects = append(request.Objects, index.Deletion{Key: *object.Key, Condition: condition})
+			submittedIndexes = append(submittedIndexes, objectIndex)
+		}
+	}
+	if len(submittedIndexes) == 0 {
+		return keyErrors, nil
+	}
+	result, err := b.submitRequest(index.Request{DeleteObjects: request})
+	if err != nil {
+		return keyErrors, err
+	}
+	for resultIndex, objectIndex := range submittedIndexes {
+		keyErrors[objectIndex] = b.convertError(result.GetKeyError(resultIndex))
+	}
+	return keyErrors, nil
+}
+
+// buildDeleteCondition evaluates a condition on the size or the time itself, and binds the deletion to that version.
+func (b *objectBackend) buildDeleteCondition(bucket string, target types.ObjectIdentifier) (index.Condition, error) {
+	if err := cmp.Or(validateKey(*target.Key), validateVersionID(aws.ToString(target.VersionId))); err != nil {
+		return index.Condition{}, err
+	}
+	if target.Size == nil && target.LastModifiedTime == nil {
+		return index.Condition{IfETag: aws.ToString(target.ETag)}, nil
+	}
+	object, err := b.Index.Lookup(indexContext, bucket, *target.Key)
+	if err != nil {
+		return index.Condition{}, err
+	}
+	err = backend.EvaluateObjectDeletePreconditions(object.ETag, object.ModifiedAt, object.SizeBytes,
+		backend.ObjectDeletePreconditions{IfMatch: target.ETag, IfMatchLastModTime: target.LastModifiedTime, IfMatchSize: target.Size})
+	return index.Condition{IfETag: object.ETag, IfVersion: object.Version}, err
+}

@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/access"
+	"github.com/coralreel/coralreel/internal/s3/extents"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+var refusalCodes = map[index.Refusal]s3err.ErrorCode{
+	index.ErrNoSuchBucket:       s3err.ErrNoSuchBucket,
+	index.ErrBucketExists:       s3err.ErrBucketAlreadyOwnedByYou,
+	index.ErrBucketNotEmpty:     s3err.ErrBucketNotEmpty,
+	index.ErrNoSuchKey:          s3err.ErrNoSuchKey,
+	index.ErrPreconditionFailed: s3err.ErrPreconditionFailed,
+	index.ErrNoSuchUpload:       s3err.ErrNoSuchUpload,
+	index.ErrInvalidPart:        s3err.ErrInvalidPart,
+	index.ErrTooManyExtents:     s3err.ErrEntityTooLarge,
+}
+
+var (
+	errConflict = newError(http.StatusConflict, "ConditionalRequestConflict",
+		"The object changed during the request. Repeat the request.")
+	errRequestTimeout = newError(http.StatusBadRequest, "RequestTimeout",
+		"The body of the request did not arrive within the timeout.")
+)
+
+func newError(status int, code, format string, arguments ...any) error {
+	return s3err.APIError{Code: code, Description: fmt.Sprintf(format, arguments...), HTTPStatusCode: status}
+}
+
+func newNotImplementedError(feature string) error {
+	return newError(http.StatusNotImplemented, "NotImplemented", "%s is not implemented.", feature)
+}
+
+func newArgumentError(format string, arguments ...any) error {
+	return newError(http.StatusBadRequest, "InvalidArgument", format, arguments...)
+}
+
+func newRequestError(format string, arguments ...any) error {
+	return newError(http.StatusBadRequest, "InvalidRequest", format, arguments...)
+}
+
+// convertError returns nil or an s3err.S3Error. The cause of a 503 is only logged, because it names internal addresses.
+func (b *objectBackend) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if s3Error, isS3Error := errors.AsType[s3err.S3Error](err); isS3Error {
+		return s3Error
+	}
+	refusal, _ := errors.AsType[index.Refusal](err)
+	if code, hasCode := refusalCodes[refusal]; hasCode {
+		return s3err.GetAPIError(code)
+	}
+	component := "video store"
+	switch {
+	case refusal == index.ErrSourceChanged:
+		return errConflict
+	case refusal == index.ErrExtentExpired:
+		return errRequestTimeout
+	case refusal != "":
+		return newRequestError("%v", err)
+	case errors.Is(err, extents.ErrBusy):
+		return s3err.GetAPIError(s3err.ErrSlowDown)
+	case errors.Is(err, client.ErrTooLarge):
+		return newError(http.StatusBadRequest, "EntityTooLarge",
+			"The gateway's extent_bytes exceeds the cluster's upload.max_bytes. Lower it, or upload smaller parts.")
+	case errors.Is(err, index.ErrUnavailable):
+		component = "index"
+	}
+	b.failureLog.Do(func() { b.Logger.Error("request failed", "error", err) })
+	return access.NewUnavailableError(component)
+}

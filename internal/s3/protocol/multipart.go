@@ -1,0 +1,164 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"strconv"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (
+	s3response.InitiateMultipartUploadResult, error,
+) {
+	options, err := parseWriteOptions(ctx, *input.Key, input.Metadata)
+	if err != nil {
+		return s3response.InitiateMultipartUploadResult{}, err
+	}
+	upload := index.Upload{
+		Key:          *input.Key,
+		Initiator:    getAccessKey(ctx),
+		StorageClass: options.storageClass,
+		Checksum:     index.Checksum{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)},
+		Metadata:     options.metadata,
+		Headers: buildHeaders(input.ContentType, input.ContentEncoding, input.ContentDisposition,
+			input.ContentLanguage, input.CacheControl, input.Expires),
+	}
+	result, err := b.submitRequest(index.Request{CreateUpload: &index.CreateUpload{Bucket: *input.Bucket, Upload: upload}})
+	return s3response.InitiateMultipartUploadResult{Bucket: *input.Bucket, Key: *input.Key, UploadId: result.UploadID}, err
+}
+
+// findActiveUpload returns an upload that is not completed, unless the request has an unsupported option.
+func (b *objectBackend) findActiveUpload(ctx context.Context, name index.UploadName) (*index.Upload, error) {
+	if _, err := parseWriteOptions(ctx, name.Key, nil); err != nil {
+		return nil, err
+	}
+	upload, err := b.Index.GetUpload(indexContext, name)
+	if err == nil && upload.Completion != nil {
+		err = index.ErrNoSuchUpload
+	}
+	return upload, b.convertError(err)
+}
+
+func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	upload, err := b.findActiveUpload(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	declared := findDeclaredChecksum(ctx, input, input.ChecksumAlgorithm, input.Body)
+	isOptional := upload.Checksum.Algorithm == "" || declared.Algorithm == "" && upload.Checksum.Type == fullObjectType
+	if declared.Algorithm != upload.Checksum.Algorithm && !isOptional {
+		return nil, s3err.GetChecksumTypeMismatchErr(
+			types.ChecksumAlgorithm(upload.Checksum.Algorithm), types.ChecksumAlgorithm(cmp.Or(declared.Algorithm, "null")))
+	}
+	part, err := b.storePart(name, upload, *input.PartNumber, newRequestBody(ctx, input.Body, input.ContentLength), declared)
+	if err != nil {
+		return nil, err
+	}
+	output := &s3.UploadPartOutput{ETag: &part.ETag}
+	if declared.Algorithm != "" || upload.Checksum.Algorithm != "" {
+		setChecksum(output, part.Checksum)
+	}
+	return output, nil
+}
+
+func (b *objectBackend) storePart(name index.UploadName, upload *index.Upload, number int32, body io.Reader,
+	declared index.Checksum,
+) (index.Part, error) {
+	declared.Algorithm = cmp.Or(declared.Algorithm, upload.Checksum.Algorithm)
+	part, err := b.storeBody(body, declared, upload.StorageClass)
+	if err != nil {
+		return index.Part{}, err
+	}
+	part.Number = int(number)
+	result, err := b.submitRequest(index.Request{PutPart: &index.PutPart{UploadName: name, Part: part}}, part.Extents...)
+	part.ModifiedAt = result.ModifiedAt
+	return part, err
+}
+
+func (b *objectBackend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
+	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	if input.IfMatchInitiatedTime != nil {
+		upload, err := b.findActiveUpload(ctx, name)
+		if err != nil {
+			return err
+		}
+		if upload.CreatedAt.Unix() != input.IfMatchInitiatedTime.Unix() {
+			return s3err.GetAPIError(s3err.ErrPreconditionFailed)
+		}
+	}
+	_, err := b.submitRequest(index.Request{AbortUpload: &index.AbortUpload{UploadName: name}})
+	return err
+}
+
+func parsePartMarker(marker *string) (int, error) {
+	number, err := strconv.ParseUint(cmp.Or(aws.ToString(marker), "0"), 10, 31)
+	if err != nil {
+		return 0, newArgumentError("The part number marker must be an integer of at least 0.")
+	}
+	return int(number), nil
+}
+
+func (b *objectBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) (output s3response.ListPartsResult, err error) {
+	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
+	marker, markerErr := parsePartMarker(input.PartNumberMarker)
+	upload, err := b.findActiveUpload(ctx, name)
+	if err := cmp.Or(markerErr, err); err != nil {
+		return output, err
+	}
+	parts, isTruncated, err := b.Index.ListParts(indexContext, name, marker, int(*input.MaxParts))
+	output = s3response.ListPartsResult{
+		Bucket: name.Bucket, Key: name.Key, UploadID: name.UploadID,
+		Initiator:         s3response.Initiator{ID: upload.Initiator},
+		Owner:             s3response.Owner{ID: b.RootAccessKey},
+		StorageClass:      getStorageClass(upload.StorageClass),
+		ChecksumAlgorithm: types.ChecksumAlgorithm(upload.Checksum.Algorithm),
+		ChecksumType:      types.ChecksumType(upload.Checksum.Type),
+		PartNumberMarker:  marker, MaxParts: int(*input.MaxParts), IsTruncated: isTruncated,
+	}
+	for _, part := range parts {
+		entry := s3response.Part{PartNumber: part.Number, ETag: part.ETag, Size: part.SizeBytes, LastModified: part.ModifiedAt}
+		if upload.Checksum.Algorithm != "" {
+			setChecksum(&entry, part.Checksum)
+		}
+		output.Parts = append(output.Parts, entry)
+		output.NextPartNumberMarker = part.Number
+	}
+	return output, b.convertError(err)
+}
+
+func (b *objectBackend) ListMultipartUploads(_ context.Context, input *s3.ListMultipartUploadsInput) (
+	s3response.ListMultipartUploadsResult, error,
+) {
+	query := buildListQuery(input.Prefix, input.Delimiter, input.KeyMarker, input.MaxUploads)
+	query.AfterUploadID = aws.ToString(input.UploadIdMarker)
+	page, err := b.Index.ListUploads(indexContext, *input.Bucket, query)
+	output := s3response.ListMultipartUploadsResult{
+		Bucket: *input.Bucket, Prefix: query.Prefix, Delimiter: query.Delimiter, MaxUploads: query.Limit,
+		KeyMarker: query.After, UploadIDMarker: query.AfterUploadID,
+		IsTruncated: page.IsTruncated, NextKeyMarker: page.NextAfter, NextUploadIDMarker: page.NextAfterUploadID,
+	}
+	for _, entry := range page.Entries {
+		upload := entry.Value
+		output.Uploads = append(output.Uploads, s3response.Upload{
+			Key: entry.Key, UploadID: upload.ID, Initiated: upload.CreatedAt,
+			Initiator:         s3response.Initiator{ID: upload.Initiator},
+			Owner:             s3response.Owner{ID: b.RootAccessKey},
+			StorageClass:      getStorageClass(upload.StorageClass),
+			ChecksumAlgorithm: types.ChecksumAlgorithm(upload.Checksum.Algorithm),
+			ChecksumType:      types.ChecksumType(upload.Checksum.Type),
+		})
+	}
+	for _, prefix := range page.CommonPrefixes {
+		output.CommonPrefixes = append(output.CommonPrefixes, s3response.CommonPrefix{Prefix: prefix})
+	}
+	return output, b.convertError(err)
+}

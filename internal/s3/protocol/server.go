@@ -1,0 +1,147 @@
+// Package protocol serves the S3 API, which docs/s3.md describes. The library versitygw parses, authenticates and
+// authorizes requests, and calls objectBackend, which keeps names in package index and bytes in package extents.
+//
+// Invariants:
+//   - A body reaches the index only after its io.EOF, at which the library reports a wrong digest or trailer.
+//   - Strings of a request alias a buffer that fasthttp reuses, so nothing retains them. The index copies its arguments.
+//   - An option that the gateway does not apply is refused with NotImplemented.
+package protocol
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/controllers"
+	"github.com/versity/versitygw/s3api/middlewares"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/access"
+	"github.com/coralreel/coralreel/internal/s3/extents"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+const (
+	// Region is the region that the gateway reports. It accepts signatures for any.
+	Region = "us-east-1"
+	// HealthPath answers 200 while the gateway can serve reads. No bucket name starts with an underscore.
+	HealthPath = "/_health"
+)
+
+// Options configure a Server. All but TLSConfig are required.
+type Options struct {
+	Index          *index.Index
+	Extents        *extents.Store
+	RootAccessKey  string
+	RootSecret     string
+	MinPartBytes   int64
+	MaxConnections int
+	TLSConfig      *tls.Config
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Server serves the S3 API on one address.
+type Server struct {
+	api      *s3api.S3ApiServer
+	backend  *objectBackend
+	accounts auth.IAMService
+	root     middlewares.RootUserConfig
+	metrics  *requestMetrics
+	// idleTimeout bounds each read from a connection.
+	idleTimeout time.Duration
+	onListen    func(net.Addr)
+}
+
+// NewServer returns a Server that is ready to Serve.
+func NewServer(options Options) (*Server, error) {
+	s := &Server{
+		backend:     newObjectBackend(options),
+		accounts:    access.Accounts{Index: options.Index, RootAccessKey: options.RootAccessKey},
+		root:        middlewares.RootUserConfig{Access: options.RootAccessKey, Secret: options.RootSecret},
+		metrics:     newRequestMetrics(options.Registerer),
+		idleTimeout: defaultIdleTimeout,
+	}
+	var err error
+	s.api, err = s3api.New(s.backend, s.root, Region, s.accounts, nil, nil, nil, s.metrics,
+		s3api.WithQuiet(),
+		s3api.WithKeepAlive(),
+		s3api.WithAllowAnyRegion(),
+		s3api.WithDisableACL(),
+		s3api.WithListBucketsScope(auth.ListBucketsScopeAccessible),
+		s3api.WithConcurrencyLimiter(options.MaxConnections, options.MaxConnections),
+		s3api.WithMiddleware("/", s.serveRequest),
+		s3api.WithOnListenAddrs(func(addresses []net.Addr) { s.onListen(addresses[0]) }),
+		s3api.WithWrapListener(func(listener net.Listener) net.Listener {
+			listener = timeoutListener{listener, s.idleTimeout}
+			if options.TLSConfig == nil {
+				return listener
+			}
+			return tls.NewListener(listener, options.TLSConfig)
+		}))
+	return s, err
+}
+
+// Serve listens on address, calls onListen, and serves until Shutdown.
+func (s *Server) Serve(address string, onListen func(net.Addr)) error {
+	s.onListen = onListen
+	return s.api.ServeMultiPort([]string{address})
+}
+
+// Shutdown closes the listener, and waits up to 10 s for the requests in progress.
+func (s *Server) Shutdown() error { return s.api.ShutDown() }
+
+// serveRequest wraps every request. The body of a download is sent after it returns.
+func (s *Server) serveRequest(c fiber.Ctx) error {
+	startedAt := time.Now()
+	err := s.routeRequest(c)
+	header := &c.Response().Header
+	header.Set("X-Content-Type-Options", "nosniff")
+	// Any uploader chooses its content type. Media types are exempt, because they run no script.
+	mediaType := videoid.FindMediaType(string(header.ContentType()))
+	if mediaType == videoid.MediaTypeUnknown || mediaType.IsXML() {
+		header.Set("Content-Security-Policy", "sandbox")
+	}
+	s.metrics.recordRequest(c, time.Since(startedAt))
+	return err
+}
+
+// routeRequest serves the requests that the library lacks, and passes the others to it.
+func (s *Server) routeRequest(c fiber.Ctx) error {
+	uri := c.Request().URI()
+	path := string(uri.PathOriginal())
+	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch {
+	case strings.HasPrefix(path, access.ReadPathPrefix):
+		return s.runOperation(c, "SignedRead", func() error { return s.serveSignedRead(c, path) })
+	case path == HealthPath:
+		return s.runOperation(c, "Health", func() error { return s.backend.Index.CheckHealth(indexContext) })
+	case bucketName != "" && key == "" && uri.QueryArgs().Has("lifecycle") && c.Method() != http.MethodOptions:
+		return s.runOperation(c, "BucketLifecycle", func() error { return s.serveLifecycle(c, bucketName) })
+	}
+	if subresourceIndex := slices.IndexFunc(unsupportedSubresources, uri.QueryArgs().Has); subresourceIndex >= 0 {
+		err := newNotImplementedError("The subresource ?" + unsupportedSubresources[subresourceIndex])
+		return s.runOperation(c, unknownOperation, func() error { return err })
+	}
+	return c.Next()
+}
+
+// runOperation answers an error of serve as the library answers its own.
+func (s *Server) runOperation(c fiber.Ctx, operation string, serve func() error) error {
+	setOperation(c, operation)
+	err := s.backend.convertError(serve())
+	if err == nil {
+		return nil
+	}
+	c.Set("Cache-Control", "no-store")
+	fail := func(fiber.Ctx) (*controllers.Response, error) { return &controllers.Response{}, err }
+	return controllers.ProcessController(c, fail, operation, &controllers.Services{})
+}

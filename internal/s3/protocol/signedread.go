@@ -1,0 +1,144 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/coralreel/coralreel/internal/s3/access"
+	"github.com/coralreel/coralreel/internal/s3/extents"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+// defaultMaxAge applies to a signed read of an object without Cache-Control, unless it is a playlist.
+const defaultMaxAge = time.Hour
+
+// serveSignedRead serves a path that access.SignReadPath has signed. The path is the credential, so every origin
+// may read it.
+func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
+	c.Set("Access-Control-Allow-Origin", "*")
+	c.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Length, Content-Range, ETag")
+	switch c.Method() {
+	case http.MethodGet, http.MethodHead:
+	case http.MethodOptions:
+		c.Set("Access-Control-Allow-Headers", "If-Match, If-None-Match, If-Range, Range, *")
+		c.Set("Access-Control-Max-Age", "86400")
+		c.Status(http.StatusNoContent)
+		return nil
+	default:
+		return s3err.GetMethodNotAllowedErr(c.Method(), s3err.ResourceTypeObject, []string{http.MethodGet, http.MethodHead})
+	}
+	signedPath, _, err := s.authorizeReadPath(path)
+	if err != nil {
+		return err
+	}
+	read := objectRead{
+		bucket:        signedPath.Bucket,
+		key:           signedPath.Key,
+		preconditions: backend.PreConditions(utils.ParsePreconditionHeaders(c)),
+		byteRange:     c.Get("Range"),
+		ifRange:       c.Get("If-Range"),
+	}
+	selected, err := s.backend.selectRange(read)
+	var body *extents.Reader
+	if err == nil && c.Method() == http.MethodGet {
+		body, err = s.backend.openSelection(read, &selected)
+	}
+	if errors.Is(err, s3err.GetAPIError(s3err.ErrNotModified)) {
+		c.Status(http.StatusNotModified)
+	} else if err != nil {
+		return err
+	} else {
+		writeSelection(c, selected, body)
+	}
+	c.Set("ETag", selected.ETag)
+	c.Set(cacheControlHeader, limitCacheControl(getCacheControl(read.key, selected.Object), time.Until(signedPath.ExpiresAt)))
+	return nil
+}
+
+// authorizeReadPath gives an absent bucket the same answer as a wrong signature.
+func (s *Server) authorizeReadPath(path string) (access.ReadPath, *index.Bucket, error) {
+	signedPath, err := access.ParseReadPath(path)
+	if err != nil {
+		return signedPath, nil, newError(http.StatusForbidden, "AccessDenied", "The URL is malformed: %v.", err)
+	}
+	bucket, err := s.backend.Index.GetBucket(indexContext, signedPath.Bucket)
+	switch {
+	case err != nil && !errors.Is(err, index.ErrNoSuchBucket):
+	case err != nil || !signedPath.IsSignedByAny(bucket.ReadKeys):
+		err = newError(http.StatusForbidden, "AccessDenied", "The URL's signature matches no read key of the bucket.")
+	case !time.Now().Before(signedPath.ExpiresAt):
+		err = newError(http.StatusForbidden, "AccessDenied", "The URL expired at %s.", signedPath.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	return signedPath, bucket, err
+}
+
+// writeSelection sends no user metadata. body is nil for HEAD.
+func writeSelection(c fiber.Ctx, selected selection, body *extents.Reader) {
+	for name, value := range selected.Headers {
+		if name != expiresHeader {
+			c.Set(name, value)
+		}
+	}
+	c.Set("Accept-Ranges", "bytes")
+	response := c.Response()
+	response.Header.SetLastModified(selected.ModifiedAt)
+	response.Header.SetContentLength(int(selected.length))
+	if selected.isPartial {
+		c.Status(http.StatusPartialContent)
+		c.Set("Content-Range", selected.formatContentRange())
+	}
+	if body != nil {
+		response.SetBodyStream(body, int(selected.length))
+	}
+}
+
+// isPlaylist reports whether a player resolves relative paths against the object's URL.
+func isPlaylist(key string, object *index.Object) bool {
+	contentType := strings.ToLower(object.Headers[contentTypeHeader])
+	return strings.Contains(contentType, "mpegurl") || strings.Contains(contentType, "dash+xml") ||
+		slices.Contains([]string{".m3u8", ".m3u", ".mpd"}, strings.ToLower(filepath.Ext(key)))
+}
+
+func getCacheControl(key string, object *index.Object) string {
+	if cacheControl := object.Headers[cacheControlHeader]; cacheControl != "" || !isPlaylist(key, object) {
+		return cacheControl
+	}
+	return "max-age=0" // A live playlist is overwritten every few seconds.
+}
+
+// limitCacheControl keeps the restrictions of an object's Cache-Control, and lets no cache serve it beyond lifetime.
+func limitCacheControl(cacheControl string, lifetime time.Duration) string {
+	lifetimeSeconds := uint64(max(0, lifetime/time.Second))
+	maxAgeSeconds := uint64(defaultMaxAge / time.Second)
+	restrictions := ""
+	for directive := range strings.SplitSeq(strings.ToLower(cacheControl), ",") {
+		name, value, _ := strings.Cut(directive, "=")
+		name = strings.TrimSpace(name)
+		switch name {
+		case "no-store", "no-cache", "private", "no-transform", "immutable":
+			restrictions += ", " + name
+		case "max-age":
+			maxAgeSeconds = parseAgeSeconds(value)
+		case "s-maxage":
+			restrictions += fmt.Sprintf(", s-maxage=%d", min(parseAgeSeconds(value), lifetimeSeconds))
+		}
+	}
+	return fmt.Sprintf("max-age=%d, must-revalidate%s", min(maxAgeSeconds, lifetimeSeconds), restrictions)
+}
+
+// parseAgeSeconds returns 0 for a malformed value, and the maximum for one that overflows.
+func parseAgeSeconds(value string) uint64 {
+	seconds, _ := strconv.ParseUint(strings.Trim(value, `" `), 10, 64)
+	return seconds
+}
