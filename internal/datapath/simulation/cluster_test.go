@@ -27,6 +27,7 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
+	"github.com/coralreel/coralreel/internal/testutil/replay"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -110,11 +111,24 @@ type process struct {
 // runSimulation runs scenario on a started cluster, in its own bubble.
 func runSimulation(t *testing.T, settings settings, scenario func(*cluster)) {
 	t.Helper()
+	runSimulationWithSeed(t, max(*seedFlag, 1), settings, scenario)
+}
+
+// runSimulationWithSeed derives the latencies, the interleaving and the data path's random numbers from seed.
+func runSimulationWithSeed(t *testing.T, seed uint64, settings settings, scenario func(*cluster)) {
+	t.Helper()
+	replayMessage := "replay: " + formatReplayCommand(t.Name(), seed)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(replayMessage)
+		}
+	})
 	synctest.Test(t, func(t *testing.T) {
+		replay.SetSeed(seed, replayMessage)
 		ctx, cancel := context.WithCancel(t.Context())
 		cluster := &cluster{
 			settings: settings, t: t, startedAt: time.Now(), ctx: ctx, signer: videotest.NewSigner(),
-			random: rand.New(rand.NewPCG(settings.seed, 1)), network: newNetwork(), history: newHistory(),
+			random: rand.New(rand.NewPCG(seed, 1)), network: newNetwork(), history: newHistory(),
 		}
 		defer cluster.shutDown(cancel)
 		cluster.bootstrapMap = createMap(t, settings)
@@ -165,6 +179,9 @@ func (cluster *cluster) waitUntilReady() {
 func (cluster *cluster) shutDown(cancel context.CancelFunc) {
 	cluster.withLock(cluster.checkAllVideosLocked)
 	cluster.reportViolation()
+	if *digestsFlag {
+		cluster.printDigest()
+	}
 	cancel()
 	cluster.crashNodes(cluster.listNodes()...)
 	time.Sleep(shutdownTime)

@@ -2,14 +2,16 @@
 // testing/synctest, with a simulated transport, simulated controllers and in-memory disks.
 // It consists of tests only.
 //
-//	go test ./internal/datapath/simulation                                    everything, with the default seeds
-//	go test ./internal/datapath/simulation -run TestSeeds -seeds 10000        more seeds
-//	go test ./internal/datapath/simulation -run TestSeeds -seed 17 -count 20  replay one seed; -trace prints every event
-//	go run ./internal/datapath/simulation/mutate                              remove each guard, and expect a failure
+//	go test ./internal/datapath/simulation                          everything, with the default seeds
+//	go test ./internal/datapath/simulation -run TestName -seed 17   one test with another seed; -trace prints every event
+//	go run ./test/explore                                           everything, with new seeds
+//	go run ./internal/datapath/simulation/mutate                    remove each guard, and expect a failure
 //
-// A seed fixes the topology, the settings, the video bytes, and the time, kind and operands of every
-// client operation and fault. It does not fix the order of goroutines that are runnable at the same
-// instant, the iteration order of maps, or the random numbers of the production code (video keys,
-// upload groups, jitter). A replay therefore repeats the schedule but not the exact interleaving,
-// and a failure prints the trace of the affected video, so that it can be analyzed without one.
+// A run replays exactly, and each failure prints the command that repeats it. The seed fixes the
+// latencies, the order of goroutines and of maps, and the random numbers of the production code. In
+// a seeded test it also fixes the topology, the client operations and the faults. For that,
+// TestMain builds the package a second time with the overlay of package replay.
+//
+// Any change to the code gives a seed another interleaving. So a test must pass with every seed,
+// and an expected failure or a mutant must fail with every seed.
 package simulation

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -16,20 +15,13 @@ import (
 )
 
 var (
-	seedFlag      = flag.Uint64("seed", 0, "the first seed of a seeded test; without -seeds, the only one")
+	seedFlag      = flag.Uint64("seed", 0, "the seed of each directed scenario, and the first or, without -seeds, only one of a seeded test")
 	seedCountFlag = flag.Uint64("seeds", 0, "the number of seeds of a seeded test")
 	// Each start can hide a bug that the other shows.
 	skipReadyWaitFlag = flag.Bool("skip-ready-wait", false, "start every scenario while some holders may still be catching up")
 )
 
 const defaultSeedCount = 200
-
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // The heap of a run is small, and a quarter of the time would go to collecting it.
-	// A sync.Pool keeps a finished cluster's buffers for one more collection, so without a limit each heap goal exceeds the last.
-	debug.SetMemoryLimit(8 << 30)
-	m.Run()
-}
 
 func TestSeeds(t *testing.T) {
 	runSeeds(t, defaultSeedCount, runRandomSchedule, []string{
@@ -43,7 +35,7 @@ func TestSeeds(t *testing.T) {
 // runSeeds runs scenario once per seed. The default seeds together must contain each of requiredEvents, so that
 // a change to a generator cannot remove a kind of fault unnoticed.
 func runSeeds(t *testing.T, defaultCount uint64, scenario func(*cluster, *rand.Rand), requiredEvents []string) {
-	testName, firstSeed, seedCount := t.Name(), max(*seedFlag, 1), max(*seedCountFlag, 1)
+	firstSeed, seedCount := max(*seedFlag, 1), max(*seedCountFlag, 1)
 	if *seedFlag == 0 && *seedCountFlag == 0 {
 		seedCount = defaultCount
 	}
@@ -62,14 +54,9 @@ func runSeeds(t *testing.T, defaultCount uint64, scenario func(*cluster, *rand.R
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			t.Cleanup(func() {
-				if t.Failed() {
-					t.Logf("replay: go test ./internal/datapath/simulation -run %s -seed %d -count 20", testName, seed)
-				}
-			})
 			random := rand.New(rand.NewPCG(seed, 0))
 			var counts map[string]int
-			runSimulation(t, drawSettings(seed, random), func(cluster *cluster) {
+			runSimulationWithSeed(t, seed, drawSettings(seed, random), func(cluster *cluster) {
 				scenario(cluster, random)
 				cluster.withLock(func() { counts = maps.Clone(cluster.counts) })
 			})

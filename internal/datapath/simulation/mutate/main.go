@@ -1,5 +1,6 @@
 // Command mutate removes each safety guard of the data path and the store in turn, and shows that a
-// test fails without it. It uses `go test -overlay`, so the source tree is never changed.
+// test fails without it. It uses `go test -overlay`, so the source tree is never changed, and each
+// simulation replays exactly.
 //
 //	go run ./internal/datapath/simulation/mutate [-seeds N] [-only TEXT]
 //
@@ -9,7 +10,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -22,6 +22,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/coralreel/coralreel/internal/testutil/replay"
 )
 
 const (
@@ -49,7 +51,7 @@ func evaluateGuards(ctx context.Context, filter string, seedCount int) error {
 	for index, guard := range guards {
 		workers.Go(func() (err error) {
 			if rows[index], err = evaluateGuard(ctx, guard, seedCount); err != nil {
-				errs[index] = fmt.Errorf("guard=%q: %w", guard.description, err)
+				errs[index] = fmt.Errorf("%w\nreplay: go run %s/mutate -only %q", err, simulationPackage, guard.description)
 			}
 			return nil
 		})
@@ -103,19 +105,12 @@ func buildMutant(ctx context.Context, guard guard, directory string) (string, er
 	if err != nil {
 		return "", err
 	}
-	sourcePath, overlayPath, executable := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant.test")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{guard.path: sourcePath}})
-	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(mutatedSource), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-		return "", err
-	}
 	testPackage := simulationPackage
 	if guard.isInStore() {
 		testPackage = "./" + storeDirectory
 	}
-	if output, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable, testPackage).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("compile the mutant: %w\n%s", err, output)
-	}
-	return executable, nil
+	build := replay.Build{Package: testPackage, ReplacedFiles: map[string]string{guard.path: mutatedSource}}
+	return replay.BuildTest(ctx, build, directory)
 }
 
 // findViolations runs tests, and returns the violations that they report. A panic or a timeout is none.
