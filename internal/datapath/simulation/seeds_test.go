@@ -46,7 +46,7 @@ func runSeeds(t *testing.T, defaultCount uint64, scenario func(*cluster, *rand.R
 			t.Logf("total %s: %d", name, totals[name])
 		}
 		for _, name := range requiredEvents {
-			if endedCount >= defaultCount && totals[name] == 0 {
+			if firstSeed == 1 && endedCount >= defaultCount && totals[name] == 0 {
 				t.Errorf("none of seedCount=%d seeds has event=%q", endedCount, name)
 			}
 		}

@@ -2,7 +2,7 @@
 // test fails without it. It uses `go test -overlay`, so the source tree is never changed, and each
 // simulation replays exactly.
 //
-//	go run ./internal/datapath/simulation/mutate [-seeds N] [-only TEXT]
+//	go run ./internal/datapath/simulation/mutate [-only TEXT] [-seed N] [-interleavings N] [-seeds N]
 //
 // Run it from the module's root. It prints one table row per guard, and exits with status 1 if the
 // test of any guard passes without that guard.
@@ -32,26 +32,39 @@ const (
 	coresPerMutant = 3
 )
 
+// options are the command's flags.
+type options struct {
+	filter                       string
+	firstSeed, interleavingCount uint64
+	scheduleCount                int
+}
+
 func main() {
-	seedCount := flag.Int("seeds", 0, "also count how many of this many random seeds fail")
-	filter := flag.String("only", "", "remove only the guards whose description contains this text")
+	var options options
+	flag.StringVar(&options.filter, "only", "", "remove only the guards whose description contains this text")
+	flag.Uint64Var(&options.firstSeed, "seed", 1, "the first seed of each guard's simulation test")
+	flag.Uint64Var(&options.interleavingCount, "interleavings", 1, "require that test to fail with this many seeds")
+	flag.IntVar(&options.scheduleCount, "seeds", 0, "also count how many of this many random schedules fail")
 	flag.Parse()
-	if err := evaluateGuards(context.Background(), *filter, *seedCount); err != nil {
+	if err := evaluateGuards(context.Background(), options); err != nil {
 		fmt.Fprintln(os.Stderr, "mutate:", err)
 		os.Exit(1)
 	}
 }
 
-// evaluateGuards evaluates the guards whose description contains filter in parallel, and prints the table.
-func evaluateGuards(ctx context.Context, filter string, seedCount int) error {
-	guards := slices.DeleteFunc(append(listGuards(), listStoreGuards()...), func(guard guard) bool { return !strings.Contains(guard.description, filter) })
+// evaluateGuards evaluates the guards whose description contains options.filter in parallel, and prints the table.
+func evaluateGuards(ctx context.Context, options options) error {
+	guards := slices.DeleteFunc(append(listGuards(), listStoreGuards()...), func(guard guard) bool {
+		return !strings.Contains(guard.description, options.filter)
+	})
 	rows, errs := make([]string, len(guards)), make([]error, len(guards))
 	var workers errgroup.Group
 	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/coresPerMutant))
 	for index, guard := range guards {
 		workers.Go(func() (err error) {
-			if rows[index], err = evaluateGuard(ctx, guard, seedCount); err != nil {
-				errs[index] = fmt.Errorf("%w\nreplay: go run %s/mutate -only %q", err, simulationPackage, guard.description)
+			rows[index], err = evaluateGuard(ctx, guard, options)
+			if err != nil {
+				errs[index] = fmt.Errorf("guard=%q: %w", guard.description, err)
 			}
 			return nil
 		})
@@ -62,7 +75,7 @@ func evaluateGuards(ctx context.Context, filter string, seedCount int) error {
 }
 
 // evaluateGuard returns the guard's table row, or an error if its test passes without it.
-func evaluateGuard(ctx context.Context, guard guard, seedCount int) (row string, err error) {
+func evaluateGuard(ctx context.Context, guard guard, options options) (row string, err error) {
 	directory, err := os.MkdirTemp("", "coralreel-mutate-")
 	if err != nil {
 		return "", err
@@ -76,13 +89,22 @@ func evaluateGuard(ctx context.Context, guard guard, seedCount int) (row string,
 	if guard.isInStore() {
 		pattern = regexp.MustCompile(`_test\.go:\d+: (.{1,100})`)
 	}
-	violations := findViolations(ctx, executable, pattern, "-test.run", "^"+guard.test+"$")
-	if len(violations) == 0 {
-		return "", fmt.Errorf("test=%s reports no violation without the guard", guard.test)
+	var violations []string
+	for seed := options.firstSeed; seed < options.firstSeed+max(options.interleavingCount, 1); seed++ {
+		arguments := []string{"-test.run", "^" + guard.test + "$"}
+		if !guard.isInStore() {
+			arguments = append(arguments, "-seed", fmt.Sprint(seed))
+		}
+		violations = findViolations(ctx, executable, pattern, arguments...)
+		if len(violations) == 0 {
+			return "", fmt.Errorf("test=%s reports no violation without the guard\nreplay: go run %s/mutate -only %q -seed %d",
+				guard.test, simulationPackage, guard.description, seed)
+		}
 	}
 	seedResult := "not run"
-	if seedCount > 0 && !guard.isInStore() {
-		seedResult = fmt.Sprintf("%d of %d", len(findViolations(ctx, executable, pattern, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seedCount))), seedCount)
+	if options.scheduleCount > 0 && !guard.isInStore() {
+		failures := findViolations(ctx, executable, pattern, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(options.scheduleCount))
+		seedResult = fmt.Sprintf("%d of %d", len(failures), options.scheduleCount)
 	}
 	return fmt.Sprintf("| %s | `%s` | %s | %s |\n", guard.description, guard.test, violations[0], seedResult), nil
 }

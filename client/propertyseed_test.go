@@ -1,0 +1,3 @@
+package client
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package httpserver
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package status
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package liveness
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package durability
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package erasure
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

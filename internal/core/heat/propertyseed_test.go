@@ -1,0 +1,3 @@
+package heat
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

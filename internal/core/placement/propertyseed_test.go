@@ -1,0 +1,3 @@
+package placement
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

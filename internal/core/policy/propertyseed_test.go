@@ -1,0 +1,3 @@
+package policy
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package videoid_test
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

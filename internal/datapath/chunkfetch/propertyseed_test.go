@@ -1,0 +1,3 @@
+package chunkfetch
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

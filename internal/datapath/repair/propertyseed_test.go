@@ -1,0 +1,3 @@
+package repair
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

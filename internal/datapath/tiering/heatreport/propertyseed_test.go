@@ -1,0 +1,3 @@
+package heatreport
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package blobstore_test
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

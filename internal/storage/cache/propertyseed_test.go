@@ -1,0 +1,3 @@
+package cache
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

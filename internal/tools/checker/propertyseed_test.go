@@ -1,0 +1,3 @@
+package checker
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

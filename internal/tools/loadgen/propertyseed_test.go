@@ -1,0 +1,3 @@
+package loadgen
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,3 @@
+package rpc
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/coralreel/coralreel/internal/testutil/replay"
+)
+
+const (
+	simulationPackage = "./internal/datapath/simulation"
+	// seedsPerRound is the number of schedules that each seeded test of the simulation runs in one round.
+	seedsPerRound = 50
+)
+
+var (
+	replayCommandPattern = regexp.MustCompile(`replay: (go test .*)`)
+	failedTestPattern    = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+	testFunctionPattern  = regexp.MustCompile(`^(Test\w+)\((?s:.*)\brapid\.`)
+)
+
+// suite is a test executable whose runs a seed determines.
+type suite struct {
+	packagePath        string
+	executable         string
+	listArguments      func(seed uint64) []string
+	listReplayCommands func(seed uint64, output string) []string
+}
+
+// buildSuites compiles the suites that have a test matching pattern.
+func buildSuites(ctx context.Context, pattern, buildDirectory string) (suites []suite, err error) {
+	topLevelPattern, _, _ := strings.Cut(pattern, "/")
+	selector, err := regexp.Compile(topLevelPattern)
+	if err != nil {
+		return nil, fmt.Errorf("parse -run: %w", err)
+	}
+	executable, err := replay.BuildTest(ctx, replay.Build{Package: simulationPackage}, buildDirectory)
+	if err != nil {
+		return nil, err
+	}
+	simulationTests, err := exec.CommandContext(ctx, executable, "-test.list", "^Test").Output()
+	if err != nil {
+		return nil, fmt.Errorf("list the tests of package=%s: %w", simulationPackage, err)
+	}
+	if slices.ContainsFunc(strings.Fields(string(simulationTests)), selector.MatchString) {
+		suites = append(suites, describeSimulation(executable, pattern))
+	}
+	propertyTests, err := findPropertyTests(os.DirFS("."))
+	if err != nil {
+		return nil, err
+	}
+	for directory, testNames := range propertyTests {
+		testNames = slices.DeleteFunc(testNames, func(name string) bool { return !selector.MatchString(name) })
+		if len(testNames) == 0 {
+			continue
+		}
+		added := describeProperties("./"+directory, filepath.Join(buildDirectory, fmt.Sprint(len(suites), ".test")), testNames)
+		output, err := exec.CommandContext(ctx, "go", "test", "-c", "-o", added.executable, added.packagePath).CombinedOutput()
+		if err != nil {
+			return nil, fmt.Errorf("compile package=%s: %w\n%s", added.packagePath, err, output)
+		}
+		suites = append(suites, added)
+	}
+	if len(suites) == 0 {
+		return nil, fmt.Errorf("no simulation or property test matches pattern=%q", pattern)
+	}
+	return suites, nil
+}
+
+func describeSimulation(executable, pattern string) suite {
+	return suite{
+		packagePath: simulationPackage,
+		executable:  executable,
+		listArguments: func(seed uint64) []string {
+			return []string{
+				"-test.run", pattern, "-test.skip", "^TestRunsReplayExactly$",
+				"-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(seedsPerRound), fmt.Sprintf("-skip-ready-wait=%t", seed%2 == 0),
+			}
+		},
+		listReplayCommands: func(_ uint64, output string) []string { return findCaptures(replayCommandPattern, output) },
+	}
+}
+
+func describeProperties(packagePath, executable string, testNames []string) suite {
+	return suite{
+		packagePath: packagePath,
+		executable:  executable,
+		listArguments: func(seed uint64) []string {
+			return []string{"-test.run", "^(" + strings.Join(testNames, "|") + ")$", "-rapid.seed", fmt.Sprint(seed), "-rapid.nofailfile"}
+		},
+		listReplayCommands: func(seed uint64, output string) (commands []string) {
+			for _, testName := range findCaptures(failedTestPattern, output) {
+				commands = append(commands, fmt.Sprintf("go test %s -run '^%s$' -rapid.seed %d", packagePath, testName, seed))
+			}
+			return commands
+		},
+	}
+}
+
+// findCaptures returns the distinct values of the first group of pattern in text.
+func findCaptures(pattern *regexp.Regexp, text string) (captures []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		captures = append(captures, match[1])
+	}
+	slices.Sort(captures)
+	return slices.Compact(captures)
+}
+
+// findPropertyTests returns the names of the test functions of module that use package rapid, by directory.
+func findPropertyTests(module fs.FS) (map[string][]string, error) {
+	testNames := map[string][]string{}
+	err := fs.WalkDir(module, ".", func(filePath string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(filePath, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(module, filePath)
+		if err != nil || !strings.Contains(string(source), `"pgregory.net/rapid"`) {
+			return err
+		}
+		directory := path.Dir(filePath)
+		for function := range strings.SplitSeq(string(source), "\nfunc ") {
+			if match := testFunctionPattern.FindStringSubmatch(function); match != nil {
+				testNames[directory] = append(testNames[directory], match[1])
+			}
+		}
+		return nil
+	})
+	return testNames, err
+}
