@@ -131,7 +131,8 @@ func printIssuedProcesses(output io.Writer, issued []provision.IssuedProcess) {
 }
 
 func printStripeLayout(output io.Writer, layout provision.StripeLayout) {
-	fmt.Fprintf(output, "stripe.width = %d: the storage ratio of cold videos is %.2f bytes per byte. It cannot change later.\n",
+	fmt.Fprintf(output, "stripe.width = %d: the storage ratio of cold videos is %.2f bytes per byte, "+
+		"plus start shards and headers. It cannot change later.\n",
 		layout.Width, layout.StorageRatio)
 	if layout.SpareMachineCount == 0 {
 		fmt.Fprintln(output, "A region has no spare machine, so a dead one there is repaired only once you replace it or add a node.")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -36,6 +37,7 @@ type simulateFlags struct {
 	halfLife                       time.Duration
 	budgetPercent                  float64
 	prices                         policy.Prices
+	stripeWidth                    int
 	shouldVaryPrices, shouldReplay bool
 	isJSON                         bool
 }
@@ -67,6 +69,7 @@ func newSimulateCommand() *cobra.Command {
 	flagSet.StringVar(&flags.logPath, "log", "", "access log `FILE` to use instead of a synthetic trace; - is standard input")
 	flagSet.Uint16Var(&flags.sliceKiB, "slice-kib", 0, "divide each read into range requests of this many KiB, as a CDN does")
 	flagSet.DurationVar(&flags.halfLife, "half-life", policy.DefaultHalfLife, "value of heat.half_life")
+	flagSet.IntVar(&flags.stripeWidth, "stripe-width", config.Default().Stripe.Width, "value of stripe.width")
 	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare,
 		"fast-tier budget, all copies counted, in percent of the library's bytes")
 	flagSet.Float64Var(&flags.prices.FastPerGBMonth, "fast-price", defaults.FastPerGBMonth, "dollars per GB-month on the fast tier")
@@ -109,6 +112,9 @@ func (flags *simulateFlags) runSimulation() error {
 	if flags.sliceKiB > 0 && flags.sliceKiB < minSliceKiB {
 		return newUsageError("--slice-kib=%d is below the minimum of %d", flags.sliceKiB, minSliceKiB)
 	}
+	if flags.stripeWidth < clustermap.MinWidth || flags.stripeWidth > clustermap.MaxWidth {
+		return newUsageError("--stripe-width=%d must be from %d to %d", flags.stripeWidth, clustermap.MinWidth, clustermap.MaxWidth)
+	}
 	trace, err := flags.loadTrace()
 	if err != nil {
 		return err
@@ -117,6 +123,7 @@ func (flags *simulateFlags) runSimulation() error {
 		trace = policysim.SliceTrace(trace, int64(flags.sliceKiB)<<10)
 	}
 	ctx, options := flags.command.Context(), policysim.Options{BudgetShare: flags.budgetPercent / 100, Prices: flags.prices}
+	options.StripeWidth = flags.stripeWidth
 	flags.printProgress("Simulating %.3g days of %d videos...", trace.Duration.Hours()/24, len(trace.Videos))
 	var output simulateOutput
 	if output.Report, err = policysim.Simulate(ctx, trace, options); err != nil {
@@ -174,7 +181,8 @@ func (flags *simulateFlags) readLog() (*policysim.Trace, error) {
 
 func (flags *simulateFlags) runReplay() error {
 	if err := flags.rejectFlags("with --replay", "reads", "days", "log", "half-life", "budget-percent", "vary-prices", "plot", "slice-kib",
-		"fast-price", "capacity-price", "cross-region-price", "disk-operation-price", "slow-read-price"); err != nil {
+		"fast-price", "capacity-price", "cross-region-price", "disk-operation-price", "slow-read-price",
+		"stripe-width"); err != nil {
 		return err
 	}
 	directory := resolveDirectory(flags.directory)

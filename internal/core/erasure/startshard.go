@@ -23,7 +23,11 @@ func (codec *Codec) getWidth() int { return codec.fragmentCount / 3 }
 
 // HasStartShards reports whether the video's stripe has start shards. At width 3 a region needs none.
 func (codec *Codec) HasStartShards(id videoid.ID) bool {
-	return id.GetSizeBytes() >= minStartShardVideoBytes && codec.dataCount > codec.getWidth()
+	return codec.hasStartShardsAtSize(id.GetSizeBytes())
+}
+
+func (codec *Codec) hasStartShardsAtSize(videoBytes int64) bool {
+	return videoBytes >= minStartShardVideoBytes && codec.dataCount > codec.getWidth()
 }
 
 func (codec *Codec) getStartShardBytes(id videoid.ID) int {

@@ -5,13 +5,15 @@ import (
 	"time"
 )
 
-// The storage layout that the prices apply to: two replicas per region, and a
-// 15-of-27 stripe with 9 fragments per region.
+// ReplicasPerRegion is the number of replicas that a region has of a hot video.
+const ReplicasPerRegion = 2
+
+// The policy prices a plain 15-of-27 code at every stripe width. These values only weigh its
+// thresholds. They are no estimate of stored bytes, which erasure.Codec.ComputeStripeBytes returns.
 const (
-	ReplicasPerRegion      = 2
-	StripeStorageRatio     = 1.8 // stripe bytes per video byte
-	RebuildCrossRegionRate = 0.4 // cross-region bytes per rebuilt byte
-	RebuildDiskOperations  = 15
+	codeStorageRatio       = 1.8 // coded bytes per video byte
+	rebuildCrossRegionRate = 0.4 // cross-region bytes per rebuilt byte
+	rebuildDiskOperations  = 15
 )
 
 const (
@@ -48,8 +50,8 @@ func (p Prices) WithDefaults() Prices {
 
 // ComputeColdReadCost returns the cost of one read that rebuilds servedBytes.
 func (p Prices) ComputeColdReadCost(servedBytes float64) float64 {
-	return servedBytes/BytesPerGB*RebuildCrossRegionRate*p.CrossRegionPerGB +
-		RebuildDiskOperations*p.PerDiskOperation + p.PerSlowRead
+	return servedBytes/BytesPerGB*rebuildCrossRegionRate*p.CrossRegionPerGB +
+		rebuildDiskOperations*p.PerDiskOperation + p.PerSlowRead
 }
 
 // computeBreakEvenRate returns the views per half-life at which one region's
@@ -59,7 +61,7 @@ func (p Prices) ComputeColdReadCost(servedBytes float64) float64 {
 func (p Prices) computeBreakEvenRate(sizeBytes float64, isCommitted bool) float64 {
 	costPerGBMonth := ReplicasPerRegion * p.FastPerGBMonth
 	if !isCommitted {
-		costPerGBMonth -= min(costPerGBMonth/2, StripeStorageRatio*p.CapacityPerGBMonth)
+		costPerGBMonth -= min(costPerGBMonth/2, codeStorageRatio*p.CapacityPerGBMonth)
 	}
 	costPerHalfLife := sizeBytes / BytesPerGB * costPerGBMonth / halfLivesPerMonth
 	return costPerHalfLife / p.ComputeColdReadCost(sizeBytes)

@@ -8,13 +8,9 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-const (
-	// encodeDiskOperations is one replica read per region plus 27 fragment writes.
-	encodeDiskOperations = RegionCount + 27
-	// rebuildRetention is how long a regional owner keeps rebuilt chunks after their last
-	// use, on average: for 4 s, which it checks once a second.
-	rebuildRetention = 4500 * time.Millisecond
-)
+// rebuildRetention is how long a regional owner keeps rebuilt chunks after their last
+// use, on average: for 4 s, which it checks once a second.
+const rebuildRetention = 4500 * time.Millisecond
 
 // Counters are the events that a running cluster also counts.
 type Counters struct {
@@ -53,19 +49,21 @@ type rebuild struct {
 type ledger struct {
 	videos      []Video
 	budgetShare float64
+	stripe      stripeModel
 
-	states         []videoState
-	rebuilds       [][RegionCount]rebuild
-	fastBytes      [RegionCount]int64 // both replicas counted
-	libraryBytes   int64
-	committedBytes int64 // video bytes that have a stripe
-	totals         totals
+	states       []videoState
+	rebuilds     [][RegionCount]rebuild
+	fastBytes    [RegionCount]int64 // both replicas counted
+	libraryBytes int64
+	stripeBytes  int64
+	totals       totals
 }
 
 func newLedger(trace *Trace, options Options) *ledger {
 	l := &ledger{
 		videos:      trace.Videos,
 		budgetShare: options.BudgetShare,
+		stripe:      newStripeModel(options.StripeWidth),
 		states:      make([]videoState, len(trace.Videos)),
 		rebuilds:    make([][RegionCount]rebuild, len(trace.Videos)),
 	}
@@ -73,7 +71,7 @@ func newLedger(trace *Trace, options Options) *ledger {
 		if video.CreatedAt < 0 {
 			l.states[index].isCommitted = true
 			l.libraryBytes += video.SizeBytes
-			l.committedBytes += video.SizeBytes
+			l.stripeBytes += l.stripe.computeStoredBytes(video.SizeBytes)
 		}
 	}
 	return l
@@ -105,7 +103,7 @@ func (l *ledger) uploadVideo(video VideoIndex) {
 func (l *ledger) deleteVideo(video VideoIndex) {
 	l.libraryBytes -= l.videos[video].SizeBytes
 	if l.states[video].isCommitted {
-		l.committedBytes -= l.videos[video].SizeBytes
+		l.stripeBytes -= l.stripe.computeStoredBytes(l.videos[video].SizeBytes)
 	}
 	for region := range RegionCount {
 		if l.hasReplicas(video, region) {
@@ -142,8 +140,8 @@ func (l *ledger) rebuildRange(read Read) {
 			l.totals.Rebuilds++
 		}
 		start := max(retained.prefixBytes, int64(float64(read.StartFraction)*float64(sizeBytes)))
-		l.totals.diskOperationCount += policy.RebuildDiskOperations
-		l.totals.crossRegionBytes += policy.RebuildCrossRegionRate * float64(prefixBytes-start)
+		l.totals.diskOperationCount += int64(l.stripe.dataFragmentCount)
+		l.totals.crossRegionBytes += l.stripe.getCrossRegionShare() * float64(prefixBytes-start)
 		retained.prefixBytes = prefixBytes
 	}
 }
@@ -163,8 +161,8 @@ func (l *ledger) releaseReplicas(video VideoIndex, region int) {
 	state := &l.states[video]
 	if !state.isCommitted {
 		state.isCommitted = true
-		l.committedBytes += l.videos[video].SizeBytes
-		l.totals.diskOperationCount += encodeDiskOperations
+		l.stripeBytes += l.stripe.computeStoredBytes(l.videos[video].SizeBytes)
+		l.totals.diskOperationCount += l.stripe.countEncodeOperations()
 	}
 	state.hasReplicas[region] = false
 	l.fastBytes[region] -= l.getReplicaBytes(video)
@@ -178,7 +176,7 @@ func (l *ledger) releaseReplicas(video VideoIndex, region int) {
 func (l *ledger) sampleStorage() {
 	l.totals.sampleCount++
 	l.totals.fastBytes += float64(l.fastBytes[0] + l.fastBytes[1] + l.fastBytes[2])
-	l.totals.stripeBytes += policy.StripeStorageRatio * float64(l.committedBytes)
+	l.totals.stripeBytes += float64(l.stripeBytes)
 	l.totals.libraryBytes += float64(l.libraryBytes)
 	l.samplePeak()
 }

@@ -11,6 +11,7 @@ type Report struct {
 	Trace       TraceSummary  `json:"trace"`
 	BudgetShare float64       `json:"budget_share"`
 	Prices      policy.Prices `json:"prices"`
+	StripeWidth int           `json:"stripe_width"`
 	Policies    []Result      `json:"policies"`
 	// Extensions are reference policies improved beyond their original design.
 	Extensions []Result `json:"extensions"`

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/policy"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // DefaultBudgetShare is the default of Options.BudgetShare.
@@ -23,15 +25,23 @@ type Options struct {
 	// library's bytes. Each region has a third.
 	BudgetShare float64
 	Prices      policy.Prices
+	// StripeWidth is stripe.width.
+	StripeWidth int
 }
 
 func (o Options) withDefaults() Options {
-	return Options{BudgetShare: cmp.Or(o.BudgetShare, DefaultBudgetShare), Prices: o.Prices.WithDefaults()}
+	return Options{
+		BudgetShare: cmp.Or(o.BudgetShare, DefaultBudgetShare), Prices: o.Prices.WithDefaults(),
+		StripeWidth: cmp.Or(o.StripeWidth, config.Default().Stripe.Width),
+	}
 }
 
 func (o Options) validateRanges() error {
 	if !(o.BudgetShare > 0 && o.BudgetShare <= unlimitedBudgetShare) {
 		return fmt.Errorf("budgetShare=%g must be above 0 and at most %d", o.BudgetShare, unlimitedBudgetShare)
+	}
+	if o.StripeWidth < clustermap.MinWidth || o.StripeWidth > clustermap.MaxWidth {
+		return fmt.Errorf("stripeWidth=%d must be from %d to %d", o.StripeWidth, clustermap.MinWidth, clustermap.MaxWidth)
 	}
 	p := o.Prices
 	for _, price := range []float64{p.FastPerGBMonth, p.CapacityPerGBMonth, p.CrossRegionPerGB, p.PerDiskOperation, p.PerSlowRead} {
@@ -118,7 +128,10 @@ func simulateVariants(ctx context.Context, trace *Trace, options Options, varian
 		}
 		group.Wait()
 	}
-	report := Report{Trace: summarizeTrace(trace, readCounts), BudgetShare: options.BudgetShare, Prices: options.Prices}
+	report := Report{
+		Trace: summarizeTrace(trace, readCounts), BudgetShare: options.BudgetShare, Prices: options.Prices,
+		StripeWidth: options.StripeWidth,
+	}
 	for _, result := range selectBestResults(simulations, trace, options.Prices) {
 		if result.Name == PolicyTinyLFUSized {
 			report.Extensions = append(report.Extensions, result)

@@ -148,6 +148,7 @@ func TestLedgerChargesAScriptedTrace(t *testing.T) {
 		t.Errorf("counters=%+v, expected %+v", actual.Counters, expected)
 	}
 	// The promoted video is released at step 65, after 16 idle half-lives, and the upload at step 8.
+	stripeBytes := float64(newStripeModel(9).computeStoredBytes(sizeBytes))
 	fastByteSteps := (2*64.5 + 6*8) * sizeBytes
 	for name, values := range map[string][2]float64{
 		"rebuildShare":  {actual.RebuildShare, 8.0 / 13},
@@ -155,7 +156,7 @@ func TestLedgerChargesAScriptedTrace(t *testing.T) {
 		"diskOperation": {actual.Costs.DiskOperations, (7*15 + 2 + 30) * 1e-7},
 		"slowReads":     {actual.Costs.SlowReads, 8 * 5e-5},
 		"fastTier":      {actual.Costs.FastTier, fastByteSteps / 1e9 * 0.08 / (30 * 48)},
-		"storageRatio":  {actual.StorageRatio, (fastByteSteps + 1.8*(100+92)*sizeBytes) / (2 * stepCount * sizeBytes)},
+		"storageRatio":  {actual.StorageRatio, (fastByteSteps + (100+92)*stripeBytes) / (2 * stepCount * sizeBytes)},
 	} {
 		if math.Abs(values[0]/values[1]-1) > 1e-9 {
 			t.Errorf("%s=%g, expected %g", name, values[0], values[1])

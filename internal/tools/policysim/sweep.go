@@ -51,6 +51,7 @@ func SimulateBudgets(ctx context.Context, trace *Trace, base Report) ([]Report, 
 		if factor != 1 {
 			var err error
 			options := Options{BudgetShare: min(factor*base.BudgetShare, unlimitedBudgetShare), Prices: base.Prices}
+			options.StripeWidth = base.StripeWidth
 			if report, err = Simulate(ctx, trace, options); err != nil {
 				return nil, fmt.Errorf("budgetShare=%g: %w", options.BudgetShare, err)
 			}
