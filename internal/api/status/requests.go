@@ -172,6 +172,9 @@ func explainFailureReason(reason string) (cause, firstStep string) {
 	case wire.StatusStalled.String(), wire.StatusDiskStalled.String():
 		return "the holders or their disks do not answer before the timeout",
 			"Check the links between regions for saturation or loss, and then the latency of the disks."
+	case wire.StatusMissing.String():
+		return "clients ask for videos of which no reachable holder has a record",
+			"If an import is running, wait for it. Otherwise start any stopped nodes, or import those videos from an export."
 	case wire.StatusDiskFull.String():
 		return "the holders' disks are full", freeSpaceStep
 	}

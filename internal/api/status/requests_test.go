@@ -26,6 +26,7 @@ func TestFailingRequestsChangeVerdict(t *testing.T) {
 			"105 of 224 reads in east failed in the last 30s. Main cause: the links between regions",
 		},
 		{"one of one", Requests{"delete": {1, reasons{"unreachable": 1}}}, VerdictDegraded, "reason=unreachable"},
+		{"absent video", Requests{"read": {1, reasons{"missing": 1}}}, VerdictDegraded, "no reachable holder has a record"},
 		{"uploads among reads", Requests{"read": {Total: 1e6}, "upload": {200, reasons{"disk_full": 20}}}, VerdictDegraded, "20 of 200 uploads"},
 		{"aborted long reads", Requests{"read": {0, reasons{"stalled": 12}}}, VerdictUnavailable, "12 of 12 reads"},
 	} {

@@ -42,18 +42,20 @@ func (stream *stream) fetchRange(ctx context.Context, chunkRange wire.ChunkRange
 				return answer
 			}
 		}
-		return stream.askResolvers(ctx, call)
+		return stream.searchUnlessAbsent(ctx, view, func(ctx context.Context) chunkfetch.Answer {
+			return stream.askResolvers(ctx, call)
+		})
 	})
 }
 
 // retryFetch repeats fetch under a fresh view, which outlasts a restart, a move or a failover.
 func (stream *stream) retryFetch(ctx context.Context, fetch func(context.Context, peer.View) chunkfetch.Answer) chunkfetch.Answer {
 	for attemptCount, delay := 1, firstRetryDelay; ; attemptCount, delay = attemptCount+1, 3*delay {
-		answer := chunkfetch.Answer{Err: wire.ErrStale}
+		answer := chunkfetch.Answer{Err: errUnknownGroup}
 		if view := stream.reader.Network.GetView(); view.HasGroup(stream.id.GetGroup()) {
 			answer = fetch(ctx, view)
 		}
-		if chunkfetch.IsFinal(answer.Err) {
+		if chunkfetch.IsFinal(answer.Err) || errors.Is(answer.Err, errAbsent) {
 			return answer
 		}
 		if stream.route = (chunkfetch.Route{}); attemptCount == 1 {
@@ -86,10 +88,13 @@ func (stream *stream) probeSources(ctx context.Context) error {
 	if stream.priority = wire.PriorityNew; stream.id.GetManifestBytes() == 0 {
 		return stream.probeChunks(ctx, 0)
 	}
-	return stream.retryFetch(ctx, func(ctx context.Context, _ peer.View) chunkfetch.Answer {
+	checkSources := func(ctx context.Context) chunkfetch.Answer {
 		return chunkfetch.Answer{Err: stream.reader.CheckSources(ctx, wire.ReadChunksRequest{
 			Range: wire.ChunkRange{ID: stream.id}, Priority: stream.priority, IsCommitted: stream.route.IsCommitted, IsHot: stream.route.MayBeHot,
 		})}
+	}
+	return stream.retryFetch(ctx, func(ctx context.Context, view peer.View) chunkfetch.Answer {
+		return stream.searchUnlessAbsent(ctx, view, checkSources)
 	}).Err
 }
 

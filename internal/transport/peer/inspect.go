@@ -21,6 +21,19 @@ type RecordLocations struct {
 	Failures           Failures // The holders that gave no usable answer.
 }
 
+// NewInspection returns the batch of InspectRecords, for a caller that needs each answer as it arrives.
+func NewInspection(
+	ids []videoid.ID, getSlots func(index int) clustermap.SlotSet, verifyFragments bool,
+) Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding] {
+	return Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding]{
+		Method: wire.Inspect, IDs: ids, GetSlots: getSlots,
+		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.InspectRequest {
+			return &wire.InspectRequest{IDs: ids, VerifyFragments: verifyFragments}
+		},
+		GetResults: func(_ clustermap.NodeIndex, response *wire.InspectResponse) []wire.Holding { return response.Holdings },
+	}
+}
+
 // InspectRecords asks the holders of the selected slots what they have on disk, and returns one RecordLocations per video.
 func InspectRecords(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet,
 	verifyFragments bool, options Options,
@@ -32,13 +45,8 @@ func InspectRecords(ctx context.Context, view View, ids []videoid.ID, getSlots f
 func InspectRecordsUntilSufficient(ctx context.Context, view View, ids []videoid.ID, getSlots func(index int) clustermap.SlotSet,
 	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool, verifyFragments bool, options Options,
 ) []RecordLocations {
-	batch := Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding]{
-		Method: wire.Inspect, IDs: ids, GetSlots: getSlots, IsSufficient: isSufficient,
-		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []Target) *wire.InspectRequest {
-			return &wire.InspectRequest{IDs: ids, VerifyFragments: verifyFragments}
-		},
-		GetResults: func(_ clustermap.NodeIndex, response *wire.InspectResponse) []wire.Holding { return response.Holdings },
-	}
+	batch := NewInspection(ids, getSlots, verifyFragments)
+	batch.IsSufficient = isSufficient
 	locationsByVideo := make([]RecordLocations, len(ids))
 	for target, holding := range batch.Scatter(ctx, view, options) {
 		locations := &locationsByVideo[target.Index]
