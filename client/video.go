@@ -124,7 +124,7 @@ func (c *Client) Demote(ctx context.Context, id string) error {
 	}
 	demotion := request{
 		method:      http.MethodPost,
-		path:        getVideoPath(parsedID) + "/demote",
+		path:        getVideoPath(parsedID) + "/release",
 		header:      c.newAuthorizedHeader(),
 		handlerTime: time.Minute,
 	}

@@ -20,7 +20,8 @@ paths:
       operationId: uploadVideo
       tags: [video]
       summary: Store a video, and return its ID once it is durable
-      security: [{uploadToken: []}, {adminToken: []}, {signedURL: []}]
+      description: The two content types of the S3 gateway need its token or the admin token. That token uploads no other type.
+      security: [{uploadToken: []}, {gatewayToken: []}, {adminToken: []}, {signedURL: []}]
       parameters:
         - {name: Content-Digest, in: header, description: "RFC 9530, with sha-256 or sha-512", schema: {type: string}}
         - &uploadAttempt {name: Upload-Attempt, in: header, description: A random key of the upload, schema: {type: string}}
@@ -35,6 +36,7 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "408": {description: The body made no progress for 30 s, content: &problem {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        "409": {description: The content type needs a finalized upgrade, content: *problem}
         "413": {description: The body exceeds upload.max_bytes or the limit of its URL, content: *problem}
         "415": {description: The body is a multipart form or is encoded, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -110,6 +112,7 @@ paths:
       tags: [video]
       summary: Delete a video permanently
       description: It is idempotent. A request that got 503 may still take effect.
+      security: [{deleteToken: []}, {gatewayToken: []}, {adminToken: []}]
       responses:
         "204": {description: "The tombstone is durable, and every connected node answers 410 within 5 s"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -210,6 +213,64 @@ paths:
                 properties: {url: {type: string}, expires_at: &time {type: string, format: date-time}, max_bytes: &count {type: integer, format: int64, minimum: 0}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /v1/read-urls:
+    post:
+      operationId: createReadURL
+      tags: [video]
+      summary: Create a private URL, which reads a video until it expires and hides its ID
+      security: [{uploadToken: []}, {adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id]
+              properties:
+                id: {$ref: "#/components/schemas/ID"}
+                expires_in_seconds: {type: integer, minimum: 1, maximum: 604800, description: 900 unless expires_at is set}
+                expires_at: {type: string, format: date-time, description: Equal values give equal URLs}
+      responses:
+        "201":
+          description: A relative URL that works on every node
+          content: {application/json: {schema: {type: object, required: [url, expires_at], properties: {url: {type: string}, expires_at: *time}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {description: "The upgrade is not finalized, or the node has no read-url.keys", content: *problem}
+
+  /v1/private/{token}:
+    parameters: [{name: token, in: path, required: true, description: From POST /v1/read-urls, schema: {type: string}}]
+    get:
+      operationId: readPrivateVideo
+      tags: [video]
+      summary: Read a video through a private URL
+      description: HEAD, ranges and preconditions work as on /v1/videos/{id}.
+      security: []
+      responses:
+        "200":
+          description: The whole video
+          headers: {ETag: *etag, Cache-Control: {required: true, schema: {type: string, pattern: '^public, max-age=\d+, must-revalidate$'}}}
+          content: {video/*: *binary, audio/*: *binary, image/*: *binary, text/*: *binary, application/*: *binary}
+        "206": {description: Ranges of the video}
+        "401": {description: The URL is invalid or has expired, content: *problem}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/videos/{id}/release:
+    parameters: [{$ref: "#/components/parameters/ID"}]
+    post:
+      operationId: releaseVideo
+      tags: [video]
+      summary: Demote a video now unless it is pinned, for the S3 storage class STANDARD_IA
+      security: [{gatewayToken: []}, {adminToken: []}]
+      responses:
+        "204": {description: The video is cold or pinned}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Deleted"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /healthz:
     get:
@@ -525,6 +586,8 @@ components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer, description: A line of admin.tokens}
     uploadToken: {type: http, scheme: bearer, description: A line of upload.tokens}
+    deleteToken: {type: http, scheme: bearer, description: A line of delete.tokens}
+    gatewayToken: {type: http, scheme: bearer, description: "A line of gateway.tokens, valid only for videos of the S3 gateway"}
     signedURL: {type: apiKey, in: query, name: signature, description: From POST /v1/upload-urls}
 
   parameters:

@@ -48,6 +48,7 @@ type gatewayProcess struct {
 	registry    *prometheus.Registry
 	hangups     chan os.Signal
 	certificate atomic.Pointer[tls.Certificate]
+	readURLKey  atomic.Pointer[string]
 }
 
 func runGateway(command *cobra.Command, flags *globalFlags) error {
@@ -82,6 +83,11 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 
 // loadReloadableFiles changes nothing after an error.
 func (p *gatewayProcess) loadReloadableFiles() error {
+	// Without this file the gateway sends no redirects.
+	readURLKey, err := p.settings.ReadSecret(secrets.ReadURLKeysFile)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
 	if p.settings.TLSCertificateFile != "" {
 		certificate, err := secrets.ReadKeyPair(p.settings.TLSCertificateFile, p.settings.TLSKeyFile)
 		if err != nil {
@@ -89,6 +95,7 @@ func (p *gatewayProcess) loadReloadableFiles() error {
 		}
 		p.certificate.Store(&certificate)
 	}
+	p.readURLKey.Store(&readURLKey)
 	return nil
 }
 
@@ -104,6 +111,7 @@ func (p *gatewayProcess) newServer(names *index.Index, storeClient *client.Clien
 		RootSecret:     rootSecret,
 		MinPartBytes:   p.settings.MinPartBytes,
 		MaxConnections: p.settings.MaxConnections,
+		GetReadURLKey:  func() string { return *p.readURLKey.Load() },
 		Logger:         p.logger,
 		Registerer:     p.registry,
 	}

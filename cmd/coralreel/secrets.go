@@ -46,6 +46,8 @@ The cluster key never changes, because every video ID depends on it.`
 		{"add-tokens", "Generate a new token of each kind, and keep the old ones valid", (*secrets.Authority).AddTokens,
 			"Then give clients the first lines of authority/*.tokens, and run 'coralreel secrets retire-tokens'."},
 		{"retire-tokens", "Invalidate all but the newest tokens", (*secrets.Authority).RetireTokens, ""},
+		{"rotate-read-url-keys", "Sign private URLs with the next key, and invalidate the oldest one",
+			(*secrets.Authority).RotateReadURLKeys, "Then copy authority/read-url.keys to every S3 gateway, and send it SIGHUP."},
 		{"add-ca", "Generate the next CA, and trust it besides the current one", (*secrets.Authority).AddCA,
 			"Then give authority/ca.crt to every client, proxy and Prometheus that trusts the cluster's CA, and restart the\n" +
 				"controllers one at a time, because etcd reads CA certificates only at start. Then run 'coralreel secrets switch-ca'."},

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func (checker *apiChecker) buildRequest(route *routers.Route, call apiCall) test
 		baseURL = node.URL
 	}
 	request := testcluster.Request{
-		Method: route.Method, URL: baseURL + strings.Replace(route.Path, "{id}", call.id, 1) + call.query, Header: http.Header{}, Body: []byte(call.body),
+		Method: route.Method, URL: baseURL + strings.NewReplacer("{id}", call.id, "{token}", call.id).Replace(route.Path) + call.query, Header: http.Header{}, Body: []byte(call.body),
 	}
 	if body := route.Operation.RequestBody; body != nil && body.Value.Content["application/json"] != nil {
 		request.Header.Set("Content-Type", "application/json")
@@ -85,7 +86,7 @@ func (checker *apiChecker) call(operationID string, expectedStatus int, call api
 	built, err := request.Build()
 	testcluster.Require(t, err)
 	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
-	input := &openapi3filter.RequestValidationInput{Request: built, PathParams: map[string]string{"id": call.id}, Route: route, Options: options}
+	input := &openapi3filter.RequestValidationInput{Request: built, PathParams: map[string]string{"id": call.id, "token": call.id}, Route: route, Options: options}
 	if expectedStatus < http.StatusBadRequest {
 		checker.succeeded[operationID] = true
 		err = openapi3filter.ValidateRequest(t.Context(), input)
@@ -142,16 +143,24 @@ func TestOpenAPIDescribesTheServer(t *testing.T) {
 	checker := newAPIChecker(t, cluster)
 	id := checker.checkVideoOperations()
 	checker.checkAdminOperations(id)
+	idBody := fmt.Sprintf(`{"id":%q}`, id)
+	token := filepath.Base(decodeField(t, checker.call("createReadURL", http.StatusCreated, apiCall{body: idBody}), "url"))
+	checker.call("readPrivateVideo", http.StatusOK, apiCall{id: token})
+	checker.call("readPrivateVideo", http.StatusUnauthorized, apiCall{id: id})
+	checker.call("releaseVideo", http.StatusNoContent, apiCall{id: id})
 	checker.call("deleteVideo", http.StatusNoContent, apiCall{id: id})
 	for operationID, route := range checker.routes {
 		if needsToken(route.Operation) {
 			checker.call(operationID, http.StatusUnauthorized, apiCall{id: id, lacksToken: true})
 		}
 		if route.Operation.Responses.Status(http.StatusNotFound) != nil {
-			checker.call(operationID, http.StatusNotFound, apiCall{id: "unknown"})
+			checker.call(operationID, http.StatusNotFound, apiCall{id: "unknown", body: map[string]string{"createReadURL": `{"id":"unknown"}`}[operationID]})
 		}
 		if route.Operation.Responses.Status(http.StatusGone) != nil {
-			checker.call(operationID, http.StatusGone, apiCall{id: id, body: map[string]string{"importVideo": "content"}[operationID]})
+			checker.call(operationID, http.StatusGone, apiCall{
+				id:   cmp.Or(map[string]string{"readPrivateVideo": token}[operationID], id),
+				body: map[string]string{"importVideo": "content", "createReadURL": idBody}[operationID],
+			})
 		}
 	}
 	checker.checkRecovery()

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-const demotionSuffix = "/demote"
+const demotionSuffix = "/release"
 
 // handleDemotion serves the storage class STANDARD_IA, so that an S3 gateway needs no access to the admin listener.
 func (server *Server) handleDemotion(request *http.Request) (response, error) {

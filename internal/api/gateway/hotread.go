@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -11,9 +10,8 @@ import (
 // isHotRead reports whether request reads a video, or its manifest, of which this
 // node has a replica, or has cached every requested chunk.
 func (server *Server) isHotRead(request *http.Request) bool {
-	name, isVideoPath := strings.CutPrefix(request.URL.Path, videoPathPrefix)
-	id, err := server.authenticateID([]byte(strings.TrimSuffix(name, manifestSuffix)))
-	if !isVideoPath || err != nil || request.Method != http.MethodGet && request.Method != http.MethodHead {
+	id, isValid := server.authenticatePath(request.URL.Path)
+	if !isValid || request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return false
 	}
 	if server.options.HasReplica != nil && server.options.HasReplica(id) {

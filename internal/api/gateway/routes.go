@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
@@ -48,6 +49,10 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{[]string{http.MethodPost}, kindOther, server.handleDemotion}, true
 	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.handleDelete}, true
+	case path == readURLsPath:
+		return route{[]string{http.MethodPost}, kindOther, server.handleReadURL}, true
+	case strings.HasPrefix(path, readurl.PathPrefix) && !strings.Contains(path[len(readurl.PathPrefix):], "/"):
+		return route{methods: readMethods}, true
 	case path == "/v1/upload-urls" && len(server.options.UploadURLKey) > 0:
 		return route{[]string{http.MethodPost}, kindOther, server.handleUploadURL}, true
 	case path == "/v1/discovery" && server.options.GetDiscovery != nil:

@@ -23,6 +23,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -47,6 +48,8 @@ type Options struct {
 	// UploadURLKey signs upload URLs and is equal on every node. It may be the cluster key.
 	// Without it, upload URLs are neither issued nor accepted.
 	UploadURLKey []byte
+	// GetReadURLKeys returns the keys of private URLs, the one that signs first. By default there are none.
+	GetReadURLKeys func() []string
 	// GetDiscovery returns the JSON body of GET /v1/discovery. If it is nil, that path does not exist.
 	GetDiscovery func() any
 	// GetMap returns the current cluster map. If it is nil, routing.Path does not exist.
@@ -89,16 +92,20 @@ func NewServer(options Options) *Server {
 	if options.IsGatewayToken == nil {
 		options.IsGatewayToken = options.IsAdminToken
 	}
+	if options.GetReadURLKeys == nil {
+		options.GetReadURLKeys = func() []string { return nil }
+	}
 	server := &Server{
 		options:      options,
 		cacheControl: fmt.Sprintf("public, max-age=%d, immutable", int64(options.CacheMaxAge.Seconds())),
 	}
 	server.connections = httpserver.New(httpserver.Options{
-		ReadPrefix: videoPathPrefix,
-		HealthPath: healthPath,
-		ServeRead:  server.serveRead,
-		IsHotRead:  server.isHotRead,
-		Handler:    http.HandlerFunc(server.routeRequest),
+		ReadPrefix:    videoPathPrefix,
+		PrivatePrefix: readurl.PathPrefix,
+		HealthPath:    healthPath,
+		ServeRead:     server.serveRead,
+		IsHotRead:     server.isHotRead,
+		Handler:       http.HandlerFunc(server.routeRequest),
 		CommonHeader: http.Header{
 			"Access-Control-Allow-Origin":   {"*"},
 			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},

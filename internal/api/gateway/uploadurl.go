@@ -81,22 +81,35 @@ func (server *Server) handleUploadURL(request *http.Request) (response, error) {
 // parseUploadURLRequest accepts an empty body, which selects the defaults.
 func parseUploadURLRequest(body io.Reader, maxUploadBytes int64) (uploadURLRequest, error) {
 	parameters := uploadURLRequest{ExpiresInSeconds: defaultURLLifetimeSeconds, MaxBytes: maxUploadBytes}
-	text, err := io.ReadAll(io.LimitReader(body, maxURLRequestBytes))
-	if err != nil {
-		return parameters, newRequestError(http.StatusBadRequest, "read body: %v", err)
+	if err := decodeURLRequest(body, &parameters, "empty or a JSON object with expires_in_seconds and max_bytes"); err != nil {
+		return parameters, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&parameters); err != nil && !errors.Is(err, io.EOF) {
-		return parameters, newRequestError(http.StatusBadRequest,
-			"body must be empty or a JSON object with expires_in_seconds and max_bytes: %v", err)
-	}
-	if parameters.ExpiresInSeconds < 1 || parameters.ExpiresInSeconds > maxURLLifetimeSeconds {
-		return parameters, newRequestError(http.StatusBadRequest,
-			"expires_in_seconds=%d is outside 1 to %d", parameters.ExpiresInSeconds, maxURLLifetimeSeconds)
+	if err := validateURLLifetime(parameters.ExpiresInSeconds); err != nil {
+		return parameters, err
 	}
 	if parameters.MaxBytes < 1 || parameters.MaxBytes > maxUploadBytes {
 		return parameters, newRequestError(http.StatusBadRequest, "max_bytes=%d is outside 1 to %d", parameters.MaxBytes, maxUploadBytes)
 	}
 	return parameters, nil
+}
+
+// decodeURLRequest leaves parameters unchanged if body is empty.
+func decodeURLRequest(body io.Reader, parameters any, expectedForm string) error {
+	text, err := io.ReadAll(io.LimitReader(body, maxURLRequestBytes))
+	if err != nil {
+		return newRequestError(http.StatusBadRequest, "read body: %v", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(parameters); err != nil && !errors.Is(err, io.EOF) {
+		return newRequestError(http.StatusBadRequest, "body must be %s: %v", expectedForm, err)
+	}
+	return nil
+}
+
+func validateURLLifetime(seconds int64) error {
+	if seconds < 1 || seconds > maxURLLifetimeSeconds {
+		return newRequestError(http.StatusBadRequest, "expires_in_seconds=%d is outside 1 to %d", seconds, maxURLLifetimeSeconds)
+	}
+	return nil
 }

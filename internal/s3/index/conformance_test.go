@@ -188,7 +188,7 @@ func testBuckets(t testing.TB, f *fixture) {
 	deletion := Request{DeleteBucket: &DeleteBucket{Name: testBucket}}
 	f.submitRequest(creation, ErrBucketExists)
 	settings := BucketSettings{Policy: []byte("policy"), CORS: []byte("cors"), RedirectURL: "url"}
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{testBucket, FieldPolicy | FieldCORS, settings}}, nil)
+	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldPolicy | FieldCORS, Settings: settings}}, nil)
 	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldCORS}}, nil)
 	bucket, err := f.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
@@ -216,7 +216,7 @@ func testSecrets(t testing.TB, f *fixture) {
 	f.submitRequest(creation, ErrAccessKeyExists)
 
 	settings := BucketSettings{ReadKeys: [][]byte{[]byte(secret)}}
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{testBucket, FieldReadKeys, settings}}, nil)
+	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldReadKeys, Settings: settings}}, nil)
 	bucket, err := command.GetBucket(t.Context(), testBucket)
 	requireSuccess(t, err)
 	requireEqual(t, "readKeys", bucket.ReadKeys, [][]byte{[]byte(secret)})

@@ -22,6 +22,9 @@ func (e *evaluation) updateBucket(request *UpdateBucket) error {
 	if err != nil {
 		return err
 	}
+	if request.IfPolicy != nil && *request.IfPolicy != string(bucket.Policy) {
+		return ErrPreconditionFailed
+	}
 	if request.Fields&FieldPolicy != 0 {
 		bucket.Policy = request.Settings.Policy
 	}

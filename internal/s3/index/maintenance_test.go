@@ -18,7 +18,7 @@ func (f *fixture) collectAllGarbage(expectedExtentCount int) {
 }
 
 func (f *fixture) setLifecycle(rules ...LifecycleRule) {
-	f.submitRequest(Request{UpdateBucket: &UpdateBucket{testBucket, FieldLifecycle, BucketSettings{Lifecycle: rules}}}, nil)
+	f.submitRequest(Request{UpdateBucket: &UpdateBucket{Name: testBucket, Fields: FieldLifecycle, Settings: BucketSettings{Lifecycle: rules}}}, nil)
 }
 
 // getLaterCalendar returns the first calendar in which a row that is written now has ageDays.

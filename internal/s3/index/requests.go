@@ -152,6 +152,8 @@ type UpdateBucket struct {
 	Name     string
 	Fields   BucketFields
 	Settings BucketSettings
+	// With IfPolicy, a bucket that has another policy gives ErrPreconditionFailed.
+	IfPolicy *string
 }
 
 // DeleteBucket fails with ErrBucketNotEmpty if the bucket has objects. Its uploads are aborted.

@@ -2534,9 +2534,9 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UpdateBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Fields"
 	o = append(o, 0xa6, 0x46, 0x69, 0x65, 0x6c, 0x64, 0x73)
@@ -2547,6 +2547,13 @@ func (z *UpdateBucket) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Settings")
 		return
+	}
+	// string "IfPolicy"
+	o = append(o, 0xa8, 0x49, 0x66, 0x50, 0x6f, 0x6c, 0x69, 0x63, 0x79)
+	if z.IfPolicy == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendString(o, *z.IfPolicy)
 	}
 	return
 }
@@ -2591,6 +2598,23 @@ func (z *UpdateBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settings")
 				return
 			}
+		case "IfPolicy":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.IfPolicy = nil
+			} else {
+				if z.IfPolicy == nil {
+					z.IfPolicy = new(string)
+				}
+				*z.IfPolicy, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IfPolicy")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2605,7 +2629,12 @@ func (z *UpdateBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UpdateBucket) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 9 + z.Settings.Msgsize()
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 7 + msgp.Uint32Size + 9 + z.Settings.Msgsize() + 9
+	if z.IfPolicy == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.StringPrefixSize + len(*z.IfPolicy)
+	}
 	return
 }
 

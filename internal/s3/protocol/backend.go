@@ -9,6 +9,7 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -46,8 +47,11 @@ func getAccessKey(ctx context.Context) string {
 // submitRequest commits a change. newExtents are the videos that were uploaded for it.
 func (b *objectBackend) submitRequest(request index.Request, newExtents ...index.Extent) (index.Result, error) {
 	result, err := b.Index.Submit(indexContext, request)
-	if errors.Is(err, index.ErrInvalidRequest) {
+	switch {
+	case errors.Is(err, index.ErrInvalidRequest):
 		b.Extents.DeleteVideos(newExtents)
+	case errors.Is(err, index.ErrNoSuchUpload) && request.PutPart != nil:
+		err = s3err.GetNoSuchUploadErr(request.PutPart.UploadID)
 	}
 	return result, b.convertError(err)
 }

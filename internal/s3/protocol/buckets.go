@@ -84,11 +84,14 @@ func (b *objectBackend) GetBucketAcl(_ context.Context, input *s3.GetBucketAclIn
 }
 
 func (b *objectBackend) PutBucketPolicy(ctx context.Context, name string, policy []byte) error {
+	if feature := access.FindUnsupportedFeature(policy); feature != "" {
+		return newNotImplementedError(feature)
+	}
 	return b.updateBucket(ctx, name, index.FieldPolicy, index.BucketSettings{Policy: policy})
 }
 
 func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) error {
-	return b.PutBucketPolicy(ctx, name, nil)
+	return b.updateBucket(ctx, name, index.FieldPolicy, index.BucketSettings{})
 }
 
 func (b *objectBackend) GetBucketPolicy(_ context.Context, name string) ([]byte, error) {

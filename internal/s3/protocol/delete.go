@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -69,7 +70,7 @@ func (b *objectBackend) buildDeleteCondition(bucket string, target types.ObjectI
 		return index.Condition{}, err
 	}
 	if target.Size == nil && target.LastModifiedTime == nil {
-		return index.Condition{IfETag: aws.ToString(target.ETag)}, nil
+		return index.Condition{IfETag: strings.Replace(aws.ToString(target.ETag), `"*"`, "*", 1)}, nil
 	}
 	object, err := b.Index.Lookup(indexContext, bucket, *target.Key)
 	if err != nil {

@@ -27,11 +27,6 @@ const (
 	coldStorageClass = string(types.StorageClassStandardIa)
 )
 
-// unsupportedSubresources are those that the library would take for another operation, or fail after a 200.
-var unsupportedSubresources = []string{
-	"abac", "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "select", "session",
-}
-
 // restrictedOptions has the only values, besides "", that a write may give to a header, query parameter or form
 // field. A name that ends in "*" is a prefix.
 var restrictedOptions = []struct {

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -24,16 +25,28 @@ const maxBodyBytes = 5 << 30
 // requestBody attributes every failure of a request's body to the client.
 type requestBody struct {
 	reader io.Reader
-	// minBytes is the declared size. The library's digest readers take some truncations for io.EOF.
+	// rawStream is the HTTP body below reader. It repeats the error with which it ended.
+	rawStream io.Reader
+	// minBytes is the declared size.
 	minBytes  int64
 	readBytes int64
 }
 
 func newRequestBody(ctx context.Context, reader io.Reader, declaredBytes *int64) *requestBody {
-	if getRequest(ctx).IsPost() { // For a form, declaredBytes is only an upper bound.
-		return &requestBody{reader: reader}
+	body := &requestBody{reader: reader, rawStream: http.NoBody}
+	if rawStream, hasStream := ctx.Value(string(utils.ContextKeyBodyStream)).(io.Reader); hasStream {
+		body.rawStream = rawStream
 	}
-	return &requestBody{reader: reader, minBytes: aws.ToInt64(declaredBytes)}
+	if !getRequest(ctx).IsPost() { // For a form, declaredBytes is only an upper bound.
+		body.minBytes = aws.ToInt64(declaredBytes)
+	}
+	return body
+}
+
+// isComplete verifies an io.EOF of reader, because the library's digest readers also return it for a truncated body.
+func (body *requestBody) isComplete() bool {
+	_, err := body.rawStream.Read(make([]byte, 1))
+	return body.readBytes >= body.minBytes && (err == nil || err == io.EOF)
 }
 
 func (body *requestBody) Read(buffer []byte) (int, error) {
@@ -44,7 +57,7 @@ func (body *requestBody) Read(buffer []byte) (int, error) {
 	}
 	_, isS3Error := errors.AsType[s3err.S3Error](err)
 	switch {
-	case err == nil || isS3Error || err == io.EOF && body.readBytes >= body.minBytes:
+	case err == nil || isS3Error || err == io.EOF && body.isComplete():
 		return byteCount, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return 0, errRequestTimeout

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -44,9 +43,11 @@ type Options struct {
 	RootSecret     string
 	MinPartBytes   int64
 	MaxConnections int
-	TLSConfig      *tls.Config
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// GetReadURLKey returns the key that signs the private URLs of redirects, or "" if there is none.
+	GetReadURLKey func() string
+	TLSConfig     *tls.Config
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Server serves the S3 API on one address.
@@ -127,8 +128,8 @@ func (s *Server) routeRequest(c fiber.Ctx) error {
 	case bucketName != "" && key == "" && uri.QueryArgs().Has("lifecycle") && c.Method() != http.MethodOptions:
 		return s.runOperation(c, "BucketLifecycle", func() error { return s.serveLifecycle(c, bucketName) })
 	}
-	if subresourceIndex := slices.IndexFunc(unsupportedSubresources, uri.QueryArgs().Has); subresourceIndex >= 0 {
-		err := newNotImplementedError("The subresource ?" + unsupportedSubresources[subresourceIndex])
+	if subresource := findUnsupportedSubresource(c.RequestCtx(), key != ""); subresource != "" {
+		err := newNotImplementedError(c.Method() + " of the subresource ?" + subresource)
 		return s.runOperation(c, unknownOperation, func() error { return err })
 	}
 	return c.Next()

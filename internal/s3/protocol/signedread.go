@@ -38,10 +38,14 @@ func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 	default:
 		return s3err.GetMethodNotAllowedErr(c.Method(), s3err.ResourceTypeObject, []string{http.MethodGet, http.MethodHead})
 	}
-	signedPath, _, err := s.authorizeReadPath(path)
+	signedPath, bucket, err := s.authorizeReadPath(path)
 	if err != nil {
 		return err
 	}
+	return s.sendObject(c, bucket, signedPath)
+}
+
+func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access.ReadPath) error {
 	read := objectRead{
 		bucket:        signedPath.Bucket,
 		key:           signedPath.Key,
@@ -52,6 +56,12 @@ func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 	selected, err := s.backend.selectRange(read)
 	var body *extents.Reader
 	if err == nil && c.Method() == http.MethodGet {
+		if location := s.backend.findRedirect(bucket, read, selected.Object, signedPath.ExpiresAt); location != "" {
+			c.Status(http.StatusTemporaryRedirect)
+			c.Set("Location", location)
+			setCacheControl(c, signedPath, selected.Object)
+			return nil
+		}
 		body, err = s.backend.openSelection(read, &selected)
 	}
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNotModified)) {
@@ -62,7 +72,7 @@ func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 		writeSelection(c, selected, body)
 	}
 	c.Set("ETag", selected.ETag)
-	c.Set(cacheControlHeader, limitCacheControl(getCacheControl(read.key, selected.Object), time.Until(signedPath.ExpiresAt)))
+	setCacheControl(c, signedPath, selected.Object)
 	return nil
 }
 
@@ -110,11 +120,12 @@ func isPlaylist(key string, object *index.Object) bool {
 		slices.Contains([]string{".m3u8", ".m3u", ".mpd"}, strings.ToLower(filepath.Ext(key)))
 }
 
-func getCacheControl(key string, object *index.Object) string {
-	if cacheControl := object.Headers[cacheControlHeader]; cacheControl != "" || !isPlaylist(key, object) {
-		return cacheControl
+func setCacheControl(c fiber.Ctx, signedPath access.ReadPath, object *index.Object) {
+	cacheControl := object.Headers[cacheControlHeader]
+	if cacheControl == "" && isPlaylist(signedPath.Key, object) {
+		cacheControl = "max-age=0" // A live playlist is overwritten every few seconds.
 	}
-	return "max-age=0" // A live playlist is overwritten every few seconds.
+	c.Set(cacheControlHeader, limitCacheControl(cacheControl, time.Until(signedPath.ExpiresAt)))
 }
 
 // limitCacheControl keeps the restrictions of an object's Cache-Control, and lets no cache serve it beyond lifetime.

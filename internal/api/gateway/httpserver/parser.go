@@ -28,7 +28,7 @@ var byteClasses = func() (classes [256]uint8) {
 	return classes
 }()
 
-// parseReadRequest parses a complete keep-alive HTTP/1.1 GET or HEAD of ReadPrefix plus a name, or of
+// parseReadRequest parses a complete keep-alive HTTP/1.1 GET or HEAD of either prefix plus a name, or of
 // HealthPath, with no query and no body, and returns its length. It returns 0 for anything else, valid
 // or not, which net/http then parses. request.Name aliases input.
 func parseReadRequest(input []byte, options *Options, request *ReadRequest) int {
@@ -40,6 +40,9 @@ func parseReadRequest(input []byte, options *Options, request *ReadRequest) int 
 		}
 	}
 	if name, isRead := cutPrefix(remaining, options.ReadPrefix); isRead {
+		request.Name, remaining = cutClass(name, segmentClass)
+	} else if name, isPrivate := cutPrefix(remaining, options.PrivatePrefix); isPrivate && options.PrivatePrefix != "" {
+		request.IsPrivate = true
 		request.Name, remaining = cutClass(name, segmentClass)
 	} else if remaining, request.IsHealthCheck = cutPrefix(remaining, options.HealthPath); !request.IsHealthCheck {
 		return 0

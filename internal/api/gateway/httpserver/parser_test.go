@@ -16,7 +16,9 @@ const (
 	testHealthPath = "/healthz"
 )
 
-func newTestOptions() *Options { return &Options{ReadPrefix: testPrefix, HealthPath: testHealthPath} }
+func newTestOptions() *Options {
+	return &Options{ReadPrefix: testPrefix, PrivatePrefix: "/v1/private/", HealthPath: testHealthPath}
+}
 
 var commonRequests = []string{
 	"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n",
@@ -84,5 +86,6 @@ func FuzzParseReadRequest(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Add([]byte("GET /v1/videos/a HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"))
+	f.Add([]byte("GET /v1/private/a.mp4 HTTP/1.1\r\nHost: a\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, input []byte) { compareWithNetHTTP(t, input) })
 }

@@ -7,11 +7,12 @@ import (
 	"time"
 )
 
-// ReadRequest is a GET or HEAD of one name below Options.ReadPrefix, or of Options.HealthPath. It is valid
+// ReadRequest is a GET or HEAD of one name below a prefix of Options, or of Options.HealthPath. It is valid
 // until ServeRead returns. A repeated header field is joined with commas.
 type ReadRequest struct {
 	IsHead        bool
 	IsHealthCheck bool
+	IsPrivate     bool
 	Name          []byte
 	Range         string
 	IfRange       string
@@ -23,6 +24,11 @@ type ReadRequest struct {
 // convertReadRequest returns the ReadRequest for a request that net/http parsed, if it is one.
 func convertReadRequest(request *http.Request, options *Options) (ReadRequest, bool) {
 	name, hasPrefix := bytes.CutPrefix([]byte(request.URL.Path), []byte(options.ReadPrefix))
+	isPrivate := false
+	if !hasPrefix && options.PrivatePrefix != "" {
+		name, isPrivate = bytes.CutPrefix(name, []byte(options.PrivatePrefix))
+		hasPrefix = isPrivate
+	}
 	isHealthCheck := request.URL.Path == options.HealthPath
 	if isHealthCheck {
 		name, hasPrefix = nil, true
@@ -35,6 +41,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 	return ReadRequest{
 		IsHead:        isHead,
 		IsHealthCheck: isHealthCheck,
+		IsPrivate:     isPrivate,
 		Name:          name,
 		Range:         getField("Range"),
 		IfRange:       getField("If-Range"),

@@ -56,6 +56,8 @@ type Timeouts struct {
 type Options struct {
 	// ReadPrefix is the path prefix, ending in a slash, of the requests that go to ServeRead.
 	ReadPrefix string
+	// PrivatePrefix is an optional second such prefix, which sets ReadRequest.IsPrivate.
+	PrivatePrefix string
 	// HealthPath is one more path whose GET and HEAD go to ServeRead. Load balancers probe it most
 	// when the node is busiest.
 	HealthPath string

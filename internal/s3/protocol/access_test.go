@@ -1,0 +1,216 @@
+package protocol
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/coralreel/coralreel/internal/core/readurl"
+	"github.com/coralreel/coralreel/internal/s3/access"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+func (f *fixture) createAccessKey(id string) *s3.Client {
+	creation := &index.CreateAccessKey{AccessKey: index.AccessKey{ID: id, Secret: "secret-of-" + id}}
+	_, err := f.names.Submit(f.Context(), index.Request{CreateAccessKey: creation})
+	f.requireSuccess(err)
+	return f.newClient(id, creation.AccessKey.Secret)
+}
+
+// listRights returns the operations that user may apply below prefix.
+func (f *fixture) listRights(user *s3.Client, prefix string) string {
+	ctx := f.Context()
+	bucket := new(testBucket)
+	key := new(prefix + "clip")
+	f.putObject(newPut(*key, "content"))
+	outcomes := map[string]error{}
+	_, outcomes["read"] = f.readObject(user, s3.GetObjectInput{Key: key})
+	_, outcomes["copy"] = user.CopyObject(ctx, &s3.CopyObjectInput{Bucket: bucket, Key: new("own/copy"), CopySource: new("videos/" + *key)})
+	_, outcomes["write"] = user.PutObject(ctx, newPut(*key, "other"))
+	_, outcomes["list"] = user.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: bucket, Prefix: &prefix})
+	_, outcomes["delete"] = user.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key})
+	_, outcomes["configure"] = user.DeleteBucketCors(ctx, &s3.DeleteBucketCorsInput{Bucket: bucket})
+	_, outcomes["expire"] = user.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: bucket})
+	_, outcomes["create"] = user.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new("other")})
+	for operation, err := range outcomes {
+		if err != nil {
+			f.expectCode(err, "AccessDenied")
+			delete(outcomes, operation)
+		}
+	}
+	return strings.Join(slices.Sorted(maps.Keys(outcomes)), " ")
+}
+
+func TestGrants(t *testing.T) {
+	f := startFixture(t)
+	user := f.createAccessKey("USER")
+	accounts := access.Accounts{Index: f.names}
+	countBuckets := func() int {
+		output, err := user.ListBuckets(t.Context(), &s3.ListBucketsInput{})
+		f.requireSuccess(err)
+		return len(output.Buckets)
+	}
+	f.expectEqual("rights of a new key", f.listRights(user, "own/"), "")
+	f.expectEqual("bucketCount", countBuckets(), 0)
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/own/clip", ""), http.StatusForbidden, "AccessDenied")
+
+	f.requireSuccess(accounts.AddGrant(t.Context(), access.Grant{AccessKeyID: "USER", Bucket: testBucket, Prefix: "own/", CanRead: true}))
+	f.expectEqual("rights of a reader", f.listRights(user, "own/"), "read")
+	var edits sync.WaitGroup
+	for _, grant := range []access.Grant{{CanWrite: true}, {CanList: true}, {CanDelete: true}} {
+		grant.AccessKeyID, grant.Bucket, grant.Prefix = "USER", testBucket, "own/"
+		edits.Go(func() { f.expectCode(accounts.AddGrant(t.Context(), grant), "") })
+	}
+	edits.Wait()
+	f.expectEqual("rights after concurrent grants", f.listRights(user, "own/"), "copy delete list read write")
+	f.expectEqual("rights beside the prefix", f.listRights(user, "owner/"), "")
+	f.expectEqual("rights of another key", f.listRights(f.createAccessKey("OTHER"), "own/"), "")
+
+	isStillNamed, err := accounts.RemoveGrants(t.Context(), "USER", testBucket)
+	f.requireSuccess(err)
+	f.expectEqual("after a revocation", []any{isStillNamed, f.listRights(user, "own/")}, []any{false, ""})
+
+	f.requireSuccess(f.putPolicy(
+		`{"Effect": "Allow", "Principal": {"AWS": "USER"}, "Action": "s3:*", "Resource": ["arn:aws:s3:::videos", "arn:aws:s3:::videos/*"]}`))
+	isStillNamed, err = accounts.RemoveGrants(t.Context(), "USER", testBucket)
+	f.requireSuccess(err)
+	f.expectEqual("with s3:*", []any{isStillNamed, countBuckets(), f.listRights(user, "own/")}, []any{true, 1, "copy delete list read write"})
+}
+
+func TestPolicyWithAnIgnoredPartIsRefused(t *testing.T) {
+	f := startFixture(t)
+	for _, fields := range []string{
+		`"NotPrincipal": {"AWS": "root"}, "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/*"`,
+		`"Principal": "*", "NotAction": "s3:GetObject", "Resource": "arn:aws:s3:::videos/*"`,
+		`"Principal": "*", "Action": "s3:*", "NotResource": "arn:aws:s3:::videos/public/*"`,
+		`"Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/${aws:username}/*"`,
+	} {
+		f.expectCode(f.putPolicy(`{"Effect": "Deny", `+fields+`}`), "NotImplemented")
+	}
+}
+
+func (f *fixture) signReadPath(key, prefix string, lifetime time.Duration) string {
+	bucket, err := f.names.GetBucket(f.Context(), testBucket)
+	f.requireSuccess(err)
+	path, err := access.SignReadPath(bucket.ReadKeys[0],
+		access.ReadPath{Bucket: testBucket, Key: key, Prefix: prefix, ExpiresAt: time.Now().Add(lifetime)})
+	f.requireSuccess(err)
+	return path
+}
+
+func TestSignedReadCoversItsPrefixOnly(t *testing.T) {
+	f := startFixture(t)
+	etag := f.putObject(newPut("v/4/a b%.ts", "segment"))
+	for _, key := range []string{"v/4/master.m3u8", "v/4/master.m3u8.old", "v/42/secret"} {
+		f.putObject(newPut(key, key))
+	}
+	path := f.signReadPath("v/4/master.m3u8", "v/4/", 2*time.Hour)
+	directory := strings.TrimSuffix(path, "master.m3u8")
+	segment := directory + "a%20b%25.ts"
+	f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, "v/4/master.m3u8",
+		"Cache-Control: max-age=0, must-revalidate", "Access-Control-Allow-Origin: *")
+	f.expectReply(f.sendRequest(http.MethodGet, segment, "", "Range: bytes=3-"), http.StatusPartialContent, "ment",
+		"Cache-Control: max-age=3600, must-revalidate", "Content-Range: bytes 3-6/7")
+	f.expectReply(f.sendRequest(http.MethodHead, segment, ""), http.StatusOK, "", "Content-Length: 7")
+	f.expectReply(f.sendRequest(http.MethodGet, segment, "", "If-None-Match: "+etag), http.StatusNotModified, "", "ETag: "+etag)
+	f.expectReply(f.sendRequest(http.MethodOptions, segment, ""), http.StatusNoContent, "")
+	f.expectReply(f.sendRequest(http.MethodDelete, segment, ""), http.StatusMethodNotAllowed, "")
+	f.expectReply(f.sendRequest(http.MethodGet, directory+"../42/secret", ""), http.StatusNotFound, "NoSuchKey", "Cache-Control: no-store")
+	for _, refusedPath := range []string{
+		strings.Replace(path, "v/4/master.m3u8", "v/42/secret", 1),
+		strings.Replace(path, ".4.", ".2.", 1),
+		strings.Replace(path, ".4.", ".999.", 1),
+		strings.Replace(path, "/_read/", "/_read/1", 1),
+		strings.Replace(path, "/videos/", "/absent/", 1),
+		f.signReadPath("v/4/master.m3u8", "v/4/master.m3u8", time.Hour) + ".old",
+		f.signReadPath("v/4/master.m3u8", "v/4/", 0),
+		access.ReadPathPrefix,
+	} {
+		f.expectReply(f.sendRequest(http.MethodGet, refusedPath, ""), http.StatusForbidden, "AccessDenied", "Cache-Control: no-store")
+	}
+	for _, expectedStatus := range []int{http.StatusOK, http.StatusForbidden} {
+		bucket, err := f.names.GetBucket(t.Context(), testBucket)
+		f.requireSuccess(err)
+		_, err = f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
+			Name: testBucket, Fields: index.FieldReadKeys, Settings: index.BucketSettings{ReadKeys: access.RotateReadKeys(bucket.ReadKeys)},
+		}})
+		f.requireSuccess(err)
+		f.expectReply(f.sendRequest(http.MethodGet, path, ""), expectedStatus, "")
+	}
+}
+
+func TestLimitCacheControl(t *testing.T) {
+	for cacheControl, expected := range map[string]string{
+		"":                                  "max-age=99, must-revalidate",
+		"public, Max-Age=2":                 "max-age=2, must-revalidate",
+		"max-age=99999999999999999999999":   "max-age=99, must-revalidate",
+		"max-age=-1,private":                "max-age=0, must-revalidate, private",
+		"max-age=5, s-maxage=900, no-store": "max-age=5, must-revalidate, s-maxage=99, no-store",
+		"max-age=500, stale-if-error=86400": "max-age=99, must-revalidate",
+	} {
+		if actual := limitCacheControl(cacheControl, 99900*time.Millisecond); actual != expected {
+			t.Errorf("cacheControl=%q: actual=%q expected=%q", cacheControl, actual, expected)
+		}
+	}
+}
+
+func TestSignedReadRedirectsOnlyWhatANodeCanServe(t *testing.T) {
+	f := startFixture(t)
+	_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
+		Name: testBucket, Fields: index.FieldRedirectURL, Settings: index.BucketSettings{RedirectURL: f.cluster.Endpoints[0]},
+	}})
+	f.requireSuccess(err)
+	directory := strings.TrimSuffix(f.signReadPath("v/a", "v/", time.Hour), "a")
+	content := generateContent(minRedirectBytes + 1)
+	input := newPut("v/clip.mp4", content)
+	input.ContentType = new("video/mp4")
+	etag := f.putObject(input)
+	redirect := f.sendRequest(http.MethodGet, directory+"clip.mp4", "")
+	f.expectReply(redirect, http.StatusTemporaryRedirect, "")
+	token := strings.TrimPrefix(strings.TrimSuffix(redirect.header.Get("Location"), ".mp4"), f.cluster.Endpoints[0]+readurl.PathPrefix)
+	grant, err := readurl.DecodeToken([]string{testReadURLKey}, []byte(token))
+	f.requireSuccess(err)
+	signedPath, err := access.ParseReadPath(directory)
+	f.requireSuccess(err)
+	f.expectEqual("grant", []any{grant.ID.String(), grant.MediaType.String(), grant.ExpiresAt},
+		[]any{f.listExtentIDs()[0], "video/mp4", signedPath.ExpiresAt})
+	f.expectReply(f.sendRequest(http.MethodGet, directory+"clip.mp4", "", "If-Match: "+etag), http.StatusOK, content)
+
+	for key, editInput := range map[string]func(*s3.PutObjectInput){
+		"large.m3u8": func(*s3.PutObjectInput) {},
+		"small":      func(input *s3.PutObjectInput) { input.Body = strings.NewReader(content[1:]) },
+		"extents":    func(input *s3.PutObjectInput) { input.Body = strings.NewReader(content + content) },
+		"encoded":    func(input *s3.PutObjectInput) { input.ContentEncoding = new("gzip") },
+		"document":   func(input *s3.PutObjectInput) { input.ContentType = new("application/pdf") },
+	} {
+		input := newPut("v/"+key, content)
+		editInput(input)
+		f.putObject(input)
+		f.expectEqual("status of "+key, f.sendRequest(http.MethodGet, directory+key, "").status, http.StatusOK)
+	}
+}
+
+// FuzzParseReadPath checks that a parsed path is signed and parsed again without a change.
+func FuzzParseReadPath(f *testing.F) {
+	for _, seed := range []string{"/_read/1800000000.2.c2ln/videos/v/a%20b", "/_read/1.3.s/b/%ff//", "/_read/1.9.s/b/a", "/_read/%"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, path string) {
+		first, err := access.ParseReadPath(path)
+		if err != nil {
+			return
+		}
+		keys := [][]byte{[]byte("key")}
+		signed, _ := access.SignReadPath(keys[0], first)
+		second, err := access.ParseReadPath(signed)
+		if err != nil || first.IsSignedByAny(keys) || !second.IsSignedByAny(keys) || second.Key != first.Key || second.Prefix != first.Prefix {
+			t.Errorf("first=%+v second=%+v err=%v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/readurl"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+// minRedirectBytes is the size above which a second request costs less than to pass the bytes through the gateway.
+const minRedirectBytes = 1 << 20
+
+// findRedirect returns a private URL with which a node answers read as the gateway would, or "".
+func (b *objectBackend) findRedirect(bucket *index.Bucket, read objectRead, object *index.Object, expiresAt time.Time) string {
+	if bucket.RedirectURL == "" || len(object.Extents) != 1 || object.SizeBytes <= minRedirectBytes || isPlaylist(read.key, object) {
+		return ""
+	}
+	// A node has another ETag, so it would fail a condition on that of the object.
+	if read.preconditions.IfMatch != nil || read.ifRange == object.ETag {
+		return ""
+	}
+	mediaType, isExpressible := findMediaType(object.Headers)
+	id, err := videoid.Parse(object.Extents[0].VideoID)
+	key := b.GetReadURLKey()
+	if !isExpressible || err != nil || key == "" {
+		return ""
+	}
+	token := readurl.EncodeToken(key, readurl.Grant{ID: id, ExpiresAt: expiresAt, MediaType: mediaType})
+	return bucket.RedirectURL + readurl.PathPrefix + token + url.PathEscape(filepath.Ext(read.key))
+}
+
+// findMediaType reports whether a media type alone tells a client how to interpret an object with headers.
+func findMediaType(headers map[string]string) (mediaType videoid.MediaType, isExpressible bool) {
+	contentType := strings.ToLower(headers[contentTypeHeader])
+	mediaType = videoid.FindMediaType(contentType)
+	isKnown := mediaType != videoid.MediaTypeUnknown || strings.HasSuffix(contentType, "/octet-stream")
+	return mediaType, isKnown && headers[contentEncodingHeader] == "" && headers[contentDispositionHeader] == ""
+}
