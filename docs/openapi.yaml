@@ -582,6 +582,22 @@ paths:
         "409": {description: The map is not at the requested epoch, content: *problem}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/cluster/upgrade:
+    post:
+      operationId: upgradeCluster
+      tags: [admin]
+      servers: *admin
+      summary: Plan or perform the permanent raise of the format version
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {apply: *apply, epoch: *expectedEpoch}}}}
+      responses:
+        "200": {description: The plan, content: {application/json: {schema: {$ref: "#/components/schemas/UpgradePlan"}}}}
+        "400": {description: "The body is invalid, or the named members run an older release or do not answer", content: *problem}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {description: "The map is not at the requested epoch, or a node was added meanwhile", content: *problem}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
 components:
   securitySchemes:
     adminToken: {type: http, scheme: bearer, description: A line of admin.tokens}
@@ -743,6 +759,7 @@ components:
         epoch: *count
         reported_by: {type: string}
         stripe_width: *count
+        format_version: *count
         demotion_paused: {type: boolean}
         moving_slots: *count
         videos: *count
@@ -796,6 +813,7 @@ components:
                   reachable: {type: boolean}
                   cell: *count
                   version: {type: string}
+                  newest_format_version: &newestFormatVersion {type: integer, description: "The highest that the process supports. Absent if it is silent, or runs release 0.4.0"}
                   unconfirmed_copy: {type: boolean, description: "Its directories are copies, and it has not caught up since"}
                   safe_to_stop: {type: boolean, description: "No video is at risk without this machine, and the node can restart"}
                   unsafe_to_stop_reason: {type: string, description: Why the node could not serve after a restart}
@@ -839,6 +857,7 @@ components:
         reachable_count: *count
         leader: {type: string}
         has_quorum: {type: boolean}
+        newest_format_version: {type: integer, description: The highest that the answering node supports}
         controllers:
           type: array
           items:
@@ -857,6 +876,7 @@ components:
                 type: object
                 description: The space of its data directory, counted up to 10 GiB
                 properties: {directory: {type: string}, limit_bytes: *count, available_bytes: *count}
+              newest_format_version: *newestFormatVersion
               is_starting: {type: boolean, description: Its first election may still be in progress}
               certificates: *certificates
               silent_nodes: *names
@@ -869,6 +889,7 @@ components:
         epoch: *count
         regions: *names
         stripe_width: *count
+        format_version: *count
         group_count: *count
         cell_count: *count
         move_count: *count
@@ -897,6 +918,18 @@ components:
           items:
             type: object
             properties: {name: {type: string}, old_state: *state, new_state: *state, gained_slot_count: *count, lost_slot_count: *count}
+    UpgradePlan:
+      type: object
+      required: [epoch, is_applied, format_version, next_format_version]
+      properties:
+        epoch: *count
+        next_epoch: *count
+        is_applied: {type: boolean}
+        format_version: *count
+        next_format_version: {type: integer, description: It equals format_version if there is nothing to do}
+        node_count: *count
+        controller_count: *count
+        lagging_members: {type: array, items: {type: string}, description: They have not confirmed the raised map within 15 s}
     RecoveryPlan:
       type: object
       required: [epoch, is_applied, founder]

@@ -9,12 +9,15 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/control/provision"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // clusterFlags are the flags of every `cluster` subcommand.
 type clusterFlags struct {
 	target *targetFlags
 	isJSON bool
+	// minFormatVersion is the version that the release of the addressed node must support.
+	minFormatVersion clustermap.FormatVersion
 }
 
 func newClusterCommand() *cobra.Command {
@@ -28,7 +31,7 @@ That command fails if the map has changed in between. --yes does both steps.`
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.AddCommand(
 		flags.newShowCommand(), flags.newAddCommand(), flags.newRebuildRegionCommand(), flags.newRecoverCommand(), flags.newSetURLsCommand(),
-		flags.newConfirmCopiesCommand(),
+		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(),
 		flags.newChangeCommand(&cobra.Command{
 			Use: "drain NODE...", Short: "Move all slots off nodes, which serve until they are empty", Args: cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster drain east-3\n  coralreel cluster drain east-3 --apply --epoch 17",
@@ -54,7 +57,7 @@ func (flags *clusterFlags) connect(command *cobra.Command) (*membership.Client, 
 	if err != nil {
 		return nil, err
 	}
-	return membership.Connect(command.Context(), resolved.AdminEndpoints, resolved.Token)
+	return membership.ConnectToRelease(command.Context(), resolved.AdminEndpoints, resolved.Token, flags.minFormatVersion)
 }
 
 func printClusterJSON(command *cobra.Command, value any) error {

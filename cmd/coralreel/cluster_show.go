@@ -51,8 +51,9 @@ func (flags *clusterFlags) newShowCommand() *cobra.Command {
 
 func printOverview(output io.Writer, overview membership.Overview, status membership.ControllerStatus) {
 	fmt.Fprintf(output, "Cluster %s, epoch %d\n", overview.ClusterID, overview.Epoch)
-	fmt.Fprintf(output, "Stripe width: %d. Groups: %d. Cells: %d. Moves in progress: %d. Demotion: %s.\n",
-		overview.StripeWidth, overview.GroupCount, overview.CellCount, overview.MoveCount, formatDemotion(overview.IsDemotionPaused))
+	fmt.Fprintf(output, "Stripe width: %d. Groups: %d. Cells: %d. Moves in progress: %d. Demotion: %s. Format version: %d.\n",
+		overview.StripeWidth, overview.GroupCount, overview.CellCount, overview.MoveCount, formatDemotion(overview.IsDemotionPaused),
+		overview.FormatVersion)
 	if !status.HasQuorum {
 		fmt.Fprintln(output, "The controllers have no working quorum: membership changes wait; reads, uploads and deletes do not.")
 	}

@@ -95,6 +95,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	if process.agent, err = membership.Open(membership.Options{
 		NodeName: configuration.Name, BootstrapMapPath: configuration.MapFile, ListDirectories: listMapDirectories,
 		CanStore: store.CanStoreFragments, FileSystem: store.GetFileSystem(), Logger: process.logger, Registerer: process.metrics,
+		RaiseDiskVersion:   store.RaiseFormatVersion,
 		MeasureStoredBytes: func() int64 { return store.GetUsage().Capacity.LiveBytes },
 		MeasureFreeBytes:   func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {

@@ -36,6 +36,7 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		FastLimitBytes: configuration.Storage.FastLimitBytes, CapacityLimitBytes: configuration.Storage.CapacityLimitBytes,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name, Logger: process.logger, Registerer: process.metrics,
 		EraseWithin: configuration.Delete.EraseWithin, MaxStallDuration: configuration.Repair.Delay, WrapFileSystem: wrapFileSystem,
+		FormatVersion:       bootstrapMap.FormatVersion,
 		MaxStartDelay:       diskmonitor.StallTimeout,
 		AllowsAnyFileSystem: os.Getenv(diskfault.ControlFileVariable) != "", // Only a local cluster sets it.
 		OnVolumeChange: func() {

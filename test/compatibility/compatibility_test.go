@@ -69,13 +69,8 @@ func TestStoredClustersStayReadable(t *testing.T) {
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".tar.gz"), func(t *testing.T) {
 			cluster, videos := openFixture(t, path)
-			for _, stored := range videos {
-				checkStoredVideo(t, cluster, stored)
-			}
-			// A record that no longer decodes would be rebuilt from the others, and so go unnoticed.
-			for _, node := range cluster.Nodes {
-				expectNoRepair(t, cluster, node)
-			}
+			checkStoredCluster(t, cluster, videos)
+			finalizeUpgrade(t, cluster)
 			cluster.Demote(cluster.Upload([]byte("a new video")))
 			cluster.Run("cluster", "pause-demotion", "--yes")
 		})
@@ -96,6 +91,25 @@ func openFixture(t *testing.T, path string) (cluster *testcluster.Cluster, video
 	testcluster.Require(t, err)
 	testcluster.Require(t, json.Unmarshal(encoded, &videos))
 	return cluster, videos
+}
+
+// finalizeUpgrade returns the command's output. The command fails until the chosen node has reconnected to every member.
+func finalizeUpgrade(t *testing.T, cluster *testcluster.Cluster) (output string) {
+	testcluster.WaitUntil(t, "the upgrade is finalized", func() (err error) {
+		output, err = cluster.TryRun("cluster", "upgrade", "--yes")
+		return err
+	})
+	return output
+}
+
+func checkStoredCluster(t *testing.T, cluster *testcluster.Cluster, videos []storedVideo) {
+	for _, stored := range videos {
+		checkStoredVideo(t, cluster, stored)
+	}
+	// A record that no longer decodes would be rebuilt from the others, and so go unnoticed.
+	for _, node := range cluster.Nodes {
+		expectNoRepair(t, cluster, node)
+	}
 }
 
 func checkStoredVideo(t *testing.T, cluster *testcluster.Cluster, stored storedVideo) {

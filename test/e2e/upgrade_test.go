@@ -3,143 +3,222 @@
 package e2e
 
 import (
-	"encoding/json"
+	"context"
+	"errors"
+	"maps"
 	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// TestRollingUpgradeAndRollback replaces the processes of an earlier release one at a time, and then puts them
-// back. No request may fail meanwhile. It needs the repository's history.
+// previousReleaseCommit is release 0.4.0.
+const previousReleaseCommit = "c277c344c10bc6453bec8b94e9dd5d8832343337"
+
+// TestRollingUpgradeAndRollback replaces the processes of the previous release one at a time, puts them back, replaces
+// them again, and finalizes the upgrade. No request may fail meanwhile. It needs the repository's history.
 func TestRollingUpgradeAndRollback(t *testing.T) {
-	for release, commit := range map[string]string{
-		"0.4.0": "c277c344c10bc6453bec8b94e9dd5d8832343337",
+	previousExecutable := testcluster.BuildCommit(t, previousReleaseCommit)
+	for name, setting := range map[string]string{
+		// Caches would hide a record that no longer decodes.
+		"no caches": "cache.memory_bytes=0",
+		// Both releases demote and promote by themselves, only a pin keeps an unread replica, and deletions must reach caches.
+		"short half-life": "heat.half_life=2s",
 	} {
-		t.Run(release, func(t *testing.T) { checkUpgradeAndRollback(t, commit) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			current := cluster{T: t, directory: t.TempDir()}
+			previous := cluster{T: t, directory: current.directory, executable: previousExecutable}
+			previous.createProcesses(4, 4, setting)
+			(&upgradeScenario{cluster: current, previous: previous, isUpgraded: map[string]bool{}}).runSteps()
+		})
 	}
 }
 
-func checkUpgradeAndRollback(t *testing.T, previousReleaseCommit string) {
-	t.Parallel()
-	current := cluster{T: t, directory: t.TempDir()}
-	previous := cluster{T: t, directory: current.directory, executable: buildCommit(t, previousReleaseCommit)}
-	previous.createProcesses(4, 4, "cache.memory_bytes=0")
-	library := &upgradeLibrary{}
-	library.addVideos(current)
+// upgradeScenario is a cluster whose processes run either release, and the videos that they have written.
+type upgradeScenario struct {
+	cluster
+	previous    cluster // The same cluster, with the executable of the previous release.
+	isUpgraded  map[string]bool
+	isFinalized bool
 
+	live    []video
+	deleted []deletedVideo
+	pinned  []video // They are not in live, because reads alone would keep their replicas.
+}
+
+func (s *upgradeScenario) runSteps() {
+	s.addVideos()
 	// Each half has a controller, and two nodes of every region.
 	firstHalf := []string{"east-controller-0", "east-0", "central-1", "west-2", "east-2", "central-3", "west-0"}
 	secondHalf := []string{"central-controller-0", "west-controller-0", "east-1", "central-0", "west-3", "east-3", "central-2", "west-1"}
-	for _, direction := range []struct {
-		name     string
-		from, to cluster
-	}{{"upgrade", previous, current}, {"rollback", current, previous}} {
-		t.Log(direction.name, "of the first half")
-		library.restartUnderLoad(direction.to, firstHalf)
-		library.addVideos(current)
-		library.verifyThroughEveryNode(current)
+	for _, isUpgrade := range []bool{true, false} {
+		s.Logf("isUpgrade=%t: the first half", isUpgrade)
+		s.restartUnderLoad(isUpgrade, firstHalf)
+		s.addVideos()
+		s.verifyThroughEveryNode()
 
-		t.Log("repair by a node of each release")
-		current.runDev("wipe", "east-0", "west-1")
-		direction.to.runDev("restart", "east-0")
-		direction.from.runDev("restart", "west-1")
-		current.waitForRepair()
+		s.Log("repair by a node of each release")
+		s.runDev("wipe", "east-0", "west-1")
+		s.restartProcess(isUpgrade, "east-0")
+		s.restartProcess(!isUpgrade, "west-1")
+		s.waitForRepair()
+		if isUpgrade {
+			s.expectRefusedFinalization(secondHalf) // The rollback shows that it has changed nothing.
+		}
 
-		t.Log(direction.name, "of the second half")
-		library.restartUnderLoad(direction.to, secondHalf)
-		library.addVideos(current)
-		library.verifyThroughEveryNode(current)
-	}
-	current.runDev("kill", "central", "east-1", "west-0")
-	current.verifyAfterRestart(library.live)
-}
-
-// buildCommit returns the path of the executable.
-func buildCommit(t *testing.T, commit string) string {
-	directory := t.TempDir()
-	archivePath, executablePath := filepath.Join(directory, "source.tar"), filepath.Join(directory, "coralreel")
-	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", archivePath, commit},
-		{"tar", "--extract", "--file", archivePath, "--directory", directory},
-		{"go", "-C", directory, "build", "-trimpath", "-o", executablePath, "./cmd/coralreel"}, // -trimpath lets the build cache hit.
-	} {
-		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("build commit=%s: %q: %v\n%s", commit, arguments, err, output)
+		s.Logf("isUpgrade=%t: the second half", isUpgrade)
+		s.restartUnderLoad(isUpgrade, secondHalf)
+		s.addVideos()
+		s.verifyThroughEveryNode()
+		if isUpgrade {
+			s.waitForPlan() // Neither has the plan.
 		}
 	}
-	return executablePath
+
+	s.Log("the previous release reads everything at the limit of the fault budget")
+	s.runDev("kill", "central", "east-1", "west-0")
+	s.verifyAfterRestart(s.live)
+	s.previous.runDev("restart", "central", "east-1", "west-0")
+	s.waitForControllers()
+	s.waitForRepair()
+
+	s.Log("the second upgrade")
+	s.restartUnderLoad(true, slices.Concat(secondHalf, firstHalf[1:]))
+	s.expectRefusedFinalization(firstHalf[:1])
+	s.restartUnderLoad(true, firstHalf[:1])
+	s.finalizeUnderLoad()
+	s.addVideos()
+	s.expectPreviousReleaseToBeRefused()
+	s.verifyThroughEveryNode()
+	s.demoteVideos(s.pinned)
+	s.waitForLayout(s.pinned, "cold", [3]int{})
+
+	s.runDev("kill", "central", "east-1", "west-0")
+	s.verifyAfterRestart(slices.Concat(s.live, s.pinned))
 }
 
-// upgradeLibrary holds the videos that either release has written.
-type upgradeLibrary struct{ live, deleted []video }
-
-// addVideos uploads, demotes, promotes and deletes through all nodes.
-func (library *upgradeLibrary) addVideos(c cluster) {
-	c.Helper()
-	nodes := c.getNodes()
-	streamed := c.uploadVideos(len(nodes), multiChunkBytes)
-	added := slices.Concat(streamed[len(nodes)/2:], c.demoteVideos(streamed[:len(nodes)/2]), c.uploadBothTiers())
-	promoted := added[len(added)-2:]
-	for _, target := range promoted {
-		c.runCommand("promote", target.id)
+func (s *upgradeScenario) restartProcess(isUpgraded bool, process string) {
+	s.Helper()
+	if isUpgraded {
+		s.runDev("restart", process)
+	} else {
+		s.previous.runDev("restart", process)
 	}
-	c.waitForLayout(promoted, "promoted", [3]int{2, 2, 2})
-	c.demoteVideos(promoted)
-	deleted := c.uploadVideos(len(nodes), smallBytes)
-	for index, node := range nodes {
-		c.deleteVideos(deleted[index:index+1], node.Name)
-	}
-	library.live, library.deleted = append(library.live, added...), append(library.deleted, deleted...)
+	s.isUpgraded[process] = isUpgraded
 }
 
-// restartUnderLoad starts each of processes from the executable of c, once that is safe.
-func (library *upgradeLibrary) restartUnderLoad(c cluster, processes []string) {
-	c.Helper()
+// restartUnderLoad restarts each of processes once that is safe.
+func (s *upgradeScenario) restartUnderLoad(isUpgraded bool, processes []string) {
+	s.Helper()
 	for _, process := range processes {
-		var gateways []string
-		for _, node := range c.getNodes() {
-			if node.Name != process {
-				gateways = append(gateways, node.Name)
+		s.runUnderMixedLoad(process, func() {
+			s.restartProcess(isUpgraded, process)
+			s.waitForControllers()
+			s.waitForRepair()
+		})
+	}
+}
+
+// waitForFindings returns once the status has exactly expectedKinds among its findings about an upgrade.
+func (s *upgradeScenario) waitForFindings(expectedKinds ...string) {
+	s.Helper()
+	s.waitUntil(func() error {
+		var kinds []string
+		for _, finding := range s.getStatus().Health.Findings {
+			if strings.HasPrefix(finding.Kind, "upgrade_") && finding.Verdict == status.VerdictHealthy {
+				kinds = append(kinds, finding.Kind)
 			}
 		}
-		library.live = c.runUnderLoad(library.live, gateways, func() {
-			c.runDev("restart", process)
-			c.waitForControllers()
-			c.waitForRepair()
-		})
-		// The load starts with the first video, so the rotation makes the next one read others.
-		library.live = slices.Concat(library.live[len(library.live)/3:], library.live[:len(library.live)/3])
-	}
+		return checkCondition(slices.Equal(kinds, expectedKinds), "kinds=%q, expected %q", kinds, expectedKinds)
+	})
 }
 
-func (library *upgradeLibrary) verifyThroughEveryNode(c cluster) {
-	c.Helper()
-	c.waitForRepair()
-	c.verifyVideos(library.live)
-	for _, node := range c.getNodes() {
-		for _, deleted := range library.deleted {
-			c.expectStatus(http.StatusGone, http.MethodGet, deleted.getURL(node), nil)
+func (s *upgradeScenario) expectRefusedFinalization(oldProcesses []string) {
+	s.Helper()
+	s.waitForFindings("upgrade_in_progress")
+	expected := "an older release runs on " + strings.Join(slices.Sorted(slices.Values(oldProcesses)), ", ") + ":"
+	s.waitUntil(func() error { // The chosen node may not have reconnected to a restarted process yet.
+		output, err := s.tryCommand("cluster", "upgrade", "--yes")
+		if err == nil {
+			s.Fatalf("the upgrade was finalized beside the previous release:\n%s", output)
 		}
-		listed := strings.Fields(c.runCommandAt(node.AdminURL, "list"))
-		slices.Sort(listed)
-		c.expect(slices.Equal(listed, listIDs(library.live)), "node=%s lists %d videos, expected %d", node.Name, len(listed), len(library.live))
-		var actual admin.Status
-		c.requireSuccess(json.Unmarshal(c.expectStatus(http.StatusOK, http.MethodGet, node.AdminURL+"/v1/status", nil).body, &actual))
-		c.expect(actual.Videos == len(library.live) && actual.DegradedVideos == 0,
-			"node=%s reports videos=%d degraded_videos=%d, expected %d and 0", node.Name, actual.Videos, actual.DegradedVideos, len(library.live))
-	}
+		return checkCondition(strings.Contains(err.Error(), expected), "err=%v, expected %q", err, expected)
+	})
 }
 
-func (c cluster) runCommandAt(endpoint string, arguments ...string) string {
-	c.Helper()
-	output, err := exec.Command(executable, append(arguments, "--endpoint", endpoint, "--token", c.getState().Token)...).Output()
-	if err != nil {
-		c.Fatalf("coralreel %q: endpoint=%s: %v", arguments, endpoint, err)
+func (s *upgradeScenario) waitForPlan() {
+	s.waitForFindings("upgrade_due")
+	s.waitUntil(func() error {
+		_, err := s.tryCommand("cluster", "upgrade", "--admin-endpoint", s.getNode("east-0").AdminURL)
+		return err
+	})
+}
+
+func (s *upgradeScenario) finalizeUnderLoad() {
+	s.waitForPlan()
+	s.runUnderMixedLoad("", func() {
+		for _, expected := range []string{"Applied.", "Nothing to do"} {
+			output := s.runCommand("cluster", "upgrade", "--yes", "--admin-endpoint", s.getNode("east-0").AdminURL)
+			s.expect(strings.Contains(output, expected), "output=%q, expected %q", output, expected)
+		}
+	})
+	s.isFinalized = true
+	s.waitForFindings()
+}
+
+func (s *upgradeScenario) expectPreviousReleaseToBeRefused() {
+	s.Log("the previous release neither starts on a finalized process's disks nor changes them")
+	for process, role := range map[string]string{"west-3": "node", "west-controller-0": "controller"} {
+		s.runDev("kill", process)
+		digests := s.digestFiles(s.getDataDirectory(process))
+		output := s.runUntilFailure(role, "--config", s.findConfigPath(process))
+		s.expect(strings.Contains(strings.ToLower(output), "format"), "process=%s output=%q, expected it to name the format", process, output)
+		s.expect(maps.Equal(digests, s.digestFiles(s.getDataDirectory(process))), "process=%s: the refused start has changed a file", process)
+		s.restartProcess(true, process)
+	}
+	s.waitForRepair()
+
+	s.Log("on empty disks it starts, and no peer answers it")
+	s.runDev("wipe", "west-3")
+	s.restartProcess(false, "west-3")
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		for _, target := range []video{s.live[0], s.deleted[0].video} {
+			s.expectStatus(http.StatusServiceUnavailable, http.MethodGet, target.getURL(s.getNode("west-3")), nil)
+		}
+	}
+	s.expectStatus(http.StatusServiceUnavailable, http.MethodDelete, s.live[0].getURL(s.getNode("west-3")), nil)
+	s.runDev("wipe", "west-3") // A failed delete may take effect later.
+	s.restartProcess(true, "west-3")
+	s.waitForControllers()
+	s.waitForRepair()
+
+	s.Log("a replaced node has the raised version, although its bootstrap map has not")
+	s.runDev("kill", "west-3")
+	s.runUntilFailure("node", "--config", s.findConfigPath("west-3"))
+	s.restartProcess(true, "west-3")
+}
+
+func (s *upgradeScenario) findConfigPath(process string) string {
+	paths, err := filepath.Glob(filepath.Join(s.directory, "*", "*", process, "coralreel.toml"))
+	s.requireSuccess(errors.Join(err, checkCondition(len(paths) == 1, "process=%s has configPaths=%q", process, paths)))
+	return paths[0]
+}
+
+// runUntilFailure runs the previous release, which must exit with an error, and returns its output.
+func (s *upgradeScenario) runUntilFailure(arguments ...string) string {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), waitTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, s.previous.executable, arguments...).CombinedOutput()
+	if err == nil || ctx.Err() != nil {
+		s.Fatalf("arguments=%q: the previous release has started: err=%v\n%s", arguments, err, output)
 	}
 	return string(output)
 }

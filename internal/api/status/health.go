@@ -62,7 +62,7 @@ func listChecks() []check {
 		{"invalid_certificates", "Invalid certificates", detectInvalidCertificates},
 		{"expiring_certificates", "Expiring certificates", detectExpiringCertificates},
 		{"failing_requests", "Requests failing", detectFailingRequests},
-	})
+	}, listUpgradeChecks())
 }
 
 // ListFindingKinds returns every value of Finding.Kind.

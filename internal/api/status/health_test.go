@@ -62,6 +62,17 @@ func (cluster *Cluster) disconnectRegion(region int) {
 	cluster.DegradedVideos, cluster.AtRiskVideos = cluster.Videos, cluster.Videos
 }
 
+// upgradeMembers makes every member support a higher format version than the map has.
+func (cluster *Cluster) upgradeMembers() {
+	cluster.FormatVersion = clustermap.NewestFormatVersion - 1
+	for index := range cluster.Nodes {
+		cluster.Nodes[index].NewestFormatVersion = clustermap.NewestFormatVersion
+	}
+	for index := range cluster.ControlPlane.Controllers {
+		cluster.ControlPlane.Controllers[index].NewestFormatVersion = clustermap.NewestFormatVersion
+	}
+}
+
 func TestDiagnose(t *testing.T) {
 	testCases := []struct {
 		name                                              string
@@ -176,6 +187,19 @@ func TestDiagnose(t *testing.T) {
 		{"failing reads", func(cluster *Cluster) {
 			cluster.Nodes[1].RecentRequests = Requests{"read": {Total: 224, Failed: map[string]int64{"overloaded": 105}}}
 		}, VerdictUnavailable, "failing_requests", "105 of 224 reads in east", "links"},
+		{"finalized upgrade", func(cluster *Cluster) {
+			cluster.upgradeMembers()
+			cluster.FormatVersion = clustermap.NewestFormatVersion
+		}, VerdictHealthy, "", "No video is degraded", ""},
+		{"upgraded members", (*Cluster).upgradeMembers, VerdictHealthy, "upgrade_due", "No video is degraded", ""},
+		{"one old node", func(cluster *Cluster) {
+			cluster.upgradeMembers()
+			cluster.Nodes[4].NewestFormatVersion = 0
+		}, VerdictHealthy, "upgrade_in_progress", "No video is degraded", ""},
+		{"one old controller", func(cluster *Cluster) {
+			cluster.upgradeMembers()
+			cluster.ControlPlane.Controllers[1].NewestFormatVersion = 0
+		}, VerdictHealthy, "upgrade_in_progress", "No video is degraded", ""},
 		{"routine work", func(cluster *Cluster) {
 			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
 		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},

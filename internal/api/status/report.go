@@ -76,6 +76,8 @@ type nodeReport struct {
 	// OverdueDropGroups is the result of localstore.Store.ListOverdueDropGroups.
 	OverdueDropGroups []uint32 `json:"overdue_drop_groups,omitempty"`
 	CanCompareGroups  bool     `json:"can_compare_groups,omitempty"` // Always true. Release 0.4.0 reads it.
+
+	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version"`
 }
 
 // getMetricFields returns the fields that copy a metric, by the metric's name.
@@ -175,7 +177,7 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 
 func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport, error) {
 	usage := node.Local.Blobs.GetUsage()
-	report := nodeReport{PromotedCounts: map[uint32]int{}, CanCompareGroups: true}
+	report := nodeReport{PromotedCounts: map[uint32]int{}, CanCompareGroups: true, NewestFormatVersion: clustermap.NewestFormatVersion}
 	report.Version, report.IsUnconfirmedCopy = GetVersion(), node.Local.Groups.IsUnconfirmedCopy()
 	report.IncompleteSlots = node.Local.Groups.CountIncompleteSlots()
 	report.GroupCount, report.OverdueDropGroups = len(node.Network.GetView().Groups), node.Local.ListOverdueDropGroups()

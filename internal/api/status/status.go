@@ -23,6 +23,8 @@ type Cluster struct {
 	StripeWidth      int       `json:"stripe_width"`
 	IsDemotionPaused bool      `json:"demotion_paused"`
 	MovingSlots      int       `json:"moving_slots"`
+	// FormatVersion is that of the map.
+	FormatVersion clustermap.FormatVersion `json:"format_version"`
 
 	Videos          int `json:"videos"`
 	HotVideos       int `json:"hot_videos"`
@@ -78,6 +80,8 @@ type Node struct {
 	IsSlow bool `json:"slow,omitempty"`
 	// IsUnconfirmedCopy means that its directories are copies, and that it has not caught up since.
 	IsUnconfirmedCopy bool `json:"unconfirmed_copy,omitempty"`
+	// NewestFormatVersion is that of its release. It is 0 for a silent node, and for release 0.4.0.
+	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 	Report
 }
 
@@ -102,7 +106,7 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	members := view.ListMembers()
 	cluster := Cluster{
 		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
-		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused,
+		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused, FormatVersion: view.FormatVersion,
 	}
 	if mapErr != nil {
 		cluster.UnassessedGroups = 1 // The map that could not be fetched may have other groups or holders.
@@ -164,6 +168,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report.Report,
 			IsSlow: isReachable && reports.isSlow(clusterMap, member),
 			Cell:   node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
+			NewestFormatVersion: report.NewestFormatVersion,
 		})
 	}
 	cluster.Totals.HottestVideos = selectHottest(viewRates)

@@ -45,12 +45,18 @@ func (c *controller) waitForHeartbeats(ctx context.Context) error {
 	}
 }
 
-func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
+// beginChange returns the map on which a change may be based. The caller holds changeMutex.
+func (c *controller) beginChange(ctx context.Context) (*session, *clustermap.Map, error) {
 	active := c.getSession()
 	if active == nil {
-		return refuseChange(protocol.RefusalUnavailable, errors.New(*c.waitReason.Load()))
+		return nil, nil, errors.New(*c.waitReason.Load())
 	}
 	current, err := c.readVerifiedMap(ctx, active)
+	return active, current, err
+}
+
+func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
+	active, current, err := c.beginChange(ctx)
 	if err != nil {
 		return refuseChange(protocol.RefusalUnavailable, err)
 	}
@@ -64,20 +70,28 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	if err != nil {
 		return refuseChange(protocol.RefusalInvalid, err)
 	}
-	if request.Apply && next != current {
-		if err := requireRemovalCheck(current, next, request); err != nil {
-			return refuseChange(protocol.RefusalInvalid, err)
-		}
-		err := c.commitMap(ctx, active, current, next)
-		if errors.Is(err, etcdmember.ErrConflict) {
-			return refuseChange(protocol.RefusalConflict, err)
-		}
-		if err != nil && !c.isMapCommitted(ctx, active, next) {
-			return refuseChange(protocol.RefusalUnavailable, fmt.Errorf("the change may still take effect; check `coralreel cluster show`: %w", err))
-		}
-		c.logger.Info("applied an operator's change", "epoch", next.Epoch, "move_count", plan.MoveCount)
-	}
 	plan.IsApplied = request.Apply
+	if !request.Apply || next == current {
+		return protocol.ChangeReply{Plan: plan}
+	}
+	if err := requireRemovalCheck(current, next, request); err != nil {
+		return refuseChange(protocol.RefusalInvalid, err)
+	}
+	return c.commitChange(ctx, active, current, next, plan)
+}
+
+// commitChange answers with plan once next has replaced current.
+func (c *controller) commitChange(ctx context.Context, active *session, current, next *clustermap.Map,
+	plan protocol.ChangePlan,
+) protocol.ChangeReply {
+	err := c.commitMap(ctx, active, current, next)
+	if errors.Is(err, etcdmember.ErrConflict) {
+		return refuseChange(protocol.RefusalConflict, err)
+	}
+	if err != nil && !c.isMapCommitted(ctx, active, next) {
+		return refuseChange(protocol.RefusalUnavailable, fmt.Errorf("the change may still take effect; check `coralreel cluster show`: %w", err))
+	}
+	c.logger.Info("applied an operator's change", "epoch", next.Epoch, "move_count", plan.MoveCount)
 	return protocol.ChangeReply{Plan: plan}
 }
 

@@ -33,19 +33,20 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q",
 			configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
 	}
-	var store *mapstore.Store
-	store, err = mapstore.Open(mapstore.Options{
+	c := &controller{configuration: configuration, credentials: credentials, logger: logger}
+	c.store, err = mapstore.Open(mapstore.Options{
 		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
+		RaiseDiskVersion: func(version clustermap.FormatVersion) error { return c.directory.raiseFormat(version) },
 		// etcd has made every map durable, so a full or stalled disk must not keep this controller on an old one.
 		// Only the generation must survive a restart, because it selects the etcd cluster.
 		IsPersistenceOptional: func(next *clustermap.Map) bool {
-			return next.Epoch.GetGeneration() == store.GetMap().Epoch.GetGeneration()
+			return next.Epoch.GetGeneration() == c.store.GetMap().Epoch.GetGeneration()
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	current := store.GetMap()
+	current := c.store.GetMap()
 	if err := configuration.Stripe.CheckWidth(current.Width); err != nil {
 		return nil, err
 	}
@@ -53,7 +54,6 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 	if !ok {
 		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)
 	}
-	return &controller{
-		configuration: configuration, self: current.Controllers[index], credentials: credentials, store: store, logger: logger,
-	}, nil
+	c.self = current.Controllers[index]
+	return c, nil
 }

@@ -135,7 +135,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	})
 	tasks.Go(func() error { return c.runMember(ctx) })
 	tasks.Go(func() error { return c.serveMetrics(ctx) })
-	for _, run := range []func(context.Context){c.runPolling, c.runMapFetching, c.runLeader, c.runSpaceSampling} {
+	for _, run := range []func(context.Context){c.runPolling, c.runMapFetching, c.runLeader, c.runSpaceSampling, c.store.MaintainDiskVersion} {
 		tasks.Go(func() error { run(ctx); return nil })
 	}
 	tasks.Go(func() error { c.reloadCredentialsOnSignal(ctx, hangups); return nil })
@@ -148,7 +148,7 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 	if err != nil {
 		return nil, err
 	}
-	owner := identity{ClusterID: c.store.GetMap().ClusterID, Name: configuration.Name}
+	owner := identity{Format: c.store.GetMap().FormatVersion, ClusterID: c.store.GetMap().ClusterID, Name: configuration.Name}
 	if c.directory, err = openDataDirectory(configuration.Controller.DataDirectory, owner, options); err != nil {
 		return nil, err
 	}
@@ -192,12 +192,16 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 		return protocol.Serve(incoming, func(struct{}) (protocol.StateReply, error) {
 			return protocol.StateReply{
 				ControllerState: c.getState(), Certificates: c.credentials.InspectCertificates(), IsStarting: time.Since(c.startedAt) < maxElectionTime,
-				Disk: c.diskSpace.Load(),
+				Disk: c.diskSpace.Load(), NewestFormatVersion: clustermap.NewestFormatVersion,
 			}, nil
 		})
 	case protocol.MethodChange:
 		return protocol.Serve(incoming, func(request protocol.ChangeRequest) (protocol.ChangeReply, error) {
 			return c.handleChange(ctx, request), nil
+		})
+	case protocol.MethodUpgrade:
+		return protocol.Serve(incoming, func(upgrade protocol.Upgrade) (protocol.ChangeReply, error) {
+			return c.handleUpgrade(ctx, upgrade), nil
 		})
 	case protocol.MethodRecover:
 		return protocol.Serve(incoming, func(request protocol.Recovery) (protocol.EpochMessage, error) {

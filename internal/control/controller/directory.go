@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // The data directory holds these entries and mapstore.FileName.
@@ -19,15 +20,14 @@ const (
 	identityFileName  = "controller.json"
 	lockFileName      = "controller.lock"
 	etcdDirectoryName = "etcd"
-
-	identityFormat = 1
 )
 
 // identity is the content of identityFileName.
 type identity struct {
-	Format    int    `json:"format"`
-	ClusterID string `json:"cluster_id"`
-	Name      string `json:"name"`
+	// Format is the version that a release must support to start on the directory.
+	Format    clustermap.FormatVersion `json:"format"`
+	ClusterID string                   `json:"cluster_id"`
+	Name      string                   `json:"name"`
 	// HasMember is true if the etcd directory holds a log of Generation with which the controller may resume.
 	HasMember  bool   `json:"has_member"`
 	Generation uint64 `json:"generation"`
@@ -42,6 +42,8 @@ type dataDirectory struct {
 
 	mutex    sync.Mutex
 	identity identity
+	// durableFormat is identity.Format as of the last successful write.
+	durableFormat clustermap.FormatVersion
 }
 
 // openDataDirectory checks that path belongs to owner, or is empty and may be formatted. It writes nothing.
@@ -49,7 +51,6 @@ func openDataDirectory(path string, owner identity, options RunOptions) (*dataDi
 	if options.Initialize && options.Replace {
 		return nil, errors.New("--initialize and --replace exclude each other")
 	}
-	owner.Format = identityFormat
 	directory := &dataDirectory{path: path, identity: owner}
 	data, err := os.ReadFile(filepath.Join(path, identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,8 +69,8 @@ func openDataDirectory(path string, owner identity, options RunOptions) (*dataDi
 	switch stored := directory.identity; {
 	case err != nil:
 		return nil, fmt.Errorf("read %s in controller.data_directory=%q (empty the directory and pass --replace if it is damaged): %w", identityFileName, path, err)
-	case stored.Format != identityFormat:
-		return nil, fmt.Errorf("controller.data_directory=%q has format=%d, expected format=%d", path, stored.Format, identityFormat)
+	case stored.Format.Validate() != nil:
+		return nil, fmt.Errorf("controller.data_directory=%q: %w", path, stored.Format.Validate())
 	case stored.ClusterID != owner.ClusterID || stored.Name != owner.Name:
 		return nil, fmt.Errorf("controller.data_directory=%q belongs to name=%q of clusterID=%q, not to name=%q of clusterID=%q",
 			path, stored.Name, stored.ClusterID, owner.Name, owner.ClusterID)
@@ -129,6 +130,17 @@ func (d *dataDirectory) deleteMember() error {
 	return os.RemoveAll(d.getEtcdPath())
 }
 
+// raiseFormat implements mapstore.Options.RaiseDiskVersion.
+func (d *dataDirectory) raiseFormat(version clustermap.FormatVersion) error {
+	d.mutex.Lock()
+	isRaised := d.durableFormat >= version
+	d.mutex.Unlock()
+	if isRaised {
+		return nil
+	}
+	return d.updateIdentity(func(stored *identity) { stored.Format = max(stored.Format, version) })
+}
+
 func (d *dataDirectory) updateIdentity(update func(*identity)) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -140,5 +152,6 @@ func (d *dataDirectory) updateIdentity(update func(*identity)) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", identityFileName, err)
 	}
+	d.durableFormat = d.identity.Format
 	return nil
 }

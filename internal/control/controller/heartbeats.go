@@ -22,6 +22,8 @@ type heartbeatTable struct {
 	polledAt time.Time // by the leader
 	// highestEpoch is the highest that any peer has reported. It never decreases.
 	highestEpoch clustermap.Epoch
+	// highestFormatVersion is the same for the versions of the peers' maps.
+	highestFormatVersion clustermap.FormatVersion
 	// source is the last peer that reported a newer map than the published one.
 	source      string
 	sourceEpoch clustermap.Epoch
@@ -44,6 +46,7 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 	current, table := c.store.GetMap(), &c.heartbeats
 	// The epoch is recorded first: whoever sees the node as responsive also sees its epoch.
 	table.recordEpoch(peer, heartbeat.Epoch, current.Epoch)
+	table.recordFormatVersion(heartbeat.FormatVersion)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if index, ok := current.FindNode(peer); ok && !heartbeat.CannotStore {

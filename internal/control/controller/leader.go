@@ -94,8 +94,13 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 	return l.commitMap(ctx, round.session, current, next)
 }
 
-// planNextMap returns the most urgent change, or nil: state changes, then upload weights, move ends and deferred moves.
+// planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then state
+// changes, upload weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
+	if version := l.heartbeats.getHighestFormatVersion(); !current.AllowsFormat(version) {
+		l.logger.Warn("repeating the raise of the format version, which a recovery has lost", "format_version", version)
+		return current.RaiseFormatVersion(version), nil
+	}
 	if change := selectStateChanges(current, round.verdict); len(change.MarkDown)+len(change.MarkUp) > 0 {
 		change.FreeBytes = round.freeBytes
 		plan, err := placement.PlanChange(current, change)

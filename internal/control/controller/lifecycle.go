@@ -135,7 +135,9 @@ func (c *controller) resumeSession(generation uint64, replies map[string]pollRep
 	case actionJoin:
 		return errors.Join(fmt.Errorf("the log ends at index=%d and is outdated, so this controller will rejoin", lastIndex), c.directory.invalidateMember())
 	default:
-		if err := etcdmember.CheckDatabase(c.directory.getEtcdPath()); err != nil {
+		if err := etcdmember.CheckDatabase(c.directory.getEtcdPath()); errors.Is(err, clustermap.ErrUnsupportedFormat) {
+			return fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)
+		} else if err != nil {
 			return errors.Join(fmt.Errorf("the database is damaged, so this controller will rejoin: %w", err), c.directory.invalidateMember())
 		}
 		member, err := etcdmember.Resume(c.newMemberOptions())

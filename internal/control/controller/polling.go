@@ -34,7 +34,8 @@ type pollReply struct {
 	Responsive   liveness.NodeSet `json:"responsive,omitempty"`
 	MoveReports  []moveReport     `json:"move_reports,omitempty"` // only for the leader
 
-	FreeBytes map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
+	HighestFormatVersion clustermap.FormatVersion       `json:"highest_format_version"`
+	FreeBytes            map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool   `json:"is_member,omitempty"`
@@ -91,6 +92,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch}
 	responsive, reports := c.heartbeats.collectReports(current)
 	reply.Responsive, reply.HighestEpoch = responsive, c.getHighestEpoch()
+	reply.HighestFormatVersion = max(current.FormatVersion, c.heartbeats.getHighestFormatVersion())
 	if request.Generation != current.Epoch.GetGeneration() {
 		return reply
 	}
@@ -151,6 +153,7 @@ func (p *poller) runRound(ctx context.Context) {
 		reply := round.replies[controller.Name]
 		p.heartbeats.recordEpoch("", reply.HighestEpoch, current.Epoch)
 		p.heartbeats.recordEpoch(controller.Name, reply.Epoch, current.Epoch)
+		p.heartbeats.recordFormatVersion(reply.HighestFormatVersion)
 		p.witness.observeReply(controller.Name, round.generation, reply, statusAfterPoll)
 		observation.Incarnations = append(observation.Incarnations, reply.Incarnation)
 		observation.Responsive.Merge(reply.Responsive)

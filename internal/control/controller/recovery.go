@@ -30,6 +30,7 @@ type recoveryResult struct {
 func (c *controller) handleRecovery(ctx context.Context, recovery protocol.Recovery) (protocol.EpochMessage, error) {
 	base, err := clustermap.Decode(recovery.EncodedMap)
 	if err == nil {
+		base.FormatVersion = max(base.FormatVersion, c.store.GetMap().FormatVersion)
 		err = c.store.Install(base)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
@@ -51,26 +52,34 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 			})
 		case "POST /v1/cluster/recover":
 			serveJSON(w, request, a.recoverControllers)
+		case "POST /v1/cluster/upgrade":
+			serveJSON(w, request, a.upgradeCluster)
 		default:
 			httputil.WriteProblem(w, http.StatusNotFound, fmt.Sprintf(
-				"no such operation: %s %s; expected GET map, GET controllers, POST changes or POST recover under /v1/cluster/", request.Method, request.URL.Path))
+				"no such operation: %s %s; expected GET map, GET controllers, POST changes, POST recover or POST upgrade under /v1/cluster/",
+				request.Method, request.URL.Path))
 		}
 	})
 }
 
-// serveMap first fetches the map of the reachable controllers, because the last change may have gone through another node.
-func (a *Agent) serveMap(w http.ResponseWriter, request *http.Request) {
-	for _, report := range a.GetControllerStatus(request.Context()).Controllers {
-		if err := a.CatchUp(request.Context(), report.Name, report.Epoch); err != nil {
+// fetchControllersMap returns the newest map of the reachable controllers, because the last change may have gone through another node.
+func (a *Agent) fetchControllersMap(ctx context.Context) *clustermap.Map {
+	for _, report := range a.GetControllerStatus(ctx).Controllers {
+		if err := a.CatchUp(ctx, report.Name, report.Epoch); err != nil {
 			a.logger.Warn("cannot update the cluster map", "error", err)
 		}
 	}
+	return a.GetMap()
+}
+
+func (a *Agent) serveMap(w http.ResponseWriter, request *http.Request) {
+	current := a.fetchControllersMap(request.Context())
 	switch format := request.URL.Query().Get("format"); strings.ToLower(format) {
 	case "", "json":
-		writeJSON(w, DescribeMap(a.GetMap()))
+		writeJSON(w, DescribeMap(current))
 	case "binary":
 		w.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = w.Write(a.GetMap().Encode()) // A failed write means that the client is gone.
+		_, _ = w.Write(current.Encode()) // A failed write means that the client is gone.
 	default:
 		httputil.WriteProblem(w, http.StatusBadRequest, fmt.Sprintf("format=%q is neither json nor binary", format))
 	}
@@ -114,8 +123,12 @@ func writeJSON(w http.ResponseWriter, value any) {
 	_ = json.NewEncoder(w).Encode(value) // A failed write means that the client is gone.
 }
 
-// submitChange sends request to one controller, once: a change whose outcome is unknown is never repeated.
 func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest) (protocol.ChangePlan, error) {
+	return a.callController(ctx, protocol.MethodChange, request)
+}
+
+// callController sends request to one controller, once: a change whose outcome is unknown is never repeated.
+func (a *Agent) callController(ctx context.Context, method uint8, request any) (protocol.ChangePlan, error) {
 	caller, err := a.getCaller()
 	if err != nil {
 		return protocol.ChangePlan{}, err
@@ -124,7 +137,7 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 	if err != nil {
 		return protocol.ChangePlan{}, err
 	}
-	reply, err := protocol.Call[protocol.ChangeReply](ctx, caller, controller, protocol.MethodChange, changeTimeout, request)
+	reply, err := protocol.Call[protocol.ChangeReply](ctx, caller, controller, method, changeTimeout, request)
 	if err != nil {
 		return protocol.ChangePlan{}, fmt.Errorf("controller=%s did not answer, so the outcome is unknown; check `coralreel cluster show`: %w", controller, err)
 	}

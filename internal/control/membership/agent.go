@@ -41,12 +41,14 @@ type Options struct {
 	// ListDirectories returns the directories that each receive a copy of the map, and may return more later. The newest
 	// valid copy is used at startup. A missing directory is created if its parent exists. It may be nil.
 	ListDirectories    func() []string
-	MeasureFreeBytes   func() int64          // of the capacity tier; may be nil
-	CanStore           func() bool           // whether the node has a working capacity volume; nil: it has
-	MeasureStoredBytes func() int64          // as in mapstore.Options
-	FileSystem         vfs.FS                // holds the directories; nil: the operating system's
-	Logger             *slog.Logger          // nil discards
-	Registerer         prometheus.Registerer // may be nil
+	MeasureFreeBytes   func() int64 // of the capacity tier; may be nil
+	CanStore           func() bool  // whether the node has a working capacity volume; nil: it has
+	MeasureStoredBytes func() int64 // as in mapstore.Options
+	// RaiseDiskVersion is as in mapstore.Options.
+	RaiseDiskVersion func(clustermap.FormatVersion) error
+	FileSystem       vfs.FS                // holds the directories; nil: the operating system's
+	Logger           *slog.Logger          // nil discards
+	Registerer       prometheus.Registerer // may be nil
 }
 
 // Agent is safe for concurrent use.
@@ -84,6 +86,7 @@ func Open(options Options) (*Agent, error) {
 		FileSystem:            options.FileSystem,
 		IsPersistenceOptional: func(*clustermap.Map) bool { return true },
 		MeasureStoredBytes:    options.MeasureStoredBytes,
+		RaiseDiskVersion:      options.RaiseDiskVersion,
 		CheckMap:              agent.checkMap,
 		Logger:                agent.logger,
 	})

@@ -33,6 +33,11 @@ type Client struct {
 
 // Connect selects among the admin URLs in endpoints a node that answers, preferably one that reaches a controller quorum.
 func Connect(ctx context.Context, endpoints []string, token string) (*Client, error) {
+	return ConnectToRelease(ctx, endpoints, token, 0)
+}
+
+// ConnectToRelease is Connect among the nodes whose release supports minVersion.
+func ConnectToRelease(ctx context.Context, endpoints []string, token string, minVersion clustermap.FormatVersion) (*Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -47,7 +52,7 @@ func Connect(ctx context.Context, endpoints []string, token string) (*Client, er
 		for _, endpoint := range batch {
 			go func() {
 				client := &Client{endpoint: endpoint, token: token}
-				results <- result{client, client.callJSON(ctx, probeTimeout, http.MethodGet, "controllers", nil, &client.Controllers)}
+				results <- result{client, client.probeNode(ctx, minVersion)}
 			}()
 		}
 		for range batch {
@@ -68,6 +73,16 @@ func Connect(ctx context.Context, endpoints []string, token string) (*Client, er
 		}
 	}
 	return nil, fmt.Errorf("none of %d admin endpoints is usable: %w", len(endpoints), firstErr)
+}
+
+func (c *Client) probeNode(ctx context.Context, minVersion clustermap.FormatVersion) error {
+	if err := c.callJSON(ctx, probeTimeout, http.MethodGet, "controllers", nil, &c.Controllers); err != nil {
+		return err
+	}
+	if c.Controllers.NewestFormatVersion < minVersion {
+		return fmt.Errorf("the node at %s runs an older release than this program: upgrade every node and controller first", c.endpoint)
+	}
+	return nil
 }
 
 // interleaveThirds reorders endpoints, which are usually grouped by region, so that each batch spans the regions.
@@ -100,6 +115,12 @@ func (c *Client) SubmitChange(ctx context.Context, request protocol.ChangeReques
 // SubmitRecovery plans a recovery from a lost quorum, and performs it if request.Apply is set.
 func (c *Client) SubmitRecovery(ctx context.Context, request RecoveryRequest) (plan RecoveryPlan, err error) {
 	err = c.callJSON(ctx, requestTimeout, http.MethodPost, "recover", request, &plan)
+	return plan, err
+}
+
+// SubmitUpgrade plans the raise of the format version, and performs it if request.Apply is set.
+func (c *Client) SubmitUpgrade(ctx context.Context, request UpgradeRequest) (plan UpgradePlan, err error) {
+	err = c.callJSON(ctx, requestTimeout, http.MethodPost, "upgrade", request, &plan)
 	return plan, err
 }
 

@@ -26,6 +26,7 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 	defer func() { <-stopped }()
 	defer close(announcements)
 
+	go a.store.MaintainDiskVersion(ctx) // A stalled disk must not delay the shutdown, so nothing waits for it.
 	var measuredAt time.Time
 	for isActive := true; isActive; isActive = wait.SleepUntilTick(ctx, protocol.HeartbeatInterval) {
 		// A failed disk has no free space. That measurement would outlast the failure, and keep the slots from returning.
@@ -56,6 +57,7 @@ func (a *Agent) fetchAnnouncedMaps(ctx context.Context, announcements <-chan ann
 func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announcements chan<- announcement) {
 	current := a.GetMap()
 	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
+	heartbeat.FormatVersion = current.FormatVersion
 	heartbeat.FreeBytes = a.freeBytes.Load()
 	for _, controller := range orderControllers(current, a.index) {
 		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)

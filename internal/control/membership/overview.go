@@ -7,15 +7,16 @@ import (
 
 // Overview is the JSON form of the cluster map: the body of GET /v1/cluster/map.
 type Overview struct {
-	ClusterID        string           `json:"cluster_id"`
-	Epoch            clustermap.Epoch `json:"epoch"`
-	Regions          []string         `json:"regions"`
-	StripeWidth      int              `json:"stripe_width"`
-	GroupCount       int              `json:"group_count"`
-	CellCount        int              `json:"cell_count"`
-	MoveCount        int              `json:"move_count"` // moves in progress
-	IsDemotionPaused bool             `json:"is_demotion_paused"`
-	Nodes            []NodeOverview   `json:"nodes"`
+	ClusterID        string                   `json:"cluster_id"`
+	Epoch            clustermap.Epoch         `json:"epoch"`
+	FormatVersion    clustermap.FormatVersion `json:"format_version"`
+	Regions          []string                 `json:"regions"`
+	StripeWidth      int                      `json:"stripe_width"`
+	GroupCount       int                      `json:"group_count"`
+	CellCount        int                      `json:"cell_count"`
+	MoveCount        int                      `json:"move_count"` // moves in progress
+	IsDemotionPaused bool                     `json:"is_demotion_paused"`
+	Nodes            []NodeOverview           `json:"nodes"`
 }
 
 // NodeOverview describes one node of an Overview.
@@ -33,6 +34,7 @@ func DescribeMap(current *clustermap.Map) Overview {
 	overview := Overview{
 		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.Width,
 		GroupCount: len(current.Groups), CellCount: current.GetCellCount(), IsDemotionPaused: current.IsDemotionPaused,
+		FormatVersion: current.FormatVersion,
 	}
 	for _, node := range current.Nodes {
 		overview.Nodes = append(overview.Nodes, NodeOverview{

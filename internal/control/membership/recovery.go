@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/durability"
@@ -145,22 +143,11 @@ func isMajorityRunning(status ControllerStatus) bool {
 
 // queryNodeEpochs returns the map epoch of each node of current; 0 for a removed or unreachable node.
 func (a *Agent) queryNodeEpochs(ctx context.Context, caller rpc.Caller, current *clustermap.Map) []clustermap.Epoch {
+	states, _ := a.queryMembers(ctx, caller, listMembers(current)[len(current.Controllers):])
 	epochs := make([]clustermap.Epoch, len(current.Nodes))
-	epochs[a.index] = current.Epoch
-	var requests errgroup.Group
-	requests.SetLimit(queryConcurrency)
 	for index, node := range current.Nodes {
-		if node.State == clustermap.StateRemoved || node.Name == a.name {
-			continue
-		}
-		requests.Go(func() error {
-			if reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, node.Name, protocol.MethodGetEpoch, queryTimeout, struct{}{}); err == nil {
-				epochs[index] = reply.Epoch
-			}
-			return nil
-		})
+		epochs[index] = states[node.Name].Epoch
 	}
-	_ = requests.Wait() // No request returns an error.
 	return epochs
 }
 

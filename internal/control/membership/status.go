@@ -18,6 +18,8 @@ type ControllerStatus struct {
 	Leader         string             `json:"leader,omitempty"`
 	// HasQuorum is true if a reachable controller has a leader and the newest map.
 	HasQuorum bool `json:"has_quorum"`
+	// NewestFormatVersion is that of the reporting node's release. Release 0.4.0 omits it.
+	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 }
 
 // ControllerReport is one controller's answer, or the reason why there is none.
@@ -41,6 +43,7 @@ func (a *Agent) ConfirmControllerStatus(ctx context.Context) ControllerStatus {
 func (a *Agent) collectControllerStatus(ctx context.Context, maxAttemptCount int) ControllerStatus {
 	current := a.GetMap()
 	status := ControllerStatus{Controllers: make([]ControllerReport, len(current.Controllers))}
+	status.NewestFormatVersion = clustermap.NewestFormatVersion
 	var requests sync.WaitGroup
 	for index, controller := range current.Controllers {
 		requests.Go(func() {

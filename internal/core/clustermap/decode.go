@@ -83,7 +83,7 @@ func openEnvelope(magic string, data []byte) (FormatVersion, []byte, error) {
 		return 0, nil, fmt.Errorf("%w: expectedChecksum=%08x actualChecksum=%08x", ErrCorrupt, expected, actual)
 	}
 	version := FormatVersion(data[len(magic)])
-	return version, data[len(magic)+1 : end], version.validate()
+	return version, data[len(magic)+1 : end], version.Validate()
 }
 
 // decoder keeps its first error, after which every read returns zero.

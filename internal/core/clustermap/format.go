@@ -31,7 +31,8 @@ var ErrUnsupportedFormat = errors.New("the cluster was upgraded beyond this rele
 // AllowsFormat reports whether the formats and protocols of version may be used, because every member supports them.
 func (m *Map) AllowsFormat(version FormatVersion) bool { return m.FormatVersion >= version }
 
-func (version FormatVersion) validate() error {
+// Validate returns an error unless this release supports version.
+func (version FormatVersion) Validate() error {
 	switch {
 	case version < FormatVersion1:
 		return fmt.Errorf("formatVersion=%d is below %d", version, FormatVersion1)
@@ -39,4 +40,12 @@ func (version FormatVersion) validate() error {
 		return fmt.Errorf("formatVersion=%d exceeds newestFormatVersion=%d: %w", version, NewestFormatVersion, ErrUnsupportedFormat)
 	}
 	return nil
+}
+
+// RaiseFormatVersion returns the map of the next epoch, which has at least version.
+func (m *Map) RaiseFormatVersion(version FormatVersion) *Map {
+	next := m.cloneSharingSlots()
+	next.Epoch++
+	next.FormatVersion = max(m.FormatVersion, version)
+	return next
 }

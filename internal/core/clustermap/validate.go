@@ -29,7 +29,7 @@ func (m *Map) validateHeader() error {
 			return fmt.Errorf("regions=%q must be %d distinct, non-empty names", m.Regions, RegionCount)
 		}
 	}
-	return m.FormatVersion.validate()
+	return m.FormatVersion.Validate()
 }
 
 func (m *Map) validateMembers() error {

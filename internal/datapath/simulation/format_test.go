@@ -12,9 +12,7 @@ import (
 func (cluster *cluster) finalizeUpgrade() {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	next := cluster.currentMap.Clone()
-	next.Epoch++
-	next.FormatVersion = clustermap.NewestFormatVersion
+	next := cluster.currentMap.RaiseFormatVersion(clustermap.NewestFormatVersion)
 	cluster.traceLocked(nil, "finalize the upgrade: formatVersion=%d", next.FormatVersion)
 	cluster.publishMapLocked(next)
 }

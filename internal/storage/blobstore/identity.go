@@ -12,13 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 const (
 	identityFileName = "IDENTITY"
 	lockFileName     = "LOCK"
-	formatVersion    = 1
+	formatVersion    = 1 // Of the index.
 
 	classFast     = "fast"
 	classCapacity = "capacity"
@@ -26,15 +27,15 @@ const (
 
 // identity is the document that makes a directory a volume.
 type identity struct {
+	FormatVersion clustermap.FormatVersion `json:"format_version"` // See DiskStore.RaiseFormatVersion.
 	owner
 	Secret []byte `json:"secret"`
 }
 
 type owner struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	NodeName      string `json:"node_name"`
-	Class         string `json:"class"`
+	ClusterID string `json:"cluster_id"`
+	NodeName  string `json:"node_name"`
+	Class     string `json:"class"`
 }
 
 // volumeSpec is the configuration of one volume.
@@ -49,6 +50,8 @@ type volumeSpec struct {
 	writeProbe     *diskProbe
 	residentLimit  int
 	isCopy         bool // Set by open, before the store rewrites the state file.
+	// raisedFormatVersion is the highest version that DiskStore.RaiseFormatVersion has found or stored.
+	raisedFormatVersion clustermap.FormatVersion
 }
 
 // listVolumeSpecs returns the fast volumes, then the capacity volumes.
@@ -72,7 +75,7 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 			monitor:   monitor,
 			readProbe: &diskProbe{page: newAlignedPage()}, writeProbe: &diskProbe{page: make([]byte, pageBytes)},
 			directory: directory{wrapFileSystem(fileSystem), filepath.Clean(path), routeByPath},
-			owner:     owner{formatVersion, options.ClusterID, options.NodeName, classCapacity},
+			owner:     owner{options.ClusterID, options.NodeName, classCapacity},
 		}
 		if path == "" || slices.ContainsFunc(specs, func(other volumeSpec) bool { return other.path == spec.path }) {
 			return nil, fmt.Errorf("%w: directory=%q is empty or listed twice", ErrInvalid, path)
@@ -120,7 +123,7 @@ func CheckDirectories(options Options) error {
 func Format(options Options) (formattedCount int, err error) {
 	specs, err := options.listVolumeSpecs()
 	for _, spec := range specs {
-		isFormatted, formatErr := spec.formatIfEmpty(options.AllowsAnyFileSystem)
+		isFormatted, formatErr := spec.formatIfEmpty(&options)
 		if formatErr != nil {
 			err = errors.Join(err, fmt.Errorf("format volume: directory=%q: %w", spec.path, formatErr))
 		} else if isFormatted {
@@ -130,7 +133,7 @@ func Format(options Options) (formattedCount int, err error) {
 	return formattedCount, err
 }
 
-func (spec *volumeSpec) formatIfEmpty(allowsAnyFileSystem bool) (isFormatted bool, err error) {
+func (spec *volumeSpec) formatIfEmpty(options *Options) (isFormatted bool, err error) {
 	if err := spec.createDurably(); err != nil {
 		return false, err
 	}
@@ -143,10 +146,11 @@ func (spec *volumeSpec) formatIfEmpty(allowsAnyFileSystem bool) (isFormatted boo
 			return false, fmt.Errorf("%w and not empty: it contains %q", ErrUnformatted, name)
 		}
 	}
-	if err := checkFileSystemType(spec.path); err != nil && !allowsAnyFileSystem {
+	if err := checkFileSystemType(spec.path); err != nil && !options.AllowsAnyFileSystem {
 		return false, err
 	}
 	document := identity{owner: spec.owner, Secret: make([]byte, secretBytes)}
+	document.FormatVersion = cmp.Or(options.FormatVersion, clustermap.NewestFormatVersion)
 	_, _ = rand.Read(document.Secret) // crypto/rand.Read never fails.
 	return true, spec.writeDocument(identityFileName, document)
 }
@@ -180,8 +184,8 @@ func CheckIdentities(options Options) error {
 
 // readCodec verifies the volume's identity.
 func (spec *volumeSpec) readCodec() (*codec, error) {
-	var document identity
-	switch err := spec.readDocument(identityFileName, &document); {
+	document, _, err := spec.readIdentity()
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrUnformatted
 	case err != nil:

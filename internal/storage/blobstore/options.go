@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // Options configures Format, CountFormatted and Open.
@@ -33,6 +35,8 @@ type Options struct {
 	WrapFileSystem func(vfs.FS) vfs.FS
 	// AllowsAnyFileSystem lets Format accept a copy-on-write or network file system, which suffices for a local cluster.
 	AllowsAnyFileSystem bool
+	// FormatVersion is the version that Format gives to new volumes. The default is the newest.
+	FormatVersion clustermap.FormatVersion
 	// OnLoss receives the keys of records found corrupt, or nil when a volume with more than replicas fails.
 	// It is called without locks, and may call any method of the store except Close.
 	OnLoss func(keys []Key)

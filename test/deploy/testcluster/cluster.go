@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -39,6 +40,12 @@ type Options struct {
 	// Host and BasePort fix the addresses. By default they are 127.0.0.1 and a free block.
 	Host     string
 	BasePort int
+	// Executable is the initial value of Cluster.Executable.
+	Executable string
+	// PredatesTLS is for release 0.1.0, which rejects the plaintext key and CORALREEL_CA_FILE.
+	PredatesTLS bool
+	// InitArguments are further arguments of `coralreel init`.
+	InitArguments []string
 }
 
 // Cluster is a deployment in a temporary directory, whose processes end with the test.
@@ -48,6 +55,8 @@ type Cluster struct {
 	Nodes, Controllers []*Process
 	PrivateCA          *PrivateCA
 	Client             *http.Client
+	// Executable runs the later commands and processes. Empty means this tree's.
+	Executable string
 
 	t        *testing.T
 	options  Options
@@ -70,7 +79,11 @@ func GetSourcePath(relativePath string) string {
 	return filepath.Join(filepath.Dir(thisFile), "..", "..", "..", relativePath)
 }
 
+var buildMutex sync.Mutex // Parallel tests share the executable.
+
 func buildExecutable(t *testing.T) {
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
 	if _, err := os.Stat(getExecutablePath()); err == nil {
 		return
 	}
@@ -89,6 +102,7 @@ func New(t *testing.T, options Options) *Cluster {
 	buildExecutable(t)
 	options.Host = cmp.Or(options.Host, loopbackHost)
 	cluster := &Cluster{Directory: t.TempDir(), t: t, options: options, nextPort: reservePorts(t, options.Host, options.BasePort, portsPerBlock)}
+	cluster.Executable = options.Executable
 	cluster.PrivateCA = newPrivateCA(t, t.TempDir())
 	cluster.Client = cluster.NewClient()
 	for _, region := range getRegions() {
@@ -104,7 +118,7 @@ func New(t *testing.T, options Options) *Cluster {
 func Deploy(t *testing.T, options Options) *Cluster {
 	cluster := New(t, options)
 	cluster.WriteTopology()
-	cluster.Run("init", "topology.toml")
+	cluster.Run(append([]string{"init", "topology.toml"}, options.InitArguments...)...)
 	for _, process := range cluster.GetProcesses() {
 		process.Format("--initialize")
 	}
@@ -136,7 +150,7 @@ func (cluster *Cluster) GetProcesses() []*Process {
 // WriteTopology writes topology.toml. Its data directories are relative, so Directory can be moved.
 func (cluster *Cluster) WriteTopology() {
 	lines := append([]string{"[settings]", "stripe.width = 3"}, cluster.options.Settings...)
-	if !cluster.options.HasTLS {
+	if !cluster.options.HasTLS && !cluster.options.PredatesTLS {
 		lines = slices.Insert(lines, 0, "plaintext = true")
 	}
 	if cluster.options.SuppliesCertificate {
@@ -173,12 +187,14 @@ func (cluster *Cluster) NewCommand(arguments ...string) *exec.Cmd {
 	for _, node := range cluster.Nodes {
 		endpoints = append(endpoints, node.URL)
 	}
-	command := exec.Command(getExecutablePath(), arguments...)
+	command := exec.Command(cmp.Or(cluster.Executable, getExecutablePath()), arguments...)
 	command.Dir = cluster.Directory
 	command.Env = []string{
 		"CORALREEL_ENDPOINT=" + strings.Join(endpoints, ","), "CORALREEL_TOKEN=" + cluster.GetToken("admin"),
-		"CORALREEL_CA_FILE=" + cluster.GetCAPath(),
 		"SSL_CERT_DIR=" + filepath.Dir(cluster.PrivateCA.CertificatePath), // The PrivateCA stands for a CA of the system.
+	}
+	if !cluster.options.PredatesTLS {
+		command.Env = append(command.Env, "CORALREEL_CA_FILE="+cluster.GetCAPath())
 	}
 	return command
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -53,13 +54,23 @@ type Node struct {
 	AdminURL  string
 	FreeBytes *atomic.Int64
 	Transport rpc.Caller
-	stop      func()
+	// RefusesDiskVersion makes the preparation of an upgrade fail.
+	RefusesDiskVersion *atomic.Bool
+	stop               func()
 }
 
 // Start returns a cluster whose controllers have a quorum. Its repair.delay is the minimum.
 func Start(t *testing.T) *Cluster {
 	t.Helper()
+	return StartAtVersion(t, clustermap.NewestFormatVersion)
+}
+
+// StartAtVersion is Start with a bootstrap map of version.
+func StartAtVersion(t *testing.T, version clustermap.FormatVersion) *Cluster {
+	t.Helper()
 	c := Provision(t)
+	c.bootstrap.FormatVersion = version
+	testsupport.RequireSuccess(t, os.WriteFile(c.getMapPath(), c.bootstrap.Encode(), 0o600))
 	for _, name := range c.Controllers {
 		c.StartController(name, controller.RunOptions{Initialize: true})
 	}
@@ -173,7 +184,14 @@ func (c *Cluster) StartNode(name string) *Node {
 	logger := c.newLogger(name)
 	freeBytes := &atomic.Int64{}
 	freeBytes.Store(1 << 40)
+	refusesDiskVersion := &atomic.Bool{}
 	agent, err := membership.Open(membership.Options{
+		RaiseDiskVersion: func(clustermap.FormatVersion) error {
+			if refusesDiskVersion.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		},
 		MeasureFreeBytes: freeBytes.Load,
 		NodeName:         name, BootstrapMapPath: c.getMapPath(), Logger: logger,
 		ListDirectories: func() []string { return []string{c.GetDataDirectory(name)} },
@@ -197,6 +215,7 @@ func (c *Cluster) StartNode(name string) *Node {
 		_ = transport.Close()
 		running.Wait()
 	}}
+	c.Nodes[name].RefusesDiskVersion = refusesDiskVersion
 	return c.Nodes[name]
 }
 

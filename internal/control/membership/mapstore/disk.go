@@ -25,6 +25,8 @@ func loadNewestMap(options Options, newest *clustermap.Map, bootstrapErr error) 
 		persisted, err := readDurableMap(options.FileSystem, directory)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, clustermap.ErrUnsupportedFormat): // An older map would hide that this release must not run.
+			return nil, nil, err
 		case err != nil:
 			options.Logger.Warn("ignoring an unreadable cluster map", "error", err)
 		case newest != nil && persisted.ClusterID != newest.ClusterID:
@@ -51,6 +53,9 @@ func readDurableMap(fileSystem vfs.FS, directory string) (*clustermap.Map, error
 		return nil, fmt.Errorf("read cluster map: %w", err)
 	}
 	persisted, err := readMapFile(fileSystem, filepath.Join(directory, FileName))
+	if errors.Is(err, clustermap.ErrUnsupportedFormat) {
+		return nil, err
+	}
 	if reserved, _ := readReserve(fileSystem, directory); reserved != nil && (err != nil || reserved.Epoch > persisted.Epoch) {
 		return reserved, nil
 	}

@@ -125,7 +125,7 @@ func requestUpdate(ctx context.Context, caller rpc.Caller, peer string, baseEpoc
 	return response.Body, response.Err
 }
 
-// HandleRPC serves protocol.MethodFetchMap and protocol.MethodGetEpoch.
+// HandleRPC serves the methods that both nodes and controllers have.
 func (s *Store) HandleRPC(incoming rpc.Incoming) ([]byte, error) {
 	switch incoming.Method {
 	case protocol.MethodFetchMap:
@@ -135,7 +135,9 @@ func (s *Store) HandleRPC(incoming rpc.Incoming) ([]byte, error) {
 		}
 		return s.EncodeUpdate(request.Epoch), nil
 	case protocol.MethodGetEpoch:
-		return json.Marshal(protocol.EpochMessage{Epoch: s.GetMap().Epoch})
+		return json.Marshal(s.GetState())
+	case protocol.MethodPrepareUpgrade:
+		return protocol.Serve(incoming, s.PrepareUpgrade)
 	default:
 		return nil, fmt.Errorf("serve control plane request: peer=%s: unknown method=%d", incoming.Peer, incoming.Method)
 	}

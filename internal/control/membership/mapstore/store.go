@@ -2,13 +2,14 @@
 // map, serves it to peers and fetches newer versions from them.
 //
 // Invariants:
-//   - The epoch of the installed map never decreases, and its cluster ID never changes.
+//   - The epoch and the format version of the installed map never decrease, and its cluster ID never changes.
 //   - A map is fsynced before it is installed, unless Options.IsPersistenceOptional accepts it. GetDurableEpoch then tells.
 //   - No map is installed while an action passed to WithMap runs.
 package mapstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -32,7 +33,10 @@ type Options struct {
 	IsPersistenceOptional func(*clustermap.Map) bool
 	// MeasureStoredBytes, if set, returns the size of the node's records, which bounds that space.
 	MeasureStoredBytes func() int64
-	Logger             *slog.Logger
+	// RaiseDiskVersion, if set, durably keeps the releases that do not support a version from starting on the
+	// process's disks. It must be cheap when there is nothing to do. Its calls never overlap.
+	RaiseDiskVersion func(clustermap.FormatVersion) error
+	Logger           *slog.Logger
 	// FileSystem holds Directories. It is the operating system's if nil.
 	FileSystem vfs.FS
 }
@@ -52,6 +56,8 @@ type Store struct {
 	useMutex     sync.RWMutex // held for reading by WithMap, for writing while current is replaced
 	subscribers  []func(*clustermap.Map)
 
+	diskVersionMutex sync.Mutex // serializes Options.RaiseDiskVersion
+
 	historyMutex sync.Mutex
 	history      history
 
@@ -63,6 +69,9 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
 	bootstrap, bootstrapErr := ReadMapFile(options.BootstrapMapPath)
+	if errors.Is(bootstrapErr, clustermap.ErrUnsupportedFormat) {
+		return nil, bootstrapErr
+	}
 	newest, directories, err := loadNewestMap(options, bootstrap, bootstrapErr)
 	if err != nil {
 		return nil, err
@@ -118,6 +127,9 @@ func (s *Store) Install(next *clustermap.Map) error {
 	}
 	if next.Epoch <= previous.Epoch {
 		return nil
+	}
+	if !next.AllowsFormat(previous.FormatVersion) {
+		return fmt.Errorf("install map: epoch=%d lowers formatVersion=%d to %d", next.Epoch, previous.FormatVersion, next.FormatVersion)
 	}
 	if s.options.CheckMap != nil {
 		if err := s.options.CheckMap(next); err != nil {

@@ -21,14 +21,16 @@ const (
 	LastMethod  uint8 = 149
 
 	// Served by nodes and controllers.
-	MethodFetchMap uint8 = 100 // EpochMessage -> deltas or a complete map
-	MethodGetEpoch uint8 = 101 // empty -> EpochMessage
+	MethodFetchMap       uint8 = 100 // EpochMessage -> deltas or a complete map
+	MethodGetEpoch       uint8 = 101 // empty -> MapState
+	MethodPrepareUpgrade uint8 = 102 // Preparation -> MapState
 
 	// Served by controllers.
 	MethodHeartbeat uint8 = 110 // Heartbeat -> HeartbeatReply
 	MethodGetState  uint8 = 111 // empty -> ControllerState
 	MethodChange    uint8 = 112 // ChangeRequest -> ChangeReply
 	MethodRecover   uint8 = 113 // Recovery -> EpochMessage
+	MethodUpgrade   uint8 = 114 // Upgrade -> ChangeReply
 
 	// Served by controllers, to controllers only. Package controller defines the messages.
 	MethodPoll uint8 = 120
@@ -54,8 +56,9 @@ type Recovery struct {
 
 // Heartbeat tells a controller that the sending node is alive.
 type Heartbeat struct {
-	Epoch    clustermap.Epoch    `json:"epoch"`
-	MoveEnds []placement.MoveEnd `json:"move_ends,omitempty"`
+	Epoch         clustermap.Epoch         `json:"epoch"`
+	FormatVersion clustermap.FormatVersion `json:"format_version"`
+	MoveEnds      []placement.MoveEnd      `json:"move_ends,omitempty"`
 	// CannotStore is true if the node has no working capacity volume. It then counts as silent, so that its slots move.
 	CannotStore bool `json:"cannot_store,omitempty"`
 	// FreeBytes is what its capacity tier can still accept. It is nil before the first measurement.

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/coralreel/coralreel/internal/platform/secrets"
+import (
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
 
 // StateReply answers MethodGetState.
 type StateReply struct {
@@ -10,6 +13,8 @@ type StateReply struct {
 	IsStarting bool `json:"is_starting,omitempty"`
 	// Disk is nil before the first measurement.
 	Disk *DiskSpace `json:"disk,omitempty"`
+	// NewestFormatVersion is that of the controller's release. Release 0.4.0 omits it.
+	NewestFormatVersion clustermap.FormatVersion `json:"newest_format_version,omitempty"`
 }
 
 // DiskSpace is the space of a controller's data directory.

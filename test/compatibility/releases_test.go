@@ -1,0 +1,137 @@
+//go:build external
+
+package compatibility
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/test/deploy/testcluster"
+)
+
+// TestDataOfEveryReleaseOpens builds each release from the repository's history, and opens what it has just written.
+// A fixture could not show that heat and pins survive, because both end with time.
+func TestDataOfEveryReleaseOpens(t *testing.T) {
+	for _, release := range []struct {
+		name, commit string
+		// The first release has no TLS, stores no heat and no pin, and exports no deletion.
+		isFirst bool
+	}{
+		{"0.1.0", "5aea684fa4d565fb48251ce281c99bb051c66329", true},
+		{"0.2.0", "84f4a814637d8f0310c73e23f9200ed244578d28", false},
+		{"0.3.0", "332be2e200abcbc390c2c166a8cac284b928ccde", false},
+		{"0.4.0", "c277c344c10bc6453bec8b94e9dd5d8832343337", false},
+	} {
+		t.Run(release.name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Deploy(t, testcluster.Options{
+				Executable: testcluster.BuildCommit(t, release.commit), PredatesTLS: release.isFirst,
+				Settings: []string{`http.drain_period = "0s"`},
+			})
+			videos := storeVideos(cluster, 5_000, 600_000)
+			pinned := videos[slices.IndexFunc(videos, func(stored storedVideo) bool { return stored.Tier == "promoted" })]
+			expectHeatAndPin := func() {}
+			if !release.isFirst {
+				expectHeatAndPin = heatVideo(t, cluster, pinned)
+			}
+			// The restart writes the indexes and the heat. The kill leaves the later records in the log alone.
+			cluster.Stop(cluster.Nodes...)
+			cluster.Start(cluster.Nodes...)
+			cluster.WaitUntilHealthy()
+			videos = append(videos, storeVideos(cluster, 100)...)
+			cluster.Run("export", "export")
+			cluster.WaitUntilHealthy()
+
+			cluster.Executable = ""
+			for _, expectedOutput := range []string{"Applied.", "Nothing to do"} {
+				killAndRestart(cluster)
+				expectHeatAndPin()
+				checkStoredCluster(t, cluster, videos)
+				if output := finalizeUpgrade(t, cluster); !strings.Contains(output, expectedOutput) {
+					t.Errorf("output=%q, expected %q", output, expectedOutput)
+				}
+			}
+			cluster.Demote(pinned.getVideo())
+			cluster.Stop(cluster.GetProcesses()...)
+			if release.isFirst {
+				videos = slices.DeleteFunc(videos, func(stored storedVideo) bool { return stored.Tier == tierDeleted })
+			}
+			checkImport(t, cluster.Directory, videos)
+		})
+	}
+}
+
+func killAndRestart(cluster *testcluster.Cluster) {
+	cluster.Stop(cluster.Controllers...)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	cluster.Start(cluster.GetProcesses()...)
+	cluster.WaitUntilHealthy()
+}
+
+// regionPolicy is the part of a video's explanation that depends on stored heat and pins.
+type regionPolicy struct {
+	DecayedViews []float64 `json:"decayed_views"`
+	PinnedUntil  time.Time `json:"pinned_until"`
+}
+
+func fetchEastPolicy(cluster *testcluster.Cluster, stored storedVideo) (policy regionPolicy, err error) {
+	var explanation struct {
+		Regions []struct {
+			Region string
+			Policy regionPolicy
+		}
+	}
+	err = cluster.CallAdmin(http.MethodGet, "/v1/videos/"+stored.ID+"/explanation", &explanation)
+	for _, region := range explanation.Regions {
+		if region.Region == "east" {
+			policy = region.Policy
+		}
+	}
+	return policy, err
+}
+
+// heatVideo reads a video that is pinned in east. The result waits until east has most of those views, and that pin.
+func heatVideo(t *testing.T, cluster *testcluster.Cluster, pinned storedVideo) (expectHeatAndPin func()) {
+	const viewCount = 100 // Far above the views that checkStoredVideo adds.
+	for range viewCount {
+		testcluster.Require(t, cluster.CheckVideo(cluster.Nodes[0].URL, pinned.getVideo()))
+	}
+	original, err := fetchEastPolicy(cluster, pinned)
+	if err != nil || original.PinnedUntil.IsZero() {
+		t.Fatalf("policy=%+v err=%v, expected a pin", original, err)
+	}
+	expectHeatAndPin = func() {
+		t.Helper()
+		testcluster.WaitUntil(t, "east has the heat and the pin", func() error {
+			actual, err := fetchEastPolicy(cluster, pinned)
+			hasHeat := slices.ContainsFunc(actual.DecayedViews, func(views float64) bool { return views > viewCount/2 })
+			if err == nil && (!hasHeat || actual.PinnedUntil.Sub(original.PinnedUntil).Abs() > time.Second) {
+				return fmt.Errorf("policy=%+v, expected viewCount=%d and pinnedUntil=%v", actual, viewCount, original.PinnedUntil)
+			}
+			return err
+		})
+	}
+	expectHeatAndPin()
+	return expectHeatAndPin
+}
+
+// checkImport imports the export in sourceDirectory into a new cluster with the same cluster key.
+func checkImport(t *testing.T, sourceDirectory string, videos []storedVideo) {
+	successor := testcluster.Deploy(t, testcluster.Options{
+		InitArguments: []string{"--authority", filepath.Join(sourceDirectory, "deployment", "authority")},
+	})
+	successor.Run("import", filepath.Join(sourceDirectory, "export"))
+	for _, stored := range videos {
+		if stored.Tier != tierDeleted {
+			stored.Tier = "cold"
+		}
+		checkStoredVideo(t, successor, stored)
+	}
+}
