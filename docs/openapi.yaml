@@ -426,8 +426,11 @@ paths:
       tags: [admin]
       servers: *admin
       summary: Run the normal demotion now, whatever the heat
+      parameters:
+        - {name: keep_pins, in: query, description: "Change neither pins nor heat, and leave a pinned video its replicas", schema: {type: boolean, default: false}}
       responses:
-        "200": {description: The video is cold, content: {application/json: {schema: {type: object, required: [tier], properties: {tier: {type: string, enum: [cold]}}}}}}
+        "200": {description: "The video is cold, or with keep_pins it is pinned", content: {application/json: {schema: {type: object, required: [tier], properties: {tier: {type: string, enum: [cold, promoted]}}}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Deleted"}
@@ -464,6 +467,7 @@ paths:
                   partly_promoted: {type: object, description: The regions in which a failed ID has its replicas, additionalProperties: {type: array, items: {type: string}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/copies/confirm:
     post:

@@ -20,6 +20,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Nodes that may be missing deletions](missed-deletions.md)
 - [Old and re-initialized disks, and suspended machines](old-disks.md)
 - [Erasing deleted bytes](erasure.md)
+- [Pins replicate like tombstones](replicated-pins.md)
 - [Current copies, and restores over existing files](copied-directories.md)
 - [Failed and stalled volumes within the fault budget](failed-volumes.md)
 - [Writes that need a slow holder](slow-holders-of-writes.md)
@@ -292,7 +293,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
 - [Open: a video is not demoted if its fragments take over 10 s to read](verification-outlasts-lease.md)
-- [Open: an upgrade undoes a `demote`](upgrade-undoes-demotion.md)
+- [An upgrade undid a `demote`](upgrade-undoes-demotion.md)
 - [Open: an upload fails late when disks have just stalled](late-refusal-in-repeated-stall.md)
 - [Open: cells fill unevenly if uploads enter at few nodes](cells-fill-by-gateway.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)

@@ -25,3 +25,5 @@ in which all three candidates took part still applies. Nodes of 0.3.0 send no ve
 **Tests.** In `simulation`: those of the two entries above, `TestDemotionEndsEarlierPinThatIsLateAtBothPrimaries`, `TestLaterRequestSupersedesVersionOfAnyClock` and `TestConcurrentPromotionsOfOneVideoSucceed`.
 `TestDemotionSucceedsWithinClockOffsetOfPin` and `TestInterruptedDemotionKeepsLaterPinAtAnyClockOffset` cover clock offsets.
 `TestDemotionExceedsVersionThatOnlySlowRegionKnows` and `TestUnrecordedDemotionEndsPinThatIsHalfAMinuteLate` are the expected failures.
+
+[Replicated records](replicated-pins.md) have since replaced the reservations, and ended both failures.

@@ -23,7 +23,8 @@ func newDemoteCommand() *cobra.Command {
 		Short: "Move videos to the cold tier now, whatever their heat",
 		Long: `Run the normal demotion now, and return once every video is cold. It ends a pin and
 resets the heat; further reads may promote a video again. A demotion that is unsafe
-at present fails and keeps the replicas. It needs the admin token.`,
+at present fails and keeps the replicas. One that a fault interrupts may have ended
+the pin and released some replicas: the error says so. It needs the admin token.`,
 		Example: `  coralreel demote "$ID"
   coralreel list | xargs coralreel demote`,
 		Args: cobra.MinimumNArgs(1),
@@ -33,6 +34,13 @@ at present fails and keeps the replicas. It needs the admin token.`,
 		return runTierChanges(command, flags, arguments, "demotions", (*admin.Client).Demote)
 	}
 	return command
+}
+
+// computeTierChangeConcurrency overlaps the round trips between regions, of which a change takes four to seven. It
+// bounds the bytes in progress, because each request has a timeout.
+func computeTierChangeConcurrency(largestBytes int64) int {
+	const minConcurrency, maxConcurrency, maxBytesInProgress = 24, 128, 1 << 30
+	return int(min(max(maxBytesInProgress/max(largestBytes, 1), minConcurrency), maxConcurrency))
 }
 
 // runTierChanges applies change to the videos in parallel, and prints the results in argument order.
@@ -46,14 +54,15 @@ func runTierChanges(command *cobra.Command, flags *clientFlags, arguments []stri
 	if err != nil {
 		return err
 	}
-	var totalBytes int64
+	var totalBytes, largestBytes int64
 	for _, id := range ids {
 		totalBytes += id.GetSizeBytes()
+		largestBytes = max(largestBytes, id.GetSizeBytes())
 	}
 	progress := newTransferProgress(command.ErrOrStderr(), flags.isJSON, command.Name(), totalBytes)
 	defer progress.Close()
 	return videoBatch{
-		noun: noun, count: len(ids), concurrency: defaultBatchConcurrency,
+		noun: noun, count: len(ids), concurrency: computeTierChangeConcurrency(largestBytes),
 		execute: func(ctx context.Context, index int) error {
 			defer progress.addBytes(ids[index].GetSizeBytes())
 			if err := change(cluster, ctx, ids[index]); err != nil {

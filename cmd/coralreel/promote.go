@@ -17,7 +17,8 @@ func newPromoteCommand() *cobra.Command {
 		Short: "Give videos replicas ahead of demand",
 		Long: `Give videos two replicas in each of the regions, and keep them for the duration
 whatever their heat. Afterwards the policy decides again, and 'coralreel demote'
-ends it early. The command returns once the replicas exist. It needs the admin token.`,
+ends it early. The command returns once the pin is durable and the replicas exist.
+It needs the admin token.`,
 		Example: `  coralreel promote "$ID"
   coralreel promote "$ID" --region east --region west --for 6h`,
 		Args: cobra.MinimumNArgs(1),

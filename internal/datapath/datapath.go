@@ -32,6 +32,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heatreport"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/platform/clock"
@@ -72,6 +73,7 @@ type Options struct {
 type Node struct {
 	Network  *peer.Network
 	Local    *localstore.Store
+	Pins     *pinstore.Store
 	Heat     *heattracker.Tracker
 	Demoter  *demotion.Demoter
 	Promoter *promotion.Promoter
@@ -106,6 +108,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
+		GetPinDigest: func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
 	}); err != nil {
 		return nil, err
 	}
@@ -144,15 +147,16 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	replicator := replicate.NewReplicator(replicate.Options{
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
-	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Replicator: replicator, Failures: node.failures})
+	node.Pins = pinstore.Open(pinstore.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
+	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, Pins: node.Pins, HalfLife: options.HalfLife, Logger: options.Logger})
+	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Replicator: replicator, Failures: node.failures})
 	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
-		Network: network, Local: node.Local, Heat: node.Heat, Pacer: pacer, DropRebuilt: node.resolver.DropRebuilt, Failures: node.failures,
+		Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Pacer: pacer, DropRebuilt: node.resolver.DropRebuilt, Failures: node.failures,
 		HandOffReplicas: node.Promoter.HandOffReplicas, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.reporter = heatreport.NewReporter(network, node.Promoter.RecordHeat)
 	node.repairer = repair.NewRepairer(repair.Options{
-		Network: network, Local: node.Local, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
+		Network: network, Local: node.Local, Pins: node.Pins, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
 		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -170,6 +174,7 @@ func (node *Node) Run() {
 	loops.Go(func() { node.uploader.RetryAborts(node.ctx) })
 	loops.Go(node.Demoter.Run)
 	loops.Go(node.Promoter.Run)
+	loops.Go(func() { node.Pins.Run(node.ctx) })
 	loops.Go(func() { node.Heat.Run(node.ctx) })
 	loops.Go(func() { node.feed.Run(node.ctx) })
 	loops.Go(func() { node.repairer.Run(node.ctx) })
@@ -193,7 +198,6 @@ func (node *Node) HandleMapChange(previous *clustermap.Map) {
 			!slices.Equal(view.Groups[group].Slots, previous.Groups[group].Slots)
 	}) || len(view.GetNodeGroups(view.Self)) != len(previous.GetNodeGroups(view.Self)) {
 		node.repairer.RequestSync()
-		node.Promoter.RequestSync()
 	}
 }
 
@@ -202,7 +206,6 @@ func (node *Node) HandleRecovery(name string) {
 	view := node.Network.GetView()
 	if other, isNode := view.FindNode(name); isNode && view.Nodes[other].Cell == view.Nodes[view.Self].Cell {
 		node.repairer.RequestSync()
-		node.Promoter.RequestSync()
 	}
 	node.Network.RequestSync(name)
 	node.feed.HandleRecovery()

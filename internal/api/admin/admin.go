@@ -56,7 +56,7 @@ func NewHandler(options Options) http.Handler {
 	protected.HandleFunc("GET /v1/videos/{id}/placement", server.handleVideo(server.getPlacement))
 	protected.HandleFunc("GET /v1/videos/{id}/erasure", server.serveErasure)
 	protected.HandleFunc("GET /v1/videos/{id}/explanation", server.handleVideo(server.explainVideo))
-	protected.HandleFunc("POST /v1/videos/{id}/demote", server.handleVideo(server.demoteVideo))
+	protected.HandleFunc("POST /v1/videos/{id}/demote", server.serveDemotion)
 	protected.HandleFunc("POST /v1/promotions", server.servePromotion)
 	protected.HandleFunc("POST /v1/copies/confirm", server.serveConfirmation)
 	protected.Handle("/v1/cluster/", options.Membership.NewAdminHandler(func(ctx context.Context, names []string) error {

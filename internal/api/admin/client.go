@@ -100,6 +100,11 @@ func (c *Client) Demote(ctx context.Context, id videoid.ID) error {
 	return c.callJSON(ctx, requestTimeout, http.MethodPost, "/v1/videos/"+id.String()+"/demote", nil, &struct{}{})
 }
 
+// Release is Demote for bulk loads: it writes no pin record, and leaves a pinned video its replicas.
+func (c *Client) Release(ctx context.Context, id videoid.ID) error {
+	return c.callJSON(ctx, requestTimeout, http.MethodPost, "/v1/videos/"+id.String()+"/demote?keep_pins=true", nil, &struct{}{})
+}
+
 // Promote gives at most MaxPromotionVideos videos replicas, whatever their heat.
 func (c *Client) Promote(ctx context.Context, request PromotionRequest) (response PromotionResponse, err error) {
 	err = c.callJSON(ctx, requestTimeout, http.MethodPost, "/v1/promotions", request, &response)

@@ -53,7 +53,7 @@ func (importer *Importer) Import(ctx context.Context, id videoid.ID, content io.
 	}
 	// The video is durable whatever the outcome. If demotion is unsafe at present, the policy does it later.
 	_ = importer.callWithFailover(ctx, func(node *Client) error {
-		if err := node.Demote(ctx, id); !errors.Is(err, client.ErrUnavailable) {
+		if err := node.Release(ctx, id); !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
 		return nil

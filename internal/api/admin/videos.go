@@ -15,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
@@ -67,6 +68,29 @@ func (server server) checkGroup(id videoid.ID) error {
 
 func (server server) getPlacement(ctx context.Context, id videoid.ID) (any, error) {
 	return status.FindPlacement(ctx, server.Node.Network.GetView(), id)
+}
+
+func (server server) serveDemotion(writer http.ResponseWriter, request *http.Request) {
+	text := "false"
+	if query := request.URL.Query(); query.Has("keep_pins") {
+		text = query.Get("keep_pins")
+	}
+	switch keepsPins, err := strconv.ParseBool(strings.TrimSpace(text)); {
+	case err != nil:
+		httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("keep_pins=%q must be true or false", text))
+	case keepsPins:
+		server.handleVideo(server.releaseVideo)(writer, request)
+	default:
+		server.handleVideo(server.demoteVideo)(writer, request)
+	}
+}
+
+func (server server) releaseVideo(ctx context.Context, id videoid.ID) (any, error) {
+	err := server.Node.Demoter.Release(ctx, id)
+	if errors.Is(err, demotion.ErrPinned) {
+		return map[string]string{"tier": status.TierPromoted}, nil
+	}
+	return map[string]string{"tier": status.TierCold}, err
 }
 
 func (server server) demoteVideo(ctx context.Context, id videoid.ID) (any, error) {
@@ -153,6 +177,10 @@ func (server server) servePromotion(writer http.ResponseWriter, request *http.Re
 	ids, regions, duration, err := server.parsePromotion(http.MaxBytesReader(writer, request.Body, maxPromotionBytes))
 	if err != nil {
 		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
+		return
+	}
+	if err := server.Node.Pins.CheckFinalized(); err != nil {
+		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 		return
 	}
 	response := PromotionResponse{Failures: map[string]string{}, PartlyPromoted: map[string][]string{}}

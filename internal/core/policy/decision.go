@@ -44,7 +44,7 @@ func (d decision) needsReplicas() bool {
 }
 
 func (e *Engine) decidePromotion(video Video, now time.Time) decision {
-	if e.isPinned(video, now) {
+	if video.isPinned(now) {
 		return decisionPinned
 	}
 	videoHeat := e.getHeat(video, now)
@@ -60,7 +60,7 @@ func (e *Engine) decidePromotion(video Video, now time.Time) decision {
 
 func (e *Engine) decideRelease(video Video, replica Replica, now time.Time) decision {
 	switch {
-	case e.isPinned(video, now):
+	case video.isPinned(now):
 		return decisionPinned
 	case replica.IsDemoted: // Only reads since the demotion keep it.
 	case e.convertTime(now) < startupTime:

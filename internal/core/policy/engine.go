@@ -16,7 +16,6 @@ package policy
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"time"
 
@@ -26,8 +25,6 @@ import (
 const (
 	// DefaultHalfLife is the default of Config.HalfLife.
 	DefaultHalfLife = 2 * time.Hour
-	// MaxPinCount is the number of videos that an engine can have pinned at once: 65,536 as a primary, and half as many as a third candidate.
-	MaxPinCount = 3 << 15
 
 	maxHeatEntryCount = 1 << 18
 )
@@ -37,7 +34,11 @@ type Video struct {
 	Key       uint64 // the hash of the video ID
 	SizeBytes int64
 	CreatedAt time.Time
+	// PinnedUntil is the time until which the region needs replicas whatever the heat.
+	PinnedUntil time.Time
 }
+
+func (video Video) isPinned(now time.Time) bool { return now.Before(video.PinnedUntil) }
 
 // Replica describes the local replica of a video.
 type Replica struct {
@@ -64,7 +65,6 @@ type Engine struct {
 	table         *heat.Table
 	meanSize      meanSize
 	pressure      pressure
-	pins          map[uint64]time.Time // at most MaxPinCount
 	revision      uint64
 }
 
@@ -78,7 +78,6 @@ func NewEngine(config Config, now time.Time) *Engine {
 		latestTime: now,
 		table:      heat.NewTable(maxHeatEntryCount),
 		pressure:   pressure{priceFactor: 1, admissionFactor: 1},
-		pins:       map[uint64]time.Time{},
 	}
 }
 
@@ -105,55 +104,24 @@ func (e *Engine) ShouldRelease(video Video, replica Replica, now time.Time) bool
 
 // ObservePressure adapts the thresholds so that usedBytes stays under
 // budgetBytes; a budget of 0 is unlimited. Call it before each poll of the
-// replicas, about four times per half-life. It also removes expired pins.
+// replicas, about four times per half-life.
 func (e *Engine) ObservePressure(usedBytes, budgetBytes int64, now time.Time) {
 	e.latestTime = now
 	priceFactor := e.pressure.priceFactor
 	if e.pressure.observeUsage(usedBytes, budgetBytes, e.convertTime(now)); e.pressure.priceFactor > priceFactor {
 		e.revision++
 	}
-	maps.DeleteFunc(e.pins, func(_ uint64, until time.Time) bool { return !now.Before(until) })
 }
 
-// Reset discards the heat and the pin of video.
+// Reset discards the heat of video.
 func (e *Engine) Reset(video Video) {
 	e.table.RemoveKey(video.Key)
-	e.Unpin(video)
-}
-
-// GetPinEnd returns the end of the pin of video, or the zero time.
-func (e *Engine) GetPinEnd(video Video) time.Time { return e.pins[video.Key] }
-
-// Unpin discards the pin of video.
-func (e *Engine) Unpin(video Video) {
-	delete(e.pins, video.Key)
 	e.revision++
-}
-
-// Pin makes the region promote video and keep its replicas until the given
-// time, whatever its heat. It replaces an earlier pin of the video. It returns
-// false, and has no effect, if MaxPinCount other videos are pinned.
-func (e *Engine) Pin(video Video, until time.Time) bool {
-	return e.pinKey(video.Key, until)
 }
 
 // GetViewRate returns the predicted views per second of video in this region.
 func (e *Engine) GetViewRate(video Video, now time.Time) float64 {
 	return e.predictRate(video, e.getHeat(video, now), now) / e.config.HalfLife.Seconds()
-}
-
-func (e *Engine) pinKey(key uint64, until time.Time) bool {
-	if _, ok := e.pins[key]; !ok && len(e.pins) >= MaxPinCount {
-		return false
-	}
-	e.pins[key] = until
-	e.revision++
-	return true
-}
-
-func (e *Engine) isPinned(video Video, now time.Time) bool {
-	until, ok := e.pins[video.Key]
-	return ok && now.Before(until)
 }
 
 func (e *Engine) getHeat(video Video, now time.Time) heat.Heat {

@@ -143,15 +143,12 @@ func TestTenViewsInOneHalfLifePromoteButTenPrefixReadsDoNot(t *testing.T) {
 func TestPinOverridesHeatUntilItExpires(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := drawHolder(t)
-		h.engine.Pin(h.video, h.now.Add(30*h.engine.config.HalfLife))
+		h.video.PinnedUntil = h.now.Add(30 * h.engine.config.HalfLife)
 		h.recordViews(0)
 		h.advanceTime(29.9)
 		h.requireReplica(t, true, "while pinned")
 		h.advanceTime(0.5)
 		h.requireReplica(t, false, "after the pin")
-		if len(h.engine.pins) != 0 {
-			t.Fatalf("pinCount=%d after expiry", len(h.engine.pins))
-		}
 	})
 }
 
@@ -165,22 +162,9 @@ func newOldVideo(key uint64) Video {
 	return Video{Key: key, SizeBytes: 8000, CreatedAt: getTestTime(-1000)}
 }
 
-func TestPinCountIsBounded(t *testing.T) {
-	engine := NewEngine(Config{}, testStart)
-	for key := range uint64(MaxPinCount + 1) {
-		if isPinned := engine.Pin(Video{Key: key}, getTestTime(1)); isPinned != (key < MaxPinCount) {
-			t.Fatalf("key=%d isPinned=%t", key, isPinned)
-		}
-	}
-	if !engine.Pin(Video{Key: 0}, getTestTime(2)) {
-		t.Error("a full engine refused to extend a pin")
-	}
-}
-
-func TestResetDiscardsHeatAndPin(t *testing.T) {
+func TestResetDiscardsHeat(t *testing.T) {
 	engine, video := NewEngine(Config{}, testStart), newOldVideo(1)
 	engine.RecordViews(video, 1000, testStart)
-	engine.Pin(video, getTestTime(10))
 	engine.Reset(video)
 	engine.RecordViews(video, 1, testStart)
 	if engine.ShouldPromote(video, testStart) {
@@ -285,7 +269,7 @@ func TestExplainNamesTheCause(t *testing.T) {
 	engine, replica := NewEngine(Config{}, testStart), &Replica{StoredAt: testStart}
 	engine.RecordViews(newOldVideo(1), 100, testStart)
 	engine.RecordViews(newOldVideo(2), 1, testStart)
-	engine.Pin(newOldVideo(3), getTestTime(100))
+	pinEnds := map[uint64]time.Time{3: getTestTime(100)}
 	for _, testCase := range []struct {
 		key                          uint64
 		replica                      *Replica
@@ -301,7 +285,9 @@ func TestExplainNamesTheCause(t *testing.T) {
 		{2, replica, 6, "release", "no read in this region for 6 half-lives"},
 		{4, replica, 3, "release", "no recent reads"},
 	} {
-		actual := engine.Explain(newOldVideo(testCase.key), testCase.replica, getTestTime(testCase.halfLifeCount))
+		video := newOldVideo(testCase.key)
+		video.PinnedUntil = pinEnds[testCase.key]
+		actual := engine.Explain(video, testCase.replica, getTestTime(testCase.halfLifeCount))
 		if actual.Action != testCase.expectedAction || !strings.Contains(actual.Reason, testCase.expectedText) {
 			t.Errorf("%+v: explanation=%+v", testCase, actual)
 		}

@@ -38,8 +38,8 @@ func (e *Engine) Explain(video Video, replica *Replica, now time.Time) Explanati
 		PriceFactor:        e.pressure.priceFactor,
 		DecayedViews:       videoHeat.Counts,
 	}
-	if e.isPinned(video, now) {
-		explanation.PinnedUntil = e.pins[video.Key]
+	if video.isPinned(now) {
+		explanation.PinnedUntil = video.PinnedUntil
 	}
 	if replica == nil {
 		result := e.decidePromotion(video, now)

@@ -9,7 +9,7 @@ import (
 const maxRetentionHalfLives = 4
 
 // PredictRetention returns the time until ShouldRelease holds if the video is not read again, as a multiple of
-// resolution. Reads only lengthen it, so it is a lower bound until GetRevision changes.
+// resolution. Reads only lengthen it, so it is a lower bound until GetRevision or the pin changes.
 func (e *Engine) PredictRetention(video Video, replica Replica, now time.Time, resolution time.Duration) time.Duration {
 	isReleasedAfter := func(stepCount int) bool {
 		return e.ShouldRelease(video, replica, now.Add(time.Duration(stepCount)*resolution))
@@ -24,5 +24,5 @@ func (e *Engine) PredictRetention(video Video, replica Replica, now time.Time, r
 	return time.Duration(stepCount) * resolution
 }
 
-// GetRevision returns a number that changes with each event that can shorten a retention: a pin, a reset or a higher price.
+// GetRevision returns a number that changes with each reset or higher price, which can shorten a retention.
 func (e *Engine) GetRevision() uint64 { return e.revision }

@@ -36,7 +36,6 @@ func TestRevisionChangesWhenRetentionCanShorten(t *testing.T) {
 		{func() { engine.RecordViews(video, 10, testStart) }, false},
 		{func() { engine.ObservePressure(50, 100, getTestTime(1)) }, false},
 		{func() { engine.ObservePressure(99, 100, getTestTime(2)) }, true},
-		{func() { engine.Pin(video, getTestTime(3)) }, true},
 		{func() { engine.Reset(video) }, true},
 	} {
 		revision := engine.GetRevision()

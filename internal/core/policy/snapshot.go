@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/heat"
@@ -16,13 +14,10 @@ import (
 // A snapshot is little-endian:
 //
 //	snapshotHeader  49 bytes
-//	snapshotPin     16 bytes each, PinCount times, ascending by key
+//	snapshotPin     16 bytes each, PinCount times; only releases up to 0.4.0 write any
 //	heat entries    see package heat
 //	checksum        uint32, CRC-32C of everything before it
 const snapshotVersion = 1
-
-// maxSnapshotPinCount is the most that releases up to 0.3.0 accept. They read no other pins after a rollback.
-const maxSnapshotPinCount = 1 << 16
 
 type snapshotHeader struct {
 	Version         uint8
@@ -40,16 +35,18 @@ type snapshotPin struct {
 	UntilUnixMillis int64
 }
 
+// SnapshotInfo is the part of a snapshot that the engine does not keep.
+type SnapshotInfo struct {
+	TakenAt time.Time
+	Pins    map[uint64]time.Time // The end of each pin, by Video.Key.
+}
+
 // ErrInvalidSnapshot is wrapped by every error of RestoreSnapshot.
 var ErrInvalidSnapshot = errors.New("invalid heat snapshot")
 
-// EncodeSnapshot returns the heat, the pins and the pressure of the engine.
+// EncodeSnapshot returns the heat and the pressure of the engine.
 func (e *Engine) EncodeSnapshot() []byte {
 	now := e.convertTime(e.latestTime)
-	pins := make([]snapshotPin, 0, len(e.pins))
-	for _, key := range slices.Sorted(maps.Keys(e.pins))[:min(len(e.pins), maxSnapshotPinCount)] {
-		pins = append(pins, snapshotPin{Key: key, UntilUnixMillis: e.pins[key].UnixMilli()})
-	}
 	data := appendFixedSize(nil, snapshotHeader{
 		Version:         snapshotVersion,
 		UnixMillis:      e.latestTime.UnixMilli(),
@@ -58,9 +55,8 @@ func (e *Engine) EncodeSnapshot() []byte {
 		PriceFactor:     e.pressure.priceFactor,
 		MeanSizeBytes:   e.meanSize.bytes,
 		SizeSampleCount: e.meanSize.sampleCount,
-		PinCount:        uint32(len(pins)),
 	})
-	data = e.table.AppendEntries(appendFixedSize(data, pins), now)
+	data = e.table.AppendEntries(data, now)
 	return binary.LittleEndian.AppendUint32(data, computeChecksum(data))
 }
 
@@ -69,25 +65,26 @@ func (e *Engine) EncodeSnapshot() []byte {
 //
 // Heat resumes where the snapshot ended: reads during the downtime were not
 // observed, so decaying over it would understate demand and release popular
-// videos. Only the pins are restored from a snapshot that is older than
+// videos. No heat is restored from a snapshot that is older than
 // heat.ExpiryTime or has another half-life.
-func (e *Engine) RestoreSnapshot(data []byte, now time.Time) error {
+func (e *Engine) RestoreSnapshot(data []byte, now time.Time) (SnapshotInfo, error) {
 	header, pins, entries, err := decodeSnapshot(data)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+		return SnapshotInfo{}, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 	}
 	if header.HalfLife == e.config.HalfLife && e.countHalfLives(time.UnixMilli(header.UnixMillis), now) < heat.ExpiryTime {
 		if err := e.table.RestoreEntries(entries, e.convertTime(now)); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+			return SnapshotInfo{}, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 		}
 		e.observedSince = e.convertTime(now) - header.ObservedTime
 		e.pressure.priceFactor = header.PriceFactor
 		e.meanSize = meanSize{bytes: header.MeanSizeBytes, sampleCount: header.SizeSampleCount}
 	}
+	info := SnapshotInfo{TakenAt: time.UnixMilli(header.UnixMillis), Pins: make(map[uint64]time.Time, len(pins))}
 	for _, pin := range pins {
-		e.pinKey(pin.Key, time.UnixMilli(pin.UntilUnixMillis))
+		info.Pins[pin.Key] = time.UnixMilli(pin.UntilUnixMillis)
 	}
-	return nil
+	return info, nil
 }
 
 func decodeSnapshot(data []byte) (header snapshotHeader, pins []snapshotPin, entries []byte, err error) {
@@ -105,6 +102,9 @@ func decodeSnapshot(data []byte) (header snapshotHeader, pins []snapshotPin, ent
 	if err := header.validateFields(); err != nil {
 		return header, nil, nil, err
 	}
+	if int(header.PinCount)*binary.Size(snapshotPin{}) > len(body)-headerBytes {
+		return header, nil, nil, fmt.Errorf("pinCount=%d exceeds length=%d", header.PinCount, len(data))
+	}
 	pins = make([]snapshotPin, header.PinCount)
 	pinBytes, err := binary.Decode(body[headerBytes:], binary.LittleEndian, pins)
 	if err != nil {
@@ -120,7 +120,7 @@ func (h snapshotHeader) validateFields() error {
 	isValid := h.ObservedTime >= 0 && h.ObservedTime <= math.MaxFloat64 &&
 		h.PriceFactor >= 1 && h.PriceFactor <= maxPriceFactor &&
 		h.MeanSizeBytes >= 0 && h.MeanSizeBytes <= math.MaxInt64 &&
-		h.SizeSampleCount <= meanSizeSampleCount && h.PinCount <= maxSnapshotPinCount
+		h.SizeSampleCount <= meanSizeSampleCount
 	if !isValid {
 		return fmt.Errorf("a header field is out of range: %+v", h)
 	}

@@ -5,7 +5,7 @@ import "time"
 // IsInDemand reports whether a pin or the heat of video justifies replicas. Unlike ShouldRelease, it ignores the ages of
 // the replica and of the engine.
 func (e *Engine) IsInDemand(video Video, now time.Time) bool {
-	return e.isPinned(video, now) || e.decideByHeat(video, true, now).needsReplicas()
+	return video.isPinned(now) || e.decideByHeat(video, true, now).needsReplicas()
 }
 
 // AppendHeat appends the heat of video to data, for MergeHeat on another node.

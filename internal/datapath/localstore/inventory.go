@@ -28,6 +28,7 @@ func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 		Tombstones:    local.GetDigest(group, blobstore.KindTombstone),
 		CommitMarkers: local.GetDigest(group, blobstore.KindCommitMarker),
 		Fragments:     local.GetDigest(group, blobstore.KindFragment),
+		Pins:          local.GetPinDigest(group),
 		HasRecentLoss: now.Sub(*local.lostAt.Load()) < InFlightWindow,
 	}
 	summary.FragmentIndexes, _ = local.getFragmentIndexes(group)

@@ -40,6 +40,8 @@ type Options struct {
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.
 	OnRelease func(ids []videoid.ID)
+	// GetPinDigest returns wire.Summary.Pins.
+	GetPinDigest func(group uint32) wire.Digest
 }
 
 // Store guards the records of one node. It is safe for concurrent use.

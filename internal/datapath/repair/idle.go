@@ -58,7 +58,8 @@ func (repairer *Repairer) skipRound(state *idleState) bool {
 // isBehind reports whether node, by its summary, may lack records of its slot that other calls for.
 func isBehind(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex, summary, other wire.Summary) bool {
 	slot, isHolder := clusterMap.FindSlot(group, node)
-	lacksFlags := summary.Tombstones.Count < other.Tombstones.Count || summary.CommitMarkers.Count < other.CommitMarkers.Count
+	lacksFlags := summary.Tombstones.Count < other.Tombstones.Count || summary.CommitMarkers.Count < other.CommitMarkers.Count ||
+		summary.Pins.Count <= other.Pins.Count && summary.Pins != other.Pins
 	return isHolder && (needsComparison(summary.Fragments, other.CommitMarkers) ||
 		clusterMap.GetCandidateSlots().Has(slot) && lacksFlags || clusterMap.GetPrimarySlots().Has(slot) && summary.Hot.Count < other.Hot.Count)
 }

@@ -88,3 +88,14 @@ func (repairer *Repairer) hasLiveRecords(group uint32) bool {
 	summary := repairer.Local.SummarizeGroup(group, time.Now())
 	return summary.Fragments.Count+summary.CommitMarkers.Count+summary.HotCount > 0
 }
+
+// pullPins pulls the pin records of the nodes in pulled, and removes each node for which that fails. A quorum of the
+// remaining nodes has then given this node every acknowledged pin, as well as every tombstone.
+func (repairer *Repairer) pullPins(ctx context.Context, round *summaryRound, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) {
+	for _, source := range round.answers[group] {
+		_, isPulled := pulled[source.node]
+		if isPulled && repairer.Pins.PullRecords(ctx, round.view, group, source.node, source.summary.Pins) != nil {
+			delete(pulled, source.node)
+		}
+	}
+}

@@ -46,6 +46,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		pulls.Go(func() error {
 			pulled := repairer.pullTombstones(ctx, view, group, current.answers[group])
 			maps.DeleteFunc(pulled, func(node clustermap.NodeIndex, _ wire.Summary) bool { return checked.isSilent[node] })
+			repairer.pullPins(ctx, current, group, pulled)
 			hasQuorum[index] = HasTombstoneQuorum(view.Map, group, pulled)
 			return nil
 		})
@@ -61,6 +62,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	}
 	observation.MarkReady(readyGroups)
 	repairer.latestRound.Store(current)
+	repairer.Pins.PushBeforeFinalization(view)
 	unreadyCount := repairer.countUnreadyGroups()
 	if unreadyCount == 0 {
 		repairer.Local.AdvanceSequence()

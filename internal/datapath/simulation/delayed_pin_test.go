@@ -12,7 +12,7 @@ import (
 
 func (cluster *cluster) checkNotPinned(subject *video) error {
 	for _, member := range cluster.listNodes() {
-		if cluster.getProcess(member).dataPath.Demoter.Heat.IsPinned(subject.id) {
+		if cluster.getProcess(member).dataPath.Pins.IsPinned(subject.id) {
 			return fmt.Errorf("node=%s has a pin", member.name)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 func (cluster *cluster) requirePinOnCandidates(t *testing.T, subject *video) {
 	t.Helper()
 	for _, candidate := range cluster.getHolders(0, 1, 2) {
-		if !cluster.getProcess(candidate).dataPath.Demoter.Heat.IsPinned(subject.id) {
-			t.Errorf("node=%s has no pin", candidate.name)
+		if !cluster.getProcess(candidate).dataPath.Pins.IsPinned(subject.id) {
+			cluster.fail(subject, "node=%s has no pin", candidate.name)
 		}
 	}
 	cluster.requireSuccess(cluster.checkPromotion(subject))
@@ -26,8 +26,9 @@ func TestAbandonedDemotionKeepsLaterPinThatThirdCandidateLacks(t *testing.T) {
 		subject := cluster.createHotVideo()
 		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0, 1, 2))
 		time.Sleep(6 * time.Second)
+		third := cluster.getHolder(2)
 		cluster.setInterceptor(func(current step) error {
-			if isRequest(current, wire.ShareDemand) {
+			if isRequest(current, wire.PullPins) || isRequest(current, wire.WritePins, third) {
 				return errInjected
 			}
 			if isRequest(current, wire.Commit) {

@@ -2,16 +2,14 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/coralreel/coralreel/internal/core/policy"
+	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -44,17 +42,16 @@ func TestDemotionEndsEarlierPinThatIsLateAtBothPrimaries(t *testing.T) {
 	}
 }
 
-// The direct calls stand for a coordinator whose clock is ahead, and with version 0 for one of release 0.3.0.
+// The direct calls stand for a coordinator whose clock is ahead.
 func TestLaterRequestSupersedesVersionOfAnyClock(t *testing.T) {
 	simulateWithHalfLife(t, pinTestHalfLife, func(cluster *cluster) {
-		subject, now := cluster.createColdVideo(), time.Now()
-		for _, versions := range [][2]int64{{now.Add(time.Hour).UnixNano(), now.Add(2 * time.Hour).UnixNano()}, {}} {
-			cluster.getHeatTracker(0).ResetHeat(subject.id, versions[0])
+		subject := cluster.createColdVideo()
+		for _, clockOffset := range []time.Duration{time.Hour, 3 * time.Hour} {
+			cluster.storePinEntry(subject, pin.Entry{Version: time.Now().Add(clockOffset).UnixNano()}, 0)
 			cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(1), subject, time.Hour, 0))
 			time.Sleep(pinTestReleaseTime)
 			cluster.requirePinOnCandidates(t, subject)
-			err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, versions[1])
-			cluster.requireSuccess(err)
+			cluster.storePinEntry(subject, newPinEntry(clockOffset+time.Hour), 0)
 			cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 			time.Sleep(pinTestReleaseTime)
 			cluster.requireSuccess(cluster.checkNotPinned(subject))
@@ -80,21 +77,15 @@ func TestHolderThatMissedDemotionReleasesReplicaWithManyPinRecords(t *testing.T)
 		subject, absent := cluster.createHotVideo(), cluster.getHolder(4)
 		resume := cluster.pauseNode(absent)
 		time.Sleep(10 * time.Second)
-		records := make([]policy.PinRecord, heattracker.MaxOptionalRecordCount)
-		for index := range records {
-			records[index] = policy.PinRecord{Key: uint64(index), ExpiryUnixSeconds: uint32(time.Now().Add(20 * time.Second).Unix())}
-		}
 		for _, slot := range []int{3, 5} {
-			cluster.requireSuccess(cluster.getHeatTracker(slot).MergeDemand(&wire.DemandRequest{Pins: policy.EncodePinRecords(records)}))
+			cluster.getPinStore(slot).MergeList(newDemotionList(24_576, 20*time.Second))
 		}
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 		resume()
 		time.Sleep(5 * time.Minute)
-		var violation error
 		if cluster.getRecords(absent, subject)&replicaRecord != 0 {
-			violation = fmt.Errorf("node=%s has a replica 5 min after its return", absent.name)
+			t.Errorf("node=%s has a replica 5 min after its return", absent.name)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 
@@ -102,11 +93,11 @@ func TestDemotedReplicaThatItsRegionKeepsCausesNoFurtherCommits(t *testing.T) {
 	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
 		subject := cluster.createColdVideo()
 		time.Sleep(time.Second)
-		cluster.getHeatTracker(1).RecordDemotion(subject.id)
+		cluster.getHeatTracker(1).RepeatDemotion(subject.id)
 		time.Sleep(time.Minute)
 		cluster.recordViews(cluster.getHolder(2), subject, 1000)
 		time.Sleep(time.Minute)
-		cluster.getHeatTracker(0).RecordDemotion(subject.id) // As if it had only now received the record.
+		cluster.getHeatTracker(0).RepeatDemotion(subject.id) // As if it had only now received the record.
 		time.Sleep(2 * time.Minute)
 		cluster.checkQuiescence(func() { time.Sleep(2 * time.Minute) })
 		cluster.requireReplicaCount(subject, 2)
@@ -117,20 +108,18 @@ func TestDemotionSucceedsWithinClockOffsetOfPin(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		const clockOffset = 10 * time.Millisecond
 		subject := cluster.createHotVideo()
-		err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, time.Now().Add(clockOffset).UnixNano())
-		cluster.requireSuccess(err)
+		cluster.storePinEntry(subject, newPinEntry(clockOffset), 0)
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 	})
 }
 
-func TestUnrecordedDemotionEndsPinThatIsHalfAMinuteLate(t *testing.T) {
+func TestDemotionEndsPinThatIsHalfAMinuteLate(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject := cluster.createHotVideo()
-		version := time.Now().UnixNano()
+		entry := newPinEntry(0)
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
 		time.Sleep(30 * time.Second)
-		err := cluster.getHeatTracker(0).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, version)
-		cluster.requireSuccess(err)
-		knownbug.ExpectFailure(t, cluster.checkNotPinned(subject))
+		cluster.storePinEntry(subject, entry, 0, 1)
+		cluster.requireSuccess(cluster.checkNotPinned(subject))
 	})
 }

@@ -33,7 +33,8 @@ func (cluster *cluster) requireReplicaCount(subject *video, expectedCount int) {
 		}
 	}
 	if len(holders) != expectedCount {
-		cluster.t.Fatalf("replicaHolders=%v, expected %d", listNames(holders...), expectedCount)
+		cluster.fail(subject, "replicaHolders=%v, expected %d", listNames(holders...), expectedCount)
+		cluster.t.Fatalf("replicaCount=%d, expected %d", len(holders), expectedCount)
 	}
 }
 

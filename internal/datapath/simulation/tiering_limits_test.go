@@ -32,7 +32,7 @@ func TestPinSurvivesDiskLossOfAllRegionalCandidates(t *testing.T) {
 		cluster.restoreNodes()
 		time.Sleep(pinTestReleaseTime)
 		cluster.requireRecords(cluster.getHolder(2), subject, markerRecord|1<<2) // Repair has reached the new disks.
-		knownbug.ExpectFailure(t, cluster.checkPromotion(subject))
+		cluster.requireSuccess(cluster.checkPromotion(subject))
 	})
 }
 

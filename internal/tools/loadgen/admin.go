@@ -66,7 +66,7 @@ func (admin *adminClient) sendVideoRequest(ctx context.Context, method string, v
 }
 
 func (admin *adminClient) demoteVideo(ctx context.Context, video *Video) error {
-	_, err := admin.sendVideoRequest(ctx, http.MethodPost, video, "demote")
+	_, err := admin.sendVideoRequest(ctx, http.MethodPost, video, "demote?keep_pins=true")
 	return err
 }
 

@@ -13,9 +13,9 @@ type PinDigest struct {
 
 // DemandRequest carries pins and heat to a replica candidate of the sender's region. Each field is optional.
 type DemandRequest struct {
-	Pins    []byte      `msg:",limit=8388608"` // See policy.EncodePinRecords. The receiver persists them before it answers.
+	Pins    []byte      `msg:",limit=8388608"` // See pin.EncodeRegionalList.
 	Heat    []byte      // See policy.Engine.AppendHeat.
-	Digests []PinDigest // The receiver compares them with its own.
+	Digests []PinDigest // Only release 0.4.0 sends them.
 }
 
 // DemandResponse answers a DemandRequest.

@@ -274,6 +274,7 @@ type Vote struct {
 	KeepsReplica bool  // The node's policy still needs the replica.
 	IsReleased   bool  // The node has recently dropped its replica for a request with IsLastRelease.
 	AgeMillis    int64 // Of the replica, or of that release.
+	IsPinned     bool  // In any region.
 }
 
 // CommitResponse answers a Commit request.
@@ -288,8 +289,8 @@ type VerifiedFragments struct {
 	Slots              clustermap.SlotSet
 	IsLastRelease      bool // No region keeps its replicas.
 	Reserved           int64
-	PinVersion         int64 // Of a forced demotion. Releases up to 0.3.0 omit and ignore it.
-	HasAbsentCandidate bool  // A candidate of the receiver's region gets no such request.
+	PinVersion         int64 // With ResetsHeat: the pin.Entry.Version of the demotion.
+	HasAbsentCandidate bool  // Only release 0.4.0 sets and reads it.
 }
 
 // ReleaseRequest asks a holder to drop replicas.
@@ -315,9 +316,11 @@ type HeatReport struct {
 
 // PinRequest asks a region to hold replicas ahead of demand.
 type PinRequest struct {
-	IDs            []videoid.ID
+	IDs []videoid.ID
+	// Release 0.4.0 sends DurationMillis and Version in place of List.
 	DurationMillis int64
-	Version        int64 // See policy.PinRecord. Releases up to 0.3.0 omit and ignore it.
+	Version        int64
+	List           []byte // The videos' durable records. See pin.EncodeList.
 }
 
 // Inventory selects one set of a node's records in a group.
@@ -361,7 +364,8 @@ type Summary struct {
 	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
 	// IsVerified is false only from an older release that cannot rule out an unfinished repair. That counts as LacksVideos.
 	IsVerified      bool
-	HasFailedVolume bool // HasAllVolumes then relies on a repair, as LacksVideos does.
+	HasFailedVolume bool   // HasAllVolumes then relies on a repair, as LacksVideos does.
+	Pins            Digest // Of the pin records. Release 0.4.0 omits it.
 }
 
 // SummarizeRequest asks for summaries.

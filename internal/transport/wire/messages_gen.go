@@ -2304,14 +2304,15 @@ func (z NodeStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0001])[:])
 	}
 	o = msgp.AppendInt64(o, z.DurationMillis)
 	o = msgp.AppendInt64(o, z.Version)
+	o = msgp.AppendBytes(o, z.List)
 	return
 }
 
@@ -2365,6 +2366,30 @@ func (z *PinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.List == nil || uint32(cap(z.List)) < zb0003 {
+			z.List = make([]byte, zb0003)
+		} else {
+			z.List = z.List[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.List, bts[:zb0003])
+		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2379,7 +2404,7 @@ func (z *PinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.List)
 	return
 }
 
@@ -4150,8 +4175,8 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendBool(o, z.IsSynced)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4178,6 +4203,10 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.LacksVideos)
 	o = msgp.AppendBool(o, z.IsVerified)
 	o = msgp.AppendBool(o, z.HasFailedVolume)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Pins.Count)
+	o = msgp.AppendUint64(o, z.Pins.Sum)
 	return
 }
 
@@ -4410,6 +4439,40 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pins")
+			return
+		}
+		for zb0007 > 0 {
+			z.Pins.Count, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins", "Count")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Pins.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins", "Sum")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4424,7 +4487,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -4524,13 +4587,14 @@ func (z *VerifiedFragments) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Vote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBool(o, z.HasReplica)
 	o = msgp.AppendBool(o, z.KeepsReplica)
 	o = msgp.AppendBool(o, z.IsReleased)
 	o = msgp.AppendInt64(o, z.AgeMillis)
+	o = msgp.AppendBool(o, z.IsPinned)
 	return
 }
 
@@ -4587,6 +4651,14 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPinned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPinned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4601,7 +4673,7 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Vote) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -49,7 +49,10 @@ const (
 	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83 // Releases up to 0.3.0 lack it.
 	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91 // Releases up to 0.3.0 lack it.
 
-	ReservePinVersion Method[PinVersionRequest, PinVersionResponse] = 92 // Releases up to 0.3.0 lack it.
+	ReservePinVersion Method[PinVersionRequest, PinVersionResponse] = 92 // Only release 0.4.0 calls it.
+	ReadPins          Method[IDList, PinStates]                     = 93 // Needs clustermap.FormatVersion2.
+	WritePins         Method[WritePinsRequest, StatusList]          = 94 // Needs clustermap.FormatVersion2.
+	PullPins          Method[PullPinsRequest, PulledPins]           = 95 // Needs a receiver whose Summary has Pins.
 
 	// FindTombstone makes the receiver ask the other regions. It answers StatusDeleted, StatusOK, or StatusFailed if none answers.
 	FindTombstone Method[IDList, StatusList] = 97 // Releases up to 0.3.0 lack it.

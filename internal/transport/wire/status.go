@@ -50,6 +50,8 @@ const (
 	StatusDiskStalled
 	// StatusSuperseded means that a forced demotion has a higher version than the pin.
 	StatusSuperseded
+	// StatusTooManyPins means that the node's pin table is full, and has no record that it may evict.
+	StatusTooManyPins
 
 	statusCount
 )
@@ -72,6 +74,7 @@ var (
 	ErrLeaseExpired     = errors.New("the lease has expired")
 	ErrNotCommitted     = errors.New("the holder lacks the commit marker")
 	ErrSuperseded       = errors.New("a concurrent demotion has ended the pin")
+	ErrTooManyPins      = errors.New("too many videos are pinned")
 	ErrStripeNotDurable = errors.New("too few fragments are stored and verified for a durable stripe")
 )
 
@@ -101,6 +104,7 @@ func describeStatuses() [statusCount]statusDescription {
 		StatusNotCommitted:     {"not_committed", ErrNotCommitted},
 		StatusStripeNotDurable: {"stripe_not_durable", ErrStripeNotDurable},
 		StatusSuperseded:       {"superseded", ErrSuperseded},
+		StatusTooManyPins:      {"too_many_pins", ErrTooManyPins},
 	}
 }
 

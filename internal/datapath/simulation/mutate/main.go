@@ -52,9 +52,11 @@ func main() {
 	}
 }
 
+func listAllGuards() []guard { return slices.Concat(listGuards(), listStoreGuards(), listPinGuards()) }
+
 // evaluateGuards evaluates the guards whose description contains options.filter in parallel, and prints the table.
 func evaluateGuards(ctx context.Context, options options) error {
-	guards := slices.DeleteFunc(append(listGuards(), listStoreGuards()...), func(guard guard) bool {
+	guards := slices.DeleteFunc(listAllGuards(), func(guard guard) bool {
 		return !strings.Contains(guard.description, options.filter)
 	})
 	rows, errs := make([]string, len(guards)), make([]error, len(guards))

@@ -1,6 +1,7 @@
 package demotion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -20,21 +22,22 @@ var (
 	ErrHoldersUnreachable = errors.New("too few fragment holders are reachable for a durable stripe")
 	ErrEncodingsDiffer    = errors.New("the regions' encodings differ")
 	ErrMarkerNotDurable   = errors.New("too few replica candidates stored the commit marker")
-	ErrPinMayRemain       = errors.New("too few replica candidates of a region confirmed the end of the pin")
+	ErrPinned             = errors.New("the video is pinned")
 	ErrPaused             = errors.New("demotion is paused until `coralreel cluster resume-demotion`")
 	ErrReplicasRemain     = errors.New("some replicas could not be released")
 )
 
-// ErrReleaseIncomplete marks a forced demotion that failed after it had released a replica.
-var ErrReleaseIncomplete = errors.New("the stripe was verified and replicas were released, but the demotion is incomplete, so repeat it")
+// ErrReleaseIncomplete marks a forced demotion that failed after it had asked a holder to drop its replica.
+var ErrReleaseIncomplete = errors.New("the stripe is durable and some replicas may have been released, but the demotion is incomplete, so repeat it")
 
 // demotion is one video's progress through a batch. All slot sets refer to the batch's view.
 type demotion struct {
-	id          videoid.ID
-	pinVersion  int64 // The policy.PinRecord.Version of a forced demotion.
+	id videoid.ID
+	// awaitRecord returns the outcome of the write that ends the pins. It is nil if the demotion leaves them in force.
+	awaitRecord func() pinstore.Outcome
 	isCommitted bool
 	isHandedOff bool // This node's replica is misplaced, and the acting primaries have taken it over.
-	hasReleased bool // A holder has dropped its replica, in any attempt.
+	hasReleased bool // A holder may have dropped its replica, in any attempt.
 	err         error
 	failures    peer.Failures // The holders that failed a step.
 
@@ -46,7 +49,6 @@ type demotion struct {
 	markers     clustermap.SlotSet // Candidates that acknowledged the commit marker.
 	replicas    clustermap.SlotSet // Candidates that had a replica then.
 	neededSlots clustermap.SlotSet // All slots of the regions whose policy still needs their replicas.
-	resetSlots  clustermap.SlotSet // Candidates that have ended the pin and reset the heat, in any attempt.
 	votes       []slotVote         // Those of markers.
 }
 
@@ -54,13 +56,13 @@ type demotion struct {
 type coordinator struct {
 	*Demoter
 	view     peer.View
-	isForced bool // Release whatever the heat, and reset it.
+	isForced bool // Release whatever the heat.
 	leases   map[clustermap.NodeIndex]uint64
 }
 
 // recordFailure counts and logs the reason for which a video kept its replicas, if there is one.
 func (demoter *Demoter) recordFailure(video *demotion) {
-	if video.err != nil && !errors.Is(video.err, videoid.ErrDeleted) {
+	if video.err != nil && !errors.Is(video.err, videoid.ErrDeleted) && !errors.Is(video.err, ErrPinned) {
 		demoter.Failures.RecordFailure(failurelog.Demotion, fmt.Errorf("demote video=%s: %w", video.id.GetLabel(), video.err))
 	}
 }
@@ -76,6 +78,9 @@ func (demoter *Demoter) demoteBatch(ctx context.Context, videos []*demotion, isF
 	}
 	coordinator.encodeStripes(ctx, filterVideos(videos, func(video *demotion) bool { return !video.isCommitted }))
 	coordinator.commitStripes(ctx, filterVideos(videos, func(*demotion) bool { return true }))
+	for _, video := range videos {
+		video.err = cmp.Or(video.err, video.awaitRecordError())
+	}
 	coordinator.releaseReplicas(ctx, filterVideos(videos, func(video *demotion) bool {
 		return isForced || video.replicas&^video.neededSlots != 0 || !view.IsActingPrimary(video.id.GetGroup())
 	}))
@@ -113,15 +118,10 @@ func (coordinator *coordinator) failVideo(video *demotion, slots clustermap.Slot
 // hasOnePendingAtMost is the peer.Batch.IsSufficient of a step that can be repeated for one node later.
 func hasOnePendingAtMost(_ int, _, pending clustermap.SlotSet) bool { return pending.Count() <= 1 }
 
-// needsPendingAnswer reports whether a step must wait for pending. A forced demotion needs the slots that can complete
-// its majority in each region. A node that coordinates the video to release its own replica needs its own answer,
-// because the other coordinators skip a slow holder.
-func (coordinator *coordinator) needsPendingAnswer(video *demotion, acknowledged, pending clustermap.SlotSet) bool {
-	if coordinator.isForced {
-		confirmed := video.resetSlots | acknowledged
-		return !hasMajorityInEachRegion(coordinator.view, confirmed) && hasMajorityInEachRegion(coordinator.view, confirmed|pending)
-	}
-	return video.isCommitted && coordinator.view.HoldsSlotIn(video.id.GetGroup(), pending)
+// needsPendingAnswer reports whether a step must wait for pending. A node that coordinates the video to release its own
+// replica needs its own answer, because the other coordinators skip a slow holder.
+func (coordinator *coordinator) needsPendingAnswer(video *demotion, pending clustermap.SlotSet) bool {
+	return !coordinator.isForced && video.isCommitted && coordinator.view.HoldsSlotIn(video.id.GetGroup(), pending)
 }
 
 // filterVideos returns the selected videos that have not failed.
@@ -149,7 +149,7 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 			return view.GetResponsiveSlots(videos[index].id.GetGroup(), view.GetCandidateSlots())
 		},
 		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
-			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged) && !coordinator.needsPendingAnswer(videos[index], acknowledged, pending)
+			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged) && !coordinator.needsPendingAnswer(videos[index], pending)
 		},
 		GetResults: func(node clustermap.NodeIndex, response *wire.CommitResponse) []wire.Vote {
 			coordinator.leases[node] = response.Lease
@@ -172,8 +172,8 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 	for _, video := range videos {
 		if !view.AreReplicasDurable(video.id.GetGroup(), video.markers) {
 			coordinator.failVideo(video, view.GetCandidateSlots(), ErrMarkerNotDurable)
-		} else if coordinator.isForced && !hasMajorityInEachRegion(view, video.resetSlots|video.markers) {
-			coordinator.failVideo(video, view.GetCandidateSlots(), ErrPinMayRemain)
+		} else if coordinator.isForced && video.awaitRecord == nil && slices.ContainsFunc(video.votes, func(vote slotVote) bool { return vote.IsPinned }) {
+			video.err = ErrPinned
 		}
 	}
 }
@@ -184,7 +184,7 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 	response := &wire.CommitResponse{Votes: make([]wire.Vote, len(request.IDs)), Lease: demoter.Local.IssueLease()}
 	for index, id := range request.IDs {
 		replica, hasReplica := demoter.Local.FindReplica(id)
-		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica}
+		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica, IsPinned: demoter.Pins.IsPinnedInAnyRegion(id)}
 		if hasReplica && view.IsActingPrimary(id.GetGroup()) {
 			vote.KeepsReplica = !demoter.Heat.ShouldRelease(replica, now)
 		} else if hasReplica {

@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -30,6 +31,7 @@ type Options struct {
 	Network *peer.Network
 	Local   *localstore.Store
 	Heat    *heattracker.Tracker
+	Pins    *pinstore.Store
 	Pacer   *admission.Pacer
 	// DropRebuilt forgets a video's rebuilt chunks, so that its next read is cold.
 	DropRebuilt func(videoid.ID)
@@ -43,9 +45,10 @@ type Options struct {
 // Demoter demotes the replicas that the policy no longer needs, and takes part in other nodes' demotions.
 type Demoter struct {
 	Options
-	ctx      context.Context
-	forced   *forcedQueue
-	releases releaseLog
+	ctx context.Context
+	// forced holds the calls of Demote, and unpinned those of Release.
+	forced, unpinned *forcedQueue
+	releases         releaseLog
 
 	demotionCount prometheus.Counter
 	dueCount      prometheus.Gauge
@@ -64,6 +67,7 @@ func NewDemoter(ctx context.Context, options Options) *Demoter {
 		}),
 	}
 	demoter.forced = newForcedQueue(demoter.demoteForced)
+	demoter.unpinned = newForcedQueue(demoter.demoteUnpinned)
 	peer.Handle(options.Network, wire.Commit, demoter.handleCommit)
 	peer.Handle(options.Network, wire.Release, demoter.handleRelease)
 	return demoter

@@ -3,13 +3,16 @@ package demotion
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -28,15 +31,26 @@ const (
 
 // forcedRequest is shared by the callers that ask for one video before its batch starts.
 type forcedRequest struct {
-	id         videoid.ID
-	pinVersion int64 // The highest of the callers.
-	done       chan struct{}
-	err        error // Valid once done is closed.
+	id      videoid.ID
+	callers []context.Context
+	done    chan struct{}
+	err     error // Valid once done is closed.
 }
 
-// forcedQueue merges concurrent calls of Demote into batches. A call on an idle queue starts at once.
+// checkCallers returns an error once the context of every caller has ended.
+func (request *forcedRequest) checkCallers() (err error) {
+	for _, caller := range request.callers {
+		err = caller.Err()
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// forcedQueue merges concurrent calls of Demote or Release into batches. A call on an idle queue starts at once.
 type forcedQueue struct {
-	runBatch func(ids []videoid.ID, pinVersions []int64) []error
+	runBatch func([]*forcedRequest) []error
 	workers  sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -47,15 +61,15 @@ type forcedQueue struct {
 	isClosed     bool
 }
 
-func newForcedQueue(runBatch func([]videoid.ID, []int64) []error) *forcedQueue {
+func newForcedQueue(runBatch func([]*forcedRequest) []error) *forcedQueue {
 	return &forcedQueue{runBatch: runBatch, pendingByID: map[videoid.ID]*forcedRequest{}}
 }
 
-func (queue *forcedQueue) addRequest(id videoid.ID, pinVersion int64) (*forcedRequest, error) {
+func (queue *forcedQueue) addRequest(ctx context.Context, id videoid.ID) (*forcedRequest, error) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if request := queue.pendingByID[id]; request != nil {
-		request.pinVersion = max(request.pinVersion, pinVersion)
+		request.callers = append(request.callers, ctx)
 		return request, nil
 	}
 	if queue.isClosed {
@@ -64,7 +78,7 @@ func (queue *forcedQueue) addRequest(id videoid.ID, pinVersion int64) (*forcedRe
 	if len(queue.pending) == maxQueuedForced {
 		return nil, fmt.Errorf("%w: maxQueuedForced=%d", wire.ErrOverloaded, maxQueuedForced)
 	}
-	request := &forcedRequest{id: id, pinVersion: pinVersion, done: make(chan struct{})}
+	request := &forcedRequest{id: id, callers: []context.Context{ctx}, done: make(chan struct{})}
 	queue.pending, queue.pendingByID[id] = append(queue.pending, request), request
 	queue.pendingBytes += id.GetSizeBytes()
 	if queue.workerCount < maxConcurrentBatches {
@@ -92,11 +106,7 @@ func (queue *forcedQueue) startBatchLocked() (batch []*forcedRequest) {
 
 func (queue *forcedQueue) runWorker(batch []*forcedRequest) {
 	for len(batch) > 0 {
-		ids, pinVersions := make([]videoid.ID, len(batch)), make([]int64, len(batch))
-		for index, request := range batch {
-			ids[index], pinVersions[index] = request.id, request.pinVersion
-		}
-		for index, err := range queue.runBatch(ids, pinVersions) {
+		for index, err := range queue.runBatch(batch) {
 			batch[index].err = err
 			close(batch[index].done)
 		}
@@ -115,17 +125,9 @@ func (queue *forcedQueue) closeAndWait() {
 	queue.workers.Wait()
 }
 
-// Demote makes a video cold now, whatever its heat, by the same steps as the policy's demotions.
-// Once it has its version, the demotion continues if ctx ends, but ends no pin that is requested later.
-func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
-	if demoter.Network.GetView().IsDemotionPaused {
-		return ErrPaused
-	}
-	pinVersion := demoter.Heat.ReserveVersion(ctx, []videoid.ID{id})
-	if err := ctx.Err(); err != nil {
-		return fmt.Errorf("demotion has not started: %w", err)
-	}
-	request, err := demoter.forced.addRequest(id, pinVersion)
+// awaitResult queues a video, and returns the error of its batch.
+func (queue *forcedQueue) awaitResult(ctx context.Context, id videoid.ID) error {
+	request, err := queue.addRequest(ctx, id)
 	if err != nil {
 		return fmt.Errorf("queue demotion: %w", err)
 	}
@@ -133,20 +135,83 @@ func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
 	case <-request.done:
 		return request.err
 	case <-ctx.Done():
-		return fmt.Errorf("demotion is still in progress: %w", ctx.Err())
+		return fmt.Errorf("demotion may still be in progress: %w", ctx.Err())
 	}
 }
 
-// demoteForced returns nil for each video that an inspection found cold after its demotion.
-func (demoter *Demoter) demoteForced(ids []videoid.ID, pinVersions []int64) []error {
-	videos := make([]*demotion, len(ids))
-	for index, id := range ids {
-		videos[index] = &demotion{id: id, pinVersion: pinVersions[index]}
+// Demote makes a video cold now, by the same steps as the policy's demotions. It ends the video's pins, and resets its
+// heat. Once it has its version, the demotion continues if ctx ends, but ends no pin that is requested later.
+func (demoter *Demoter) Demote(ctx context.Context, id videoid.ID) error {
+	if err := cmp.Or(demoter.Pins.CheckFinalized(), demoter.checkNotPaused()); err != nil {
+		return err
 	}
-	for attemptCount, remaining := 0, videos; len(remaining) > 0; attemptCount++ {
-		if remaining = demoter.selectRetries(remaining, attemptCount); len(remaining) > 0 {
-			demoter.demoteBatch(demoter.ctx, remaining, true)
+	return demoter.forced.awaitResult(ctx, id)
+}
+
+// Release is Demote for bulk loads, of which a pin table could not hold the records. It changes neither pins nor heat,
+// and returns ErrPinned for a video that is pinned. A holder that is absent leaves its replica to the policy.
+func (demoter *Demoter) Release(ctx context.Context, id videoid.ID) error {
+	if err := demoter.checkNotPaused(); err != nil {
+		return err
+	}
+	return demoter.unpinned.awaitResult(ctx, id)
+}
+
+func (demoter *Demoter) checkNotPaused() error {
+	if demoter.Network.GetView().IsDemotionPaused {
+		return ErrPaused
+	}
+	return nil
+}
+
+// demoteForced writes the records of a batch while it encodes and commits the stripes. Only the release waits for them.
+func (demoter *Demoter) demoteForced(batch []*forcedRequest) []error {
+	videos := newDemotions(batch)
+	var outcomes []pinstore.Outcome
+	var write sync.WaitGroup
+	request := pinstore.Request{
+		IDs: listIDs(videos), Regions: []int{0, 1, 2},
+		CheckVideo: func(index int) error { return demoter.checkRequest(batch[index]) },
+	}
+	write.Go(func() { outcomes = demoter.Pins.WriteRequest(demoter.ctx, request) })
+	defer write.Wait()
+	for index, video := range videos {
+		video.awaitRecord = func() pinstore.Outcome {
+			write.Wait()
+			return outcomes[index]
 		}
+	}
+	return demoter.demoteUntilCold(videos)
+}
+
+// checkRequest keeps a demotion from ending a pin if it has no caller, or is certain to keep the replicas.
+func (demoter *Demoter) checkRequest(request *forcedRequest) error {
+	view, group := demoter.Network.GetView(), request.id.GetGroup()
+	// A node that is only unresponsive may answer again before the last attempt.
+	if view.HasGroup(group) && view.IsStripeDurable(group, view.SelectSlots(group, view.GetAllSlots(), health.Unresponsive, view.GetAllSlots().Count())) {
+		return request.checkCallers()
+	}
+	return describeUnreachableHolders(view, group)
+}
+
+func (demoter *Demoter) demoteUnpinned(batch []*forcedRequest) []error {
+	return demoter.demoteUntilCold(newDemotions(batch))
+}
+
+func newDemotions(batch []*forcedRequest) []*demotion {
+	videos := make([]*demotion, len(batch))
+	for index, request := range batch {
+		videos[index] = &demotion{id: request.id}
+	}
+	return videos
+}
+
+// demoteUntilCold returns nil for each video that an inspection found cold after its demotion.
+func (demoter *Demoter) demoteUntilCold(videos []*demotion) []error {
+	remaining := demoter.selectRetries(videos, 0)
+	for attemptCount := 1; len(remaining) > 0; attemptCount++ {
+		demoter.demoteBatch(demoter.ctx, remaining, true)
+		remaining = demoter.selectRetries(remaining, attemptCount)
 	}
 	errs := make([]error, len(videos))
 	for index, video := range videos {
@@ -154,6 +219,14 @@ func (demoter *Demoter) demoteForced(ids []videoid.ID, pinVersions []int64) []er
 		errs[index] = video.err
 	}
 	return errs
+}
+
+// awaitRecordError returns nil once the demotion's record is durable, or if it needs none.
+func (video *demotion) awaitRecordError() error {
+	if video.awaitRecord == nil {
+		return nil
+	}
+	return video.awaitRecord().Err
 }
 
 // selectRetries returns the videos that need another attempt, and leaves the result in the others.
@@ -174,20 +247,21 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 		if locations.Replicas &^= video.diskStalled; isLastAttempt {
 			locations.Replicas &^= video.stalled
 		}
-		isCold := attemptCount > 0 && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy
+		// Without a verified stripe, as with a region down, unreachable holders may have replicas.
+		isCold := video.hasReleased && locations.CommitMarkers != 0 && locations.Replicas == 0 && !isCandidateBusy
 		switch {
 		case locations.IsDeleted:
 			video.err = videoid.ErrDeleted
-		case isCold && hasMajorityInEachRegion(view, video.resetSlots):
+		case errors.Is(video.err, ErrPinned):
+		case attemptCount > 0 && video.awaitRecordError() != nil:
+			video.err = fmt.Errorf("demotion is unsafe at present: %w", video.awaitRecordError())
+		case isCold:
 			video.err = nil
-		case isCold && isLastAttempt:
-			video.err = video.describeForcedFailure(ErrPinMayRemain)
 		case isLastAttempt:
-			video.err = video.describeForcedFailure(ErrReplicasRemain)
+			video.err = video.describeForcedFailure()
 		default:
 			*video = demotion{
-				id: video.id, pinVersion: video.pinVersion, isCommitted: locations.CommitMarkers != 0,
-				resetSlots: video.resetSlots, hasReleased: video.hasReleased,
+				id: video.id, awaitRecord: video.awaitRecord, isCommitted: locations.CommitMarkers != 0, hasReleased: video.hasReleased,
 			}
 			retried = append(retried, video)
 		}
@@ -196,22 +270,15 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 }
 
 // describeForcedFailure tells a refusal, which keeps every replica, from a release that is incomplete.
-func (video *demotion) describeForcedFailure(defaultCause error) error {
-	if video.hasReleased {
-		return fmt.Errorf("%w: %w", ErrReleaseIncomplete, cmp.Or(video.err, defaultCause))
+func (video *demotion) describeForcedFailure() error {
+	cause := cmp.Or(video.err, ErrReplicasRemain)
+	switch {
+	case video.hasReleased:
+		return fmt.Errorf("%w: %w", ErrReleaseIncomplete, cause)
+	case video.awaitRecord != nil:
+		return fmt.Errorf("demotion is unsafe at present, so the replicas stay until it is safe, but any pin has ended: %w", cause)
 	}
-	return fmt.Errorf("demotion is unsafe at present: %w", cmp.Or(video.err, defaultCause))
-}
-
-// hasMajorityInEachRegion reports whether slots has two of each region's three candidates. A pin is on two of them as well, so
-// one of slots has then ended it, and tells the candidate that is absent.
-func hasMajorityInEachRegion(view peer.View, slots clustermap.SlotSet) bool {
-	for region := range clustermap.RegionCount {
-		if (slots & view.GetRegionCandidates(region)).Count() <= clustermap.CandidateCount/2 {
-			return false
-		}
-	}
-	return true
+	return fmt.Errorf("demotion is unsafe at present: %w", cause)
 }
 
 // isBusy reports whether node has been stalled, but for less than stalledDuration.

@@ -23,8 +23,9 @@ func TestForcedRequestsShareOneBatchAndKeepTheirOwnErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ids, resume := issueIDs(3, 1000), make(chan struct{})
 		var batches [][]videoid.ID
-		queue := newForcedQueue(func(batch []videoid.ID, _ []int64) []error {
+		queue := newForcedQueue(func(requests []*forcedRequest) []error {
 			<-resume
+			batch := listIDs(newDemotions(requests))
 			batches = append(batches, batch)
 			errs := make([]error, len(batch))
 			if index := slices.Index(batch, ids[2]); index >= 0 {
@@ -35,7 +36,7 @@ func TestForcedRequestsShareOneBatchAndKeepTheirOwnErrors(t *testing.T) {
 		// A request for a video whose batch has started gets a new demotion: it may have been promoted since.
 		var requests []*forcedRequest
 		for _, index := range []int{0, 1, 2, 1, 0} {
-			request, err := queue.addRequest(ids[index], 1)
+			request, err := queue.addRequest(t.Context(), ids[index])
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -52,7 +53,7 @@ func TestForcedRequestsShareOneBatchAndKeepTheirOwnErrors(t *testing.T) {
 				t.Errorf("position=%d err=%v", position, request.err)
 			}
 		}
-		if _, err := queue.addRequest(ids[0], 1); err == nil {
+		if _, err := queue.addRequest(t.Context(), ids[0]); err == nil {
 			t.Error("a closed queue accepted a request")
 		}
 	})
@@ -61,13 +62,13 @@ func TestForcedRequestsShareOneBatchAndKeepTheirOwnErrors(t *testing.T) {
 func TestForcedQueueBoundsItsBatchesAndItsLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resume := make(chan struct{})
-		queue := newForcedQueue(func(batch []videoid.ID, _ []int64) []error {
+		queue := newForcedQueue(func(batch []*forcedRequest) []error {
 			<-resume
 			return make([]error, len(batch))
 		})
 		const expectedCount = maxConcurrentBatches + maxQueuedForced
 		for index, id := range issueIDs(expectedCount+1, replicate.MaxBatchBytes) {
-			if _, err := queue.addRequest(id, 1); errors.Is(err, wire.ErrOverloaded) != (index == expectedCount) {
+			if _, err := queue.addRequest(t.Context(), id); errors.Is(err, wire.ErrOverloaded) != (index == expectedCount) {
 				t.Fatalf("index=%d err=%v", index, err)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -23,7 +24,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	batch := peer.Batch[wire.ReleaseRequest, wire.StatusList, wire.Status]{
 		Method: wire.Release, IDs: ids, GetResults: peer.GetStatuses,
 		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
-			return hasOnePendingAtMost(index, acknowledged, pending) && !coordinator.needsPendingAnswer(videos[index], acknowledged, pending)
+			return hasOnePendingAtMost(index, acknowledged, pending) && !coordinator.needsPendingAnswer(videos[index], pending)
 		},
 		GetSlots: func(index int) clustermap.SlotSet {
 			if coordinator.isForced {
@@ -32,21 +33,21 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			return videos[index].replicas &^ videos[index].neededSlots
 		},
 		BuildRequest: func(node clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.ReleaseRequest {
-			request := &wire.ReleaseRequest{
-				Lease: coordinator.leases[node], ResetsHeat: coordinator.isForced, Verified: make([]wire.VerifiedFragments, len(targets)),
-			}
+			request := &wire.ReleaseRequest{Lease: coordinator.leases[node], Verified: make([]wire.VerifiedFragments, len(targets))}
 			for position, target := range targets {
 				request.Verified[position] = wire.VerifiedFragments{
 					ID: ids[position], Slots: locationsByVideo[target.Index].Fragments, IsLastRelease: videos[target.Index].neededSlots == 0,
 				}
-				if coordinator.isForced {
-					video, verified := videos[target.Index], &request.Verified[position]
-					verified.PinVersion = video.pinVersion
-					verified.HasAbsentCandidate = view.GetRegionCandidates(target.Slot/view.Width)&^video.markers != 0
+				if awaitRecord := videos[target.Index].awaitRecord; awaitRecord != nil { // For all videos of a batch, or none.
+					request.ResetsHeat = true
+					request.Verified[position].PinVersion = awaitRecord().Record.GetHighestVersion()
 				}
 			}
 			return request
 		},
+	}
+	if coordinator.isForced { // A holder that reports its stalled disk needs no further attempt.
+		batch.ExtraGracePeriod = diskmonitor.StallTimeout
 	}
 	remaining, dropped := make([]clustermap.SlotSet, len(videos)), make([]clustermap.SlotSet, len(videos))
 	for index, video := range videos {
@@ -55,13 +56,8 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
 		if status == wire.StatusOK {
 			dropped[target.Index] = dropped[target.Index].With(target.Slot)
-			videos[target.Index].hasReleased = true
 		}
-		isReleased := status == wire.StatusOK || status == wire.StatusMissing
-		if isReleased || status == wire.StatusDiskStalled { // A holder answers only once it has ended the pin.
-			videos[target.Index].resetSlots = videos[target.Index].resetSlots.With(target.Slot)
-		}
-		if isReleased {
+		if status == wire.StatusOK || status == wire.StatusMissing {
 			remaining[target.Index] = remaining[target.Index].Without(target.Slot)
 		} else {
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
@@ -84,6 +80,8 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 		} else if len(video.failures) > 0 {
 			coordinator.failVideo(video, 0, ErrReplicasRemain)
 		}
+		// A holder whose answer is lost may have dropped its replica too.
+		video.hasReleased = video.hasReleased || view.IsStripeDurable(video.id.GetGroup(), locationsByVideo[index].Fragments)
 		if (video.isHandedOff || coordinator.isForced) && coordinator.Local.HasReplica(video.id) && !view.IsActingPrimary(video.id.GetGroup()) {
 			misplaced = append(misplaced, wire.VerifiedFragments{ID: video.id, Slots: locationsByVideo[index].Fragments})
 		}
@@ -143,22 +141,21 @@ func hasRegionalPair(view peer.View, replicas, answered clustermap.SlotSet) bool
 }
 
 func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, request *wire.ReleaseRequest) (*wire.StatusList, error) {
-	ids, needsSave := make([]videoid.ID, len(request.Verified)), false
+	if request.ResetsHeat {
+		demoter.Pins.ApplyDemotions(request.Verified)
+	}
+	ids := make([]videoid.ID, len(request.Verified))
 	for index, verified := range request.Verified {
-		if ids[index] = verified.ID; request.ResetsHeat {
-			needsSave = demoter.Heat.ResetHeat(verified.ID, verified.PinVersion) || needsSave
+		ids[index] = verified.ID
+		if request.ResetsHeat {
+			demoter.Heat.RepeatDemotion(verified.ID)
 			demoter.DropRebuilt(verified.ID)
 		}
 	}
 	statuses, err := demoter.releaseUnlessStalled(ctx, ids, request, origin.Epoch)
-	for index, status := range statuses {
-		if request.ResetsHeat && (request.Verified[index].HasAbsentCandidate || status == wire.StatusLeaseExpired || status == wire.StatusDiskStalled) {
-			demoter.Heat.RecordDemotion(ids[index])
-		}
-	}
 	// The save follows the release, which may free the space for it.
-	if err == nil && needsSave {
-		err = demoter.Local.RunUnlessStalled(func() error { return demoter.Heat.SavePins(ctx) })
+	if err == nil && request.ResetsHeat {
+		err = demoter.Pins.SaveBeforeFinalization(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -192,7 +189,7 @@ func (demoter *Demoter) releaseUnpinned(ctx context.Context, ids []videoid.ID, r
 	var lastIDs []videoid.ID
 	unpinned, indexes := make([]wire.VerifiedFragments, 0, len(ids)), make([]int, 0, len(ids))
 	for index, verified := range request.Verified {
-		if demoter.Heat.IsPinned(verified.ID) {
+		if demoter.Pins.IsPinned(verified.ID) {
 			statuses[index] = wire.StatusLeaseExpired
 			continue
 		}

@@ -6,8 +6,8 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
-// LockVideos excludes the pins and the other releases of ids until unlock, so that a release's check of the pin is atomic
-// with its drop. It takes all locks at once, and holds none while it waits.
+// LockVideos excludes the other releases of ids until unlock. A release checks the pin and drops the replica under this
+// lock, so one that begins after a new pin's lock sees that pin. It takes all locks at once, and holds none while it waits.
 func (tracker *Tracker) LockVideos(ctx context.Context, ids []videoid.ID) (unlock func(), err error) {
 	unlocked := make(chan struct{})
 	for conflict := tracker.tryLockVideos(ids, unlocked); conflict != nil; conflict = tracker.tryLockVideos(ids, unlocked) {

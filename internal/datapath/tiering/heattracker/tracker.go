@@ -1,5 +1,5 @@
 // Package heattracker runs the tiering policy for the groups of which this node is a primary: it gives
-// the pure engine a clock, a mutex, a persistent snapshot and durable pins.
+// the pure engine a clock, a mutex, a persistent snapshot and the pins.
 package heattracker
 
 import (
@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -35,6 +35,7 @@ const (
 type Options struct {
 	Network  *peer.Network
 	Local    *localstore.Store
+	Pins     *pinstore.Store
 	HalfLife time.Duration
 	Logger   *slog.Logger
 }
@@ -44,19 +45,14 @@ type Tracker struct {
 	Options
 	snapshotInterval time.Duration
 
-	mutex       sync.Mutex
-	engine      *policy.Engine
-	resets      map[uint64]heatReset // By ID.GetHash.
-	savedAt     time.Time
-	isChanged   bool
-	pins        policy.PinTable // The engine has the active ones.
-	pinRevision uint64
-	videoLocks  map[uint64]chan struct{} // By ID.GetHash. Each channel closes when its lock ends.
-	// reservedVersion is the highest version of any wire.PinVersionRequest.
-	reservedVersion int64
-
-	pinWriter        *semaphore.Weighted // Held while the pins are written. It guards savedPinRevision.
-	savedPinRevision uint64
+	mutex           sync.Mutex
+	engine          *policy.Engine
+	resets          map[pin.Key]heatReset
+	resetsRemovedAt time.Time
+	savedAt         time.Time
+	isChanged       bool
+	pinRevision     uint64                   // Counts the calls of handlePinChange.
+	videoLocks      map[uint64]chan struct{} // By ID.GetHash. Each channel closes when its lock ends.
 }
 
 // Open restores the heat from its snapshot, and registers the tracker's handlers.
@@ -64,23 +60,21 @@ func Open(options Options) *Tracker {
 	now := time.Now()
 	tracker := &Tracker{
 		Options: options, snapshotInterval: max(options.HalfLife/4, minSnapshotInterval),
-		resets: map[uint64]heatReset{}, savedAt: now,
-		pins: policy.PinTable{}, videoLocks: map[uint64]chan struct{}{}, pinWriter: semaphore.NewWeighted(1),
+		resets: map[pin.Key]heatReset{}, savedAt: now, videoLocks: map[uint64]chan struct{}{},
 	}
 	leadTime := min(releaseLeadIntervals*tracker.GetEvaluationInterval(), options.HalfLife)
 	tracker.engine = policy.NewEngine(policy.Config{HalfLife: options.HalfLife, ReleaseLeadTime: leadTime}, now)
+	var info policy.SnapshotInfo
 	snapshot, err := options.Local.Blobs.GetValue(snapshotName)
 	if err == nil && snapshot != nil {
-		err = tracker.engine.RestoreSnapshot(snapshot, now)
+		info, err = tracker.engine.RestoreSnapshot(snapshot, now)
 	}
 	if err != nil {
 		options.Logger.Warn("starting without heat", "error", err)
 	}
-	if err := tracker.restorePins(now); err != nil {
-		options.Logger.Warn("starting without pin records", "error", err)
-	}
+	options.Pins.Subscribe(tracker.handlePinChange)
+	tracker.reconcileSnapshot(info, now)
 	peer.Handle(options.Network, wire.Explain, tracker.handleExplain)
-	peer.Handle(options.Network, wire.ReservePinVersion, tracker.handleReserveVersion)
 	return tracker
 }
 
@@ -95,13 +89,16 @@ func (tracker *Tracker) Run(ctx context.Context) {
 	tracker.saveSnapshot()
 }
 
-func describeVideo(id videoid.ID) policy.Video {
-	return policy.Video{Key: id.GetHash(), SizeBytes: id.GetSizeBytes(), CreatedAt: id.GetCreatedAt()}
+func (tracker *Tracker) describeVideo(id videoid.ID) policy.Video {
+	return policy.Video{
+		Key: id.GetHash(), SizeBytes: id.GetSizeBytes(), CreatedAt: id.GetCreatedAt(),
+		PinnedUntil: time.UnixMilli(tracker.Pins.GetEntry(pin.GetKey(id)).UntilUnixMillis),
+	}
 }
 
 func (tracker *Tracker) describeReplicaLocked(replica localstore.Replica) policy.Replica {
-	reset, isReset := tracker.resets[replica.ID.GetHash()]
-	isDemoted := isReset && !reset.isReplicaNeeded && !replica.StoredAt.After(reset.appliedAt)
+	// Without a stripe, the forced demotion is still encoding it or was refused. The policy must not compete with either.
+	isDemoted := replica.IsCommitted && tracker.isDemotedLocked(replica)
 	return policy.Replica{StoredAt: replica.StoredAt, IsCommitted: replica.IsCommitted, IsDemoted: isDemoted}
 }
 
@@ -113,10 +110,10 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 	tracker.isChanged = true
 	for index := range entries {
 		entry := &entries[index]
-		if reset, isReset := tracker.resets[entry.ID.GetHash()]; isReset && now.Sub(reset.appliedAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
+		if reset, isReset := tracker.resets[pin.GetKey(entry.ID)]; isReset && now.Sub(reset.appliedAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
 			continue
 		}
-		video := describeVideo(entry.ID)
+		video := tracker.describeVideo(entry.ID)
 		tracker.engine.RecordViews(video, float64(entry.Views), now)
 		if tracker.engine.ShouldPromote(video, now) {
 			hotIDs = append(hotIDs, entry.ID)
@@ -129,7 +126,7 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 func (tracker *Tracker) ShouldRelease(replica localstore.Replica, now time.Time) bool {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.engine.ShouldRelease(describeVideo(replica.ID), tracker.describeReplicaLocked(replica), now)
+	return tracker.engine.ShouldRelease(tracker.describeVideo(replica.ID), tracker.describeReplicaLocked(replica), now)
 }
 
 func (tracker *Tracker) explainVideo(id videoid.ID, replica localstore.Replica, hasReplica bool) policy.Explanation {
@@ -139,13 +136,13 @@ func (tracker *Tracker) explainVideo(id videoid.ID, replica localstore.Replica, 
 	if hasReplica {
 		policyReplica = new(tracker.describeReplicaLocked(replica))
 	}
-	return tracker.engine.Explain(describeVideo(id), policyReplica, time.Now())
+	return tracker.engine.Explain(tracker.describeVideo(id), policyReplica, time.Now())
 }
 
 func (tracker *Tracker) getViewRate(id videoid.ID) float64 {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.engine.GetViewRate(describeVideo(id), time.Now())
+	return tracker.engine.GetViewRate(tracker.describeVideo(id), time.Now())
 }
 
 func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
@@ -172,7 +169,12 @@ func (tracker *Tracker) saveSnapshot() {
 	if snapshot == nil {
 		return
 	}
-	if err := tracker.Local.Blobs.SetValue(snapshotName, snapshot); err != nil {
+	// The previous snapshot may be the only stored copy of a pin. See reconcileSnapshot.
+	err := tracker.Pins.SaveRecords(context.Background())
+	if err == nil {
+		err = tracker.Local.Blobs.SetValue(snapshotName, snapshot)
+	}
+	if err != nil {
 		tracker.Logger.Warn("save heat", "error", err)
 	}
 }

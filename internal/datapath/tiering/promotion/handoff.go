@@ -1,6 +1,8 @@
 package promotion
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -10,10 +12,12 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
+	shareTimeout = 10 * time.Second
 	// handoffTimeout is how long a primary that fails to store a replica, as with a full disk, can delay a slot's move.
 	handoffTimeout = 30 * time.Second
 	// maxHandoffFailureAge is the age at which a failure is forgotten, because its video has left this node in another way.
@@ -43,10 +47,11 @@ func (promoter *Promoter) HandOffReplicas(ids []videoid.ID) []videoid.ID {
 	}
 	requests := map[clustermap.NodeIndex]*wire.DemandRequest{}
 	for node, nodeIDs := range idsByNode {
-		requests[node] = promoter.Heat.EncodeDemand(nodeIDs)
+		requests[node] = &wire.DemandRequest{Pins: promoter.Pins.EncodeRegionalEntries(nodeIDs), Heat: promoter.Heat.EncodeHeat(nodeIDs)}
 	}
-	// A primary that misses this keeps its new replica for two half-lives, in which it counts views itself and gets the pins from syncPins.
-	promoter.shareDemand(view, requests)
+	// A primary that misses this keeps its new replica for two half-lives, in which it counts views itself and pulls the pins.
+	for range peer.Broadcast(promoter.ctx, view, wire.ShareDemand, requests, peer.Options{Class: rpc.ClassBulk, Timeout: shareTimeout}) {
+	}
 	batch := peer.Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
 		Method: wire.Restore, IDs: neededIDs, GetResults: peer.GetStatuses,
 		GetSlots: func(index int) clustermap.SlotSet { return primaries[index] },
@@ -61,6 +66,19 @@ func (promoter *Promoter) HandOffReplicas(ids []videoid.ID) []videoid.ID {
 		}
 	}
 	return promoter.handoffFailures.selectReleasable(ids, hasFailed, time.Now())
+}
+
+func (promoter *Promoter) handleShareDemand(ctx context.Context, _ peer.Origin, request *wire.DemandRequest) (*wire.DemandResponse, error) {
+	err := errors.Join(promoter.Pins.MergeEncodedList(request.Pins), promoter.Heat.MergeHeat(request.Heat))
+	if err == nil && len(request.Pins) > 0 {
+		err = promoter.Pins.SaveBeforeFinalization(ctx)
+	}
+	// Only release 0.4.0 sends digests. They cover records that this node does not keep, so it asks for every group.
+	response := &wire.DemandResponse{}
+	for _, digest := range request.Digests {
+		response.DifferingGroups = append(response.DifferingGroups, digest.Group)
+	}
+	return response, err
 }
 
 // selectReleasable returns the videos whose handoff has succeeded, or has been failing for handoffTimeout.

@@ -4,7 +4,6 @@ package promotion
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
+	"github.com/coralreel/coralreel/internal/datapath/tiering/pinstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -33,6 +33,7 @@ type Options struct {
 	Network    *peer.Network
 	Local      *localstore.Store
 	Heat       *heattracker.Tracker
+	Pins       *pinstore.Store
 	Replicator *replicate.Replicator
 	Failures   *failurelog.Log
 }
@@ -42,14 +43,13 @@ type Promoter struct {
 	Options
 	ctx             context.Context
 	promotions      *promotionQueue
-	syncTrigger     wait.Trigger
 	handoffFailures handoffFailures
 }
 
 // NewPromoter returns a Promoter that works until ctx ends, and registers its handlers.
 func NewPromoter(ctx context.Context, options Options) *Promoter {
 	promoter := &Promoter{
-		Options: options, ctx: ctx, promotions: newPromotionQueue(), syncTrigger: wait.NewTrigger(),
+		Options: options, ctx: ctx, promotions: newPromotionQueue(),
 		handoffFailures: handoffFailures{failedAt: map[videoid.ID]time.Time{}},
 	}
 	peer.Handle(options.Network, wire.ShareDemand, promoter.handleShareDemand)
@@ -57,11 +57,9 @@ func NewPromoter(ctx context.Context, options Options) *Promoter {
 	return promoter
 }
 
-// Run synchronizes the pins. It returns once the promoter's context and the promotions in progress have ended.
+// Run restores the pinned replicas. It returns once the promoter's context and the promotions in progress have ended.
 func (promoter *Promoter) Run() {
-	for promoter.syncTrigger.Wait(promoter.ctx, time.Until(time.Now().Truncate(pinSyncInterval).Add(pinSyncInterval))) {
-		promoter.syncPins()
-	}
+	wait.RunOnTicks(promoter.ctx, restoreInterval, promoter.restorePinnedReplicas)
 	promoter.promotions.wait()
 }
 
@@ -132,81 +130,9 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 	}
 }
 
-// Pin promotes videos in the given regions ahead of demand, and keeps their replicas for duration.
-// It returns nil for each video that has two replicas in every one of the regions, and otherwise a *PinError.
-func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration) (errs []error) {
-	version := promoter.Heat.ReserveVersion(ctx, ids)
-	for len(ids) > 0 {
-		var batch []videoid.ID
-		batch, ids = replicate.CutBatch(ids, func(id videoid.ID) videoid.ID { return id })
-		if err := ctx.Err(); err != nil {
-			return append(errs, slices.Repeat([]error{&PinError{Causes: []error{err}}}, len(batch)+len(ids))...)
-		}
-		errs = append(errs, promoter.pinBatch(ctx, batch, regions, duration, version)...)
-	}
-	return errs
-}
-
 // selectPrimaries returns the acting primaries of a region. If there are too few, it adds candidates that are unresponsive and
 // not down, because those are usually only busy.
 func selectPrimaries(view peer.View, group uint32, region int) clustermap.SlotSet {
 	slots := view.GetActingPrimaries(group, region)
 	return slots | view.SelectSlots(group, view.GetRegionCandidates(region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
-}
-
-func (promoter *Promoter) pinBatch(ctx context.Context, ids []videoid.ID, regions []int, duration time.Duration, version int64) []error {
-	view := promoter.Network.GetView()
-	batch := peer.Batch[wire.PinRequest, wire.StatusList, wire.Status]{
-		Method: wire.Pin, IDs: ids, GetResults: peer.GetStatuses,
-		GetSlots: func(index int) (slots clustermap.SlotSet) {
-			for _, region := range regions {
-				slots |= selectPrimaries(view, ids[index].GetGroup(), region)
-			}
-			return slots
-		},
-		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.PinRequest {
-			return &wire.PinRequest{IDs: ids, DurationMillis: duration.Milliseconds(), Version: version}
-		},
-	}
-	outcomes := make([][clustermap.RegionCount]regionOutcome, len(ids))
-	options := replicate.GetBulkOptions()
-	options.WaitsUntilDown = true // Every answer is needed, and the promotion itself can make a node unresponsive.
-	for target, status := range batch.Scatter(ctx, view, options) {
-		if outcome := &outcomes[target.Index][target.Slot/view.Width]; status == wire.StatusOK {
-			outcome.replicaCount++
-		} else {
-			outcome.err = status.GetError()
-		}
-	}
-	errs := make([]error, len(ids))
-	for index := range ids {
-		errs[index] = combineOutcomes(view.Map, regions, outcomes[index])
-	}
-	return errs
-}
-
-func (promoter *Promoter) handlePin(ctx context.Context, origin peer.Origin, request *wire.PinRequest) (*wire.StatusList, error) {
-	err := promoter.Heat.PinVideos(ctx, request.IDs, time.Duration(request.DurationMillis)*time.Millisecond, request.Version)
-	if err != nil {
-		promoter.Failures.RecordFailure(failurelog.Promotion, err)
-		return &wire.StatusList{Statuses: slices.Repeat([]wire.Status{wire.GetStatus(err)}, len(request.IDs))}, nil
-	}
-	return promoter.Local.AcknowledgeWrites(request.IDs, promoter.restoreReplicas(ctx, request.IDs), origin.Epoch), nil
-}
-
-// restoreReplicas gives this node a replica of each video whose pin no demotion has superseded, and records the failures.
-func (promoter *Promoter) restoreReplicas(ctx context.Context, ids []videoid.ID) []error {
-	errs := slices.Repeat([]error{wire.ErrSuperseded}, len(ids))
-	request, indexes := &wire.RestoreRequest{Source: clustermap.NoNode, IsPromotion: true}, make([]int, 0, len(ids))
-	for index, id := range ids {
-		if !promoter.Heat.IsDemoted(id) {
-			request.IDs, indexes = append(request.IDs, id), append(indexes, index)
-		}
-	}
-	for position, err := range promoter.Replicator.RestoreReplicas(ctx, request) {
-		promoter.Failures.RecordFailure(failurelog.Promotion, err)
-		promoter.Heat.RecordDemotion(request.IDs[position]) // One may have overtaken the copy.
-		errs[indexes[position]] = err
-	}
-	return errs
 }

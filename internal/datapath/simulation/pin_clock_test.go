@@ -9,16 +9,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// pinWithClockOffset stores a pin on the primaries of region 0, with a version that is offset ahead and that no node has reserved.
+// pinWithClockOffset stores a pin whose version is offset ahead, on the fewest candidates that acknowledge it.
 func (cluster *cluster) pinWithClockOffset(subject *video, offset time.Duration) {
-	version := time.Now().Add(offset).UnixNano()
-	for slot := range 2 {
-		cluster.requireSuccess(cluster.getHeatTracker(slot).PinVideos(cluster.ctx, []videoid.ID{subject.id}, time.Hour, version))
-	}
+	cluster.storePinEntry(subject, newPinEntry(offset), 0, 1, 3, 4, 6)
 }
 
 func (cluster *cluster) interruptDemotion(subject *video) {
@@ -92,12 +88,22 @@ func TestRequestOfClosedConnectionChangesNoPin(t *testing.T) {
 	})
 }
 
-// See journal/pin-versions.md.
-func TestDemotionExceedsVersionThatOnlySlowRegionKnows(t *testing.T) {
-	simulateScenario(t, func(cluster *cluster) {
-		subject, delayed := cluster.createHotVideo(), cluster.getHolders(0, 1, 2)
-		cluster.pinWithClockOffset(subject, time.Hour)
-		cluster.delaySteps(time.Second, func(current step) bool { return isRequest(current, wire.ReservePinVersion, delayed...) })
-		knownbug.ExpectFailure(t, cluster.demoteVideo(cluster.getSpareNode(1), subject))
-	})
+// The second delay exceeds the time for which a step waits once it has its quorum.
+func TestDemotionExceedsVersionThatOnlySlowCandidatesKnow(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 5 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			simulateScenario(t, func(cluster *cluster) {
+				subject, delayed := cluster.createHotVideo(), cluster.getHolders(0, 1, 3, 4, 6)
+				cluster.pinWithClockOffset(subject, time.Hour)
+				cluster.delaySteps(delay, func(current step) bool {
+					return isRequest(current, wire.ReadPins, delayed...) || isRequest(current, wire.PullPins)
+				})
+				if err := cluster.demoteVideo(cluster.getSpareNode(1), subject); err != nil {
+					cluster.fail(subject, "the later request has failed: %v", err)
+				}
+				time.Sleep(time.Minute)
+				cluster.requireSuccess(cluster.checkNotPinned(subject))
+			})
+		})
+	}
 }

@@ -27,19 +27,20 @@ func TestForcedDemotionWaitsForRequiredCandidate(t *testing.T) {
 	}
 }
 
-func TestForcedDemotionWithoutRegionalMajorityKeepsReplicas(t *testing.T) {
+func TestForcedDemotionWithoutDurableMarkerKeepsReplicas(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		subject, failing := cluster.createHotVideo(), cluster.getHolders(4, 5)
-		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Commit, failing...) })
-		if err := cluster.demoteVideo(cluster.getSpareNode(0), subject); !errors.Is(err, demotion.ErrPinMayRemain) {
-			cluster.t.Errorf("err=%v, expected ErrPinMayRemain", err)
+		subject, failing := cluster.createHotVideo(), cluster.getHolders(3, 4, 5, 6)
+		cluster.failSteps(func(current step) bool {
+			return isRequest(current, wire.Commit, failing...) || isRequest(current, wire.ListRecords)
+		})
+		if err := cluster.demoteVideo(cluster.getSpareNode(0), subject); !errors.Is(err, demotion.ErrMarkerNotDurable) {
+			cluster.t.Errorf("err=%v, expected ErrMarkerNotDurable", err)
 		}
 		time.Sleep(time.Minute)
 		cluster.requireReplicaCount(subject, 2)
 	})
 }
 
-// A majority in each region implies a durable marker, so only the policy's demotions depend on the durability check alone.
 func TestPolicyKeepsReplicasUntilCommitMarkerIsDurable(t *testing.T) {
 	simulateWithHalfLife(t, pinTestHalfLife, func(cluster *cluster) {
 		subject, failing := cluster.createHotVideo(), cluster.getHolders(1, 2, 4, 5, 6, 7, 8)

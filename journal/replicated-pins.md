@@ -1,0 +1,46 @@
+# Pins replicate like tombstones
+
+## Problem
+
+Pins had their own, weaker replication: two of one region's three candidates, a version that five nodes [reserved in memory](pin-versions.md), a demotion record only where one seemed necessary,
+and an exchange every 5 s. Four expected failures followed, three of them inside the fault budget:
+
+| Failure | Cause |
+| --- | --- |
+| A region lost a pin with three disks | No other region had it |
+| A later request lost against an earlier one | Five answers need not include the two nodes that store the version |
+| A late `promote` undid a `demote` | That demotion had no record |
+| An absent holder kept its replica | Demotions stopped being recorded at 24,576, so that an import could not fill the table |
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A further patch for each | Six earlier entries did that, and each left a narrower case |
+| etcd | The fault budget can destroy all three controllers, and `promote` runs in bulk. Not built |
+| A record kind in the blob store | Records there are written once, and a pin changes. It needs a new index format. Not built |
+| One mergeable record on all nine candidates | Chosen. It reuses the durability rule, the read quorum and the repair round |
+
+A request reads a read quorum, writes `max(clock, highest + 1)`, and moves replicas only once that write is durable. Import and `bench prepare` write no record, so `demote` can always write one.
+The regional majorities and the exchange are gone, and so is the code that guessed what nodes of 0.3.0 had done.
+
+## What the first rules missed
+
+- **A removed record takes its version with it.** Eight candidates evict a demotion whose coordinator's clock was ahead. The next `promote` reads nothing, takes its own clock, is acknowledged,
+  and then loses against the ninth candidate's copy. The first model had two requests and no eviction. `TestLastAcknowledgedRequestWinsAtAnyClockOffset` adds evictions and pulls, and failed after 37 cases.
+  A table now keeps the highest version that it has removed, and reports it for every video. The model then passed 20,000 cases. A replaced disk learns that floor only with its next pull.
+- **Pulls undo evictions.** Each restored demotion would reset the heat again. A table declines evictable records that are no newer than its last eviction, and skips a peer whose digest it has already pulled.
+- **A pull must not fail for lack of space.** It gates the group's reads. So it exceeds the table's capacity if need be, and does not wait for the save. A candidate instead answers reads of pins only once this process has pulled.
+- **The record arrives before the stripe.** It makes replicas due, so the policy would encode the video a second time, and would go on with a `demote` that was refused. It now affects only replicas with a commit marker.
+- **The regional majority hid a slow path.** It made `demote` wait for a stalled disk's report. Without it, three attempts each skipped that holder, and
+  `TestForcedDemotionSucceedsWhileRequiredCandidateCannotDrop` took 10.3 s against its limit of 10 s. A forced release now waits 3 s longer for its last holder.
+
+## Storage
+
+0.4.0 rewrote its whole table for each request, up to 3.2 MB. A full table now has 20 MB. Three values hold at most 256 records, 8,192 records and the whole table, and a save rewrites the lowest that suffices.
+By calculation, a full table then costs about 13 KB per unbatched request. An append-only log would write 90 bytes, and was drafted, but needs a second way to write values on every volume.
+
+## Upgrade
+
+A new node refuses both commands until the upgrade is finalized, but does its part for a coordinator of 0.4.0. It stores its region's entries in the old format, and pushes them in each repair round, because an old node pulls nothing.
+Refusing those calls would have been shorter, but an import through an old node uses the same release.
