@@ -20,7 +20,7 @@ copy_documentation() {
 
 build_archive() {
 	local name="coralreel_${version}_linux_$architecture"
-	install -D "$staging_directory/coralreel" "$staging_directory/$name/coralreel"
+	install -D -t "$staging_directory/$name" "$staging_directory"/bin/*
 	copy_documentation "$staging_directory/$name"
 	tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" \
 		--file "$output_directory/$name.tar.gz" --directory "$staging_directory" "$name"
@@ -28,7 +28,7 @@ build_archive() {
 
 build_package() {
 	local root="$staging_directory/package" installed_kib
-	install -D "$staging_directory/coralreel" "$root/usr/bin/coralreel"
+	install -D -t "$root/usr/bin" "$staging_directory"/bin/*
 	install -d "$root/lib/systemd/system" "$root/usr/share/doc/coralreel" "$root/DEBIAN"
 	cp -r deploy/systemd/. "$root/lib/systemd/system"
 	install -D -m 0644 -t "$root/usr/lib/sysctl.d" deploy/sysctl/60-coralreel.conf
@@ -42,7 +42,7 @@ build_package() {
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/coralreel_${version}_$architecture.deb" >/dev/null
 }
 
-CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags='-s -w' -o "$staging_directory/coralreel" ./cmd/coralreel
+CGO_ENABLED=0 GOOS=linux go build -trimpath -ldflags='-s -w' -o "$staging_directory/bin/" ./cmd/...
 version="$(<internal/api/status/VERSION)"
 mkdir -p "$output_directory"
 build_archive

@@ -148,6 +148,7 @@ func printClusterSummary(output io.Writer, state devcluster.State, directory str
 		fmt.Fprintf(output, "  S3         export AWS_ENDPOINT_URL=%s AWS_DEFAULT_REGION=us-east-1\n", s3.URL)
 		fmt.Fprintf(output, "             export AWS_ACCESS_KEY_ID=%s AWS_SECRET_ACCESS_KEY=%s\n", s3.AccessKey, s3.SecretKey)
 		fmt.Fprintf(output, "             export CORALREEL_S3_CONFIG=%q\n", s3.Gateways[0].ConfigFile)
+		fmt.Fprintf(output, "             aws --endpoint-url %s s3 mb s3://videos\n", s3.URL)
 	}
 	fmt.Fprintf(output, "  Stop       %s\n", stopInstruction)
 }
