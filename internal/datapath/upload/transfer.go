@@ -41,6 +41,7 @@ type transfer struct {
 	calls    callSet             // The appends.
 
 	// Only the request's goroutine uses these.
+	mustStage   bool // Even a body of less than a chunk is staged before it is sealed.
 	draw        restartDrawer
 	drawnAt     time.Time
 	successor   destination
@@ -82,7 +83,8 @@ func (uploader *Uploader) newTransfer(drawn destination, source *chunkSource, dr
 }
 
 // storeVideo sends the body, and makes it durable under the ID that getID then returns. A body of less than
-// a chunk travels with that ID, which saves a round trip. After an error, the caller calls cancelTargets.
+// a chunk travels with that ID, which saves a round trip, unless mustStage is set.
+// After an error, the caller calls cancelTargets.
 func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.ID, error)) error {
 	var err error
 	if transfer.source.sizeBytes == 0 {
@@ -92,7 +94,7 @@ func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.
 		return err
 	}
 	request, budget := wire.WriteReplicaRequest{Step: wire.WriteStepSeal, UploadKey: transfer.key}, transfer.uploader.budget
-	if transfer.source.sizeBytes >= videoid.ChunkBytes {
+	if transfer.source.sizeBytes >= videoid.ChunkBytes || transfer.mustStage {
 		err = transfer.streamChunks(ctx)
 	} else if err = budget.acquireChunk(ctx); err == nil {
 		defer budget.retained.Release(1)
