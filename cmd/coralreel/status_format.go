@@ -29,7 +29,8 @@ func formatStatus(current admin.Status) string {
 	if current.UnassessedGroups > 0 {
 		qualifier = "at least "
 	}
-	fmt.Fprintf(table, "Videos\t%s%s: %s hot, %s cold or promoted; %s deleted\n", qualifier, formatInteger(current.Videos),
+	fmt.Fprintf(table, "Videos\t%s%s: %s hot, %s cold or promoted; %s deleted or aborted\n",
+		qualifier, formatInteger(current.Videos),
 		formatInteger(current.HotVideos), formatInteger(current.CommittedVideos), formatInteger(current.DeletedVideos))
 	fmt.Fprintf(table, "Storage\t%s without the index, %.2f bytes per byte of video\n",
 		formatSize(current.Totals.FastBytes+current.Totals.CapacityBytes), current.StorageRatio)
