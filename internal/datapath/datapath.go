@@ -23,6 +23,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/datapath/rebuild"
@@ -83,6 +84,7 @@ type Node struct {
 	ctx      context.Context
 	failures *failurelog.Log
 	feed     *deletion.Feed
+	lookups  *deletion.Lookups
 	resolver *rebuild.Resolver
 	uploader *upload.Uploader
 	reporter *heatreport.Reporter
@@ -98,17 +100,19 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	}
 	network, codec := peer.NewNetwork(ctx, self, options.Maps, options.Caller), erasure.NewCodec(clusterMap.Width)
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
+	tracker := freshness.NewTracker()
 	node.feed = deletion.NewFeed(deletion.Options{
-		Network: network, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
-		Purge:    func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
-		PurgeAll: func() { node.resolver.DropAllRebuilt(); node.PurgeCache(); node.repairer.RequestSync() },
+		Network: network, Freshness: tracker, Store: node.storeAnnouncedTombstones, Clock: options.Clock,
+		Purge: func(id videoid.ID) { node.resolver.DropRebuilt(id); node.Cache.Remove(id) },
+		OnGap: func() { node.repairer.RequestSync() },
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
 		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
-		GetPinDigest: func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
+		GetPinDigest:      func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
+		AreRecordsCurrent: func(group uint32) bool { return !tracker.IsBehind() && tracker.AreRecordsCurrent(group) },
 	}); err != nil {
 		return nil, err
 	}
@@ -123,21 +127,25 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		func() float64 { return float64(node.Cache.GetUsedBytes()) })
 	timer, shedCount := &chunkfetch.Timer{}, promauto.With(options.Registerer).NewCounter(
 		prometheus.CounterOpts{Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused."})
+	node.lookups = deletion.NewLookups(deletion.LookupOptions{
+		Feed: node.feed, Cache: node.Cache, IsDiskOutdated: node.Local.Sequences.IsOutdated, Registerer: options.Registerer,
+		CheckRecords: func(ctx context.Context, id videoid.ID) error { return node.CheckRecords(ctx, id) },
+	})
 	node.Reader = read.NewReader(read.Options{
 		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
 		HasReplica: node.Local.HasReplica, HasStartShards: codec.HasStartShards, CheckServable: node.checkServable,
 		Shedder: &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
-		AwaitTombstoneLookup: func(id videoid.ID) { node.feed.AwaitLookup(ctx, id) },
+		Freshness: tracker, AwaitEvidence: node.lookups.AwaitEvidence,
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)
 		},
-		CheckSources: func(ctx context.Context, request wire.ReadChunksRequest) error {
+		CheckSources: func(ctx context.Context, request wire.ReadChunksRequest) (cache.Generation, error) {
 			return node.resolver.CheckSources(ctx, request)
 		},
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
 		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
-		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Shedder: node.Shedder, ShedCount: shedCount,
+		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Freshness: tracker, Shedder: node.Shedder, ShedCount: shedCount,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if node.uploader, err = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures}); err != nil {
@@ -158,7 +166,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.repairer = repair.NewRepairer(repair.Options{
 		Network: network, Local: node.Local, Pins: node.Pins, Replicator: replicator, Pacer: pacer, ReportMoveEnds: options.ReportMoveEnds,
 		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
-		Logger: options.Logger, Registerer: options.Registerer,
+		Freshness: tracker, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	peer.Handle(network, wire.Ping, node.handlePing)
 	peer.Handle(network, wire.VerifyReplicas, node.handleVerifyReplicas)
@@ -177,6 +185,7 @@ func (node *Node) Run() {
 	loops.Go(func() { node.Pins.Run(node.ctx) })
 	loops.Go(func() { node.Heat.Run(node.ctx) })
 	loops.Go(func() { node.feed.Run(node.ctx) })
+	loops.Go(func() { node.lookups.Run(node.ctx) })
 	loops.Go(func() { node.repairer.Run(node.ctx) })
 	loops.Go(func() { node.reporter.Run(node.ctx, policy.GetReportInterval(node.Heat.HalfLife)) })
 	loops.Go(func() { node.Network.WatchRegions(node.ctx) })
@@ -255,14 +264,6 @@ func (node *Node) dropRebuilt(ids []videoid.ID) {
 	for _, id := range ids {
 		node.resolver.DropRebuilt(id)
 	}
-}
-
-// GetCachedChunk returns a chunk from memory, and never blocks.
-func (node *Node) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
-	if node.feed.NeedsLookup(id) {
-		return cache.Chunk{}, false
-	}
-	return node.Cache.Get(id, index)
 }
 
 // CheckNotDeleted returns videoid.ErrDeleted if this node has recently received the video's deletion.

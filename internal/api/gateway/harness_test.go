@@ -169,7 +169,7 @@ func (stream *memoryStream) ReadChunk(ctx context.Context, index int) (cache.Chu
 		return cache.Chunk{}, err
 	}
 	data := content[index*videoid.ChunkBytes:][:stream.id.GetChunkBytes(index)]
-	stream.backend.chunks.Add(stream.id, index, data)
+	stream.backend.chunks.Add(stream.id, index, data, 1)
 	if chunk, ok := stream.backend.chunks.Get(stream.id, index); ok {
 		return chunk, nil
 	}

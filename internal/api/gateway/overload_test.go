@@ -17,7 +17,7 @@ func TestHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
 	const connectionCount = 4
 	fixture := startFixture(t, Options{MaxConnections: connectionCount})
 	hotID, content := videotest.GenerateVideo(1, 0, 1000)
-	fixture.backend.chunks.Add(hotID, 0, content)
+	fixture.backend.chunks.Add(hotID, 0, content, 1)
 	coldPath, _ := fixture.addVideo(2000)
 	blocked := make(chan struct{})
 	fixture.backend.onReadChunk.Store(new(func(ctx context.Context, _ int) error {
@@ -38,8 +38,8 @@ func TestHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
 
 	// A player has read the start of this cold video, and its index at the end.
 	coldID, content := videotest.GenerateVideo(2, 0, 3*videoid.ChunkBytes)
-	fixture.backend.chunks.Add(coldID, 0, content[:videoid.ChunkBytes])
-	fixture.backend.chunks.Add(coldID, 2, content[2*videoid.ChunkBytes:])
+	fixture.backend.chunks.Add(coldID, 0, content[:videoid.ChunkBytes], 1)
+	fixture.backend.chunks.Add(coldID, 2, content[2*videoid.ChunkBytes:], 1)
 	expectProblem(t, fixture.sendRequest("GET", videoPathPrefix+coldID.String(), nil), http.StatusServiceUnavailable, "too many connections")
 }
 

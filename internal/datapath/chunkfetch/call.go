@@ -8,7 +8,9 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -49,6 +51,8 @@ type Call struct {
 	Timer   *Timer
 	Request wire.ReadChunksRequest
 	Options peer.Options
+	// Generation is this node's, from before Run. The answer has it unless its source marks it stale.
+	Generation cache.Generation
 	// StopsIfCommitted makes wire.ErrCommitted decisive, as are a redirect and every final answer.
 	StopsIfCommitted bool
 	// StopsIfSuspect gives up on a node as soon as it is suspect, and not only once it is unresponsive.
@@ -64,10 +68,11 @@ type Call struct {
 // callExchange is the state of a Call that its replies share, in one allocation.
 type callExchange struct {
 	Exchange
-	sources   [clustermap.CandidateCount]Source
-	request   wire.ReadChunksRequest
-	sentCount int
-	nodeCount int // The sources after these are backups.
+	sources    [clustermap.CandidateCount]Source
+	request    wire.ReadChunksRequest
+	generation cache.Generation
+	sentCount  int
+	nodeCount  int // The sources after these are backups.
 	// corruptNodes have returned wrong bytes in earlier exchanges of the call.
 	corruptNodes []clustermap.NodeIndex
 
@@ -108,7 +113,7 @@ func (call *Call) runWithout(ctx context.Context, nodes, corruptNodes []clusterm
 }
 
 func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
-	exchange := &callExchange{request: call.Request, err: wire.ErrFailed, nodeCount: len(nodes)}
+	exchange := &callExchange{request: call.Request, generation: call.Generation, err: wire.ErrFailed, nodeCount: len(nodes)}
 	exchange.View, exchange.Timer = call.View, call.Timer
 	exchange.IsFromDisk = call.Request.Mode == wire.ReadModeReplica
 	plan := &exchange.Plan
@@ -198,6 +203,7 @@ func (exchange *callExchange) parseResponse() Answer {
 	switch {
 	case response.Status == wire.StatusOK:
 		answer.Span = localstore.Span{Manifest: response.Manifest, Chunks: response.Chunks, Owners: response.Owners}
+		answer.Span.Generation = freshness.GetReceivedGeneration(response.Freshness, exchange.generation)
 	case response.Status == wire.StatusCommitted:
 		answer.Route = Route{
 			IsCommitted: true, HasResolver: response.HasResolver && isTargetKnown, Resolver: response.Target,

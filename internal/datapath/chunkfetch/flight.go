@@ -153,6 +153,9 @@ func (flight *Flight) Wait(ctx context.Context) error {
 func (flight *Flight) AppendChunks(span *localstore.Span, first, end int) {
 	end = min(end, flight.Range.GetEnd())
 	span.Manifest = flight.Span.Manifest
+	if len(span.Chunks) == 0 || flight.Span.Generation < span.Generation {
+		span.Generation = flight.Span.Generation
+	}
 	span.Chunks, span.Owners = slices.Grow(span.Chunks, end-first), slices.Grow(span.Owners, end-first)
 	for index := first; index < end; index++ {
 		chunk, owner := flight.GetChunk(index)
@@ -225,7 +228,7 @@ func (table *Table) evictOldestLocked() {
 // GetTail returns the chunks from index on. They are valid for as long as the caller's reference to the flight.
 func (flight *Flight) GetTail(index int) (wire.ChunkRange, localstore.Span) {
 	return wire.ChunkRange{ID: flight.Range.ID, First: index, Count: flight.Range.GetEnd() - index},
-		localstore.Span{Manifest: flight.Span.Manifest, Chunks: flight.Span.Chunks[index-flight.Range.First:]}
+		localstore.Span{Manifest: flight.Span.Manifest, Chunks: flight.Span.Chunks[index-flight.Range.First:], Generation: flight.Span.Generation}
 }
 
 func (table *Table) removeLocked(removed *Flight) {

@@ -19,7 +19,7 @@ import (
 // A confirmation compares the logs of running nodes, so it cannot reveal a deletion that all of them lack. Such a deletion
 // was acknowledged by candidates that exceed the fault budget, and that have all stopped since. So each node monitors its
 // predecessor in its region's ring. If that stops or restarts, the node audits the predecessor's groups. If the candidates
-// of one that are silent or have restarted exceed the budget, it floods a purge marker, which empties every cache.
+// of one that are silent or have restarted exceed the budget, it floods a gap marker, which is a gap for every node.
 
 const (
 	// auditDelay is how long a loss must exceed the budget, so that nodes can reconnect after a cut or a pause.
@@ -35,17 +35,17 @@ const (
 	restartWindow = deliveryDeadline
 )
 
-// purgeMarkerPrefix is format version 0 and the last group number, which no video has. A marker is otherwise logged,
+// gapMarkerPrefix is format version 0 and the last group number, which no video has. A marker is otherwise logged,
 // announced and pulled like a deletion, also by releases that do not know it.
-var purgeMarkerPrefix = []byte{0, 0xff, 0xff, 0xff, 0xff}
+var gapMarkerPrefix = []byte{0, 0xff, 0xff, 0xff, 0xff}
 
-func newPurgeMarker() (marker videoid.ID) {
-	keyOffset := copy(marker[:], purgeMarkerPrefix)
+func newGapMarker() (marker videoid.ID) {
+	keyOffset := copy(marker[:], gapMarkerPrefix)
 	rand.Read(marker[keyOffset : keyOffset+videoid.KeyBytes])
 	return marker
 }
 
-func isPurgeMarker(id videoid.ID) bool { return bytes.HasPrefix(id[:], purgeMarkerPrefix) }
+func isGapMarker(id videoid.ID) bool { return bytes.HasPrefix(id[:], gapMarkerPrefix) }
 
 // groupAudit is the pending audit of a group of which a candidate has stopped.
 type groupAudit struct {
@@ -91,7 +91,7 @@ func (feed *Feed) runAudits(ctx context.Context) {
 		state.monitorPredecessors(ctx, view)
 		if len(state.audits) > 0 && state.auditGroups(ctx, view, startedAt) && ctx.Err() == nil {
 			clear(state.audits)
-			feed.Publish([]videoid.ID{newPurgeMarker()})
+			feed.Publish([]videoid.ID{newGapMarker()})
 		}
 	})
 }
@@ -182,7 +182,7 @@ func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt
 }
 
 // probeSilentNodes returns those of nodes without a start time that a witness in another region reaches. So one
-// machine with a faulty network empties no cache.
+// machine with a faulty network causes no gap.
 func (state *auditor) probeSilentNodes(ctx context.Context, view peer.View, nodes []clustermap.NodeIndex, startTimes map[clustermap.NodeIndex]time.Time,
 ) (reachedNodes []clustermap.NodeIndex, hasWitness bool) {
 	var silentNodes, witnesses []clustermap.NodeIndex

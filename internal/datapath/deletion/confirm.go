@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -14,8 +14,7 @@ import (
 // A node does not rely on announcements. Each pullInterval it confirms that it has every deletion: it pulls
 // what a node of another region has logged since the previous confirmation. That source counts if it has just
 // been confirmed itself, or the two regions have enough logs (regional.go), and if its log reaches back far enough.
-// If the logs are too short, the node empties its cache.
-// If no other region answers, it keeps its cache, and catches up when one does.
+// If the logs are too short, the node has a gap. If no other region answers, it catches up when one does.
 //
 // Each response also carries its source's map epoch, which tells a removed node of its removal.
 
@@ -50,6 +49,8 @@ type sourceCursor struct {
 	skippedAt time.Time // When position last passed deletions that this node did not get.
 	// As of pulledAt, this node had every deletion that the source logged after completeSince.
 	completeSince, pulledAt time.Time
+	// extraMargin extends both pullMargin and maxPullDuration for the pull that repeats a late one.
+	extraMargin time.Duration
 }
 
 // confirmer is the state of runConfirmations.
@@ -71,13 +72,8 @@ type confirmer struct {
 func (feed *Feed) runConfirmations(ctx context.Context) {
 	state := confirmer{Feed: feed, cursors: map[clustermap.NodeIndex]sourceCursor{}, silentAt: map[clustermap.NodeIndex]time.Time{}}
 	state.budget = newCallBudget()
-	previous, idleSince := feed.Clock.GetInstant(), time.Now()
+	idleSince := time.Now()
 	for timeout := time.Duration(0); feed.pullTrigger.Wait(ctx, timeout); timeout = computeTimeUntilTick(pullInterval) {
-		now := feed.Clock.GetInstant()
-		if clock.GetSuspendedTime(previous, now) > pullInterval { // The monotonic clock, which measures the coverage, has stood still.
-			feed.handleGap(time.Now())
-		}
-		previous = now
 		state.detectPause(idleSince.Add(pullInterval))
 		if view := feed.Network.GetView(); view.Nodes[view.Self].State != clustermap.StateRemoved {
 			state.confirmLog(ctx, view)
@@ -98,7 +94,6 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	startedAt, confirmedAt := time.Now(), state.getCoverage().until
 	if startedAt.Sub(state.answeredAt) > maxConfirmationAge {
 		state.disconnectedAt = startedAt
-		defer time.AfterFunc(backlogTimeout, state.enableLookups).Stop()
 	}
 	// After a cut between all regions every node is behind. By deliveryDeadline they have exchanged what they know.
 	hasCaughtUp := startedAt.Sub(state.disconnectedAt) >= deliveryDeadline && !state.isGapPending
@@ -114,9 +109,6 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		substitutes := state.listSubstitutes(view)
 		// An isolated node keeps its regional logs current for the end of the cut, and its budget full.
 		isIsolated := !reachesOtherRegion(view, slices.Concat(state.senders, substitutes))
-		if isIsolated {
-			state.recordIsolation()
-		}
 		pullFromAll := func(sources []clustermap.NodeIndex) []sourceReport {
 			if !isIsolated {
 				state.budget.chargeCalls(countResponsiveNodes(view, sources))
@@ -134,11 +126,16 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	}
 	if len(reports) > 0 {
 		state.answeredAt = time.Now()
+	} else {
+		state.monitorTrigger.Fire() // This node may be isolated.
 	}
 	switch {
 	case slices.ContainsFunc(reports, confirms):
 		state.isGapPending = false
 		state.extendCoverage(startedAt)
+		if state.hasHistory() {
+			state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordCatchUp(time.Now(), startedAt) })
+		}
 	case state.isGapPending || slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
 		state.isGapPending = ownMissingCount <= maxMissingLogCount && time.Since(state.disconnectedAt) < reconnectionDelay
 		if !state.isGapPending {
@@ -189,7 +186,8 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 	requests := map[clustermap.NodeIndex]*wire.PullDeletionsRequest{}
 	for _, source := range sources {
 		if view.IsResponsive(source) {
-			requests[source] = &wire.PullDeletionsRequest{AgeMillis: age.Milliseconds(), Cursor: state.cursors[source].position}
+			cursor := state.cursors[source]
+			requests[source] = &wire.PullDeletionsRequest{AgeMillis: (age + cursor.extraMargin).Milliseconds(), Cursor: cursor.position}
 		}
 	}
 	for reply := range peer.Broadcast(ctx, view, wire.PullDeletions, requests, peer.Options{Timeout: announceTimeout}) {
@@ -198,9 +196,17 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 		}
 		pulled := reply.Response
 		state.applyDeletions(&pulled.Pending)
-		cursor := sourceCursor{position: pulled.Cursor, skippedAt: state.cursors[reply.Node].skippedAt, pulledAt: sentAt}
-		isLate := time.Since(sentAt) > maxPullDuration
-		if pulled.Pending.HasGap || isLate {
+		previous := state.cursors[reply.Node]
+		// A source that handled the pull late has applied its age to a later time, and may have skipped deletions that
+		// it still has. That is no gap: the next pull asks for them.
+		isContiguous := pulled.Cursor-uint64(len(pulled.Pending.IDs)) == previous.position
+		if duration := time.Since(sentAt); duration > maxPullDuration+previous.extraMargin && !isContiguous && !pulled.Pending.HasGap {
+			previous.extraMargin = 2 * duration
+			state.cursors[reply.Node] = previous
+			continue
+		}
+		cursor := sourceCursor{position: pulled.Cursor, skippedAt: previous.skippedAt, pulledAt: sentAt}
+		if pulled.Pending.HasGap {
 			cursor.skippedAt = time.Now()
 		}
 		if cursor.completeSince = getStartTime(pulled.UptimeMillis); cursor.skippedAt.After(cursor.completeSince) {
@@ -246,14 +252,15 @@ func (feed *Feed) limitCoverage(until time.Time) {
 	}
 }
 
-// handleGap empties the cache, because the log may lack deletions from before completeSince.
+// handleGap makes all data stale and the node behind, because the log may lack deletions from before completeSince.
 func (feed *Feed) handleGap(completeSince time.Time) {
-	feed.enableLookups()
 	feed.mutex.Lock()
 	feed.coverage = coverage{since: completeSince, until: time.Now()}
 	feed.resetHistoryLocked()
 	feed.mutex.Unlock()
-	feed.PurgeAll()
+	feed.Freshness.UpdateState(func(state *freshness.State) { state.RecordBacklog(time.Now()) })
+	feed.markDataStale()
+	feed.monitorTrigger.Fire()
 }
 
 func (feed *Feed) handlePullDeletions(_ context.Context, _ peer.Origin, request *wire.PullDeletionsRequest) (*wire.PulledDeletions, error) {

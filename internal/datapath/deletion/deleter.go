@@ -3,7 +3,8 @@
 // A delete is acknowledged once its tombstone satisfies the durability rule on the group's replica
 // candidates. The Feed then carries it to all nodes within seconds. Its log is kept in memory only:
 // a node that restarts has an empty cache, and pulls its groups' tombstones before it serves. Each
-// node confirms that its log is complete, or empties its cache (confirm.go).
+// node confirms that its log is complete, or records a gap (confirm.go). After a gap, reads
+// wait for lookups (lookup.go), as package freshness decides.
 package deletion
 
 import (

@@ -6,13 +6,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -33,10 +33,12 @@ const (
 
 // Options are the dependencies of a Feed.
 type Options struct {
-	Network *peer.Network
-	// Purge removes a video from this node's memory, and PurgeAll every video.
-	Purge    func(id videoid.ID)
-	PurgeAll func()
+	Network   *peer.Network
+	Freshness *freshness.Tracker
+	// Purge removes a video from this node's memory.
+	Purge func(id videoid.ID)
+	// OnGap runs when this node's records have become stale.
+	OnGap func()
 	// Store persists the tombstones of those videos that this node is a holder of.
 	Store func(ids []videoid.ID)
 	Clock clock.Clock
@@ -46,17 +48,15 @@ type Options struct {
 // node's log, so one that was cut off gets what it missed as soon as it answers again.
 type Feed struct {
 	Options
-	trigger, pullTrigger, historyTrigger wait.Trigger
+	trigger, pullTrigger, historyTrigger, monitorTrigger wait.Trigger
 
 	recoveryLimiter *rate.Limiter
-	lookups         atomic.Pointer[lookupTable] // Nil unless a gap is recent.
 
 	mutex        sync.RWMutex
 	log          *deletionLog
 	coverage     coverage
 	history      history
 	regionalLogs regionalLogs
-	isolatedAt   time.Time        // When this node last reached no other region.
 	epoch        clustermap.Epoch // Of the map from which neighbors was computed.
 	neighbors    map[clustermap.NodeIndex]*neighbor
 
@@ -77,14 +77,13 @@ func NewFeed(options Options) *Feed {
 		Options: options, trigger: wait.NewTrigger(), pullTrigger: wait.NewTrigger(), historyTrigger: wait.NewTrigger(),
 		log: log, coverage: coverage{since: log.createdAt, until: log.createdAt}, history: history{copied: newDeletionLog()},
 		neighbors: map[clustermap.NodeIndex]*neighbor{}, recoveryLimiter: rate.NewLimiter(rate.Every(recoveryInterval), recoveryBurstCount),
-		foundTombstones: newDeletionLog(),
+		foundTombstones: newDeletionLog(), monitorTrigger: wait.NewTrigger(),
 	}
 	feed.resetHistoryLocked()
 	// A node that cannot get its caller's map still serves its cache.
 	peer.HandleWithAnyMap(options.Network, wire.Announce, feed.handleAnnounce)
 	peer.HandleWithAnyMap(options.Network, wire.PullDeletions, feed.handlePullDeletions)
 	peer.HandleWithAnyMap(options.Network, wire.DescribeLog, feed.handleDescribeLog)
-	peer.Handle(options.Network, wire.FindTombstone, feed.handleFindTombstone)
 	return feed
 }
 
@@ -104,16 +103,36 @@ func (feed *Feed) logDeletions(ids []videoid.ID, hopCounts []byte) (newIDs []vid
 	newIDs = feed.log.addIDs(ids, hopCounts)
 	feed.mutex.Unlock()
 	// A video that another goroutine has logged may not be purged yet, so all of them are.
-	for _, id := range ids {
-		feed.Purge(id)
-	}
-	if slices.ContainsFunc(newIDs, isPurgeMarker) {
-		feed.PurgeAll()
+	feed.purgeVideos(ids)
+	if slices.ContainsFunc(newIDs, isGapMarker) {
+		feed.markDataStale()
 	}
 	if len(newIDs) > 0 {
 		feed.trigger.Fire()
 	}
 	return newIDs
+}
+
+// recordTombstone takes a deletion that a lookup has found.
+func (feed *Feed) recordTombstone(id videoid.ID) {
+	feed.mutex.Lock()
+	feed.foundTombstones.addIDs([]videoid.ID{id}, nil)
+	feed.mutex.Unlock()
+	feed.purgeVideos([]videoid.ID{id})
+}
+
+// purgeVideos removes deleted videos from this node's memory. IsDeleted must report them already.
+func (feed *Feed) purgeVideos(ids []videoid.ID) {
+	for _, id := range ids {
+		feed.Freshness.UpdateState(func(state *freshness.State) { state.RecordDeletion(id) })
+		feed.Purge(id)
+	}
+}
+
+// markDataStale follows each gap. It evicts nothing.
+func (feed *Feed) markDataStale() {
+	feed.Freshness.UpdateState((*freshness.State).RecordGap)
+	feed.OnGap()
 }
 
 func (feed *Feed) handleAnnounce(_ context.Context, origin peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
@@ -145,6 +164,7 @@ func (feed *Feed) applyDeletions(announcement *wire.Announcement) {
 
 // HandleRecovery must be called when a peer answers again.
 func (feed *Feed) HandleRecovery() {
+	feed.monitorTrigger.Fire()
 	if feed.recoveryLimiter.Allow() {
 		feed.pullTrigger.Fire()
 	}
@@ -157,6 +177,7 @@ func (feed *Feed) HandleMapChange() { feed.trigger.Fire() }
 func (feed *Feed) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
+	loops.Go(func() { feed.runMonitor(ctx) })
 	loops.Go(func() { feed.runConfirmations(ctx) })
 	loops.Go(func() { feed.runHistoryCopies(ctx) })
 	loops.Go(func() { feed.runAudits(ctx) })

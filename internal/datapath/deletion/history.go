@@ -23,6 +23,7 @@ type history struct {
 	// Since its start or its latest gap, this node has got copiedCount deletions, and those of its log from logCursor on.
 	copiedCount int
 	logCursor   uint64
+	isCopying   bool // A copy is running that began after the latest gap.
 }
 
 func (feed *Feed) resetHistoryLocked() {
@@ -63,7 +64,20 @@ func (feed *Feed) takeLargestOffer() clustermap.NodeIndex {
 		}
 	}
 	delete(feed.history.offers, selected) // After a failed copy, the next pull offers it again.
+	feed.history.isCopying = selected != clustermap.NoNode
 	return selected
+}
+
+// hasHistory reports whether no copy is running or due.
+func (feed *Feed) hasHistory() bool {
+	feed.mutex.RLock()
+	defer feed.mutex.RUnlock()
+	for _, count := range feed.history.offers {
+		if count > feed.countReceivedLocked() {
+			return false
+		}
+	}
+	return !feed.history.isCopying
 }
 
 // runHistoryCopies copies the offered histories until ctx ends. They can be large, so no pull waits for them.
@@ -81,10 +95,16 @@ func (feed *Feed) runHistoryCopies(ctx context.Context) {
 
 func (feed *Feed) addHistory(source clustermap.NodeIndex, ids []videoid.ID) {
 	feed.mutex.Lock()
-	feed.history.offers[source], feed.history.copiedCount, feed.history.logCursor = -1, len(ids), feed.log.getEnd()
+	if feed.history.isCopying {
+		feed.history.offers[source] = -1
+		feed.history.copiedCount = len(ids)
+		feed.history.logCursor = feed.log.getEnd()
+		feed.history.isCopying = false
+	}
 	newIDs := feed.history.copied.addIDs(slices.DeleteFunc(ids, feed.log.containsID), nil)
 	feed.mutex.Unlock()
-	for _, id := range newIDs {
-		feed.Purge(id)
+	feed.purgeVideos(newIDs)
+	if feed.Freshness.IsBehind() {
+		feed.pullTrigger.Fire() // Only a confirmation ends that.
 	}
 }

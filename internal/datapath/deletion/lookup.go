@@ -2,178 +2,229 @@ package deletion
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// After its region's isolation, a node can lack deletions for longer than deliveryDeadline: while a backlog crosses a slow link, or
-// until repair has pulled the tombstones of a gap. Before it first serves a video, it then looks up the video's tombstone in
-// the other regions. Without an answer the read proceeds, because this region may have the last replicas.
-
 const (
-	// backlogTimeout is how long the first confirmation after a disconnection may take before reads need a lookup.
-	backlogTimeout = 2 * time.Second
-	// lookupDuration is how long reads need a lookup.
-	lookupDuration = 2 * time.Minute
-	// maxLookupWait is how long the reads of a video wait for its lookup. A later answer still purges the video.
-	maxLookupWait = time.Second
-	// maxLookupCount is how many lookups a node remembers. Beyond it, videos are looked up again.
-	maxLookupCount = 1 << 16
-	// maxRunningLookupCount keeps lookups from filling a slow link. Beyond it, a read proceeds without one.
-	maxRunningLookupCount = 64
+	// maxRunningBatchCount batches of maxLookupBatchSize videos keep a node's lookups on a slow link below 330 KB.
+	// Further videos wait in the queue.
+	maxRunningBatchCount = 64
+	maxLookupBatchSize   = 64
+	// lookupBatchInterval is the least time between two rounds of batches, during which the next ones fill.
+	lookupBatchInterval = 5 * time.Millisecond
+	// lookupRetryDelay is the least time between a video's failed lookup and its next. A waiting read also checks that
+	// often whether the node has become isolated or has caught up.
+	lookupRetryDelay = 100 * time.Millisecond
 )
 
-// lookupTable holds the lookups of one lookupDuration.
-type lookupTable struct {
-	startedAt    time.Time
-	runningCount atomic.Int32
+// ErrNoEvidence reports a read that ended before its lookup had a result.
+var ErrNoEvidence = errors.New("this node may have missed a deletion, and too few of the video's holders have confirmed that it is not deleted")
 
-	mutex sync.RWMutex
-	waits map[uint64]context.Context // By ID.GetHash. Each ends when the video's reads may proceed.
+// LookupOptions are the dependencies of Lookups.
+type LookupOptions struct {
+	Feed  *Feed
+	Cache *cache.Cache
+	// IsDiskOutdated reports whether node is known to have had a higher disk sequence number.
+	IsDiskOutdated func(node clustermap.NodeIndex, diskSequence uint64) bool
+	// CheckRecords fails unless holders deliver the video from their disks.
+	CheckRecords func(ctx context.Context, id videoid.ID) error
+	Registerer   prometheus.Registerer
 }
 
-func (feed *Feed) recordIsolation() {
-	feed.mutex.Lock()
-	defer feed.mutex.Unlock()
-	feed.isolatedAt = time.Now()
+// Lookups gets the evidence that package freshness requires of reads. Only a waiting read starts a lookup, and none
+// proceeds without one. It is safe for concurrent use.
+type Lookups struct {
+	LookupOptions
+	trigger      wait.Trigger
+	lookupCounts *prometheus.CounterVec
+
+	mutex          sync.Mutex
+	pendingLookups map[videoid.ID]*pendingLookup // The queued and the running ones.
+	queue          []*pendingLookup
 }
 
-// enableLookups applies only if an isolation has outlasted the latest confirmation, so a full link alone delays no read.
-// A start seconds before the other regions counts as an isolation. It keeps the current table, because a slow link reports one gap repeatedly.
-func (feed *Feed) enableLookups() {
-	feed.mutex.RLock()
-	defer feed.mutex.RUnlock()
-	if confirmedAt := feed.coverage.until; confirmedAt.Equal(feed.log.createdAt) || feed.isolatedAt.Sub(confirmedAt) <= maxConfirmationAge {
-		return
+// pendingLookup is one attempt for one video, which all its waiting reads share.
+type pendingLookup struct {
+	id          videoid.ID
+	done        chan struct{}
+	waiterCount int // Lookups.mutex guards it.
+}
+
+// NewLookups returns a Lookups, and registers its handlers.
+func NewLookups(options LookupOptions) *Lookups {
+	lookups := &Lookups{LookupOptions: options, trigger: wait.NewTrigger(), pendingLookups: map[videoid.ID]*pendingLookup{}}
+	lookups.lookupCounts = promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "coralreel_tombstone_lookups_total",
+		Help: "Videos about which this node asked their candidates, because it may have missed their deletion.",
+	}, []string{"status"})
+	lookups.lookupCounts.WithLabelValues(wire.StatusOK.String()) // A series that starts at zero has a rate.
+	promauto.With(options.Registerer).NewCounterFunc(prometheus.CounterOpts{
+		Name: "coralreel_deletion_gaps_total",
+		Help: "Events after which this node may have missed deletions, and looks each video up before it serves it.",
+	}, func() float64 { return float64(options.Feed.Freshness.GetGeneration() - freshness.FirstGeneration) })
+	peer.Handle(options.Feed.Network, wire.RelayLookup, lookups.handleRelayLookup)
+	peer.Handle(options.Feed.Network, wire.FindTombstone, lookups.handleRelayLookup)
+	return lookups
+}
+
+// AwaitEvidence returns nil once a read may use the video's data of generation. It returns videoid.ErrDeleted if a
+// candidate has the tombstone, and ErrNoEvidence if ctx ends first.
+func (lookups *Lookups) AwaitEvidence(ctx context.Context, id videoid.ID, generation cache.Generation) error {
+	for arrivedAt := time.Now(); ; {
+		// The node may have caught up by receiving this very deletion, so the log is read second.
+		isPermitted := lookups.Feed.Freshness.PermitsRead(id, generation, arrivedAt)
+		switch {
+		case lookups.Feed.IsDeleted(id):
+			return videoid.ErrDeleted
+		case isPermitted:
+			return nil
+		case ctx.Err() != nil:
+			return ErrNoEvidence
+		}
+		lookup := lookups.joinLookup(id)
+		select {
+		case <-lookup.done:
+		case <-ctx.Done():
+		case <-time.After(lookupRetryDelay):
+		}
+		lookups.leaveLookup(lookup)
 	}
-	if table := (&lookupTable{startedAt: time.Now(), waits: map[uint64]context.Context{}}); feed.lookups.CompareAndSwap(nil, table) {
-		time.AfterFunc(lookupDuration, func() { feed.lookups.Store(nil) })
-	}
 }
 
-// findLookupTable returns nil unless the video needs a lookup. Usually it costs one atomic load.
-func (feed *Feed) findLookupTable(id *videoid.ID) *lookupTable {
-	if table := feed.lookups.Load(); table != nil && id.GetCreatedAt().Before(table.startedAt) {
-		return table
+func (lookups *Lookups) joinLookup(id videoid.ID) *pendingLookup {
+	lookups.mutex.Lock()
+	defer lookups.mutex.Unlock()
+	lookup := lookups.pendingLookups[id]
+	if lookup == nil {
+		lookup = &pendingLookup{id: id, done: make(chan struct{})}
+		lookups.pendingLookups[id] = lookup
+		lookups.queue = append(lookups.queue, lookup)
+		lookups.trigger.Fire()
 	}
-	return nil
+	lookup.waiterCount++
+	return lookup
 }
 
-// NeedsLookup reports whether a read of the video must call AwaitLookup. It never blocks.
-func (feed *Feed) NeedsLookup(id videoid.ID) bool {
-	table := feed.findLookupTable(&id)
-	if table == nil {
-		return false
-	}
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
-	waitContext, isStarted := table.waits[id.GetHash()]
-	return !isStarted || waitContext.Err() == nil
+func (lookups *Lookups) leaveLookup(lookup *pendingLookup) {
+	lookups.mutex.Lock()
+	defer lookups.mutex.Unlock()
+	lookup.waiterCount--
 }
 
-// AwaitLookup precedes each read of a video, and IsDeleted must follow it. The lookup runs under nodeContext, because
-// it serves every read of the video.
-func (feed *Feed) AwaitLookup(nodeContext context.Context, id videoid.ID) {
-	if table := feed.findLookupTable(&id); table != nil && !feed.IsDeleted(id) {
-		if done := feed.joinLookup(nodeContext, table, id); done != nil {
-			<-done
+func (lookups *Lookups) endLookup(lookup *pendingLookup) {
+	lookups.mutex.Lock()
+	defer lookups.mutex.Unlock()
+	delete(lookups.pendingLookups, lookup.id)
+	close(lookup.done)
+}
+
+// takeQueue empties the queue, and returns the lookups for which a read still waits.
+func (lookups *Lookups) takeQueue() (awaitedLookups []*pendingLookup) {
+	lookups.mutex.Lock()
+	defer lookups.mutex.Unlock()
+	for _, lookup := range lookups.queue {
+		if lookup.waiterCount > 0 {
+			awaitedLookups = append(awaitedLookups, lookup)
+		} else {
+			delete(lookups.pendingLookups, lookup.id)
 		}
 	}
+	lookups.queue = nil
+	return awaitedLookups
 }
 
-// joinLookup returns nil if maxRunningLookupCount lookups of other videos are running.
-func (feed *Feed) joinLookup(ctx context.Context, table *lookupTable, id videoid.ID) <-chan struct{} {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if waitContext, isStarted := table.waits[id.GetHash()]; isStarted {
-		return waitContext.Done()
-	}
-	if table.runningCount.Load() >= maxRunningLookupCount {
-		return nil
-	}
-	if len(table.waits) == maxLookupCount {
-		clear(table.waits)
-	}
-	waitContext, endWait := context.WithTimeout(ctx, maxLookupWait)
-	table.waits[id.GetHash()] = waitContext
-	table.runningCount.Add(1)
-	go func() {
-		defer table.runningCount.Add(-1)
-		feed.runLookup(ctx, id, endWait)
-	}()
-	return waitContext.Done()
-}
-
-// runLookup calls endWait after its first attempt. It repeats an unanswered one, because the candidates may reconnect later
-// than the source of the first confirmation.
-func (feed *Feed) runLookup(ctx context.Context, id videoid.ID, endWait func()) {
-	for startedAt := time.Now(); time.Since(startedAt) < deliveryDeadline; {
-		status := feed.findTombstone(ctx, id)
-		if status == wire.StatusDeleted {
-			feed.mutex.Lock()
-			feed.foundTombstones.addIDs([]videoid.ID{id}, nil)
-			feed.mutex.Unlock()
-			feed.Purge(id)
+// Run sends the queued lookups in batches until ctx ends.
+func (lookups *Lookups) Run(ctx context.Context) {
+	var batches errgroup.Group
+	batches.SetLimit(maxRunningBatchCount)
+	for lookups.trigger.WaitForRequest(ctx) {
+		view := lookups.Feed.Network.GetView()
+		lookupsByRelay := map[clustermap.NodeIndex][]*pendingLookup{}
+		for _, lookup := range lookups.takeQueue() {
+			relay := selectRelay(view, lookup.id)
+			lookupsByRelay[relay] = append(lookupsByRelay[relay], lookup)
 		}
-		if endWait(); status != wire.StatusFailed || !wait.Sleep(ctx, pullInterval) {
+		for _, relay := range slices.Sorted(maps.Keys(lookupsByRelay)) {
+			for batch := range slices.Chunk(lookupsByRelay[relay], maxLookupBatchSize) {
+				batches.Go(func() error {
+					lookups.runBatch(ctx, relay, batch)
+					return nil
+				})
+			}
+		}
+		wait.Sleep(ctx, lookupBatchInterval)
+	}
+	_ = batches.Wait() // No batch returns an error.
+}
+
+func (lookups *Lookups) runBatch(ctx context.Context, relay clustermap.NodeIndex, batch []*pendingLookup) {
+	evidence := freshness.Evidence{Generation: lookups.Feed.Freshness.GetGeneration(), SentAt: time.Now()}
+	ids := make([]videoid.ID, len(batch))
+	for index, lookup := range batch {
+		ids[index] = lookup.id
+	}
+	var failures sync.WaitGroup
+	defer failures.Wait()
+	lookups.readThroughRelay(ctx, lookups.Feed.Network.GetView(), relay, ids, func(index int, status wire.Status) {
+		lookups.lookupCounts.WithLabelValues(status.String()).Inc()
+		switch status {
+		case wire.StatusDeleted:
+			lookups.Feed.recordTombstone(ids[index])
+		case wire.StatusOK:
+			lookups.clearStaleMarks(ids[index], evidence)
+		default:
+			failures.Go(func() {
+				lookups.handleMissingQuorum(ctx, ids[index], status, evidence)
+				lookups.endLookup(batch[index])
+			})
 			return
 		}
+		lookups.endLookup(batch[index])
+	})
+}
+
+func (lookups *Lookups) clearStaleMarks(id videoid.ID, evidence freshness.Evidence) {
+	evidence.HasQuorum = true
+	if lookups.recordEvidence(id, evidence) {
+		lookups.Cache.RaiseGeneration(id, evidence.Generation)
 	}
 }
 
-// findTombstone asks through a candidate of this region if the video is in another cell, to whose remote nodes this one has no connections.
-func (feed *Feed) findTombstone(ctx context.Context, id videoid.ID) wire.Status {
-	view, group := feed.Network.GetView(), id.GetGroup()
-	if !view.HasGroup(group) {
-		return wire.StatusFailed
-	}
-	relay := view.Self
-	for slot := range view.GetOwnerSlot(group, view.Region).All() {
-		if owner := view.GetNode(group, slot); view.Nodes[owner].Cell != view.Nodes[view.Self].Cell {
-			relay = owner
-		}
-	}
-	options := peer.Options{Timeout: maxPullDuration + announceTimeout, HandlerTime: maxLookupWait}
-	response, err := peer.Call(ctx, view, relay, wire.FindTombstone, &wire.IDList{IDs: []videoid.ID{id}}, options)
-	if err != nil || len(response.Statuses) != 1 {
-		return wire.StatusFailed
-	}
-	return response.Statuses[0]
-}
-
-// handleFindTombstone asks one candidate of each other region. A delete during this region's isolation needed all of them.
-func (feed *Feed) handleFindTombstone(ctx context.Context, _ peer.Origin, request *wire.IDList) (*wire.StatusList, error) {
-	view := feed.Network.GetView()
-	if len(request.IDs) != 1 || !view.HasGroup(request.IDs[0].GetGroup()) {
-		return nil, fmt.Errorf("a tombstone lookup takes exactly one video of a known group: videoCount=%d", len(request.IDs))
-	}
-	group, requests := request.IDs[0].GetGroup(), map[clustermap.NodeIndex]*wire.InspectRequest{}
-	for offset := 1; offset < clustermap.RegionCount; offset++ {
-		for slot := range view.GetOwnerSlot(group, (view.Region+offset)%clustermap.RegionCount).All() {
-			requests[view.GetNode(group, slot)] = &wire.InspectRequest{IDs: request.IDs}
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxPullDuration) // Unlike a call's own timeout, it includes the wait behind large messages.
+// handleMissingQuorum permits reads after a loss beyond the fault budget, but only of a video that holders still deliver.
+// A cache alone may have kept a video whose deletion was lost with them.
+func (lookups *Lookups) handleMissingQuorum(ctx context.Context, id videoid.ID, status wire.Status, evidence freshness.Evidence) {
+	lookups.Feed.monitorTrigger.Fire() // This node may be isolated.
+	ctx, cancel := context.WithTimeout(ctx, freshness.LookupValidity)
 	defer cancel()
-	status := wire.StatusFailed
-	for reply := range peer.Broadcast(ctx, view, wire.Inspect, requests, peer.Options{Timeout: maxPullDuration}) {
-		if reply.Err != nil || len(reply.Response.Holdings) != 1 {
-			continue
-		}
-		if answer := reply.Response.Holdings[0].Status; answer == wire.StatusOK || answer == wire.StatusDeleted {
-			status = answer
-		}
-		if status == wire.StatusDeleted {
-			break
-		}
+	if status == wire.StatusUnreachable && lookups.CheckRecords(ctx, id) == nil {
+		lookups.recordEvidence(id, evidence)
+		return
 	}
-	return &wire.StatusList{Statuses: []wire.Status{status}}, nil
+	wait.Sleep(ctx, lookupRetryDelay)
+}
+
+func (lookups *Lookups) recordEvidence(id videoid.ID, evidence freshness.Evidence) (isAccepted bool) {
+	lookups.Feed.Freshness.UpdateState(func(state *freshness.State) { isAccepted = state.RecordLookup(id, evidence) })
+	// A deletion that arrived during the lookup is visible by now.
+	if lookups.Feed.IsDeleted(id) {
+		lookups.Feed.purgeVideos([]videoid.ID{id})
+		return false
+	}
+	return isAccepted
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Logger  *slog.Logger
 	// GetDurableEpoch returns the epoch of the map that a restart would load. If it is nil, that is the installed map.
 	GetDurableEpoch func() clustermap.Epoch
+	// AreRecordsCurrent reports whether this node has every deletion of a group's records. If it is nil, they count as stale.
+	AreRecordsCurrent func(group uint32) bool
 	// OnDeletion runs for videos whose tombstones this node has just learned of.
 	OnDeletion func(ids []videoid.ID)
 	// OnRelease runs for videos whose replicas this node has just released.
@@ -90,6 +92,7 @@ func Open(options Options) (*Store, error) {
 	peer.Handle(options.Network, wire.PutTombstones, local.handlePutTombstones)
 	peer.Handle(options.Network, wire.FindBytes, local.handleFindBytes)
 	peer.Handle(options.Network, wire.Inspect, local.handleInspect)
+	peer.Handle(options.Network, wire.ReadTombstones, local.handleReadTombstones)
 	peer.Handle(options.Network, wire.Summarize, local.handleSummarize)
 	peer.Handle(options.Network, wire.DigestBuckets, local.handleDigestBuckets)
 	peer.Handle(options.Network, wire.ListRecords, local.handleListRecords)

@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -36,6 +37,7 @@ func (stream *stream) fetchRange(ctx context.Context, chunkRange wire.ChunkRange
 		call := chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: wire.ReadChunksRequest{
 			Range: chunkRange, FollowingChunks: max(stream.lastChunk+1-chunkRange.GetEnd(), 0), Priority: stream.priority,
 		}}
+		call.Generation = stream.reader.Freshness.GetGeneration()
 		if !stream.route.IsCommitted || time.Since(stream.routedAt) > routeLifetime {
 			answer := stream.askCandidates(ctx, call)
 			if chunkfetch.IsFinal(answer.Err) {
@@ -72,14 +74,17 @@ func (stream *stream) retryFetch(ctx context.Context, fetch func(context.Context
 	}
 }
 
-// locateChunk is askCandidates without the transfer of a chunk. It returns nil if one of them serves a replica.
-func (stream *stream) locateChunk(ctx context.Context, index int) error {
+// locateChunk is askCandidates without the transfer of a chunk. It succeeds if one of them serves a replica, and returns
+// the generation of that answer.
+func (stream *stream) locateChunk(ctx context.Context, index int) (cache.Generation, error) {
 	view := stream.reader.Network.GetView()
 	if !view.HasGroup(stream.id.GetGroup()) {
-		return wire.ErrStale
+		return cache.StaleGeneration, wire.ErrStale
 	}
 	request := wire.ReadChunksRequest{Range: wire.ChunkRange{ID: stream.id, First: index}, Priority: stream.priority}
-	return stream.askCandidates(ctx, chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: request}).Err
+	generation := stream.reader.Freshness.GetGeneration()
+	answer := stream.askCandidates(ctx, chunkfetch.Call{View: view, Timer: stream.reader.Timer, Request: request, Generation: generation})
+	return answer.Span.Generation, answer.Err
 }
 
 // probeSources follows a locateChunk that found no replica. It transfers no chunk, except that of a video
@@ -88,14 +93,19 @@ func (stream *stream) probeSources(ctx context.Context) error {
 	if stream.priority = wire.PriorityNew; stream.id.GetManifestBytes() == 0 {
 		return stream.probeChunks(ctx, 0)
 	}
-	checkSources := func(ctx context.Context) chunkfetch.Answer {
-		return chunkfetch.Answer{Err: stream.reader.CheckSources(ctx, wire.ReadChunksRequest{
+	checkSources := func(ctx context.Context) (answer chunkfetch.Answer) {
+		answer.Span.Generation, answer.Err = stream.reader.CheckSources(ctx, wire.ReadChunksRequest{
 			Range: wire.ChunkRange{ID: stream.id}, Priority: stream.priority, IsCommitted: stream.route.IsCommitted, IsHot: stream.route.MayBeHot,
-		})}
+		})
+		return answer
 	}
-	return stream.retryFetch(ctx, func(ctx context.Context, view peer.View) chunkfetch.Answer {
+	answer := stream.retryFetch(ctx, func(ctx context.Context, view peer.View) chunkfetch.Answer {
 		return stream.searchUnlessAbsent(ctx, view, checkSources)
-	}).Err
+	})
+	if answer.Err != nil {
+		return answer.Err
+	}
+	return stream.awaitEvidence(ctx, answer.Span.Generation)
 }
 
 // askCandidates asks this region's replica candidates, which answer from their own disks only. So a hedge

@@ -6,6 +6,7 @@
 //
 // Invariants:
 //   - Every chunk is verified against its ID before it is returned or cached.
+//   - No client gets stale data, or any data of a late gateway, before a lookup permits it (package freshness).
 //   - Concurrent misses share one fetch, unless that waits among cold reads.
 //   - Only a read that has sent nothing to its client has a deadline, and only the start of a view can be shed.
 package read
@@ -13,7 +14,7 @@ package read
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -34,9 +36,10 @@ const startTimeout = 4 * time.Second
 
 // Options are the dependencies of a Reader.
 type Options struct {
-	Network *peer.Network
-	Cache   *cache.Cache
-	Timer   *chunkfetch.Timer
+	Network   *peer.Network
+	Cache     *cache.Cache
+	Timer     *chunkfetch.Timer
+	Freshness *freshness.Tracker
 	// HasReplica reports, without I/O, whether this node has a replica of the video.
 	HasReplica func(id videoid.ID) bool
 	// HasStartShards reports whether a region can rebuild the first chunk of the video by itself.
@@ -44,15 +47,15 @@ type Options struct {
 	// Resolve answers a request of wire.ReadModeResolve on the caller's goroutine.
 	Resolve func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error)
 	// CheckSources fails unless a replica or enough fragments of the request's video deliver its manifest.
-	CheckSources func(ctx context.Context, request wire.ReadChunksRequest) error
+	CheckSources func(ctx context.Context, request wire.ReadChunksRequest) (cache.Generation, error)
 	// CanJoinTree lets other nodes send gateways to this one. It needs a cache.
 	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
-	// AwaitTombstoneLookup returns at once, unless this node may lack deletions. It takes at most a second.
-	AwaitTombstoneLookup func(id videoid.ID)
-	Shedder              *admission.Shedder
-	ShedCount            prometheus.Counter
+	// AwaitEvidence returns nil once a lookup permits a read of the video's data of generation.
+	AwaitEvidence func(ctx context.Context, id videoid.ID, generation cache.Generation) error
+	Shedder       *admission.Shedder
+	ShedCount     prometheus.Counter
 }
 
 // Reader serves reads as a gateway. It is safe for concurrent use.
@@ -62,8 +65,6 @@ type Reader struct {
 	buffers     buffer.Pool
 	budget      memoryBudget
 	hedgeBudget health.HedgeBudget
-	// purgeCount counts the calls of PurgeCache.
-	purgeCount atomic.Uint64
 }
 
 // NewReader returns a Reader.
@@ -72,16 +73,20 @@ func NewReader(options Options) *Reader { return &Reader{Options: options, budge
 // CheckVideo returns nil if the video is readable: it is cached whole, or a replica or enough fragments answer from
 // their disks. Neither a commit marker, nor the lack of a tombstone, nor a cached part shows that.
 func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
-	lastChunk := id.GetChunkCount() - 1
-	if err := reader.checkBeforeRead(id); err != nil || reader.skipCachedChunks(id, 0, lastChunk) > lastChunk {
+	if err := reader.CheckServable(id); err != nil {
 		return err
 	}
 	probe := reader.newStream(id, 0, false)
 	defer probe.Close()
+	if index, generation := reader.skipCachedChunks(id, 0, id.GetChunkCount()-1); index == id.GetChunkCount() {
+		return probe.awaitEvidence(ctx, generation)
+	}
 	ctx, cancel := probe.applyDeadline(ctx, true)
 	defer cancel()
-	err := probe.locateChunk(ctx, 0)
-	if !chunkfetch.IsFinal(err) {
+	generation, err := probe.locateChunk(ctx, 0)
+	if err == nil {
+		err = probe.awaitEvidence(ctx, generation)
+	} else if !chunkfetch.IsFinal(err) {
 		err = probe.probeSources(ctx)
 	}
 	return reader.checkAfterWait(id, err)
@@ -91,13 +96,8 @@ func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
 func (reader *Reader) IsColdInRegion(ctx context.Context, id videoid.ID) bool {
 	probe := reader.newStream(id, 0, true)
 	defer probe.Close()
-	return probe.locateChunk(ctx, 0) != nil && probe.route.IsCommitted
-}
-
-// checkBeforeRead is CheckServable for a read that has yet to use the cache or a holder.
-func (reader *Reader) checkBeforeRead(id videoid.ID) error {
-	reader.AwaitTombstoneLookup(id)
-	return reader.CheckServable(id)
+	_, err := probe.locateChunk(ctx, 0)
+	return err != nil && probe.route.IsCommitted
 }
 
 // checkAfterWait returns waitErr, unless the video was deleted during the wait.
@@ -109,14 +109,26 @@ func (reader *Reader) checkAfterWait(id videoid.ID, waitErr error) error {
 // firstChunk to lastChunk are refused, or are known to be out of reach. It waits for no other region while
 // a candidate knows the video's stripe to be reachable.
 func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk, lastChunk int) error {
-	index := reader.skipCachedChunks(id, firstChunk, lastChunk)
-	if index > lastChunk || reader.HasReplica(id) {
+	index, generation := reader.skipCachedChunks(id, firstChunk, lastChunk)
+	isLocal := index > lastChunk
+	if !isLocal && reader.HasReplica(id) {
+		isLocal = true
+		generation = min(generation, reader.Freshness.GetRecordGeneration(id.GetGroup()))
+	}
+	if isLocal && !reader.Freshness.NeedsEvidence(generation) {
 		return nil
 	}
 	probe := reader.newStream(id, lastChunk, false)
 	defer probe.Close()
 	probe.priority = classifyRequest(firstChunk, lastChunk, id.GetChunkCount())
-	if err := reader.checkAfterWait(id, probe.locateChunk(ctx, index)); chunkfetch.IsFinal(err) {
+	if err := probe.awaitEvidence(ctx, generation); err != nil || isLocal {
+		return err
+	}
+	generation, err := probe.locateChunk(ctx, index)
+	if err == nil {
+		err = probe.awaitEvidence(ctx, generation)
+	}
+	if err := reader.checkAfterWait(id, err); chunkfetch.IsFinal(err) {
 		return err
 	}
 	if probe.route.IsCommitted && !probe.route.IsStripeUnreachable {
@@ -127,12 +139,38 @@ func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk,
 	return err
 }
 
-// skipCachedChunks returns the first chunk from index on that is not cached, or one more than lastChunk.
-func (reader *Reader) skipCachedChunks(id videoid.ID, index, lastChunk int) int {
-	for index <= lastChunk && reader.Cache.Contains(id, index) {
-		index++
+// skipCachedChunks returns the first chunk from index on that is not cached, or one more than lastChunk. It also returns
+// the lowest generation of the chunks before that one.
+func (reader *Reader) skipCachedChunks(id videoid.ID, index, lastChunk int) (uncachedIndex int, minGeneration cache.Generation) {
+	minGeneration = math.MaxUint32
+	for ; index <= lastChunk; index++ {
+		generation, isCached := reader.Cache.GetGeneration(id, index)
+		if !isCached {
+			break
+		}
+		minGeneration = min(minGeneration, generation)
 	}
-	return index
+	return index, minGeneration
+}
+
+// GetCachedChunk returns a chunk from memory, and never blocks. It misses if the read needs a lookup.
+func (reader *Reader) GetCachedChunk(id videoid.ID, index int) (cache.Chunk, bool) {
+	chunk, isCached := reader.Cache.Get(id, index)
+	if isCached && reader.Freshness.NeedsEvidence(chunk.Generation) && !reader.Freshness.PermitsRead(id, chunk.Generation, time.Now()) {
+		chunk.Release()
+		return cache.Chunk{}, false
+	}
+	return chunk, isCached
+}
+
+// CheckRecords fails unless a replica or enough fragments of the video answer from their disks, stale or not.
+func (reader *Reader) CheckRecords(ctx context.Context, id videoid.ID) error {
+	request := wire.ReadChunksRequest{Range: wire.ChunkRange{ID: id}, Priority: wire.PriorityStarted}
+	if id.GetManifestBytes() == 0 {
+		request.Range.Count = 1
+	}
+	_, err := reader.CheckSources(ctx, request)
+	return err
 }
 
 // GetManifest returns the video's verified manifest.
@@ -140,31 +178,39 @@ func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.M
 	if id.GetManifestBytes() == 0 {
 		return nil, reader.CheckVideo(ctx, id)
 	}
-	if err := reader.checkBeforeRead(id); err != nil {
+	if err := reader.CheckServable(id); err != nil {
 		return nil, err
 	}
-	if span, isCached := chunkfetch.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id}); isCached {
-		return span.Manifest, nil
+	stream := reader.newStream(id, cache.ManifestIndex, false)
+	stream.priority = wire.PriorityNew
+	span, isCached := chunkfetch.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id})
+	if !isCached {
+		var err error
+		span, err = stream.fetchUncached(ctx, wire.ChunkRange{ID: id})
+		if err != nil {
+			return nil, err
+		}
 	}
-	span, err := reader.fetchUncached(ctx, wire.ChunkRange{ID: id}, wire.PriorityNew)
-	return span.Manifest, err
+	if err := stream.awaitEvidence(ctx, span.Generation); err != nil {
+		return nil, err
+	}
+	return span.Manifest, nil
 }
 
 // FetchSharedRange reads a range as a stream in progress does, so that a promotion shares its readers' rebuild.
-// The caller releases the span.
+// It needs no lookup, because the new replica is served under its holder's tombstones. The caller releases the span.
 func (reader *Reader) FetchSharedRange(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
-	return reader.fetchUncached(ctx, chunkRange, wire.PriorityStarted)
-}
-
-func (reader *Reader) fetchUncached(ctx context.Context, chunkRange wire.ChunkRange, priority wire.Priority) (localstore.Span, error) {
 	if err := reader.CheckServable(chunkRange.ID); err != nil {
 		return localstore.Span{}, err
 	}
-	stream := reader.newStream(chunkRange.ID, chunkRange.GetEnd()-1, priority != wire.PriorityNew)
+	return reader.newStream(chunkRange.ID, chunkRange.GetEnd()-1, true).fetchUncached(ctx, chunkRange)
+}
+
+// fetchUncached fetches one range outside the flights and the cache, and closes the stream.
+func (stream *stream) fetchUncached(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
 	defer stream.Close()
-	stream.priority = priority
 	answer := stream.fetchRange(ctx, chunkRange)
-	if err := reader.checkAfterWait(chunkRange.ID, answer.Err); err != nil {
+	if err := stream.reader.checkAfterWait(chunkRange.ID, answer.Err); err != nil {
 		answer.Span.Release()
 		return localstore.Span{}, err
 	}
@@ -189,18 +235,11 @@ func (reader *Reader) ServeChild(ctx context.Context, chunkRange wire.ChunkRange
 	return localstore.Span{}, wire.ErrMissing
 }
 
-// PurgeCache empties the cache, and keeps the results of the fetches in progress out of it.
-func (reader *Reader) PurgeCache() {
-	reader.flights.Clear() // First, so that a stream that has seen the new purgeCount joins no older flight.
-	reader.purgeCount.Add(1)
-	reader.Cache.Clear()
-}
-
-// addToCache caches a span whose fetch started at purgeCount.
-func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span localstore.Span, purgeCount uint64) {
+func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span localstore.Span) {
+	span.Generation = reader.Freshness.ApplyEvidence(chunkRange.ID, span.Generation)
 	chunkfetch.AddToCache(reader.Cache, chunkRange, span)
 	// A deletion that purged the cache during the fetch is visible by now.
-	if reader.CheckServable(chunkRange.ID) != nil || reader.purgeCount.Load() != purgeCount {
+	if reader.CheckServable(chunkRange.ID) != nil {
 		reader.Cache.Remove(chunkRange.ID)
 	}
 }

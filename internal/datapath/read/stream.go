@@ -37,7 +37,6 @@ type stream struct {
 	flight      *chunkfetch.Flight // The current range, or nil.
 	index       int                // The chunk of flight that was read last.
 	reservation reservation        // The memory of flight, if the stream leads it.
-	purgeCount  uint64             // The reader's, before the stream joined flight.
 }
 
 // OpenStream returns a stream that fetches nothing beyond lastChunk. isStarted says that the client
@@ -86,16 +85,54 @@ func (stream *stream) ReadChunk(ctx context.Context, index int) (cache.Chunk, er
 
 // probeChunks fetches the first chunk from index on that is not cached, if there is one.
 func (stream *stream) probeChunks(ctx context.Context, index int) error {
-	if index = stream.reader.skipCachedChunks(stream.id, index, stream.lastChunk); index > stream.lastChunk {
-		return nil
+	index, generation := stream.reader.skipCachedChunks(stream.id, index, stream.lastChunk)
+	if index > stream.lastChunk {
+		return stream.awaitEvidence(ctx, generation)
 	}
 	chunk, err := stream.getChunk(ctx, index)
 	chunk.Release()
 	return err
 }
 
+// getChunk returns a chunk that the client may get.
 func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, error) {
-	if err := stream.reader.checkBeforeRead(stream.id); err != nil {
+	chunk, err := stream.loadChunk(ctx, index)
+	if err != nil {
+		return cache.Chunk{}, err
+	}
+	if err := stream.awaitEvidence(ctx, chunk.Generation); err != nil {
+		chunk.Release()
+		return cache.Chunk{}, err
+	}
+	return chunk, nil
+}
+
+// awaitEvidence returns nil once the client may get data of generation, which usually is at once.
+//
+// A new read keeps its deadline. A later slice of a view may have waited for a full link until now, so it gets another
+// startTimeout. A response that has begun can only be truncated, so it waits as long as it would for a resolver.
+func (stream *stream) awaitEvidence(ctx context.Context, generation cache.Generation) error {
+	if !stream.reader.Freshness.NeedsEvidence(generation) {
+		return nil
+	}
+	deadline := stream.deadline
+	if deadline.IsZero() {
+		deadline = time.Now().Add(resolverTimeout)
+	} else if stream.priority != wire.PriorityNew {
+		deadline = time.Now().Add(startTimeout)
+	}
+	lookupCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := stream.reader.AwaitEvidence(lookupCtx, stream.id, generation)
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		err = ctx.Err() // The client has left.
+	}
+	return stream.reader.checkAfterWait(stream.id, err)
+}
+
+// loadChunk returns a chunk from the cache or from a fetch. It may be stale.
+func (stream *stream) loadChunk(ctx context.Context, index int) (cache.Chunk, error) {
+	if err := stream.reader.CheckServable(stream.id); err != nil {
 		return cache.Chunk{}, err
 	}
 	for delay := time.Duration(0); stream.flight == nil || !stream.flight.HasChunk(index); delay = firstRetryDelay {
@@ -124,7 +161,9 @@ func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, err
 		}
 	}
 	stream.index = index
-	return cache.NewBufferedChunk(stream.flight.GetChunk(index)), nil
+	chunk := cache.NewBufferedChunk(stream.flight.GetChunk(index))
+	chunk.Generation = stream.flight.Span.Generation
+	return chunk, nil
 }
 
 // joinFlight makes the range that starts at index the current one, and fetches it unless another stream does.
@@ -135,7 +174,6 @@ func (stream *stream) joinFlight(ctx context.Context, index int) error {
 	if stream.priority != wire.PriorityNew && stream.reservation.tryExtraChunks(&reader.budget, extraCount) {
 		chunkRange.Count += extraCount
 	}
-	stream.purgeCount = reader.purgeCount.Load()
 	flight, isLeader := reader.flights.Join(chunkRange)
 	stream.flight = flight
 	if !isLeader {
@@ -145,7 +183,7 @@ func (stream *stream) joinFlight(ctx context.Context, index int) error {
 	return flight.RunFetch(func() (chunkfetch.Answer, bool) {
 		answer := stream.fetchRange(ctx, flight.Range)
 		if answer.Err == nil && stream.isWorthCaching(flight.Range) {
-			reader.addToCache(flight.Range, answer.Span, stream.purgeCount)
+			reader.addToCache(flight.Range, answer.Span)
 		}
 		answer.Route = stream.route
 		return answer, ctx.Err() != nil || stream.isPastDeadline()
@@ -185,7 +223,7 @@ func (stream *stream) isWorthCaching(chunkRange wire.ChunkRange) bool {
 func (stream *stream) Suspend() {
 	if stream.flight != nil {
 		unsent, span := stream.flight.GetTail(stream.index)
-		stream.reader.addToCache(unsent, span, stream.purgeCount)
+		stream.reader.addToCache(unsent, span)
 	}
 	stream.Close()
 }

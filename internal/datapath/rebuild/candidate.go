@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -51,11 +52,13 @@ func (assigned *assignment) countRequest(request *wire.ReadChunksRequest, now ti
 // answerAsCandidate serves a range from this node's replica. For a cold video it names the node that
 // rebuilds it for this region. Concurrent readers get the same node, so a viral video is rebuilt once.
 func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.ReadChunksRequest) *wire.ReadChunksResponse {
-	if !request.NeedsResolver {
-		return buildResponse(resolver.Local.ReadReplica(request.Range))
+	readReplica := resolver.Local.ReadReplica
+	if request.NeedsResolver {
+		readReplica = resolver.Local.ReadReplicaForGateway
 	}
-	response := buildResponse(resolver.Local.ReadReplicaForGateway(request.Range))
-	if response.Status != wire.StatusCommitted {
+	span, err := resolver.readOwnReplica(request.Range, readReplica)
+	response := resolver.buildResponse(request.Range.ID, span, err)
+	if !request.NeedsResolver || response.Status != wire.StatusCommitted {
 		return response
 	}
 	view, id, now := resolver.Network.GetView(), request.Range.ID, time.Now()
@@ -72,6 +75,16 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.
 	response.IsStripeUnreachable = id.GetChunkCount() > 1 && isStripeUnreachable(view, id.GetGroup())
 	return response
+}
+
+// readOwnReplica gives the result of readReplica the generation that this node's records had before it.
+func (resolver *Resolver) readOwnReplica(
+	chunkRange wire.ChunkRange, readReplica func(wire.ChunkRange) (localstore.Span, error),
+) (localstore.Span, error) {
+	generation := resolver.Freshness.GetRecordGeneration(chunkRange.ID.GetGroup())
+	span, err := readReplica(chunkRange)
+	span.Generation = generation
+	return span, err
 }
 
 func isStripeUnreachable(view peer.View, group uint32) bool {

@@ -90,7 +90,7 @@ func (search *search) fetchAndDecode(ctx context.Context) (span localstore.Span,
 			requiredCount = view.GetDataFragmentCount()
 		}
 		fetched, err := search.fetchShards(ctx, requiredCount)
-		return localstore.Span{Manifest: fetched.manifest}, err
+		return localstore.Span{Manifest: fetched.manifest, Generation: fetched.generation}, err
 	}
 	fetched, err := search.fetchShards(ctx, view.GetDataFragmentCount())
 	defer fetched.release()
@@ -98,6 +98,7 @@ func (search *search) fetchAndDecode(ctx context.Context) (span localstore.Span,
 		return localstore.Span{}, fmt.Errorf("rebuild video=%s: %w", id.GetLabel(), err)
 	}
 	span.Manifest, span.Chunks, span.Owners = fetched.manifest, make([][]byte, chunkRange.Count), make([]*buffer.Buffer, chunkRange.Count)
+	span.Generation = fetched.generation
 	for position := range span.Chunks {
 		span.Owners[position] = search.buffers.Get(id.GetChunkBytes(chunkRange.First + position))
 		span.Chunks[position] = span.Owners[position].Bytes()

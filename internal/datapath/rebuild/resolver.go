@@ -28,6 +28,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -64,12 +65,13 @@ type ShardReceiver interface {
 
 // Options are the dependencies of a Resolver.
 type Options struct {
-	Network *peer.Network
-	Local   *localstore.Store
-	Codec   *erasure.Codec
-	Cache   *cache.Cache
-	Timer   *chunkfetch.Timer
-	Batcher Batcher
+	Network   *peer.Network
+	Local     *localstore.Store
+	Codec     *erasure.Codec
+	Cache     *cache.Cache
+	Timer     *chunkfetch.Timer
+	Batcher   Batcher
+	Freshness *freshness.Tracker
 	// ServeChild answers wire.ReadModeParent, for which this node acts as a gateway.
 	ServeChild func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
 	// IsDeleted reports whether a deletion of the video has been announced recently.
@@ -132,12 +134,23 @@ func (resolver *Resolver) DropAllRebuilt() { resolver.flights.Clear() }
 func (resolver *Resolver) handleReadChunks(
 	ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest,
 ) (*wire.ReadChunksResponse, error) {
+	wasBehind := resolver.Freshness.IsBehind() // The node may catch up after it has read the data.
+	response, err := resolver.readChunks(ctx, origin, request)
+	if err == nil && wasBehind {
+		response.Freshness = wire.FreshnessStale
+	}
+	return response, err
+}
+
+func (resolver *Resolver) readChunks(
+	ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest,
+) (*wire.ReadChunksResponse, error) {
 	chunkRange := request.Range
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
 	if resolver.IsDeleted(chunkRange.ID) {
-		return buildResponse(localstore.Span{}, videoid.ErrDeleted), nil
+		return &wire.ReadChunksResponse{Status: wire.StatusDeleted}, nil
 	}
 	if parent := resolver.chooseParent(origin, request); parent != clustermap.NoNode {
 		return &wire.ReadChunksResponse{Status: wire.StatusRedirect, Target: parent}, nil
@@ -148,17 +161,22 @@ func (resolver *Resolver) handleReadChunks(
 	ctx, stop := origin.WatchCancel(ctx)
 	defer stop()
 	if request.Mode == wire.ReadModeParent {
-		return buildResponse(resolver.ServeChild(ctx, chunkRange)), nil
+		span, err := resolver.ServeChild(ctx, chunkRange)
+		return resolver.buildResponse(chunkRange.ID, span, err), nil
 	}
 	span, err := resolver.Resolve(ctx, *request)
 	if err != nil && ctx.Err() != nil {
 		return nil, ctx.Err() // A node that shuts down must not say that the holders have failed.
 	}
-	return buildResponse(span, err), nil
+	return resolver.buildResponse(chunkRange.ID, span, err), nil
 }
 
-func buildResponse(span localstore.Span, err error) *wire.ReadChunksResponse {
-	return &wire.ReadChunksResponse{Status: wire.GetStatus(err), Manifest: span.Manifest, Chunks: span.Chunks, Owners: span.Owners}
+func (resolver *Resolver) buildResponse(id videoid.ID, span localstore.Span, err error) *wire.ReadChunksResponse {
+	isCurrent := err == nil && resolver.Freshness.ApplyEvidence(id, span.Generation) == resolver.Freshness.GetGeneration()
+	return &wire.ReadChunksResponse{
+		Status: wire.GetStatus(err), Manifest: span.Manifest, Chunks: span.Chunks, Owners: span.Owners,
+		Freshness: wire.GetFreshness(isCurrent),
+	}
 }
 
 // Resolve returns a range from any source. It coalesces the searches, and retains their results. The caller
@@ -207,13 +225,13 @@ func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRe
 }
 
 // CheckSources fails unless a replica, or as many fragments as a rebuild needs, deliver the manifest that request
-// asks for. It uses no cached or retained chunk.
-func (resolver *Resolver) CheckSources(ctx context.Context, request wire.ReadChunksRequest) error {
+// asks for. It uses no cached or retained chunk, and returns the generation of their answers.
+func (resolver *Resolver) CheckSources(ctx context.Context, request wire.ReadChunksRequest) (cache.Generation, error) {
 	probe := resolver.newSearch(&request)
 	probe.isProbe = true
 	answer := probe.findRange(ctx, request.Range)
 	answer.Span.Release()
-	return answer.Err
+	return answer.Span.Generation, answer.Err
 }
 
 // FetchInBackground reads a range for repair or demotion, from any source. hint is a node that is

@@ -38,6 +38,7 @@ func (search *search) fetchShards(ctx context.Context, requiredCount int) (*shar
 	view := search.view
 	fetch := &shardFetch{shardSet: newShardSet(search.chunkRange, requiredCount, view.GetAllSlots().Count())}
 	fetch.View, fetch.Timer, fetch.IsFromDisk = view, search.Timer, true
+	fetch.generation = search.generation
 	run := search.runDirectly
 	if search.priority != wire.PriorityBackground && search.Batcher.IsBatched(view, search.chunkRange.ID) {
 		run = search.runInBatches

@@ -7,7 +7,9 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -51,6 +53,8 @@ type shardSet struct {
 	owners    []*buffer.Buffer
 	manifest  videoid.Manifest
 	isDeleted bool
+	// generation starts as that of the search. One stale holder makes the whole range stale.
+	generation cache.Generation
 }
 
 func newShardSet(chunkRange wire.ChunkRange, requiredCount, fragmentCount int) shardSet {
@@ -99,6 +103,7 @@ func (set *shardSet) addResults(ranges []wire.ShardRange, results []wire.ShardRe
 		return
 	}
 	for index := range ranges {
+		set.generation = freshness.GetReceivedGeneration(results[index].Freshness, set.generation)
 		if fragment := ranges[index].Fragment; ranges[index].Range.Count == 0 {
 			set.manifest = bytes.Clone(results[index].Shards)
 		} else if fragments.Has(fragment) && !set.fragments.Has(fragment) {

@@ -9,6 +9,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -32,6 +33,7 @@ type search struct {
 	// Set by findRange.
 	view       peer.View
 	chunkRange wire.ChunkRange
+	generation cache.Generation
 }
 
 func (resolver *Resolver) newSearch(request *wire.ReadChunksRequest) search {
@@ -52,6 +54,7 @@ func (search search) leadFlight(ctx context.Context, flight *chunkfetch.Flight) 
 // committed, or else after the last replica source. Replicas are released only after the stripe is
 // committed, so a move between tiers cannot hide both.
 func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) (answer chunkfetch.Answer) {
+	search.generation = search.Freshness.GetGeneration()
 	// A later deletion removes the caller's flight. After an earlier one, that flight would move its chunks to the cache.
 	if search.IsDeleted(chunkRange.ID) {
 		return chunkfetch.Answer{Err: videoid.ErrDeleted}
@@ -62,7 +65,7 @@ func (search search) findRange(ctx context.Context, chunkRange wire.ChunkRange) 
 	}
 	if !search.isCommitted {
 		if answer.Err = wire.ErrMissing; !search.mustHedgeOwnReplica() {
-			answer.Span, answer.Err = search.Local.ReadReplica(chunkRange)
+			answer.Span, answer.Err = search.readOwnReplica(chunkRange, search.Local.ReadReplica)
 		}
 		if !chunkfetch.IsFinal(answer.Err) && !errors.Is(answer.Err, wire.ErrCommitted) {
 			answer = search.askReplicas(ctx, true)
@@ -96,7 +99,7 @@ func (search *search) askReplicas(ctx context.Context, stopsIfCommitted bool) ch
 	}
 	call := chunkfetch.Call{
 		View: view, Timer: search.Timer, Options: search.getCallOptions(false), HasRemoteBackups: search.priority != wire.PriorityBackground,
-		Request: wire.ReadChunksRequest{Range: search.chunkRange, Mode: wire.ReadModeReplica},
+		Request: wire.ReadChunksRequest{Range: search.chunkRange, Mode: wire.ReadModeReplica}, Generation: search.generation,
 	}
 	answer := call.Run(ctx, local...)
 	if chunkfetch.IsFinal(answer.Err) || stopsIfCommitted && errors.Is(answer.Err, wire.ErrCommitted) {

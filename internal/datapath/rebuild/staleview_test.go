@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
@@ -64,6 +65,7 @@ func TestCandidateToleratesResolverFromNewerMap(t *testing.T) {
 	testsupport.RequireSuccess(t, local.PutCommitMarkers([]videoid.ID{id})[0])
 	resolver := NewResolver(t.Context(), Options{
 		Network: network, Local: local, Batcher: disabledBatcher{}, IsDeleted: func(videoid.ID) bool { return false }, Registerer: prometheus.NewRegistry(),
+		Freshness: freshness.NewTracker(),
 	})
 	plan, err := placement.PlanChange(maps.current, placement.Change{Add: []placement.NodeSpec{
 		{Name: "east-new", Region: "east", Machine: "east-new", Weight: 1, Endpoint: clustermap.Endpoint{Address: "east-new:1"}},

@@ -30,6 +30,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/partialsum"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
@@ -47,6 +48,7 @@ type Options struct {
 	Network    *peer.Network
 	Local      *localstore.Store
 	Pins       *pinstore.Store
+	Freshness  *freshness.Tracker
 	Replicator *replicate.Replicator
 	Pacer      *admission.Pacer
 	// BytesPerSecond limits the bytes of the records that this node's repair and handoff write.

@@ -48,8 +48,9 @@ func (repairer *Repairer) runSync(ctx context.Context) {
 			repairer.syncTrigger.Clear() // The retry also serves a pending request.
 			backoff, isRequested = min(2*backoff, minReadyRoundGap), true
 		} else {
-			backoff, isRequested = minRoundGap, repairer.waitForNextRound(ctx, isRequested)
-			for !isRequested && repairer.skipRound(&idle) {
+			hasStaleRecords := repairer.countGroupsExcept(repairer.Freshness.AreRecordsCurrent) > 0
+			backoff, isRequested = minRoundGap, repairer.waitForNextRound(ctx, isRequested || hasStaleRecords)
+			for !isRequested && !hasStaleRecords && repairer.skipRound(&idle) {
 				isRequested = repairer.waitForNextRound(ctx, false)
 			}
 		}

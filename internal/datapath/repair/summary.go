@@ -73,7 +73,7 @@ func (repairer *Repairer) chooseSlotsToAsk(view peer.View, group uint32) cluster
 	case view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region)):
 		// The tombstone of a refused delete may survive only on a holder that is not a candidate.
 		return view.GetCandidateSlots() | view.GetRegionSlots(view.Region)
-	case !repairer.Local.Groups.IsReady(group) || view.HoldsSlotIn(group, localCandidates):
+	case !repairer.Local.Groups.IsReady(group) || !repairer.Freshness.AreRecordsCurrent(group) || view.HoldsSlotIn(group, localCandidates):
 		return view.GetCandidateSlots()
 	case !view.HoldsSlotIn(group, view.GetAllSlots()) && !repairer.hasLiveRecords(group):
 		return 0

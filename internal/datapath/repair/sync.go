@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -28,6 +29,7 @@ func (repairer *Repairer) countGroupsExcept(isExcluded func(group uint32) bool) 
 // syncTombstones runs one round, and returns the number of groups that this node may still not serve.
 func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 	view := repairer.Network.GetView()
+	generation := repairer.Freshness.GetGeneration()
 	var checked crossCheck
 	if !repairer.hasCaughtUp {
 		if repairer.Local.HasReturnedVolume() { // It may have returned before the store had anyone to report to.
@@ -52,15 +54,16 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 		})
 	}
 	_ = pulls.Wait() // Each outcome is in hasQuorum.
-	var readyGroups []uint32
+	var pulledGroups []uint32
 	for index, group := range current.groups {
 		// A quorum counts only if no peer reported the slot list as stale. A quorum of former candidates may share no
 		// node with the candidates that acknowledged a tombstone.
-		if hasQuorum[index] && !current.isStale[group] && !checked.isStale[group] && !repairer.Local.Groups.IsReady(group) {
-			readyGroups = append(readyGroups, group)
+		if hasQuorum[index] && !current.isStale[group] && !checked.isStale[group] {
+			pulledGroups = append(pulledGroups, group)
 		}
 	}
-	observation.MarkReady(readyGroups)
+	repairer.Freshness.UpdateState(func(state *freshness.State) { state.RecordTombstoneRound(generation, pulledGroups) })
+	observation.MarkReady(slices.DeleteFunc(pulledGroups, repairer.Local.Groups.IsReady))
 	repairer.latestRound.Store(current)
 	repairer.Pins.PushBeforeFinalization(view)
 	unreadyCount := repairer.countUnreadyGroups()

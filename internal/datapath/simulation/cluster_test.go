@@ -137,7 +137,7 @@ func runSimulationWithSeed(t *testing.T, seed uint64, settings settings, scenari
 		go cluster.runController()
 		time.Sleep(time.Second)
 		if !settings.skipsReadyWait {
-			cluster.waitForInitialPurges()
+			cluster.waitForInitialGaps()
 			if !*skipReadyWaitFlag {
 				cluster.waitUntilReady()
 			}
@@ -146,9 +146,9 @@ func runSimulationWithSeed(t *testing.T, seed uint64, settings settings, scenari
 	})
 }
 
-// waitForInitialPurges returns once every node has confirmed its deletion log. The first confirmation empties the node's
-// cache and its retained rebuilds, and can follow the pull at 1 s. The timeout is no failure, because a mutant never confirms.
-func (cluster *cluster) waitForInitialPurges() {
+// waitForInitialGaps returns once every node has confirmed its deletion log. The first confirmation can be a gap,
+// and can follow the pull at 1 s. The timeout is no failure, because a mutant never confirms.
+func (cluster *cluster) waitForInitialGaps() {
 	const timeout = 4 * time.Second
 	for _, member := range cluster.listNodes() {
 		view := cluster.getProcess(member).dataPath.Network.GetView()
@@ -162,12 +162,13 @@ func (cluster *cluster) waitForInitialPurges() {
 	}
 }
 
-// waitUntilReady returns once every node serves all its groups.
+// waitUntilReady returns once every node serves all its groups, and has no stale records.
 func (cluster *cluster) waitUntilReady() {
 	const timeout = 10 * time.Second
 	for _, member := range cluster.listNodes() {
 		for _, group := range cluster.getMap().GetNodeGroups(member.index) {
-			for !cluster.getProcess(member).dataPath.Local.Groups.IsReady(group) {
+			dataPath := cluster.getProcess(member).dataPath
+			for !dataPath.Local.Groups.IsReady(group) || !dataPath.Local.AreRecordsCurrent(group) {
 				if time.Sleep(10 * time.Millisecond); time.Since(cluster.startedAt) > timeout {
 					cluster.t.Fatalf("node=%s does not serve group=%d after timeout=%v", member.name, group, timeout)
 				}
@@ -313,7 +314,10 @@ func (process *process) open(disk *memorystore.Store) {
 		Name:               process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
-		Clock:  clock.Clock{GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) }},
+		Clock: clock.Clock{
+			GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) },
+			AwaitResume:   func() { cluster.waitUntilRunning(process) },
+		},
 		Logger: slog.New(slog.DiscardHandler), Registerer: metrics,
 	})
 	cluster.mutex.Lock()

@@ -10,16 +10,20 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// blockAudits leaves it to the confirmations and the announcements to purge the caches.
+// blockAudits leaves it to the confirmations and the announcements to inform the caches.
 func (cluster *cluster) blockAudits() {
 	cluster.failSteps(func(current step) bool { return isRequest(current, wire.DescribeLog) })
 }
 
+func (cluster *cluster) listRunningSpareNodes() []*node {
+	return cluster.selectNodes(func(member *node) bool {
+		return member.process != nil && len(cluster.currentMap.GetNodeGroups(member.index)) == 0
+	})
+}
+
 // requireCachedOnSpareNodes requires subject in the cache of every running node without a slot.
 func (cluster *cluster) requireCachedOnSpareNodes(subject *video) {
-	for _, member := range cluster.selectNodes(func(member *node) bool {
-		return member.process != nil && len(cluster.currentMap.GetNodeGroups(member.index)) == 0
-	}) {
+	for _, member := range cluster.listRunningSpareNodes() {
 		if !cluster.isCached(member, subject) {
 			cluster.fail(subject, "node=%s lacks the video in its cache", member.name)
 		}
@@ -40,7 +44,7 @@ func TestDeletionReachesCachesAfterPowerLossOfEveryHolder(t *testing.T) {
 				time.Sleep(time.Second)
 				cluster.setInterceptor(nil)
 				time.Sleep(deletionDelay - time.Second)
-				cluster.requireSuccess(cluster.checkNotCached(subject))
+				cluster.requireNoNodeServes(subject)
 			})
 		})
 	}

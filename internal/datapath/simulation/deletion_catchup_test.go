@@ -7,7 +7,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -27,9 +26,7 @@ func TestSourceWithRestartedRegionConfirmsNothing(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		heal()
 		time.Sleep(deletionDelay)
-		if cluster.isCached(gateway, subject) {
-			cluster.fail(subject, "gateway=%s kept its cache, although a region and three machines lost their logs", gateway.name)
-		}
+		cluster.requireLookupBeforeRead(subject, gateway) // A region and three machines have lost their logs.
 	})
 }
 
@@ -57,7 +54,7 @@ func TestRolledBackNodeGetsRecentDeletions(t *testing.T) {
 func TestFullHolderPurgesCachesOfPulledTombstone(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		holder := cluster.getHolder(0)
-		cluster.getProcess(holder).dataPath.Cache.Add(subject.id, 0, subject.content)
+		cluster.cacheFirstChunk(holder, subject)
 		cluster.setInterceptor(func(current step) error {
 			if isWrite(current, holder) && current.write.Operation == memorystore.OperationPut {
 				return blobstore.ErrFull
@@ -73,11 +70,11 @@ func TestFullHolderPurgesCachesOfPulledTombstone(t *testing.T) {
 		}
 		cluster.getProcess(holder).dataPath.HandleRecovery(gateway.name)
 		time.Sleep(deletionDelay)
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		cluster.requireNoNodeServes(subject)
 	})
 }
 
-// The backlog must arrive in the end. Until then the gateway serves its cache: see journal/pulled-deletions.md.
+// The backlog must arrive in the end. Until then the lookups wait behind it: see journal/pulled-deletions.md.
 func TestBacklogOnSlowLinkMeetsDeletionDeadline(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		heal := cluster.isolateRegion(0)
@@ -88,11 +85,10 @@ func TestBacklogOnSlowLinkMeetsDeletionDeadline(t *testing.T) {
 		cluster.limitLinks(20 << 10)
 		heal()
 		time.Sleep(deletionDelay)
-		violation := cluster.checkNotCached(subject)
+		cluster.requireNoNodeServes(subject)
 		if time.Sleep(5 * time.Minute); cluster.getProcess(gateway).dataPath.CheckNotDeleted(subject.id) == nil {
 			cluster.fail(subject, "gateway=%s never got the backlog", gateway.name)
 		}
-		knownbug.ExpectFailure(cluster.t, violation)
 	})
 }
 

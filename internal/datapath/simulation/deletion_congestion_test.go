@@ -46,6 +46,6 @@ func TestDeletionReachesCachesIfHoldersCrashAfterCongestion(t *testing.T) {
 		}
 		cluster.deleteAndCrashHolders(subject)
 		time.Sleep(deletionDelay)
-		knownbug.ExpectRace(t, cluster.checkNotCached(subject))
+		knownbug.ExpectRace(t, cluster.checkNoGatewayServes(subject, cluster.listRunningNodes()...))
 	})
 }

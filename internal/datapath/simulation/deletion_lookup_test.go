@@ -8,14 +8,11 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// See journal/holders-served-deletions-of-gap.md.
-
-// lookupDuration is the constant of package deletion.
-const lookupDuration = 2 * time.Minute
+// See journal/fail-closed-lookups.md.
 
 // delayLookups keeps tombstones from region 0, and delays each answer to its lookups by delay.
 func (cluster *cluster) delayLookups(delay time.Duration) {
@@ -24,7 +21,7 @@ func (cluster *cluster) delayLookups(delay time.Duration) {
 		if isTombstoneTransfer(current, receivers) {
 			return errInjected
 		}
-		if current.isResponse && current.method == uint8(wire.Inspect) && current.process.region == 0 {
+		if current.isResponse && current.method == uint8(wire.ReadTombstones) && current.process.region == 0 {
 			time.Sleep(delay)
 		}
 		return nil
@@ -43,7 +40,7 @@ func TestRegionWithBacklogServesNoDeletedVideo(t *testing.T) {
 			return isDeletionTransfer(current, receivers) || isTombstoneTransfer(current, receivers)
 		})
 		heal()
-		if time.Sleep(deletionDelay); !cluster.isCached(gateway, deleted) || !cluster.isCached(gateway, kept) {
+		if time.Sleep(deletionDelay); !cluster.hasChunkInMemory(gateway, deleted) || !cluster.hasChunkInMemory(gateway, kept) {
 			cluster.t.Fatalf("gateway=%s lost a cached video before the backlog arrived", gateway.name)
 		}
 		for _, member := range receivers {
@@ -66,55 +63,69 @@ func TestCutWithoutBacklogCausesNoLookup(t *testing.T) {
 	})
 }
 
-func TestLateLookupDelaysOneReadAndPurgesVideo(t *testing.T) {
+func TestLateLookupFailsOneReadAndDecidesTheNext(t *testing.T) {
 	const lookupDelay = 6 * time.Second
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
 		kept := cluster.createHotVideo()
 		cluster.deleteDuringGap(deleted)
 		cluster.delayLookups(lookupDelay)
 		time.Sleep(deletionDelay)
-		running := cluster.getProcess(gateway)
-		for _, maxLatency := range []time.Duration{1200 * time.Millisecond, 50 * time.Millisecond} {
-			running.dataPath.Cache.Remove(kept.id)
+		for _, subject := range []*video{kept, deleted} {
 			startedAt := time.Now()
-			cluster.requireSuccess(cluster.readVideo(gateway, kept))
-			if latency := time.Since(startedAt); latency > maxLatency {
-				cluster.fail(kept, "latency=%v exceeds maxLatency=%v", latency, maxLatency)
+			if err := cluster.readFirstChunk(gateway, subject); !errors.Is(err, deletion.ErrNoEvidence) || time.Since(startedAt) >= 5*time.Second {
+				cluster.fail(subject, "the read ended after latency=%v with err=%v, expected ErrNoEvidence within 5 s", time.Since(startedAt), err)
 			}
 		}
-		_, err := cluster.readChunks(gateway, deleted, 1) // Its lookup is late too, so it refills the cache.
-		cluster.requireSuccess(err)
 		time.Sleep(lookupDelay)
-		expectNoBytes(cluster, gateway, deleted)
+		cluster.getProcess(gateway).dataPath.Cache.Remove(kept.id)
+		startedAt := time.Now()
+		cluster.requireSuccess(cluster.readVideo(gateway, kept))
+		if err := cluster.readVideo(gateway, deleted); !errors.Is(err, videoid.ErrDeleted) {
+			cluster.fail(deleted, "err=%v, expected ErrDeleted", err)
+		}
+		if latency := time.Since(startedAt); latency > 50*time.Millisecond {
+			cluster.fail(kept, "the reads after the lookups took latency=%v", latency)
+		}
 	})
 }
 
-func TestRunningLookupsAreBounded(t *testing.T) {
-	const maxRunningLookupCount = 64
-	simulateCachedVideo(t, func(cluster *cluster, _ *node, deleted *video) {
-		videos := make([]*video, maxRunningLookupCount+16)
+// Each read starts too late for the batch of the previous one, and the deleted video comes last.
+func TestLookupsBeyondTheLimitWaitForABatch(t *testing.T) {
+	const maxRunningBatchCount, lookupDelay = 64, 1500 * time.Millisecond
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
+		videos := make([]*video, maxRunningBatchCount+16)
 		for index := range videos {
 			videos[index] = cluster.createHotVideo()
 		}
 		cluster.deleteDuringGap(deleted)
-		cluster.delayLookups(6 * time.Second)
+		receivers, firstCandidate := cluster.listRegionNodes(0), cluster.getHolder(0)
+		var batchCount atomic.Int32
+		cluster.failSteps(func(current step) bool {
+			if isRequest(current, wire.ReadTombstones, firstCandidate) {
+				batchCount.Add(1)
+			}
+			if isResponse(current, wire.ReadTombstones, gateway) {
+				time.Sleep(lookupDelay)
+			}
+			return isTombstoneTransfer(current, receivers)
+		})
 		time.Sleep(deletionDelay)
 		var reads sync.WaitGroup
-		var delayedCount atomic.Int32
-		for _, subject := range videos {
+		for _, subject := range append(videos, deleted) {
 			reads.Go(func() {
-				startedAt := time.Now()
-				if err := cluster.readVideo(cluster.getHolder(0), subject); err != nil {
-					t.Error(err)
-				}
-				if time.Since(startedAt) >= time.Second {
-					delayedCount.Add(1)
+				err := cluster.readVideo(gateway, subject)
+				if subject == deleted && !errors.Is(err, videoid.ErrDeleted) || subject != deleted && err != nil {
+					cluster.fail(subject, "isDeleted=%t err=%v", subject == deleted, err)
 				}
 			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if actual := batchCount.Load(); actual != maxRunningBatchCount {
+			t.Errorf("batchCount=%d before the first answer, expected %d", actual, maxRunningBatchCount)
 		}
 		reads.Wait()
-		if actual := delayedCount.Load(); actual == 0 || actual > maxRunningLookupCount {
-			t.Errorf("delayedCount=%d, expected 1 to %d", actual, maxRunningLookupCount)
+		if actual := batchCount.Load(); actual > maxRunningBatchCount+2 {
+			t.Errorf("batchCount=%d, expected the waiting videos to share two batches", actual)
 		}
 	})
 }
@@ -124,7 +135,7 @@ func TestUnansweredLookupIsRepeated(t *testing.T) {
 		cluster.deleteDuringGap(deleted)
 		receivers, healedAt := cluster.listRegionNodes(0), time.Now()
 		cluster.failSteps(func(current step) bool {
-			return isTombstoneTransfer(current, receivers) || isResponse(current, wire.Inspect, gateway) && time.Since(healedAt) < 3*time.Second
+			return isTombstoneTransfer(current, receivers) || isResponse(current, wire.ReadTombstones, gateway) && time.Since(healedAt) < 3*time.Second
 		})
 		for ; time.Since(healedAt) < deletionDelay; time.Sleep(50 * time.Millisecond) {
 			_ = cluster.readVideo(gateway, deleted) // It refills the cache while the lookup fails.
@@ -148,7 +159,7 @@ func TestLookupCrossesRegionsOnlyInsideCell(t *testing.T) {
 		receivers, clusterMap := cluster.listRegionNodes(0), cluster.getMap()
 		videoCell := clusterMap.Nodes[clusterMap.Groups[deleted.id.GetGroup()].Slots[0].Node].Cell
 		cluster.failSteps(func(current step) bool {
-			if caller := current.process.node; isResponse(current, wire.Inspect, caller) && clusterMap.Nodes[caller.index].Cell != videoCell {
+			if caller := current.process.node; isResponse(current, wire.ReadTombstones, caller) && clusterMap.Nodes[caller.index].Cell != videoCell {
 				cluster.t.Errorf("node=%s inspected a video of another cell", caller.name)
 			}
 			return isTombstoneTransfer(current, receivers)
@@ -167,11 +178,13 @@ func TestHolderServesNoDeletedVideoIfRepairOutlastsLookups(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
 		cluster.deleteDuringGap(deleted)
 		cluster.delayLookups(0)
-		time.Sleep(lookupDuration + 2*deletionDelay)
+		time.Sleep(2*time.Minute + 2*deletionDelay)
 		violation := cluster.checkNotServed(gateway, deleted)
 		cluster.setInterceptor(nil)
 		time.Sleep(2 * time.Minute)
 		expectNoBytes(cluster, gateway, deleted)
-		knownbug.ExpectFailure(cluster.t, violation)
+		if violation != nil {
+			cluster.fail(deleted, "%v", violation)
+		}
 	})
 }

@@ -28,10 +28,6 @@ func simulateCachedVideo(t *testing.T, scenario func(cluster *cluster, gateway *
 	})
 }
 
-func (cluster *cluster) isCached(gateway *node, subject *video) bool {
-	return cluster.getProcess(gateway).dataPath.Cache.Contains(subject.id, 0)
-}
-
 func TestRemovedNodeStopsServing(t *testing.T) {
 	for name, disconnect := range map[string]func(*cluster, *node) (reconnect func()){
 		"connected": func(*cluster, *node) func() { return func() {} },
@@ -82,7 +78,7 @@ func TestRemovedHolderServesNoPeer(t *testing.T) {
 	})
 }
 
-func TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete(t *testing.T) {
+func TestCacheIsStaleAfterSendersLosePowerRightAfterDelete(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		cluster.blockAudits()
 		heal := cluster.isolateRegion(0)
@@ -116,27 +112,36 @@ func TestCacheSurvivesRestartsWithinFaultBudget(t *testing.T) {
 }
 
 // The memory of a resumed virtual machine may be older than what its senders believe it to have.
-func TestCacheIsPurgedAfterSuspend(t *testing.T) {
+func TestCacheIsStaleAfterSuspend(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		cluster.getProcess(gateway).suspendedTime.Add(int64(time.Hour))
 		time.Sleep(deletionDelay)
-		if cluster.isCached(gateway, subject) {
-			cluster.fail(subject, "gateway=%s kept its cache across a suspend", gateway.name)
-		}
+		cluster.requireLookupBeforeRead(subject, gateway)
 	})
 }
 
-// The response was read before the purge, so it may be of a video whose deletion the gateway has missed.
-func TestFetchThatSpansPurgeIsNotCached(t *testing.T) {
+// The response was read before the gap, so it may be of a video whose deletion the gateway has missed.
+func TestFetchThatSpansGapIsStale(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		running := cluster.getProcess(gateway)
 		running.dataPath.Cache.Clear()
-		cluster.delaySteps(3*time.Second, func(current step) bool { return isResponse(current, wire.ReadChunks, gateway) })
+		cluster.setInterceptor(func(current step) error {
+			if isRequest(current, wire.ReadTombstones) {
+				return errInjected
+			}
+			if isResponse(current, wire.ReadChunks, gateway) {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})
 		running.suspendedTime.Add(int64(time.Hour))
-		cluster.requireSuccess(cluster.readVideo(gateway, subject))
-		if cluster.isCached(gateway, subject) {
-			cluster.fail(subject, "gateway=%s cached a fetch that started before its purge", gateway.name)
+		if cluster.readVideo(gateway, subject) == nil {
+			cluster.fail(subject, "gateway=%s served a fetch that started before its gap without a lookup", gateway.name)
 		}
+		if !cluster.hasChunkInMemory(gateway, subject) {
+			cluster.t.Fatalf("the fetch of gateway=%s failed", gateway.name)
+		}
+		cluster.requireLookupBeforeRead(subject, gateway)
 	})
 }
 

@@ -29,9 +29,7 @@ func TestDeletionReachesCachesWhileEveryHolderStaysDown(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		cluster.deleteAndCrashHolders(subject)
 		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
-		if err := cluster.checkNotCached(subject); err != nil {
-			cluster.fail(subject, "%v", err)
-		}
+		cluster.requireNoNodeServes(subject)
 	})
 }
 
@@ -41,14 +39,12 @@ func TestCheckpointedDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 		cluster.writeCheckpoints()
 		cluster.startNodes(holders...)
 		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
-		if err := cluster.checkNotCached(subject); err != nil {
-			cluster.fail(subject, "%v", err)
-		}
+		cluster.requireNoNodeServes(subject)
 	})
 }
 
 // In a ring of 8, no node has all three restarted nodes as senders. They may be the only ones with a tombstone if
-// the others were paused. The video is not deleted, so only a gap can remove it from a cache.
+// the others were paused. The video is not deleted, so only a gap can make it stale.
 func TestLogsOfPausedNodesCountAsMissing(t *testing.T) {
 	for _, testCase := range []struct{ pausedIndexes, restartedIndexes []int }{
 		{nil, []int{4}}, {[]int{7, 0, 1}, []int{3, 4, 5}}, {[]int{6, 7, 1, 2}, []int{3, 4, 5}},
@@ -73,8 +69,12 @@ func TestLogsOfPausedNodesCountAsMissing(t *testing.T) {
 				time.Sleep(deletionDelay)
 				heal()
 				time.Sleep(deletionDelay)
-				if err := cluster.checkNotCached(subject); testCase.pausedIndexes != nil && err != nil {
-					cluster.fail(subject, "%v", err)
+				if testCase.pausedIndexes != nil {
+					// The restarted nodes have an empty cache, and have synchronized their records.
+					gateways := slices.DeleteFunc(cluster.listRunningNodes(), func(member *node) bool {
+						return slices.Contains(testCase.restartedIndexes, slices.Index(members, member))
+					})
+					cluster.requireLookupBeforeRead(subject, gateways...)
 				}
 				if gateway := cluster.getSpareNode(0); testCase.pausedIndexes == nil && !cluster.isCached(gateway, subject) {
 					cluster.fail(subject, "one restart emptied the cache of gateway=%s", gateway.name)

@@ -127,8 +127,8 @@ func TestCacheSurvivesOneRestartWhileAllRegionsAreApart(t *testing.T) {
 	})
 }
 
-// The video is not deleted, so only the gap itself can remove it from the cache.
-func TestCacheIsPurgedAfterMoreDeletionsThanLogsKeep(t *testing.T) {
+// The video is not deleted, so only the gap itself can make it stale.
+func TestCacheIsStaleAfterMoreDeletionsThanLogsKeep(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		cluster.failSteps(func(current step) bool {
 			return isRequest(current, wire.Announce, gateway) || isResponse(current, wire.PullDeletions, gateway)
@@ -137,9 +137,7 @@ func TestCacheIsPurgedAfterMoreDeletionsThanLogsKeep(t *testing.T) {
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1900 * time.Millisecond))) // Between two rounds of pulls.
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.Announce, gateway) })
 		time.Sleep(deletionDelay)
-		if cluster.isCached(gateway, subject) {
-			cluster.fail(subject, "gateway=%s kept its cache across a gap", gateway.name)
-		}
+		cluster.requireLookupBeforeRead(subject, gateway)
 	})
 }
 
@@ -161,7 +159,7 @@ func TestDeletionOutlivesItsGatewayAndEveryHolder(t *testing.T) {
 		time.Sleep(time.Second)
 		cluster.setInterceptor(nil)
 		time.Sleep(deletionDelay)
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		cluster.requireNoNodeServes(subject)
 	})
 }
 
@@ -171,9 +169,7 @@ func TestDeletionOutlivesEveryNodeThatLoggedIt(t *testing.T) {
 		cluster.startNodes(cluster.deleteAndCrashHolders(subject)...)
 		cluster.blockAudits()
 		time.Sleep(2 * deletionDelay)
-		if err := cluster.checkNotCached(subject); err != nil {
-			cluster.fail(subject, "%v", err)
-		}
+		cluster.requireNoNodeServes(subject)
 	})
 }
 
@@ -189,18 +185,7 @@ func simulateLargeCache(t *testing.T, scenario func(cluster *cluster, subject *v
 		for _, member := range cluster.listNodes() {
 			cluster.requireSuccess(cluster.readVideo(member, subject))
 		}
-		if cluster.checkNotCached(subject) == nil {
-			cluster.fail(subject, "no node cached the video")
-		}
+		cluster.requireCachedOnSpareNodes(subject)
 		scenario(cluster, subject)
 	})
-}
-
-func (cluster *cluster) checkNotCached(subject *video) error {
-	for _, member := range cluster.selectNodes(func(member *node) bool { return member.process != nil }) {
-		if cluster.isCached(member, subject) {
-			return fmt.Errorf("node=%s has the video in its cache", member.name)
-		}
-	}
-	return nil
 }

@@ -35,7 +35,7 @@ func TestOnlyAReadableVideoIsConfirmed(t *testing.T) {
 			cluster.expectConfirmation("cold", gateway, cold.id, true)
 			cluster.expectConfirmation("no record", gateway, absentID, false)
 			if sizeBytes > videoid.ChunkBytes {
-				cluster.getProcess(gateway).dataPath.Cache.Add(cold.id, 0, cold.content[:videoid.ChunkBytes])
+				cluster.cacheFirstChunk(gateway, cold)
 			}
 			time.Sleep(2 * rebuild.RetentionPeriod)
 

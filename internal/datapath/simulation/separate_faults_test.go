@@ -1,12 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 // See journal/audit-adds-up-separate-faults.md.
@@ -24,11 +23,11 @@ func TestAuditKeepsCachesAfterSeparateFaults(t *testing.T) {
 		cluster.requireCachedOnSpareNodes(subject)
 		resume()
 		time.Sleep(2 * deletionDelay)
-		var violation error
-		if cluster.checkNotCached(subject) == nil {
-			violation = errors.New("every cache was emptied within the fault budget")
+		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadChunks) }) // Only a cache can serve a spare node.
+		for _, member := range cluster.listRunningSpareNodes() {
+			cluster.requireSuccess(cluster.readVideo(member, subject))
 		}
-		knownbug.ExpectFailure(t, violation)
+		cluster.requireCachedOnSpareNodes(subject)
 	})
 }
 
@@ -39,6 +38,6 @@ func TestDeletionReachesCachesIfOnlySomeHoldersRestart(t *testing.T) {
 		cluster.writeCheckpoints()
 		cluster.startNodes(holders[:4]...)
 		time.Sleep(deletionDelay - time.Second) // deleteAndCrashHolders has taken the first second.
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		cluster.requireNoNodeServes(subject)
 	})
 }

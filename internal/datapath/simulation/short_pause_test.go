@@ -32,6 +32,6 @@ func TestDeletionDuringShortPauseReachesCachesAfterCut(t *testing.T) {
 		cluster.crashNodes(cluster.getHolders(0, 1, 2)...) // While they run, every cache drops the video after the cut.
 		heal()
 		time.Sleep(deletionDelay)
-		cluster.requireSuccess(cluster.checkNotCached(subject))
+		cluster.requireNoNodeServes(subject)
 	})
 }

@@ -12,6 +12,15 @@ import "time"
 type Clock struct {
 	// GetWallOffset, if set, is added to the wall clock. A simulation raises it to model a suspend.
 	GetWallOffset func() time.Duration
+	// AwaitResume, if set, blocks while a simulation pauses the process, whose timers it cannot stop.
+	AwaitResume func()
+}
+
+// WaitUntilResumed makes a loop that detects pauses stand still during a simulated one, as it does during a real one.
+func (clock Clock) WaitUntilResumed() {
+	if clock.AwaitResume != nil {
+		clock.AwaitResume()
+	}
 }
 
 // Instant is one reading of both clocks.

@@ -33,7 +33,7 @@ func BenchmarkAdd(b *testing.B) {
 			cache, id, data := newCache(b, capacityBytes), newID(0), newData(0, benchmark.sizeBytes)
 			addChunk := func() {
 				binary.BigEndian.PutUint64(id[13:], rand.Uint64())
-				cache.Add(id, 0, data)
+				cache.Add(id, 0, data, 1)
 				cache.probation.segments.Back().Value.(*segment).sendCount.Store(benchmark.sendCount)
 			}
 			for range 2 * capacityBytes / len(data) {

@@ -87,28 +87,37 @@ func (cache *Cache) Get(id videoid.ID, index int) (Chunk, bool) {
 		found.hitCount.Add(1)
 	}
 	found.segment.referenceCount.Add(1)
-	return Chunk{Data: found.data, segment: found.segment}, true
+	return Chunk{Data: found.data, Generation: found.generation, segment: found.segment}, true
 }
 
 // Contains reports whether the chunk is cached, without counting as a read.
 func (cache *Cache) Contains(id videoid.ID, index int) bool {
+	_, isCached := cache.GetGeneration(id, index)
+	return isCached
+}
+
+// GetGeneration is Contains, and also returns the chunk's generation.
+func (cache *Cache) GetGeneration(id videoid.ID, index int) (generation Generation, isCached bool) {
 	key := computeKey(&id, index)
 	shard := cache.getShard(key)
 	shard.mutex.RLock()
 	defer shard.mutex.RUnlock()
-	return shard.find(key, &id, index) != nil
+	if found := shard.find(key, &id, index); found != nil {
+		return found.generation, true
+	}
+	return StaleGeneration, false
 }
 
-// Add copies a verified chunk into the cache. It does nothing if the chunk is present, is empty,
-// or cannot fit beside the pinned chunks.
-func (cache *Cache) Add(id videoid.ID, index int, data []byte) {
+// Add copies a verified chunk into the cache. It does nothing if the chunk is empty, or cannot fit beside the pinned
+// chunks. A chunk that is present gets the higher of the two generations.
+func (cache *Cache) Add(id videoid.ID, index int, data []byte, generation Generation) {
 	if len(data) == 0 || len(data) > extentBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes {
 		return
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	key := computeKey(&id, index)
-	if cache.isClosed || cache.getShard(key).find(key, &id, index) != nil {
+	if cache.isClosed || cache.raiseChunkGeneration(&id, index, generation) {
 		return
 	}
 	target := &cache.probation
@@ -116,8 +125,30 @@ func (cache *Cache) Add(id videoid.ID, index int, data []byte) {
 		target = &cache.main
 	}
 	if destination := cache.reserveSegment(target, len(data)); destination != nil {
-		cache.linkEntry(&entry{id: id, index: int32(index)}, destination, destination.appendData(data))
+		cache.linkEntry(&entry{id: id, index: int32(index), generation: generation}, destination, destination.appendData(data))
 	}
+}
+
+// RaiseGeneration gives the manifest and every chunk of a video at least generation.
+func (cache *Cache) RaiseGeneration(id videoid.ID, generation Generation) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for index, chunkCount := ManifestIndex, id.GetChunkCount(); index < chunkCount; index++ {
+		cache.raiseChunkGeneration(&id, index, generation)
+	}
+}
+
+// raiseChunkGeneration needs Cache.mutex.
+func (cache *Cache) raiseChunkGeneration(id *videoid.ID, index int, generation Generation) (isCached bool) {
+	key := computeKey(id, index)
+	shard := cache.getShard(key)
+	found := shard.find(key, id, index)
+	if found != nil && found.generation < generation {
+		shard.mutex.Lock()
+		defer shard.mutex.Unlock()
+		found.generation = generation
+	}
+	return found != nil
 }
 
 // RecordMiss remembers a chunk that was fetched, as if sizeBytes had been added and evicted. It reports

@@ -53,7 +53,7 @@ func readThrough(cache *Cache, number, sizeBytes int) bool {
 	if ok {
 		chunk.Release()
 	} else {
-		cache.Add(id, 0, newData(number, sizeBytes))
+		cache.Add(id, 0, newData(number, sizeBytes), 1)
 	}
 	return ok
 }
@@ -76,7 +76,7 @@ func TestRandomOperationsKeepInvariants(t *testing.T) {
 			id, index := newID(number/5), number%5+ManifestIndex
 			switch operation := random.IntN(20); {
 			case operation < 9:
-				cache.Add(id, index, getData(number))
+				cache.Add(id, index, getData(number), 1)
 				if len(pinned) == 0 && capacityBytes >= 1<<20 && !cache.Contains(id, index) {
 					t.Fatalf("number=%d was not admitted", number)
 				}
@@ -194,7 +194,7 @@ func testExtentReuse(t *testing.T, cache *Cache) {
 	}
 	defer sender.Close()
 
-	cache.Add(newID(0), 0, newData(0, videoid.ChunkBytes))
+	cache.Add(newID(0), 0, newData(0, videoid.ChunkBytes), 1)
 	chunk, _ := cache.Get(newID(0), 0)
 	descriptor, extentOffset := shareFile(t, chunk)
 	rawSender, _ := sender.(*net.TCPConn).SyscallConn()
@@ -208,7 +208,7 @@ func testExtentReuse(t *testing.T, cache *Cache) {
 	chunk.Release()
 	cache.Remove(newID(0))
 
-	cache.Add(newID(1), 0, newData(1, videoid.ChunkBytes))
+	cache.Add(newID(1), 0, newData(1, videoid.ChunkBytes), 1)
 	chunk, _ = cache.Get(newID(1), 0)
 	defer chunk.Release()
 	if _, reusedOffset := shareFile(t, chunk); reusedOffset != extentOffset {
@@ -249,11 +249,11 @@ func TestKeyCollisionNeverReturnsAnotherVideo(t *testing.T) {
 	cache, first := newCache(t, 1<<20), newID(0)
 	second := first
 	second[len(second)-1]++
-	cache.Add(first, 0, []byte("first"))
+	cache.Add(first, 0, []byte("first"), 1)
 	if _, ok := cache.Get(second, 0); ok {
 		t.Fatal("Get returned the chunk of another ID with the same hash")
 	}
-	cache.Add(second, 0, []byte("second"))
+	cache.Add(second, 0, []byte("second"), 1)
 	cache.Remove(first)
 	chunk, ok := cache.Get(second, 0)
 	defer chunk.Release()
@@ -299,7 +299,7 @@ func TestConcurrentUse(t *testing.T) {
 				if random.IntN(50) == 0 {
 					cache.Remove(id)
 				} else if !ok {
-					cache.Add(id, 0, data)
+					cache.Add(id, 0, data, 1)
 				}
 				if ok && !bytes.Equal(chunk.Data, data) {
 					t.Errorf("number=%d has wrong bytes", number)

@@ -8,10 +8,18 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
+// Generation counts the events after which the cache's owner may have missed deletions. Each chunk keeps the one in
+// which it was last known not to be deleted, so the owner makes every chunk stale by raising its own.
+type Generation uint32
+
+// StaleGeneration is below the generation of every owner.
+const StaleGeneration Generation = 0
+
 // Chunk is a verified chunk or manifest. Chunk{Data: data} is a valid chunk that pins nothing.
 type Chunk struct {
 	// Data is read-only, and valid until Release.
-	Data []byte
+	Data       []byte
+	Generation Generation
 
 	segment *segment
 	buffer  *buffer.Buffer

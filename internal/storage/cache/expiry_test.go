@@ -16,7 +16,7 @@ func TestChunkExpiresBetweenHalfOfMaxAgeAndMaxAge(t *testing.T) {
 	for cursor := range uint64(partitionCount) {
 		chunks.expiryCursor.Store(cursor)
 		var age time.Duration
-		for chunks.Add(id, 0, content); chunks.Contains(id, 0) && age <= MaxAge; age += ExpiryInterval {
+		for chunks.Add(id, 0, content, 1); chunks.Contains(id, 0) && age <= MaxAge; age += ExpiryInterval {
 			chunks.ExpireNextPartition()
 		}
 		if age <= MaxAge/2 || age > MaxAge {

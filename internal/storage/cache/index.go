@@ -13,14 +13,15 @@ const (
 	maxHitCount = 3
 )
 
-// entry is one cached chunk. A change of segment, data or next holds both Cache.mutex and the shard's lock.
+// entry is one cached chunk. A change of segment, data, next or generation holds both Cache.mutex and the shard's lock.
 type entry struct {
-	segment  *segment // nil once the entry is removed
-	data     []byte
-	next     *entry // in its bucket
-	hitCount atomic.Int32
-	index    int32
-	id       videoid.ID
+	segment    *segment // nil once the entry is removed
+	data       []byte
+	next       *entry // in its bucket
+	hitCount   atomic.Int32
+	index      int32
+	generation Generation
+	id         videoid.ID
 	// isExpiring says that ExpireNextPartition has visited the entry. Cache.mutex guards it.
 	isExpiring bool
 }

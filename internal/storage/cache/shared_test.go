@@ -15,7 +15,7 @@ func TestEvictedSegmentsOfSocketsAreBounded(t *testing.T) {
 	id, content := videotest.GenerateVideo(1, 0, videoid.SmallBytes)
 	reserveAndEvict := func() (PageReservation, bool) {
 		defer chunks.Remove(id)
-		chunks.Add(id, 0, content)
+		chunks.Add(id, 0, content, 1)
 		chunk, _ := chunks.Get(id, 0)
 		defer chunk.Release()
 		return chunk.TryReservePages()

@@ -14,6 +14,7 @@ import (
 //msgp:replace clustermap.SlotSet with:uint64
 //msgp:replace clustermap.NodeIndex with:int32
 //msgp:replace Status with:uint8
+//msgp:replace Freshness with:uint8
 //msgp:vartuple Empty PingRequest PingResponse IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
 //msgp:vartuple ShardRange ShardResult ReadShardsRequest ReadShardsResponse BadShardReport
 //msgp:vartuple WriteReplicaRequest NodeStatus WriteResponse AwaitWriteRequest RenewUploadRequest RestoreRequest Fragment PutFragmentsRequest
@@ -108,9 +109,10 @@ type ReadChunksResponse struct {
 	// Target is the node to ask next: the parent with StatusRedirect, and the resolver with HasResolver.
 	Target              clustermap.NodeIndex
 	HasResolver         bool
-	RepeatedEnd         int  // With HasResolver: the chunks before this index were requested recently.
-	IsStripeUnreachable bool // With HasResolver: fewer holders respond than a rebuild needs.
-	IsPopular           bool // With HasResolver: the region reads the video so often that no read of it may be shed.
+	RepeatedEnd         int       // With HasResolver: the chunks before this index were requested recently.
+	IsStripeUnreachable bool      // With HasResolver: fewer holders respond than a rebuild needs.
+	IsPopular           bool      // With HasResolver: the region reads the video so often that no read of it may be shed.
+	Freshness           Freshness // With StatusOK.
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }
@@ -130,8 +132,9 @@ type ReadShardsRequest struct {
 
 // ShardResult carries the shards of one ShardRange.
 type ShardResult struct {
-	Status Status
-	Shards []byte `msg:",zerocopy,limit=536870912"`
+	Status    Status
+	Shards    []byte `msg:",zerocopy,limit=536870912"`
+	Freshness Freshness
 
 	Owner *buffer.Buffer `msg:"-"`
 }

@@ -2950,8 +2950,8 @@ func (z *ReadChunksRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
@@ -2963,6 +2963,7 @@ func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.RepeatedEnd)
 	o = msgp.AppendBool(o, z.IsStripeUnreachable)
 	o = msgp.AppendBool(o, z.IsPopular)
+	o = msgp.AppendUint8(o, uint8(z.Freshness))
 	return
 }
 
@@ -3086,6 +3087,18 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint8
+			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Freshness")
+				return
+			}
+			z.Freshness = Freshness(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3104,7 +3117,7 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += msgp.BytesPrefixSize + len(z.Chunks[za0001])
 	}
-	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -3253,10 +3266,11 @@ func (z *ReadShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, uint8(z.Results[za0001].Status))
-		o = msgp.AppendBytes(o, z.Results[za0001].Shards)
+		o, err = z.Results[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0001)
+			return
+		}
 	}
 	return
 }
@@ -3286,51 +3300,10 @@ func (z *ReadShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Results = make([]ShardResult, zb0002)
 		}
 		for za0001 := range z.Results {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Results[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Results", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				{
-					var zb0004 uint8
-					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Results", za0001, "Status")
-						return
-					}
-					z.Results[za0001].Status = Status(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadBytesHeader(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Results", za0001, "Shards")
-					return
-				}
-				if zb0005 > 536870912 {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if uint32(len(bts)) < zb0005 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				z.Results[za0001].Shards = bts[:zb0005]
-				bts = bts[zb0005:]
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3352,7 +3325,7 @@ func (z *ReadShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ReadShardsResponse) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
-		s += 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Results[za0001].Shards)
+		s += z.Results[za0001].Msgsize()
 	}
 	return
 }
@@ -3825,10 +3798,11 @@ func (z *ShardRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Shards)
+	o = msgp.AppendUint8(o, uint8(z.Freshness))
 	return
 }
 
@@ -3872,6 +3846,18 @@ func (z *ShardResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Freshness")
+				return
+			}
+			z.Freshness = Freshness(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3886,7 +3872,7 @@ func (z *ShardResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Shards)
+	s = 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Shards) + msgp.Uint8Size
 	return
 }
 

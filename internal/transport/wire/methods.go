@@ -54,6 +54,9 @@ const (
 	WritePins         Method[WritePinsRequest, StatusList]          = 94 // Needs clustermap.FormatVersion2.
 	PullPins          Method[PullPinsRequest, PulledPins]           = 95 // Needs a receiver whose Summary has Pins.
 
-	// FindTombstone makes the receiver ask the other regions. It answers StatusDeleted, StatusOK, or StatusFailed if none answers.
-	FindTombstone Method[IDList, StatusList] = 97 // Releases up to 0.3.0 lack it.
+	ReadTombstones Method[IDList, TombstoneAnswers] = 60 // Release 0.4.0 lacks it.
+	// RelayLookup makes the receiver ask a read quorum. It answers StatusDeleted, StatusOK, or StatusFailed without a quorum.
+	RelayLookup Method[IDList, StatusList] = 61 // Release 0.4.0 lacks it.
+	// FindTombstone is the RelayLookup that release 0.4.0 sends. That release answers it without a quorum.
+	FindTombstone Method[IDList, StatusList] = 97
 )

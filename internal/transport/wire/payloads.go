@@ -41,7 +41,7 @@ func appendArrayHeader(vector *buffer.Vector, elementCount int) {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 8)
+	appendArrayHeader(vector, 9)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Status))
 	vector.Fields = msgp.AppendBytes(vector.Fields, response.Manifest)
 	appendArrayHeader(vector, len(response.Chunks))
@@ -57,6 +57,7 @@ func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
 	vector.Fields = msgp.AppendInt(vector.Fields, response.RepeatedEnd)
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsStripeUnreachable)
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsPopular)
+	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Freshness))
 }
 
 // SetOwner implements PayloadMessage.
@@ -79,9 +80,10 @@ func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
 	appendArrayHeader(vector, 1)
 	appendArrayHeader(vector, len(response.Results))
 	for _, result := range response.Results {
-		appendArrayHeader(vector, 2)
+		appendArrayHeader(vector, 3)
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Status))
 		appendPayload(vector, result.Shards, result.Owner)
+		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Freshness))
 	}
 }
 

@@ -161,9 +161,9 @@ func listGuards() []guard {
 			"TestLeaseExpiresDuringSuspend",
 		},
 		{
-			"a cache is emptied after too many senders lose their logs", "internal/datapath/deletion/confirm.go",
-			"slices.ContainsFunc(reports, isTooShort)", "len(reports) < 0",
-			"TestCacheIsPurgedAfterSendersLosePowerRightAfterDelete",
+			"a cache is stale after too many senders lose their logs", "internal/datapath/deletion/confirm.go",
+			"return report.completeSince.After(confirmedAt)", "return false",
+			"TestCacheIsStaleAfterSendersLosePowerRightAfterDelete",
 		},
 		{
 			"a rebuild that starts after a purge is not cached", "internal/datapath/rebuild/sources.go",
@@ -171,9 +171,9 @@ func listGuards() []guard {
 			"TestReadAheadThatStartsAfterThePurgeIsNotCached",
 		},
 		{
-			"a fetch that started before a purge is not cached", "internal/datapath/read/reader.go",
-			"reader.purgeCount.Load() != purgeCount", "reader.purgeCount.Load() < purgeCount",
-			"TestFetchThatSpansPurgeIsNotCached",
+			"a fetch that started before a gap is stale", "internal/datapath/read/reader.go",
+			"reader.Freshness.ApplyEvidence(chunkRange.ID, span.Generation)", "reader.Freshness.GetGeneration()",
+			"TestFetchThatSpansGapIsStale",
 		},
 		{
 			"a restarted node's cache gets the recent deletions", "internal/datapath/deletion/history.go",
@@ -191,8 +191,8 @@ func listGuards() []guard {
 			"TestDeletionOutlivesEveryNodeThatLoggedIt",
 		},
 		{
-			"a loss beyond the fault budget empties every cache", "internal/datapath/deletion/audit.go",
-			"feed.Publish([]videoid.ID{newPurgeMarker()})", "",
+			"a loss beyond the fault budget makes every cache stale", "internal/datapath/deletion/audit.go",
+			"feed.Publish([]videoid.ID{newGapMarker()})", "",
 			"TestDeletionReachesCachesWhileEveryHolderStaysDown",
 		},
 		{

@@ -1,0 +1,175 @@
+package deletion
+
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/repair"
+	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// quorumRead decides the lookup of some videos of one group. It does no I/O, and reads no clock.
+//
+// A read quorum is a set of synced candidates, under one version of the group, whose complement is within the fault
+// budget. It intersects every set that makes a tombstone durable. The read first asks the smallest one that it can expect
+// to answer, which is normally this region's three candidates and one more. If those fall short, it asks all others.
+type quorumRead struct {
+	clusterMap *clustermap.Map
+	group      uint32
+	// candidates has the current and the previous holders of the candidate slots, in the order of preference.
+	candidates []candidateRequest
+	summaries  map[clustermap.NodeIndex]wire.Summary // Of the candidates that have answered for every video.
+	isDeleted  []bool                                // By video.
+	isMapStale bool
+
+	isDecided bool
+	// verdict is the status of each video for which no tombstone was reported. See getStatus.
+	verdict wire.Status
+}
+
+type candidateRequest struct {
+	node              clustermap.NodeIndex
+	isSent, isPending bool
+}
+
+// newQuorumRead starts a read from region. seed spreads the requests over the remote candidates.
+func newQuorumRead(clusterMap *clustermap.Map, group uint32, videoCount, region, seed int) *quorumRead {
+	read := &quorumRead{
+		clusterMap: clusterMap, group: group,
+		summaries: map[clustermap.NodeIndex]wire.Summary{}, isDeleted: make([]bool, videoCount),
+	}
+	localSlots := slices.Collect((clusterMap.GetCandidateSlots() & clusterMap.GetRegionSlots(region)).All())
+	remoteSlots := slices.Collect((clusterMap.GetCandidateSlots() &^ clusterMap.GetRegionSlots(region)).All())
+	firstRemoteIndex := seed % len(remoteSlots)
+	for _, slot := range slices.Concat(localSlots, remoteSlots[firstRemoteIndex:], remoteSlots[:firstRemoteIndex]) {
+		holders := clusterMap.Groups[group].Slots[slot]
+		for _, node := range []clustermap.NodeIndex{holders.Previous, holders.Node} {
+			if node != clustermap.NoNode && read.findCandidate(node) == nil {
+				read.candidates = append(read.candidates, candidateRequest{node: node})
+			}
+		}
+	}
+	return read
+}
+
+func (read *quorumRead) findCandidate(node clustermap.NodeIndex) *candidateRequest {
+	for index := range read.candidates {
+		if read.candidates[index].node == node {
+			return &read.candidates[index]
+		}
+	}
+	return nil
+}
+
+// recordReply takes the answers of node, one per video, or nil if its call has failed.
+func (read *quorumRead) recordReply(node clustermap.NodeIndex, answers []wire.TombstoneAnswer) {
+	read.findCandidate(node).isPending = false
+	summary := wire.Summary{IsSynced: true, HasAllVolumes: true}
+	hasAnswered := len(answers) > 0
+	for index, answer := range answers {
+		switch answer.Status {
+		case wire.StatusOK:
+			summary.IsSynced = summary.IsSynced && answer.IsSynced
+			summary.HasAllVolumes = summary.HasAllVolumes && answer.HasAllVolumes
+		case wire.StatusDeleted:
+			read.isDeleted[index] = true
+		case wire.StatusStale:
+			read.isMapStale = true
+		default:
+			hasAnswered = false
+		}
+	}
+	if hasAnswered {
+		read.summaries[node] = summary
+	}
+}
+
+// advance sets isDecided, or returns the further nodes to ask. isOverdue says that the first replies should have arrived.
+func (read *quorumRead) advance(getHealth func(clustermap.NodeIndex) health.State, isOverdue bool) []clustermap.NodeIndex {
+	switch {
+	case read.isDecided:
+		return nil
+	case read.isMapStale || !slices.Contains(read.isDeleted, false):
+		read.decide(wire.StatusStale)
+		return nil
+	case repair.HasTombstoneQuorum(read.clusterMap, read.group, read.summaries):
+		read.decide(wire.StatusOK)
+		return nil
+	}
+	nodes := read.selectNodes(getHealth, isOverdue)
+	if !slices.ContainsFunc(read.candidates, func(candidate candidateRequest) bool { return candidate.isPending }) {
+		read.decide(read.classifyFailure(getHealth))
+	}
+	return nodes
+}
+
+func (read *quorumRead) decide(verdict wire.Status) {
+	read.isDecided = true
+	read.verdict = verdict
+}
+
+// selectNodes starts requests until the expected answers make a quorum, and starts all if they cannot.
+func (read *quorumRead) selectNodes(getHealth func(clustermap.NodeIndex) health.State, isOverdue bool) (nodes []clustermap.NodeIndex) {
+	startRequest := func(candidate *candidateRequest) {
+		if !candidate.isSent {
+			*candidate = candidateRequest{node: candidate.node, isSent: true, isPending: true}
+			nodes = append(nodes, candidate.node)
+		}
+	}
+	expectedSummaries := map[clustermap.NodeIndex]wire.Summary{}
+	for index := range read.candidates {
+		candidate := &read.candidates[index]
+		if summary, hasAnswered := read.summaries[candidate.node]; hasAnswered {
+			expectedSummaries[candidate.node] = summary
+		} else if !isOverdue && getHealth(candidate.node) == health.Responsive && (candidate.isPending || !candidate.isSent) {
+			startRequest(candidate)
+			expectedSummaries[candidate.node] = wire.Summary{IsSynced: true}
+		}
+		if repair.HasTombstoneQuorum(read.clusterMap, read.group, expectedSummaries) {
+			return nodes
+		}
+	}
+	for index := range read.candidates {
+		startRequest(&read.candidates[index])
+	}
+	return nodes
+}
+
+// classifyFailure judges a read that has ended without a quorum. Only pings make a candidate unreachable: one whose
+// call has timed out or failed may be busy, and may have the tombstone.
+func (read *quorumRead) classifyFailure(getHealth func(clustermap.NodeIndex) health.State) wire.Status {
+	isUnreachable := map[clustermap.NodeIndex]bool{}
+	for _, candidate := range read.candidates {
+		if _, hasAnswered := read.summaries[candidate.node]; hasAnswered {
+			continue
+		}
+		if getHealth(candidate.node) != health.Down {
+			return wire.StatusFailed
+		}
+		isUnreachable[candidate.node] = true
+	}
+	var unreachableSlots clustermap.SlotSet
+	for slot := range read.clusterMap.GetCandidateSlots().All() {
+		holders := read.clusterMap.Groups[read.group].Slots[slot]
+		if isUnreachable[holders.Node] || isUnreachable[holders.Previous] && !read.summaries[holders.Node].IsSynced {
+			unreachableSlots = unreachableSlots.With(slot)
+		}
+	}
+	if read.clusterMap.IsWithinFaultBudget(read.group, unreachableSlots) {
+		return wire.StatusNotReady
+	}
+	return wire.StatusUnreachable
+}
+
+// getStatus returns the outcome for the video at index:
+//   - StatusDeleted: a candidate has its tombstone.
+//   - StatusOK: a read quorum has none.
+//   - StatusUnreachable: no reachable candidate has one, and the others exceed the fault budget.
+//   - Any other status is no evidence. So is that of an undecided read.
+func (read *quorumRead) getStatus(index int) wire.Status {
+	if read.isDeleted[index] {
+		return wire.StatusDeleted
+	}
+	return read.verdict
+}

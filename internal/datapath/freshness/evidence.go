@@ -1,0 +1,65 @@
+package freshness
+
+import (
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/cache"
+)
+
+// An evidenceTable rotates after rotationCount entries or rotationInterval. So it stays below 16 MB, and a stale holder
+// costs a gateway at most one lookup per video and rotationInterval.
+const (
+	rotationCount    = 1 << 15
+	rotationInterval = time.Minute
+)
+
+// Evidence is a lookup in which no candidate reported the video's tombstone. The zero value permits nothing.
+type Evidence struct {
+	// Generation is the node's at SentAt.
+	Generation cache.Generation
+	SentAt     time.Time
+	// HasQuorum is false if the unreachable candidates exceeded the fault budget, and holders delivered the video.
+	// Such evidence permits reads for LookupValidity, and clears no stale mark.
+	HasQuorum bool
+}
+
+// evidenceTable holds the latest lookups of one generation. A lost entry costs another lookup. The zero value is empty.
+type evidenceTable struct {
+	newerEntries, olderEntries map[videoid.ID]Evidence
+	rotatedAt                  time.Time
+}
+
+func (table *evidenceTable) getEntry(id videoid.ID) Evidence {
+	if evidence, exists := table.newerEntries[id]; exists {
+		return evidence
+	}
+	return table.olderEntries[id]
+}
+
+func (table *evidenceTable) addEntry(id videoid.ID, evidence Evidence) {
+	if len(table.newerEntries) == rotationCount {
+		table.rotateEntries()
+	}
+	if table.newerEntries == nil {
+		table.newerEntries = map[videoid.ID]Evidence{}
+	}
+	table.newerEntries[id] = evidence
+}
+
+func (table *evidenceTable) removeEntry(id videoid.ID) {
+	delete(table.newerEntries, id)
+	delete(table.olderEntries, id)
+}
+
+func (table *evidenceTable) expireEntries(now time.Time) {
+	if now.Sub(table.rotatedAt) >= rotationInterval {
+		table.rotateEntries()
+		table.rotatedAt = now
+	}
+}
+
+func (table *evidenceTable) rotateEntries() {
+	table.olderEntries = table.newerEntries
+	table.newerEntries = nil
+}

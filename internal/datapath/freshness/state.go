@@ -1,0 +1,163 @@
+// Package freshness decides whether a node may have missed the deletion of a video.
+//
+// Invariant: a node that may have missed a deletion serves a video only on newer evidence. That evidence is a
+// lookup, in which a read quorum of the video's candidates reports no tombstone.
+//
+//   - A gap is a deletion log that is too short, a suspend or a gap marker. It starts a new generation, which makes
+//     all data of earlier generations stale. A group's records are stale until a later tombstone round.
+//   - A node is behind from a pause, an isolation or a gap in its log, until it has its backlog and its history.
+//     Whatever it sends meanwhile is stale.
+//   - A node is late once it has been behind and connected for LateDelay. Every read then needs a recent lookup.
+//
+// State is the state machine, which does no I/O and reads no clock. Tracker shares one State among goroutines.
+// spec/deletion checks these rules, and journal/fail-closed-lookups.md gives their reasons.
+package freshness
+
+import (
+	"math"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/cache"
+)
+
+const (
+	// FirstGeneration is the generation of a process that has had no gap.
+	FirstGeneration = cache.StaleGeneration + 1
+
+	// IsolationDelay is the silence of all other regions after which a node serves without lookups. It is below
+	// BehindDelay by more than the interval between pulls, so a gateway knows of its isolation before the holders of
+	// its region mark their responses stale.
+	IsolationDelay = 1500 * time.Millisecond
+	// BehindDelay is the longest pause or isolation that leaves a node up to date.
+	BehindDelay = 3 * time.Second
+	// LateDelay is how long a connected node may be behind before its reads need lookups.
+	LateDelay = 2 * time.Second
+	// LookupValidity is how long after its sending a lookup permits any read. It is below the deletion deadline of 5 s.
+	LookupValidity = 4 * time.Second
+)
+
+// State is what one node knows about the deletions that it may have missed.
+type State struct {
+	generation cache.Generation
+	observedAt time.Time // The latest instant at which the process is known to have run.
+	isIsolated bool
+	behindAt   time.Time // The latest instant at which the node may have missed deletions. Zero unless it is behind.
+	lateAt     time.Time // When the node becomes late. Zero unless it has been behind and connected.
+	// roundGenerations has, by group, the generation in which its latest complete tombstone round began.
+	roundGenerations map[uint32]cache.Generation
+	evidence         evidenceTable
+}
+
+// NewState returns the state of a process that starts at now. A start is no gap, because its cache is empty.
+func NewState(now time.Time) *State {
+	return &State{generation: FirstGeneration, observedAt: now, roundGenerations: map[uint32]cache.Generation{}}
+}
+
+// Advance takes the time, at least once a second and at GetLateTime. isolatedDuration is the time since any other
+// region last answered if none of them answers pings, and otherwise zero.
+func (state *State) Advance(now time.Time, isolatedDuration time.Duration) {
+	state.detectPause(now)
+	state.isIsolated = isolatedDuration > IsolationDelay
+	if isolatedDuration > BehindDelay {
+		state.behindAt = now
+	}
+	if !state.behindAt.IsZero() && !state.isIsolated && state.lateAt.IsZero() {
+		state.lateAt = now.Add(LateDelay)
+	}
+	state.evidence.expireEntries(now)
+}
+
+func (state *State) detectPause(now time.Time) {
+	if now.Sub(state.observedAt) > BehindDelay {
+		state.behindAt = now
+	}
+	state.observedAt = now
+}
+
+// RecordGap makes all data stale, including that of running fetches, lookups and tombstone rounds.
+func (state *State) RecordGap() {
+	state.generation++
+	state.evidence = evidenceTable{}
+}
+
+// RecordBacklog makes the node behind, because other nodes have logged deletions that it lacks.
+func (state *State) RecordBacklog(now time.Time) { state.behindAt = now }
+
+// RecordCatchUp takes a confirmation that began at startedAt, after which the node also had its history. A slow one
+// ends no backlog, because the announcements since startedAt may still be queued behind it.
+func (state *State) RecordCatchUp(now, startedAt time.Time) {
+	state.detectPause(now)
+	if !startedAt.Before(state.behindAt) && now.Sub(startedAt) <= BehindDelay {
+		state.behindAt = time.Time{}
+		state.lateAt = time.Time{}
+	}
+}
+
+// RecordTombstoneRound takes the groups whose tombstones a round that began in generation has pulled from a read quorum.
+func (state *State) RecordTombstoneRound(generation cache.Generation, groups []uint32) {
+	for _, group := range groups {
+		state.roundGenerations[group] = generation
+	}
+}
+
+// RecordLookup takes a lookup that found no tombstone, and reports whether it was sent after the latest gap.
+func (state *State) RecordLookup(id videoid.ID, evidence Evidence) (isAccepted bool) {
+	if evidence.Generation != state.generation {
+		return false
+	}
+	state.evidence.addEntry(id, evidence)
+	return true
+}
+
+// RecordDeletion discards the evidence for a video, which must not outlast the deletion's entry in the log.
+func (state *State) RecordDeletion(id videoid.ID) { state.evidence.removeEntry(id) }
+
+// GetGeneration returns the generation of a fetch, a lookup or a tombstone round that begins now.
+func (state *State) GetGeneration() cache.Generation { return state.generation }
+
+// GetRecordGeneration returns the generation of this node's records of a group. It does not tell whether the node has
+// synchronized the group since its start, without which it serves none of them.
+func (state *State) GetRecordGeneration(group uint32) cache.Generation {
+	return max(state.roundGenerations[group], FirstGeneration)
+}
+
+// IsBehind is true from the first instant after a pause, even before Advance has run.
+func (state *State) IsBehind(now time.Time) bool {
+	return !state.behindAt.IsZero() || now.Sub(state.observedAt) > BehindDelay
+}
+
+// IsLate reports whether every read needs a lookup within LookupValidity.
+func (state *State) IsLate() bool {
+	return !state.lateAt.IsZero() && !state.observedAt.Before(state.lateAt)
+}
+
+// GetLateTime returns when the node becomes late unless it catches up, or the zero time.
+func (state *State) GetLateTime() time.Time { return state.lateAt }
+
+// GetMinServedGeneration returns the lowest generation of the data that a read may use without evidence.
+func (state *State) GetMinServedGeneration() cache.Generation {
+	switch {
+	case state.isIsolated:
+		return cache.StaleGeneration
+	case state.IsLate():
+		return math.MaxUint32
+	}
+	return state.generation
+}
+
+// ApplyEvidence returns the generation of a video's data once its lookup, if there is one, has cleared the stale mark.
+func (state *State) ApplyEvidence(id videoid.ID, generation cache.Generation) cache.Generation {
+	if generation != state.generation && state.evidence.getEntry(id).HasQuorum {
+		return state.generation
+	}
+	return generation
+}
+
+// PermitsRead reports whether a read that arrived at arrivedAt may use data of generation without another lookup.
+func (state *State) PermitsRead(id videoid.ID, generation cache.Generation, arrivedAt time.Time) bool {
+	if state.ApplyEvidence(id, generation) >= state.GetMinServedGeneration() {
+		return true
+	}
+	return arrivedAt.Sub(state.evidence.getEntry(id).SentAt) <= LookupValidity
+}

@@ -1,0 +1,105 @@
+package freshness
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/storage/cache"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Tracker is a State that is safe for concurrent use. Its methods are those of State.
+type Tracker struct {
+	// Copies of the state's values, for the paths that take no lock.
+	generation, minServedGeneration atomic.Uint32
+	_                               [56]byte // Keeps the writes of mutex out of the cache line that every hit reads.
+
+	mutex sync.RWMutex
+	state *State
+}
+
+// NewTracker returns the Tracker of a process that starts now.
+func NewTracker() *Tracker {
+	tracker := &Tracker{state: NewState(time.Now())}
+	tracker.UpdateState(func(*State) {})
+	return tracker
+}
+
+// UpdateState runs update under the lock.
+func (tracker *Tracker) UpdateState(update func(state *State)) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	update(tracker.state)
+	tracker.minServedGeneration.Store(uint32(tracker.state.GetMinServedGeneration()))
+	tracker.generation.Store(uint32(tracker.state.GetGeneration()))
+}
+
+// GetGeneration must be called before the work begins whose result gets that generation.
+func (tracker *Tracker) GetGeneration() cache.Generation {
+	return cache.Generation(tracker.generation.Load())
+}
+
+// NeedsEvidence reports whether a read of data of generation depends on PermitsRead. It is all that a cache hit costs:
+// one atomic load and one comparison.
+func (tracker *Tracker) NeedsEvidence(generation cache.Generation) bool {
+	return uint32(generation) < tracker.minServedGeneration.Load()
+}
+
+// PermitsRead is State.PermitsRead.
+func (tracker *Tracker) PermitsRead(id videoid.ID, generation cache.Generation, arrivedAt time.Time) bool {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.PermitsRead(id, generation, arrivedAt)
+}
+
+// ApplyEvidence is State.ApplyEvidence.
+func (tracker *Tracker) ApplyEvidence(id videoid.ID, generation cache.Generation) cache.Generation {
+	if generation == tracker.GetGeneration() {
+		return generation
+	}
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.ApplyEvidence(id, generation)
+}
+
+// GetRecordGeneration is State.GetRecordGeneration.
+func (tracker *Tracker) GetRecordGeneration(group uint32) cache.Generation {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.GetRecordGeneration(group)
+}
+
+// AreRecordsCurrent reports whether a group has had a tombstone round since the latest gap, if there was one.
+func (tracker *Tracker) AreRecordsCurrent(group uint32) bool {
+	return tracker.GetRecordGeneration(group) == tracker.GetGeneration()
+}
+
+// IsBehind is State.IsBehind.
+func (tracker *Tracker) IsBehind() bool {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.IsBehind(time.Now())
+}
+
+// IsLate is State.IsLate.
+func (tracker *Tracker) IsLate() bool {
+	tracker.mutex.RLock()
+	defer tracker.mutex.RUnlock()
+	return tracker.state.IsLate()
+}
+
+// GetReceivedGeneration returns the generation of the data in the response to a request that was sent in sentGeneration.
+//
+// A node of release 0.4.0 marks no response. A gap that it had after an isolation is probably also the receiver's, so its
+// data counts as stale in every process that has had one.
+func GetReceivedGeneration(freshness wire.Freshness, sentGeneration cache.Generation) cache.Generation {
+	switch freshness {
+	case wire.FreshnessCurrent:
+		return sentGeneration
+	case wire.FreshnessUnknown:
+		return min(sentGeneration, FirstGeneration)
+	}
+	return cache.StaleGeneration
+}

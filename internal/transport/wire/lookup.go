@@ -1,0 +1,40 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false -o lookup_gen.go
+
+//msgp:limit arrays:1048576
+//msgp:replace Status with:uint8
+//msgp:ignore Freshness
+//msgp:vartuple TombstoneAnswer TombstoneAnswers
+
+// Freshness tells whether the sender of video bytes may have missed the video's deletion.
+type Freshness uint8
+
+const (
+	// FreshnessUnknown is the absent field in a response of release 0.4.0.
+	FreshnessUnknown Freshness = iota
+	// FreshnessCurrent means that the data is not stale, and that its sender is not behind.
+	FreshnessCurrent
+	// FreshnessStale means that no client may get the data before a lookup.
+	FreshnessStale
+)
+
+// GetFreshness returns FreshnessCurrent or FreshnessStale.
+func GetFreshness(isCurrent bool) Freshness {
+	if isCurrent {
+		return FreshnessCurrent
+	}
+	return FreshnessStale
+}
+
+// TombstoneAnswer is one candidate's part in the lookup of one video.
+type TombstoneAnswer struct {
+	Status                  Status // StatusDeleted, StatusOK without a tombstone, or a failure.
+	IsSynced, HasAllVolumes bool   // As in Summary, for the video's group.
+}
+
+// TombstoneAnswers answers ReadTombstones.
+type TombstoneAnswers struct {
+	Answers      []TombstoneAnswer
+	DiskSequence uint64 // As in Summary.
+}
