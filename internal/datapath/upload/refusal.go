@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -66,7 +65,7 @@ func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Fai
 	for reply := range peer.Broadcast(ctx, view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout, WaitsUntilDown: true}) {
 		status := peer.GetCallStatus(reply.Err)
 		if reply.Err == nil {
-			status = cmp.Or(reply.Response.DiskStatus, wire.StatusOK) // Releases up to 0.3.0 omit it.
+			status = reply.Response.DiskStatus
 		}
 		if slot, _ := view.FindSlot(transfer.group, reply.Node); status != wire.StatusOK {
 			expected = expected.Without(slot)

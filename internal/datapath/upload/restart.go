@@ -90,7 +90,7 @@ func (transfer *transfer) checkTargets(ctx context.Context) error {
 	}
 	defer func() { transfer.drawnAt = time.Now() }()
 	failures := transfer.getFailures()
-	// A target of release 0.3.0 or earlier returns no chunk.
+	// A successor needs the earlier chunks, from the source or from a target.
 	if hasSeveralStalls(failures) || !transfer.source.canReplay() && transfer.fetchStagedChunk(ctx, active, 0) == nil {
 		return nil
 	}

@@ -8,7 +8,6 @@ package heatreport
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -81,7 +80,6 @@ func (reporter *Reporter) flushReports() {
 			routes[group] = route
 		}
 		heat := wire.Heat{ID: counted.id, Views: counted.views, AgeMillis: uint32(max(0, now-counted.firstReadAt).Milliseconds())}
-		heat.ReadCount = uint32(math.Ceil(float64(heat.Views))) // Release 0.2.0 limits the views to it.
 		for _, next := range route {
 			if reports[next] == nil {
 				reports[next] = make([]wire.Heat, 0, reporter.reportLengths[next]*5/4+1)
