@@ -75,8 +75,12 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 		cluster.addIndexedRecordsLocked(indexed)
 		assessedMap := cluster.publishedMaps[mapIndex]
 		for subject, recordsByNode := range indexed {
-			if !subject.isDeleteRequested {
-				cluster.checkVerdictLocked(&actual, assessedMap.Groups[subject.id.GetGroup()].Slots, subject, recordsByNode)
+			switch group := subject.id.GetGroup(); {
+			case subject.isDeleteRequested:
+			case int(group) < len(assessedMap.Groups):
+				cluster.checkVerdictLocked(&actual, assessedMap.Groups[group].Slots, subject, recordsByNode)
+			case actual.IsFaultBudgetWhole: // A later map has added the group, so none of its holders has reported.
+				cluster.failLocked(subject, "the status of epoch=%d lacks group=%d, but has a whole fault budget", actual.Epoch, group)
 			}
 		}
 	})
