@@ -62,7 +62,7 @@ func BuildTest(ctx context.Context, build Build, outputDirectory string) (string
 		return "", err
 	}
 	executable := filepath.Join(outputDirectory, "replay.test")
-	command := exec.CommandContext(ctx, filepath.Join(goRoot, "bin", "go"), "test", "-c", "-vet=off",
+	command := exec.CommandContext(ctx, filepath.Join(goRoot, "bin", "go"), "test", "-c", "-vet=off", "-trimpath",
 		"-race="+strconv.FormatBool(build.DetectsRaces), "-overlay", overlayPath, "-o", executable, build.Package)
 	command.Dir = moduleDirectory
 	command.Env = append(command.Environ(), "GOROOT="+goRoot, "GOTOOLCHAIN=local")
