@@ -116,6 +116,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		stopDataPath()
 		err = errors.Join(err, process.transport.Close())
 		background.Wait()
+		process.prepareRollback(store)
 	}()
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,

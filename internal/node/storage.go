@@ -72,6 +72,16 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	return store, nil
 }
 
+// prepareRollback lets release 0.4.0 start with the heat of this process, unless the upgrade is finalized.
+func (process *process) prepareRollback(store *blobstore.DiskStore) {
+	if process.agent.GetMap().AllowsFormat(clustermap.FormatVersion2) {
+		return
+	}
+	if err := store.PrepareRollback(); err != nil {
+		process.logger.Warn("a rollback would start without heat", "error", err)
+	}
+}
+
 // raiseThreadLimit keeps Go from ending the process when many disks stall together, as behind one controller.
 func raiseThreadLimit(volumeCount int) {
 	const defaultThreadLimit, operationClassCount = 10_000, 3 // reads, writes and fsyncs

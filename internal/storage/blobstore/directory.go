@@ -112,26 +112,18 @@ func (directory directory) createDurably() error {
 	return parent.syncEntries()
 }
 
-// writeDocument atomically and durably replaces a file with two lines: JSON, and its CRC-32C in hex.
-// document must encode as a nonempty object, to which the fields of documentStamp are added.
-func (directory directory) writeDocument(name string, document any) (err error) {
+// replaceFile atomically and durably replaces a file with what writeContent writes.
+func (directory directory) replaceFile(name string, writeContent func(io.Writer) error) (err error) {
 	defer func() {
 		if isOutOfSpace(err) { // The partial file would take the space that the ballast frees for deletes.
 			err = errors.Join(err, directory.removeFile(name+temporarySuffix))
 		}
 	}()
-	line, err := json.Marshal(document)
-	if err != nil {
-		return err
-	}
 	file, err := directory.createFile(name + temporarySuffix)
 	if err != nil {
 		return err
 	}
-	birthTime, _, timesErr := directory.getFileTimes(name + temporarySuffix)
-	line = fmt.Appendf(line[:len(line)-1], `,"birth_time":%d}`, birthTime)
-	_, err = fmt.Fprintf(file, "%s\n%s", line, formatChecksumLine(line))
-	if err = errors.Join(timesErr, err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeContent(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := directory.fileSystem.Rename(directory.getPath(name+temporarySuffix), directory.getPath(name)); err != nil {
@@ -140,13 +132,34 @@ func (directory directory) writeDocument(name string, document any) (err error) 
 	return directory.syncEntries()
 }
 
-func (directory directory) readDocument(name string, document any) error {
-	file, err := directory.fileSystem.Open(directory.getPath(name))
+// writeDocument is replaceFile with two lines: JSON, and its CRC-32C in hex.
+// document must encode as a nonempty object, to which the fields of documentStamp are added.
+func (directory directory) writeDocument(name string, document any) error {
+	line, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	content, err := io.ReadAll(io.LimitReader(file, maxDocumentBytes))
-	if err = errors.Join(err, file.Close()); err != nil {
+	return directory.replaceFile(name, func(file io.Writer) error {
+		birthTime, _, timesErr := directory.getFileTimes(name + temporarySuffix)
+		line = fmt.Appendf(line[:len(line)-1], `,"birth_time":%d}`, birthTime)
+		_, err := fmt.Fprintf(file, "%s\n%s", line, formatChecksumLine(line))
+		return errors.Join(timesErr, err)
+	})
+}
+
+// readFile returns at most the first maxBytes of a file.
+func (directory directory) readFile(name string, maxBytes int64) ([]byte, error) {
+	file, err := directory.fileSystem.Open(directory.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	return content, errors.Join(err, file.Close())
+}
+
+func (directory directory) readDocument(name string, document any) error {
+	content, err := directory.readFile(name, maxDocumentBytes)
+	if err != nil {
 		return err
 	}
 	line, checksumLine, _ := bytes.Cut(content, []byte("\n"))

@@ -34,6 +34,7 @@ type DiskStore struct {
 	overfullSet atomic.Pointer[volumeSet]  // see CanStoreFragments
 	locks       *videoLocks
 	state       nodeState
+	fileValues  fileValueTable
 	reserve     reserveArbiter
 
 	// mutationGate is shared by mutations, and exclusive in Close.
@@ -69,6 +70,7 @@ func Open(options Options) (*DiskStore, error) {
 		options: options, specs: specs, locks: newVideoLocks(), closed: make(chan struct{}),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		blockCache: pebble.NewCache(blockCacheBytes),
+		fileValues: fileValueTable{values: map[string]*fileValue{}},
 	}
 	for volumeIndex, spec := range specs {
 		spec.monitor.OnStall = func(duration time.Duration) { store.handleStall(volumeIndex, duration) }
@@ -87,6 +89,8 @@ func Open(options Options) (*DiskStore, error) {
 		return nil, fmt.Errorf("open store: %w", errors.Join(err, store.Close()))
 	}
 	_ = diskmonitor.WaitUnlessStalled(joined, func() error { return store.checkStartDeadline(deadline) }) // They go on joining.
+	store.moveSnapshotsToFiles()
+	store.repairValueFiles()
 	return store, nil
 }
 
@@ -95,6 +99,7 @@ func (store *DiskStore) newVolume(volumeIndex int) *volume {
 		volumeSpec: store.specs[volumeIndex], blockCache: store.blockCache, buffers: &store.buffers, metrics: store.metrics,
 		onFailure: store.startFailureHandler, failed: make(chan struct{}), workers: &store.workers, isStoreClosed: &store.isClosed,
 		erasureDelay: store.options.drawErasureDelay(), markedFiles: map[string]struct{}{},
+		valueCopies: map[string]*valueCopy{},
 	}
 }
 

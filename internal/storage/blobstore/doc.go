@@ -22,5 +22,5 @@
 //  7. A stalled volume (stall.go) hides no record until it fails. An operation that needs its disk
 //     returns ErrStalled, and no other operation waits for it.
 //
-// Lock order: DiskStore.mutationGate, video locks, nodeState.mutex, the log, index.mutex.
+// Lock order: fileValue.writeMutex, DiskStore.mutationGate, video locks, nodeState.mutex, the log, index.mutex.
 package blobstore

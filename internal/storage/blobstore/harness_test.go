@@ -25,7 +25,7 @@ type harness struct {
 	t       storetest.T
 	options blobstore.Options
 	memory  *vfs.MemFS // nil on the real file system
-	// linkMutex keeps a clone from starting inside MemFS.Link, which takes its read lock twice and would deadlock.
+	// linkMutex keeps a clone from starting inside MemFS.Link or Lock, which take its read lock twice and would deadlock.
 	linkMutex sync.Mutex
 }
 
@@ -38,6 +38,12 @@ func (fileSystem linkLockingFileSystem) Link(oldName, newName string) error {
 	fileSystem.mutex.Lock()
 	defer fileSystem.mutex.Unlock()
 	return fileSystem.FS.Link(oldName, newName)
+}
+
+func (fileSystem linkLockingFileSystem) Lock(name string) (io.Closer, error) {
+	fileSystem.mutex.Lock()
+	defer fileSystem.mutex.Unlock()
+	return fileSystem.FS.Lock(name)
 }
 
 type cleanupT interface {

@@ -29,6 +29,7 @@ func (store *DiskStore) joinVolume(opened *opening) {
 		if err == nil {
 			store.logger.Info("the volume has returned to service", "directory", volume.path)
 			store.options.OnVolumeChange()
+			store.repairValueFiles()
 			return
 		}
 		if !store.isClosed.Load() {

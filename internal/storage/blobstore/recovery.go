@@ -27,7 +27,8 @@ type recovery struct {
 }
 
 // open touches the directory only if it has the expected identity. A non-nil indexErr forces a rebuild.
-func (volume *volume) open(indexErr error) (result recovery, err error) {
+// loadValueFiles precedes the replay, so that the store has those values even if it starts without the volume.
+func (volume *volume) open(indexErr error, loadValueFiles func(*volume) error) (result recovery, err error) {
 	if err := volume.openHandle(); err != nil {
 		return result, err
 	}
@@ -66,6 +67,9 @@ func (volume *volume) open(indexErr error) (result recovery, err error) {
 		if err := volume.restoreBallast(); err != nil && !isOutOfSpace(err) {
 			return result, fmt.Errorf("allocate the ballast: %w", err)
 		}
+	}
+	if err := loadValueFiles(volume); err != nil {
+		return result, err
 	}
 	if volume.isCopy {
 		indexErr = errVolumeCopied

@@ -20,7 +20,7 @@ const (
 	maxTotalValueBytes = 11 << 20
 )
 
-// nodeState holds the values of GetValue and SetValue. Most describe the members, so they vanish when a member's
+// nodeState holds the values without their own file. Most describe the members, so they vanish when a member's
 // records are lost (see dependsOnRecords), and neither while a former member stays away nor when it returns.
 type nodeState struct {
 	mutex    sync.Mutex // held while the files are written
@@ -289,37 +289,10 @@ func (state *nodeState) writeCopies(next *stateDocument) (full []*volume, err er
 	return full, nil
 }
 
-// GetValue implements Store.
-func (store *DiskStore) GetValue(name string) ([]byte, error) {
-	_, err := store.getVolumes()
-	if err == nil && name == LostVolumeValueName && store.state.hasLostVolume() {
-		return []byte{1}, nil
-	}
-	if err != nil || dependsOnRecords(name) && store.state.hasLostRecords() {
-		return nil, err
-	}
-	return slices.Clone(store.state.document.Load().Values[name]), nil
-}
-
-// SetValue implements Store.
-func (store *DiskStore) SetValue(name string, value []byte) error {
-	err := store.mutateVideos(nil, func(*mutation) error {
+func (store *DiskStore) setStateValue(name string, value []byte) error {
+	return store.mutateVideos(nil, func(*mutation) error {
 		store.state.mutex.Lock()
 		defer store.state.mutex.Unlock()
 		return store.state.setValueLocked(name, value)
 	})
-	if err != nil {
-		return fmt.Errorf("set value: name=%q: %w", name, err)
-	}
-	return nil
-}
-
-// ClearValues implements Store.
-func (store *DiskStore) ClearValues() error {
-	store.mutationGate.RLock()
-	defer store.mutationGate.RUnlock()
-	if _, err := store.getVolumes(); err != nil {
-		return err
-	}
-	return store.state.resetValues()
 }

@@ -231,9 +231,10 @@ type Store interface {
 	// GetValue returns a value, or nil if it is absent. DeleteDependentValues applies when a volume with more than
 	// replicas fails or one is first found missing, and when a tombstone is found corrupt.
 	GetValue(name string) ([]byte, error)
-	// SetValue durably stores a small value. An empty value removes the name.
+	// SetValue durably stores a value. An empty value removes the name. The heat, the scrubber's cursor and each
+	// level of the pins are written alone. The other values are all rewritten together, and must be small.
 	SetValue(name string, value []byte) error
-	// ClearValues durably applies DeleteDependentValues. Without free space it removes the other values from the disks too.
+	// ClearValues durably applies DeleteDependentValues. Without free space it removes the other small values from the disks too.
 	ClearValues() error
 	// GetUsage returns counters, and free space that is at most a second old. It reads no file.
 	GetUsage() Usage

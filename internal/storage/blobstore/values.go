@@ -1,11 +1,17 @@
 package blobstore
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 )
 
 const (
+	// PinsValueName names the pins in the format of release 0.4.0. It stays in the state file, where that release reads it.
+	PinsValueName = "pins"
+	// HeatValueName names the heat snapshot.
+	HeatValueName = "heat"
 	// AbortsValueName names the IDs of the refused uploads that still lack a durable tombstone. It has the format's version.
 	AbortsValueName = "pending-aborts-v1"
 	// ScrubValueName names the scrubber's cursor.
@@ -17,8 +23,17 @@ const (
 // dependsOnRecords reports whether a loss of records voids the named value. The exceptions claim nothing about
 // the records, and an older version of one is safe.
 func dependsOnRecords(name string) bool {
-	return name != PinsValueName && name != HeatValueName && name != AbortsValueName && name != ScrubValueName &&
-		!strings.HasPrefix(name, PinLevelValuePrefix)
+	return name != PinsValueName && name != AbortsValueName && !hasOwnFile(name)
+}
+
+// listSnapshotNames returns the values that are saved periodically, and of which the previous version is almost as good.
+func listSnapshotNames() []string { return []string{HeatValueName, ScrubValueName} }
+
+func isSnapshot(name string) bool { return slices.Contains(listSnapshotNames(), name) }
+
+// hasOwnFile reports whether the named value is stored in value files, and not in the state file.
+func hasOwnFile(name string) bool {
+	return isSnapshot(name) || strings.HasPrefix(name, PinLevelValuePrefix)
 }
 
 // DeleteDependentValues removes the values that a loss of records voids.
@@ -39,4 +54,44 @@ func (document *stateDocument) hasClaims() bool {
 func (document *stateDocument) deleteDependentValues() {
 	DeleteDependentValues(document.Values)
 	document.Awaited = nil
+}
+
+// GetValue implements Store.
+func (store *DiskStore) GetValue(name string) ([]byte, error) {
+	_, err := store.getVolumes()
+	if err == nil && hasOwnFile(name) {
+		return slices.Clone(store.getFileValue(name)), nil
+	}
+	if err == nil && name == LostVolumeValueName && store.state.hasLostVolume() {
+		return []byte{1}, nil
+	}
+	if err != nil || dependsOnRecords(name) && store.state.hasLostRecords() {
+		return nil, err
+	}
+	return slices.Clone(store.state.document.Load().Values[name]), nil
+}
+
+// SetValue implements Store.
+func (store *DiskStore) SetValue(name string, value []byte) (err error) {
+	if hasOwnFile(name) {
+		unlock := store.fileValues.lockValue(name)
+		defer unlock()
+		err = store.setFileValueLocked(name, value)
+	} else {
+		err = store.setStateValue(name, value)
+	}
+	if err != nil {
+		return fmt.Errorf("set value: name=%q: %w", name, err)
+	}
+	return nil
+}
+
+// ClearValues implements Store.
+func (store *DiskStore) ClearValues() error {
+	store.mutationGate.RLock()
+	defer store.mutationGate.RUnlock()
+	if _, err := store.getVolumes(); err != nil {
+		return err
+	}
+	return store.state.resetValues()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestLossOfRecordsKeepsIndependentValues(t *testing.T) {
-	names := []string{blobstore.PinsValueName, blobstore.HeatValueName, blobstore.AbortsValueName, blobstore.ScrubValueName}
+	names := []string{blobstore.PinsValueName, blobstore.HeatValueName, blobstore.AbortsValueName, blobstore.ScrubValueName, pinLevelName}
 	tombstones := storetest.NewRecords(0, 2, blobstore.KindTombstone, 0)
 	for fault, loseRecords := range map[string]func(*harness, *diskmodel.FileSystem){
 		"corrupt header in the tail": func(harness *harness, _ *diskmodel.FileSystem) {

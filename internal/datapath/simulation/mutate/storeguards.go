@@ -89,5 +89,10 @@ func listStoreGuards() []guard {
 			"records.skippedBytes > recordedBytes", "recordedBytes == 0",
 			"TestCorruptCheckpointedTombstoneClearsValuesInRebuild",
 		},
+		{
+			"the store loads the newest value file", storeDirectory + "valuefile_table.go",
+			"file.generation > entry.current.generation", "file.generation <= entry.current.generation-1",
+			"TestReturningVolumeRevivesNoFileValue",
+		},
 	}
 }

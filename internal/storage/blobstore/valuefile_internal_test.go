@@ -1,0 +1,16 @@
+package blobstore
+
+import (
+	"bytes"
+	"testing"
+)
+
+func FuzzValueFile(f *testing.F) {
+	f.Add(valueFile{name: HeatValueName, generation: 7, value: []byte("value")}.encodeContent())
+	f.Add(valueFile{name: ScrubValueName, generation: 7}.encodeContent())
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if file, err := decodeValueFile(HeatValueName, content); err == nil && !bytes.Equal(file.encodeContent(), content) {
+			t.Fatalf("content=%x decodes as file=%+v, which has another encoding", content, file)
+		}
+	})
+}
