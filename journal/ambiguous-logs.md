@@ -14,7 +14,8 @@
 | **Record the number of skipped bytes per segment** | Chosen. More bytes than recorded, before the last checkpoint, are a loss |
 
 The replay after a crash can decide, because `STATE` has the end of the last acknowledged tombstone. Its count goes into the index, and from there into each `CHECKPOINT`.
-A checkpoint of 0.4.0 has no counts, so its gaps are ambiguous, and cost one catch-up at the first rebuild. `STATE` repeats the end of the last checkpoint, for a volume that loses both the index and `CHECKPOINT`.
+A checkpoint of 0.4.0 has no counts, so its gaps are ambiguous, and cost one catch-up at the first rebuild. `STATE` repeats the end of the last checkpoint, so the loss of both the index and that `CHECKPOINT` counts too.
+The first version used that end only to classify gaps, and missed a shortened earlier segment.
 
 ## Short logs
 

@@ -175,9 +175,7 @@ func (index *index) persistCheckpoint(captured *checkpoint) error {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	index.checkpointVersion = captured.version
-	if index.checkpointEnd.isBefore(captured.document.LogEnd) {
-		index.checkpointEnd = captured.document.LogEnd
-	}
+	index.checkpointEnd = captured.document.LogEnd
 	index.tailRecordCount -= captured.tailRecordCount
 	index.tailBytes -= captured.tailBytes
 	index.sealedTailEnds = slices.DeleteFunc(index.sealedTailEnds, func(end position) bool { return !captured.logEnd.isBefore(end) })

@@ -213,9 +213,6 @@ func (volume *volume) newReplayer(latest checkpointDocument, blobs map[uint32]bo
 	index, state := volume.index, cmp.Or(volume.storedState, &stateDocument{})
 	index.logEpoch = state.LogEpoch
 	index.checkpointEnd = latest.LogEnd
-	if latest.LogEnd.isBefore(state.CheckpointEnd) { // The checkpoint file is lost, or is an old one.
-		index.checkpointEnd = state.CheckpointEnd
-	}
 	return &replayer{
 		volume: volume, blobs: blobs, start: index.summary.LogEnd, state: state, latest: latest,
 		contiguousEnds: map[uint32]uint32{},

@@ -69,7 +69,10 @@ func (replayer *replayer) checkRecordedEnds(scannedEnd position) {
 		segment, _ := replayer.volume.index.getSegment(end.Segment)
 		return isScanned(end) && segment.SizeBytes < int64(end.Offset)
 	})
-	if lacksTailEnd || lacksSegmentEnd {
+	// Without the last checkpoint file, nothing shows whether the segments before its LogEnd are complete.
+	checkpointEnd := replayer.state.CheckpointEnd
+	lacksCheckpoint := replayer.start.isBefore(checkpointEnd) && replayer.latest.LogEnd.isBefore(checkpointEnd)
+	if lacksTailEnd || lacksSegmentEnd || lacksCheckpoint {
 		replayer.recordShortLog()
 	}
 }
@@ -108,7 +111,7 @@ func (replayer *replayer) compareWithDocuments() {
 // alignWithDocuments keeps a replay from moving the end of the log back over compacted segments or erased records.
 // It makes a checkpoint due if latest does not describe the log. The index is not shared yet.
 func (index *index) alignWithDocuments(latest checkpointDocument, tailEnds []position) {
-	for _, end := range append(slices.Clip(tailEnds), index.checkpointEnd) {
+	for _, end := range append(slices.Clip(tailEnds), latest.LogEnd) {
 		if index.summary.LogEnd.isBefore(end) {
 			index.summary.LogEnd, index.summary.LastFile = end, max(index.summary.LastFile, end.Segment)
 		}

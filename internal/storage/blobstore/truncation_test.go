@@ -28,6 +28,7 @@ func TestOlderLogBesideNewerStateClearsValues(t *testing.T) {
 		"checkpoint kept":            {[]func(*harness){writeCheckpoints}, []string{"CHECKPOINT"}},
 		"later segment removed":      {[]func(*harness){startSegment}, nil},
 		"later segment kept":         {[]func(*harness){startSegment}, []string{"0000000002.segment"}},
+		"its checkpoint removed":     {[]func(*harness){startSegment, writeCheckpoints}, []string{"0000000002.segment"}},
 		"later segment checkpointed": {[]func(*harness){startSegment, writeCheckpoints}, []string{"0000000002.segment", "CHECKPOINT"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +64,10 @@ func TestCompactedEndOfLogIsNoTruncation(t *testing.T) {
 			t.Fatalf("segments=%v, expected only the first", segments)
 		}
 		if !hasCheckpointFile {
-			harness.restartWith(func() { harness.expectSuccess(harness.memory.Remove("/data/capacity/CHECKPOINT")) })
+			harness.restartWith(func() {
+				harness.expectSuccess(harness.memory.Remove("/data/capacity/CHECKPOINT"))
+				harness.editStateFile("/data/capacity", func(fields map[string]any) { delete(fields, "checkpoint_end") })
+			})
 		}
 		harness.restartWith(harness.removeIndexes)
 		harness.restartWith(harness.removeIndexes)

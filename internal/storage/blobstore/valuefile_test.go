@@ -201,19 +201,27 @@ func TestFileValueIsNotWrittenToWipedDirectory(t *testing.T) {
 	}
 }
 
+// editStateFile returns the previous JSON of the STATE in directory.
+func (harness *harness) editStateFile(directory string, editFields func(map[string]any)) []byte {
+	var fields map[string]any
+	previous, _, _ := bytes.Cut(harness.readFile(directory+"/STATE"), []byte("\n"))
+	harness.expectSuccess(json.Unmarshal(previous, &fields))
+	editFields(fields)
+	line, err := json.Marshal(fields)
+	harness.expectSuccess(err)
+	harness.replaceFile(directory+"/STATE", fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, crc32.MakeTable(crc32.Castagnoli))))
+	return previous
+}
+
 // swapStateValues stores values as field of each STATE, as an earlier release does, and returns the previous ones.
 func (harness *harness) swapStateValues(field string, values map[string][]byte) map[string][]byte {
 	var previous struct{ Values map[string][]byte }
 	for _, directory := range harness.listDirectories() {
-		var document map[string]any
-		line, _, _ := bytes.Cut(harness.readFile(directory+"/STATE"), []byte("\n"))
-		harness.expectSuccess(json.Unmarshal(line, &document))
+		line := harness.editStateFile(directory, func(fields map[string]any) {
+			delete(fields, "values")
+			fields[field] = values
+		})
 		harness.expectSuccess(json.Unmarshal(line, &previous))
-		delete(document, "values")
-		document[field] = values
-		line, err := json.Marshal(document)
-		harness.expectSuccess(err)
-		harness.replaceFile(directory+"/STATE", fmt.Appendf(line, "\n%08x\n", crc32.Checksum(line, crc32.MakeTable(crc32.Castagnoli))))
 	}
 	return previous.Values
 }
