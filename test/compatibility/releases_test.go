@@ -47,6 +47,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			cluster.Run("export", "export")
 			cluster.WaitUntilHealthy()
 
+			releaseExecutable := cluster.Executable
 			cluster.Executable = ""
 			for _, expectedOutput := range []string{"Applied.", "Nothing to do"} {
 				killAndRestart(cluster)
@@ -57,6 +58,9 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				}
 			}
 			cluster.Demote(pinned.getVideo())
+			if !release.isFirst { // Its topology would first need the plaintext key.
+				checkAddedNode(t, cluster, releaseExecutable)
+			}
 			cluster.Stop(cluster.GetProcesses()...)
 			if release.isFirst {
 				videos = slices.DeleteFunc(videos, func(stored storedVideo) bool { return stored.Tier == tierDeleted })
@@ -72,6 +76,23 @@ func killAndRestart(cluster *testcluster.Cluster) {
 		node.Kill()
 	}
 	cluster.Start(cluster.GetProcesses()...)
+	cluster.WaitUntilHealthy()
+}
+
+// checkAddedNode adds a node to a finalized cluster, whose other bootstrap maps have the old format version.
+func checkAddedNode(t *testing.T, cluster *testcluster.Cluster, releaseExecutable string) {
+	added := cluster.AppendNode("east-added", "east")
+	cluster.WriteTopology()
+	cluster.Run("cluster", "add", "topology.toml", "--yes")
+	cluster.Run("init", "topology.toml", "--add")
+	cluster.Executable = releaseExecutable
+	_, err := cluster.TryRun(append(added.GetArguments(), "--initialize", "--format-only")...)
+	if err == nil || !strings.Contains(err.Error(), "format version") {
+		t.Errorf("err=%v, expected the old release to reject the added node's map", err)
+	}
+	cluster.Executable = ""
+	added.Format("--initialize")
+	cluster.Start(added)
 	cluster.WaitUntilHealthy()
 }
 
