@@ -34,7 +34,7 @@ type PingRequest struct {
 	ChecksDisks  bool // Asks for PingResponse.DiskStatus.
 }
 
-// PingResponse extends Empty, with which releases up to 0.3.0 answer.
+// PingResponse answers Ping.
 type PingResponse struct {
 	Reserved   uint8
 	DiskStatus Status // StatusDiskFailed or StatusDiskStalled if the peer has no writable volume.
@@ -163,7 +163,7 @@ const (
 	WriteStepCancel
 )
 
-// WriteReplicaRequest is one step of an upload. Release 0.2.0 sends two more fields, an array and an integer.
+// WriteReplicaRequest is one step of an upload. Release 0.4.0 sends two more fields, an array and an integer, and reads neither.
 type WriteReplicaRequest struct {
 	Step       WriteStep
 	UploadKey  [16]byte
@@ -201,7 +201,7 @@ type RenewUploadRequest struct {
 	HasFirstChunk bool // The receiver has acknowledged chunk 0.
 }
 
-// RenewUploadResponse extends Empty, with which release 0.3.0 answers.
+// RenewUploadResponse answers RenewUpload.
 type RenewUploadResponse struct {
 	Reserved      uint8
 	HasLostChunks bool
@@ -306,7 +306,7 @@ type ReleaseRequest struct {
 // Heat is the demand for one video since the previous report.
 type Heat struct {
 	ID        videoid.ID
-	ReadCount uint32
+	ReadCount uint32 // Unused. It keeps the positions of the later fields.
 	Views     float32
 	AgeMillis uint32 // Time since the first of the reads.
 }
@@ -361,7 +361,7 @@ type Summary struct {
 	IsStale                              bool   // The group's slot list changed after the caller's map epoch.
 	DiskSequence                         uint64 // The node's own. IsSynced is void if any node has seen a higher one.
 	HasRecentLoss                        bool   // A replica of an upload that may be in flight can be lost, and not merely late.
-	// FragmentIndexes is a superset of the indexes of the node's fragments, or empty if they are unknown, as up to release 0.3.0.
+	// FragmentIndexes is a superset of the indexes of the node's fragments, or empty if they are unknown.
 	FragmentIndexes clustermap.SlotSet
 	HasAllVolumes   bool // No volume that has failed or is still opening may hold a record of the group.
 	LacksVideos     bool // The node may have no record of a video that was acknowledged from its slot.
@@ -394,7 +394,7 @@ type ListRecordsRequest struct {
 	Group     uint32
 	Inventory Inventory
 	Buckets   uint64
-	// IncludesPromoted adds the replicas of committed videos to InventoryHot. Releases up to 0.3.0 ignore it.
+	// IncludesPromoted adds the replicas of committed videos to InventoryHot.
 	IncludesPromoted bool
 }
 
@@ -432,16 +432,16 @@ type ListVideosResponse struct {
 type Announcement struct {
 	IDs     []videoid.ID
 	HasGap  bool // Earlier deletions were discarded before the receiver got them.
-	IsFirst bool // No earlier announcement of the sender's process has been acknowledged. Releases up to 0.3.0 then pull.
+	IsFirst bool // No earlier announcement of the sender's process has been acknowledged.
 	// HopCounts has, for each of IDs, the number of nodes that it has passed.
 	HopCounts []byte
-	// CopiesHistory is false in releases up to 0.3.0, which need a replay of the recent deletions after IsFirst.
+	// CopiesHistory is always true. Without it, release 0.4.0 replays the recent deletions after IsFirst.
 	CopiesHistory bool
 }
 
 // PullDeletionsRequest asks for the deletions that the responder has logged within AgeMillis, from Cursor on.
 type PullDeletionsRequest struct {
-	Reserved     uint8 // Releases up to 0.3.0 read the request as Empty.
+	Reserved     uint8
 	AgeMillis    int64
 	Cursor       uint64 // Of the responder's previous answer.
 	IsForHistory bool   // Asks instead for every deletion that the responder remembers.

@@ -34,20 +34,20 @@ const (
 	DescribeNode     Method[Empty, Document]                         = 23
 	PullDeletions    Method[PullDeletionsRequest, PulledDeletions]   = 24
 	CrossCheck       Method[CrossCheckRequest, CrossCheckResponse]   = 25
-	ShareDemand      Method[DemandRequest, DemandResponse]           = 29 // Releases up to 0.3.0 answer with an error.
-	ProposeResolver  Method[ResolverProposal, ResolverVote]          = 64 // Releases up to 0.3.0 answer with an error.
+	ShareDemand      Method[DemandRequest, DemandResponse]           = 29
+	ProposeResolver  Method[ResolverProposal, ResolverVote]          = 64
 	FindBytes        Method[IDList, StatusList]                      = 30 // StatusOK if a disk has bytes of the video, StatusMissing if none can.
 	AwaitWrite       Method[AwaitWriteRequest, WriteResponse]        = 33
 	RenewUpload      Method[RenewUploadRequest, RenewUploadResponse] = 34
-	ReadStagedChunk  Method[ReadStagedChunkRequest, StagedChunk]     = 57 // Release 0.3.0 lacks it.
-	FindUpload       Method[FindUploadRequest, FindUploadResponse]   = 71 // Releases up to 0.3.0 answer with an error.
+	ReadStagedChunk  Method[ReadStagedChunkRequest, StagedChunk]     = 57
+	FindUpload       Method[FindUploadRequest, FindUploadResponse]   = 71
 	FindSlowRead     Method[Empty, FindUploadResponse]               = 77 // The same. IsWaiting means a client's read that has waited over 5 s.
 	ProbeNodes       Method[NodeList, NodeList]                      = 43
 	ConfirmCopy      Method[Empty, Empty]                            = 44
 	SumShards        Method[SumShardsRequest, SumShardsResponse]     = 45
 
-	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83 // Releases up to 0.3.0 lack it.
-	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91 // Releases up to 0.3.0 lack it.
+	CompareGroups Method[CompareGroupsRequest, CompareGroupsResponse] = 83
+	DescribeLog   Method[DescribeLogRequest, LogDescription]          = 91
 
 	ReservePinVersion Method[PinVersionRequest, PinVersionResponse] = 92 // Only release 0.4.0 calls it.
 	ReadPins          Method[IDList, PinStates]                     = 93 // Needs clustermap.FormatVersion2.

@@ -101,10 +101,9 @@ func (response *ReadShardsResponse) Release() {
 	}
 }
 
-// AppendTo implements PayloadMessage. It adds two fields, without which a node of release 0.2.0 neither expects
-// RenewUpload nor defers an outcome to AwaitWrite.
+// AppendTo implements PayloadMessage.
 func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 8)
+	appendArrayHeader(vector, 6)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(request.Step))
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.UploadKey[:])
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.ID[:])
@@ -114,8 +113,6 @@ func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
 	for _, node := range request.Forward {
 		vector.Fields = msgp.AppendInt32(vector.Fields, int32(node))
 	}
-	appendArrayHeader(vector, 0)
-	vector.Fields = msgp.AppendUint8(vector.Fields, 1)
 }
 
 // SetOwner implements PayloadMessage.

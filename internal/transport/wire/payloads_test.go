@@ -46,10 +46,6 @@ func TestAppendToEqualsTheGeneratedEncoding(t *testing.T) {
 		for _, message := range []PayloadMessage{&ReadChunksResponse{}, &ReadShardsResponse{}, &WriteReplicaRequest{}, &PutFragmentsRequest{}} {
 			fillRandomly(reflect.ValueOf(message).Elem(), random)
 			expected, _ := message.(msgp.Marshaler).MarshalMsg(nil)
-			if _, hasTrailingFields := message.(*WriteReplicaRequest); hasTrailingFields {
-				expected[0] += 2
-				expected = msgp.AppendUint8(msgp.AppendArrayHeader(expected, 0), 1)
-			}
 			var vector buffer.Vector
 			message.AppendTo(&vector)
 			var actual []byte
