@@ -240,6 +240,7 @@ func (checker *apiChecker) checkRecovery() {
 		return err
 	})
 	checker.call("recoverControllers", http.StatusOK, apiCall{body: "{}"})
+	checker.call("upgradeCluster", http.StatusOK, apiCall{body: `{"apply": true}`}) // A finalized cluster needs no quorum for it.
 	for _, node := range cluster.Nodes[1:] {
 		node.Kill()
 	}
