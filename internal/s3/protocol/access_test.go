@@ -214,3 +214,13 @@ func FuzzParseReadPath(f *testing.F) {
 		}
 	})
 }
+
+func TestPresignedUploadCannotBecomeACopy(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(newPut("secret", "content"))
+	presigned, err := s3.NewPresignClient(f.root).PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: new(testBucket), Key: new("clip")})
+	f.requireSuccess(err)
+	target := strings.TrimPrefix(presigned.URL, "http://"+f.address)
+	f.expectReply(f.sendRequest(http.MethodPut, target, "", "x-amz-copy-source: videos/secret"), http.StatusForbidden, "AccessDenied")
+	f.expectReply(f.sendRequest(http.MethodPut, target, "own"), http.StatusOK, "")
+}

@@ -1,15 +1,27 @@
 package protocol
 
 import (
+	"crypto/tls"
 	"errors"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
-// defaultIdleTimeout equals the time after which a node ends a silent upload.
-const defaultIdleTimeout = 30 * time.Second
+const (
+	// defaultIdleTimeout equals the time after which a node ends a silent upload.
+	defaultIdleTimeout = 30 * time.Second
+	// A connection discards the rest of a refused upload for at most maxLingerTime, or until it is silent for lingerIdleTimeout.
+	maxLingerTime     = time.Minute
+	lingerIdleTimeout = 2 * time.Second
+	// drainedBytes is the size up to which the library discards a refused body itself, and keeps the connection.
+	drainedBytes = 256 << 10
+)
 
 // timeoutListener gives its connections the timeouts that the library has no option for.
 type timeoutListener struct {
@@ -31,6 +43,29 @@ type timeoutConnection struct {
 	net.Conn
 	idleTimeout     time.Duration
 	hasReadDeadline atomic.Bool
+	shouldLinger    atomic.Bool
+}
+
+// setLinger prepares the connection of request, whose response is complete, for being closed.
+func setLinger(request *fasthttp.RequestCtx) {
+	connection := request.Conn()
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	declaredBytes := request.Request.Header.ContentLength()
+	isLarge := declaredBytes > drainedBytes || declaredBytes == -1 // The latter is a chunked body.
+	connection.(*timeoutConnection).shouldLinger.Store(isLarge && request.Response.StatusCode() >= http.StatusBadRequest)
+}
+
+// Close first discards the rest of a refused upload. Unread bytes would reset the connection, and a client that
+// reads only after its last write, as boto3 does, would report the reset instead of the refusal.
+func (c *timeoutConnection) Close() error {
+	if c.shouldLinger.Swap(false) {
+		timer := time.AfterFunc(maxLingerTime, func() { _ = c.Conn.Close() })
+		defer timer.Stop()
+		_, _ = io.Copy(io.Discard, &timeoutConnection{Conn: c.Conn, idleTimeout: lingerIdleTimeout})
+	}
+	return c.Conn.Close()
 }
 
 func (c *timeoutConnection) SetReadDeadline(deadline time.Time) error {

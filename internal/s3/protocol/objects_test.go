@@ -149,8 +149,8 @@ func TestWrongChecksumStoresNothing(t *testing.T) {
 	f.expectNothingStored()
 }
 
-// sendIncompleteRequest sends text, and returns the answer to a half-close or, with shouldStall, to silence.
-func (f *fixture) sendIncompleteRequest(text string, shouldStall bool) reply {
+// sendRawUpload sends text, and returns the answer to a half-close or, with shouldStall, to silence.
+func (f *fixture) sendRawUpload(text string, shouldStall bool) reply {
 	connection, err := net.Dial("tcp", f.address)
 	f.requireSuccess(err)
 	defer connection.Close()
@@ -174,7 +174,7 @@ func TestTruncatedBodyStoresNothing(t *testing.T) {
 				"X-Amz-Trailer: x-amz-checksum-crc32\r\nX-Amz-Decoded-Content-Length: " + strconv.Itoa(sizeBytes),
 		} {
 			for _, body := range []string{chunk, chunk[:len(chunk)-10]} {
-				actual := f.sendIncompleteRequest(framing+"\r\n\r\n"+body, false)
+				actual := f.sendRawUpload(framing+"\r\n\r\n"+body, false)
 				f.expectEqual(fmt.Sprintf("status of framing=%q bodyBytes=%d", framing, len(body)), actual.status/100, 4)
 			}
 		}
@@ -190,7 +190,7 @@ func TestStalledUploadTimesOut(t *testing.T) {
 		CreateBucket: &index.CreateBucket{Name: testBucket, Settings: index.BucketSettings{Policy: []byte(policy)}},
 	})
 	f.requireSuccess(err)
-	f.expectReply(f.sendIncompleteRequest("Content-Length: 90000\r\n\r\n"+generateContent(9000), true), http.StatusBadRequest, "RequestTimeout")
+	f.expectReply(f.sendRawUpload("Content-Length: 90000\r\n\r\n"+generateContent(9000), true), http.StatusBadRequest, "RequestTimeout")
 	f.expectNothingStored()
 }
 
@@ -344,4 +344,22 @@ func TestReadOfACollectedExtentRepeatsTheLookup(t *testing.T) {
 		next.ServeHTTP(writer, request)
 	})
 	f.expectContent(s3.GetObjectInput{Key: new("clip")}, "newer")
+}
+
+func TestRefusalReachesAClientThatFirstSendsItsWholeBody(t *testing.T) {
+	f := startFixture(t)
+	const sizeBytes = 32 << 20 // More than the sockets buffer.
+	actual := f.sendRawUpload(fmt.Sprintf("Content-Length: %d\r\n\r\n%s", sizeBytes, make([]byte, sizeBytes)), true)
+	f.expectReply(actual, http.StatusForbidden, "AccessDenied")
+}
+
+func TestStoredHeaderStaysOneField(t *testing.T) {
+	f := startFixture(t)
+	f.allowAnonymousAccess()
+	for _, name := range []string{contentDispositionHeader, contentTypeHeader, contentEncodingHeader} {
+		f.expectReply(f.postForm(name, "a\r\nSet-Cookie: b"), http.StatusNoContent, "")
+		for _, path := range []string{"/videos/clip", f.signReadPath("clip", "clip", time.Hour)} {
+			f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, "content", "Set-Cookie: ")
+		}
+	}
 }

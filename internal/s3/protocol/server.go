@@ -111,6 +111,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 	if mediaType == videoid.MediaTypeUnknown || mediaType.IsXML() {
 		header.Set("Content-Security-Policy", "sandbox")
 	}
+	setLinger(c.RequestCtx())
 	s.metrics.recordRequest(c, time.Since(startedAt))
 	return err
 }
