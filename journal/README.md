@@ -360,6 +360,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [`HEAD`, `upload --resume` and a repeated `export` missed damage that no node had noticed](latent-damage-confirmed.md)
 - [`OPTIONS *` bypassed the admin listener's framing check](options-asterisk-bypassed-framing-check.md)
 - [`bench prepare` ended at the first `504`](bench-prepare-ended-at-504.md)
+- ["Hottest videos" showed the policy's average](current-view-rate.md)
 - [`coralreel_demotions_total` counted videos twice](demotions-counted-twice.md)
 - [`delete` ignored further IDs in one argument](several-ids-in-one-argument.md)
 - [`demote` and `import` ignored `pause-demotion`](demotion-while-paused.md)

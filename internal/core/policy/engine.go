@@ -119,11 +119,6 @@ func (e *Engine) Reset(video Video) {
 	e.revision++
 }
 
-// GetViewRate returns the predicted views per second of video in this region.
-func (e *Engine) GetViewRate(video Video, now time.Time) float64 {
-	return e.predictRate(video, e.getHeat(video, now), now) / e.config.HalfLife.Seconds()
-}
-
 func (e *Engine) getHeat(video Video, now time.Time) heat.Heat {
 	return e.table.GetHeat(video.Key, e.convertTime(now))
 }

@@ -188,7 +188,7 @@ func TestViewRateFollowsDemand(t *testing.T) {
 		for end := now + 12; now < end; now += 1 / viewsPerHalfLife {
 			engine.RecordViews(video, 1, getTestTime(now))
 		}
-		if actual := engine.GetViewRate(video, getTestTime(now)) * DefaultHalfLife.Seconds(); math.Abs(actual/viewsPerHalfLife-1) > 0.1 {
+		if actual := engine.Explain(video, nil, getTestTime(now)).ViewRate; math.Abs(actual/viewsPerHalfLife-1) > 0.1 {
 			t.Errorf("viewsPerHalfLife=%g, expected %g", actual, viewsPerHalfLife)
 		}
 	}
@@ -199,7 +199,7 @@ func TestInvalidReadsLeaveHeatFinite(t *testing.T) {
 	for _, views := range []float64{math.NaN(), math.Inf(1), -5, 1} {
 		engine.RecordViews(video, views, testStart)
 	}
-	if rate := engine.GetViewRate(video, testStart); !(rate > 0 && rate < 1) || engine.ShouldPromote(video, testStart) {
+	if rate := engine.Explain(video, nil, testStart).ViewRate / DefaultHalfLife.Seconds(); !(rate > 0 && rate < 1) || engine.ShouldPromote(video, testStart) {
 		t.Errorf("explanation=%+v", engine.Explain(video, nil, testStart))
 	}
 }

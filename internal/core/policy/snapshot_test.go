@@ -53,7 +53,7 @@ func TestOutdatedSnapshotRestoresOnlyPins(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if rate := engine.GetViewRate(newOldVideo(20), now); rate != 0 || !info.Pins[99].Equal(getTestTime(1000)) {
+		if rate := engine.Explain(newOldVideo(20), nil, now).ViewRate; rate != 0 || !info.Pins[99].Equal(getTestTime(1000)) {
 			t.Errorf("halfLife=%s viewRate=%g pins=%v", halfLife, rate, info.Pins)
 		}
 	}

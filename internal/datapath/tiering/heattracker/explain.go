@@ -63,13 +63,13 @@ func (tracker *Tracker) handleExplain(_ context.Context, _ peer.Origin, request 
 	return &wire.Document{JSON: document}, err
 }
 
-// HotVideo is a video with its predicted demand.
+// HotVideo is a video with its current view rate.
 type HotVideo struct {
 	ID             string  `json:"id"`
 	ViewsPerSecond float64 `json:"views_per_second"`
 }
 
-// ListHottestVideos returns the limit most viewed replicas of the groups that this node owns.
+// ListHottestVideos returns the limit currently most viewed replicas of the groups that this node owns.
 func (tracker *Tracker) ListHottestVideos(limit int) []HotVideo {
 	view := tracker.Network.GetView()
 	var hottest []HotVideo

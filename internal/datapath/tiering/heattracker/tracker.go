@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/heat"
 	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -47,6 +48,7 @@ type Tracker struct {
 
 	mutex           sync.Mutex
 	engine          *policy.Engine
+	currentRates    *heat.RateMeter
 	resets          map[pin.Key]heatReset
 	resetsRemovedAt time.Time
 	savedAt         time.Time
@@ -60,7 +62,8 @@ func Open(options Options) *Tracker {
 	now := time.Now()
 	tracker := &Tracker{
 		Options: options, snapshotInterval: max(options.HalfLife/4, minSnapshotInterval),
-		resets: map[pin.Key]heatReset{}, savedAt: now, videoLocks: map[uint64]chan struct{}{},
+		resets: map[pin.Key]heatReset{}, currentRates: heat.NewRateMeter(now),
+		savedAt: now, videoLocks: map[uint64]chan struct{}{},
 	}
 	leadTime := min(releaseLeadIntervals*tracker.GetEvaluationInterval(), options.HalfLife)
 	tracker.engine = policy.NewEngine(policy.Config{HalfLife: options.HalfLife, ReleaseLeadTime: leadTime}, now)
@@ -110,6 +113,7 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 	tracker.isChanged = true
 	for index := range entries {
 		entry := &entries[index]
+		tracker.currentRates.AddViews(entry.ID.GetHash(), float64(entry.Views), now)
 		if reset, isReset := tracker.resets[pin.GetKey(entry.ID)]; isReset && now.Sub(reset.appliedAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
 			continue
 		}
@@ -142,7 +146,7 @@ func (tracker *Tracker) explainVideo(id videoid.ID, replica localstore.Replica, 
 func (tracker *Tracker) getViewRate(id videoid.ID) float64 {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	return tracker.engine.GetViewRate(tracker.describeVideo(id), time.Now())
+	return tracker.currentRates.GetViewsPerSecond(id.GetHash(), time.Now())
 }
 
 func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
