@@ -172,6 +172,8 @@ func testErrors(t *testing.T, cluster *admintest.Cluster) {
 		{"GET " + formatPath(deleted) + "/placement", "", 410, "deleted"},
 		{"GET " + formatPath(deleted) + "/explanation", "", 410, "deleted"},
 		{"POST " + formatPath(deleted) + "/demote", "", 410, "deleted"},
+		{"POST " + formatPath(deleted) + "/demote?keep_pins=True", "", 410, "deleted"},
+		{"POST " + formatPath(stored) + "/demote?keep_pins", "", 400, "must be true or false"},
 		{"PUT " + formatPath(deleted), string(deletedContent), 410, "deleted"},
 		{"PUT " + formatPath(ungrouped), "x", 422, "minGroupCount=1048577"},
 		{"PUT /v1/tombstones/" + foreign.String(), "", 404, "same cluster key"},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -92,9 +93,23 @@ func (repairer *Repairer) hasLiveRecords(group uint32) bool {
 // pullPins pulls the pin records of the nodes in pulled, and removes each node for which that fails. A quorum of the
 // remaining nodes has then given this node every acknowledged pin, as well as every tombstone.
 func (repairer *Repairer) pullPins(ctx context.Context, round *summaryRound, group uint32, pulled map[clustermap.NodeIndex]wire.Summary) {
-	for _, source := range round.answers[group] {
-		_, isPulled := pulled[source.node]
-		if isPulled && repairer.Pins.PullRecords(ctx, round.view, group, source.node, source.summary.Pins) != nil {
+	sources := round.answers[group]
+	errs := make([]error, len(sources))
+	var pulls sync.WaitGroup
+	for index, source := range sources {
+		if _, isPulled := pulled[source.node]; isPulled {
+			pulls.Go(func() {
+				errs[index] = repairer.Pins.PullRecords(ctx, round.view, group, source.node, source.summary.Pins)
+			})
+		}
+		// Local nodes come first and one at a time, so most records are sent once. Remote ones then share one round trip.
+		if round.view.Nodes[source.node].Region == round.view.Region {
+			pulls.Wait()
+		}
+	}
+	pulls.Wait()
+	for index, source := range sources {
+		if errs[index] != nil {
 			delete(pulled, source.node)
 		}
 	}

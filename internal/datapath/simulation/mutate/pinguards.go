@@ -25,7 +25,7 @@ func listPinGuards() []guard {
 		},
 		{
 			"a candidate is synced only with the pin records", "internal/datapath/repair/summary.go",
-			"delete(pulled, source.node)", "continue",
+			"delete(pulled, source.node)", "_ = source",
 			"TestReplacedCandidatesAreNoReadQuorumBeforeTheirPull",
 		},
 		{

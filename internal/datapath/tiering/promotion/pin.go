@@ -43,9 +43,12 @@ func (promoter *Promoter) Pin(ctx context.Context, ids []videoid.ID, regions []i
 	writes := promoter.Pins.WriteRequest(ctx, pinstore.Request{
 		IDs: ids, Regions: regions, Duration: duration, CheckVideo: func(int) error { return ctx.Err() },
 	})
-	for len(errs) < len(ids) {
+	for len(errs) < len(ids) && ctx.Err() == nil {
 		batch, _ := replicate.CutBatch(ids[len(errs):], func(id videoid.ID) videoid.ID { return id })
 		errs = append(errs, promoter.createReplicas(ctx, batch, regions, writes[len(errs):])...)
+	}
+	for _, write := range writes[len(errs):] {
+		errs = append(errs, cmp.Or(write.Err, ctx.Err()))
 	}
 	return errs
 }
