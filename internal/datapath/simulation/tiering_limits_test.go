@@ -76,12 +76,31 @@ func TestDemotionIsCountedIfSecondCoordinatorDropsLowestReplica(t *testing.T) {
 		cluster.requireSuccess(cluster.demoteVideo(cluster.getHolder(2), subject))
 		cluster.requireSuccess(<-firstResult)
 		cluster.requireReplicaCount(subject, 0)
-		var violation error
-		if demotionCount := cluster.countDemotions() - initialCount; demotionCount < 1 {
-			violation = fmt.Errorf("demotionCount=%v, expected 1", demotionCount)
+		if demotionCount := cluster.countDemotions() - initialCount; demotionCount != 1 {
+			t.Errorf("demotionCount=%v, expected 1", demotionCount)
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
+}
+
+// The first attempt goes on without the lowest holder, and a later one releases its replica.
+func TestDemotionIsCountedOnceIfLowestHolderIsLate(t *testing.T) {
+	for _, method := range []uint8{uint8(wire.Commit), uint8(wire.Release)} {
+		for _, delay := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
+			t.Run(fmt.Sprintf("method=%d,delay=%v", method, delay), func(t *testing.T) {
+				simulateScenario(t, func(cluster *cluster) {
+					subject, holder := cluster.createHotVideo(), cluster.getHolder(0)
+					cluster.delaySteps(delay, func(current step) bool { return current.method == method && current.process.node == holder })
+					cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(0), subject))
+					cluster.setInterceptor(nil)
+					time.Sleep(2 * time.Minute)
+					cluster.requireReplicaCount(subject, 0)
+					if demotionCount := cluster.countDemotions(); demotionCount != 1 {
+						t.Errorf("demotionCount=%v, expected 1", demotionCount)
+					}
+				})
+			})
+		}
+	}
 }
 
 // Each holder takes 11 s to read its fragment back, as for a large video on a slow disk.
@@ -114,19 +133,22 @@ func TestDrainMovesPromotedReplicasAtTheRepairRate(t *testing.T) {
 		}
 		cluster.drainNodes(cluster.getHolder(0))
 		receiver, drainedAt := cluster.getHolder(0), time.Now()
-		var firstReceivedAt time.Time
+		var arrivalTimes []time.Time
 		for ; len(videos) > 0; time.Sleep(10 * time.Millisecond) {
 			videos = slices.DeleteFunc(videos, func(subject *video) bool { return cluster.getRecords(receiver, subject)&replicaRecord != 0 })
-			if len(videos) < videoCount && firstReceivedAt.IsZero() {
-				firstReceivedAt = time.Now()
+			for len(arrivalTimes) < videoCount-len(videos) {
+				arrivalTimes = append(arrivalTimes, time.Now())
 			}
 			if time.Since(drainedAt) > 2*time.Minute {
 				t.Fatalf("node=%s lacks replicaCount=%d", receiver.name, len(videos))
 			}
 		}
 		var violation error
-		if elapsed := time.Since(firstReceivedAt); elapsed < 2*time.Second {
-			violation = fmt.Errorf("movedBytes=%d in elapsed=%v", videoCount*sizeBytes, elapsed)
+		// Each half is checked, because a pause between two unlimited bursts is no rate limit.
+		for index, arrivedAt := range arrivalTimes[videoCount/2-1:] {
+			if elapsed := arrivedAt.Sub(arrivalTimes[index]); elapsed < time.Second {
+				violation = fmt.Errorf("movedBytes=%d in elapsed=%v", videoCount/2*sizeBytes, elapsed)
+			}
 		}
 		knownbug.ExpectFailure(t, violation)
 	})

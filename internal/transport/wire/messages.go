@@ -278,6 +278,7 @@ type Vote struct {
 	IsReleased   bool  // The node has recently dropped its replica for a request with IsLastRelease.
 	AgeMillis    int64 // Of the replica, or of that release.
 	IsPinned     bool  // In any region.
+	IsCounted    bool  // With IsReleased: the node has counted the demotion.
 }
 
 // CommitResponse answers a Commit request.
@@ -294,6 +295,7 @@ type VerifiedFragments struct {
 	Reserved           int64
 	PinVersion         int64 // With ResetsHeat: the pin.Entry.Version of the demotion.
 	HasAbsentCandidate bool  // Only release 0.4.0 sets and reads it.
+	CountsDemotion     bool  // The receiver counts a demotion if it drops the replica. Release 0.4.0 ignores it.
 }
 
 // ReleaseRequest asks a holder to drop replicas.

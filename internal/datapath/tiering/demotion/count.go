@@ -8,33 +8,47 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
+
+// A demotion is counted by the holder of its lowest replica, when it drops that. A replica is dropped only once, however
+// many coordinators ask for it. A coordinator that starts amid another's releases learns from the votes whether that
+// drop has happened.
 
 // maxReleaseAge is the duration of a lease, within which a coordinator's other releases of a video end.
 const maxReleaseAge = 10 * time.Second
 
-// releaseLog holds the time of each recent release that was to make its video cold, by ID.GetHash. With it, a coordinator that
-// starts amid another's releases selects the same slot to count the demotion by. It is safe for concurrent use.
-type releaseLog struct {
-	mutex      sync.Mutex
-	releasedAt map[uint64]time.Time
+type loggedRelease struct {
+	releasedAt time.Time
+	isCounted  bool
 }
 
-func (log *releaseLog) addReleases(ids []videoid.ID, now time.Time) {
+// releaseLog holds each recent release that was to make its video cold, by ID.GetHash. It is safe for concurrent use.
+type releaseLog struct {
+	mutex    sync.Mutex
+	releases map[uint64]loggedRelease
+}
+
+func (log *releaseLog) addReleases(videos []wire.VerifiedFragments, now time.Time) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	maps.DeleteFunc(log.releasedAt, func(_ uint64, releasedAt time.Time) bool { return now.Sub(releasedAt) > maxReleaseAge })
-	for _, id := range ids {
-		log.releasedAt[id.GetHash()] = now
+	maps.DeleteFunc(log.releases, func(_ uint64, release loggedRelease) bool { return now.Sub(release.releasedAt) > maxReleaseAge })
+	for _, video := range videos {
+		log.releases[video.ID.GetHash()] = loggedRelease{releasedAt: now, isCounted: video.CountsDemotion}
 	}
 }
 
-func (log *releaseLog) findRelease(id videoid.ID, now time.Time) (age time.Duration, isFound bool) {
+// describeRelease adds a video's recent release, if there is one, to the vote of a node without its replica.
+func (log *releaseLog) describeRelease(id videoid.ID, vote *wire.Vote, now time.Time) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	age = now.Sub(log.releasedAt[id.GetHash()])
-	return age, age <= maxReleaseAge
+	release := log.releases[id.GetHash()]
+	if age := now.Sub(release.releasedAt); age <= maxReleaseAge {
+		vote.IsReleased = true
+		vote.IsCounted = release.isCounted
+		vote.AgeMillis = age.Milliseconds()
+	}
 }
 
 // slotVote is the vote of one slot's holder.
@@ -43,9 +57,20 @@ type slotVote struct {
 	slot int
 }
 
-// findConcurrentReleases returns the slots that another coordinator of the same demotion has released. A release from before
-// one of the remaining replicas was stored belongs to an earlier demotion.
-func findConcurrentReleases(votes []slotVote) (slots clustermap.SlotSet) {
+// selectCountingSlot returns the slot whose holder counts the demotion of video, or no slot.
+func selectCountingSlot(view peer.View, video *demotion) clustermap.SlotSet {
+	releasedSlots, isCounted := findConcurrentReleases(video.votes)
+	wasReplicated := hasRegionalPair(view, video.replicas|releasedSlots, video.markers)
+	if isCounted || !wasReplicated || hasRegionalPair(view, video.replicas&video.neededSlots, video.markers) {
+		return 0
+	}
+	dueSlots := video.replicas &^ video.neededSlots
+	return dueSlots & -dueSlots
+}
+
+// findConcurrentReleases returns the slots that another coordinator of the same demotion has released, and whether one
+// of them has counted it. A release from before one of the remaining replicas was stored belongs to an earlier demotion.
+func findConcurrentReleases(votes []slotVote) (slots clustermap.SlotSet, isCounted bool) {
 	minReplicaAgeMillis := int64(math.MaxInt64)
 	for _, vote := range votes {
 		if vote.HasReplica {
@@ -55,7 +80,20 @@ func findConcurrentReleases(votes []slotVote) (slots clustermap.SlotSet) {
 	for _, vote := range votes {
 		if vote.IsReleased && vote.AgeMillis < minReplicaAgeMillis {
 			slots = slots.With(vote.slot)
+			isCounted = isCounted || vote.IsCounted
 		}
 	}
-	return slots
+	return slots, isCounted
+}
+
+// hasRegionalPair reports whether a region has two replicas, or one and a candidate that did not answer.
+// Any other replica is left over from a demotion that its holder missed, and that was counted then.
+func hasRegionalPair(view peer.View, replicas, answered clustermap.SlotSet) bool {
+	for region := range clustermap.RegionCount {
+		candidates := view.GetRegionCandidates(region)
+		if regional := replicas & candidates; regional != 0 && (regional|candidates&^answered).Count() >= clustermap.PrimaryCount {
+			return true
+		}
+	}
+	return false
 }

@@ -192,8 +192,8 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 		}
 		if hasReplica {
 			vote.AgeMillis = time.Since(replica.StoredAt).Milliseconds()
-		} else if age, isReleased := demoter.releases.findRelease(id, time.Now()); isReleased {
-			vote.IsReleased, vote.AgeMillis = true, age.Milliseconds()
+		} else {
+			demoter.releases.describeRelease(id, &vote, time.Now())
 		}
 		response.Votes[index] = vote
 	}

@@ -11,7 +11,6 @@ package demotion
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -58,9 +57,9 @@ type Demoter struct {
 func NewDemoter(ctx context.Context, options Options) *Demoter {
 	factory := promauto.With(options.Registerer)
 	demoter := &Demoter{
-		Options: options, ctx: ctx, releases: releaseLog{releasedAt: map[uint64]time.Time{}},
+		Options: options, ctx: ctx, releases: releaseLog{releases: map[uint64]loggedRelease{}},
 		demotionCount: factory.NewCounter(prometheus.CounterOpts{
-			Name: "coralreel_demotions_total", Help: "Videos whose last replicas this node had released.",
+			Name: "coralreel_demotions_total", Help: "Videos that became cold. Of the holders that release a video, one counts it.",
 		}),
 		dueCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "coralreel_demotion_queue_videos", Help: "Replicas on this node that the policy no longer needs.",

@@ -37,6 +37,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			for position, target := range targets {
 				request.Verified[position] = wire.VerifiedFragments{
 					ID: ids[position], Slots: locationsByVideo[target.Index].Fragments, IsLastRelease: videos[target.Index].neededSlots == 0,
+					CountsDemotion: selectCountingSlot(view, videos[target.Index]).Has(target.Slot),
 				}
 				if awaitRecord := videos[target.Index].awaitRecord; awaitRecord != nil { // For all videos of a batch, or none.
 					request.ResetsHeat = true
@@ -49,28 +50,16 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 	if coordinator.isForced { // A holder that reports its stalled disk needs no further attempt.
 		batch.ExtraGracePeriod = diskmonitor.StallTimeout
 	}
-	remaining, dropped := make([]clustermap.SlotSet, len(videos)), make([]clustermap.SlotSet, len(videos))
-	for index, video := range videos {
-		remaining[index], video.failures = video.replicas, nil
+	for _, video := range videos {
+		video.failures = nil
 	}
 	for target, status := range batch.Scatter(ctx, view, replicate.GetBulkOptions()) {
-		if status == wire.StatusOK {
-			dropped[target.Index] = dropped[target.Index].With(target.Slot)
-		}
-		if status == wire.StatusOK || status == wire.StatusMissing {
-			remaining[target.Index] = remaining[target.Index].Without(target.Slot)
-		} else {
+		if status != wire.StatusOK && status != wire.StatusMissing {
 			coordinator.recordStatus(videos[target.Index], target.Slot, status)
 		}
 	}
 	var misplaced []wire.VerifiedFragments
 	for index, video := range videos {
-		// Of racing coordinators, the one that dropped the replica in the lowest slot counts the demotion.
-		released := video.replicas&^remaining[index] | findConcurrentReleases(video.votes)
-		if lowestReplica := released & -released; dropped[index]&lowestReplica != 0 &&
-			hasRegionalPair(view, video.replicas, video.markers) && !hasRegionalPair(view, remaining[index], video.markers) {
-			coordinator.demotionCount.Inc()
-		}
 		if !view.IsStripeDurable(video.id.GetGroup(), locationsByVideo[index].Fragments) {
 			video.failures = locationsByVideo[index].Failures
 			for slot := range (locationsByVideo[index].Answered &^ locationsByVideo[index].Fragments).All() {
@@ -128,18 +117,6 @@ func (demoter *Demoter) releaseOwnReplicas(lease uint64, verified []wire.Verifie
 	return errs
 }
 
-// hasRegionalPair reports whether a region has two replicas, or one and a candidate that did not answer.
-// Any other replica is left over from a demotion that its holder missed, and that was counted then.
-func hasRegionalPair(view peer.View, replicas, answered clustermap.SlotSet) bool {
-	for region := range clustermap.RegionCount {
-		candidates := view.GetRegionCandidates(region)
-		if regional := replicas & candidates; regional != 0 && (regional|candidates&^answered).Count() >= clustermap.PrimaryCount {
-			return true
-		}
-	}
-	return false
-}
-
 func (demoter *Demoter) handleRelease(ctx context.Context, origin peer.Origin, request *wire.ReleaseRequest) (*wire.StatusList, error) {
 	if request.ResetsHeat {
 		demoter.Pins.ApplyDemotions(request.Verified)
@@ -186,7 +163,7 @@ func (demoter *Demoter) releaseUnpinned(ctx context.Context, ids []videoid.ID, r
 	}
 	defer unlock()
 	statuses := make([]wire.Status, len(ids))
-	var lastIDs []videoid.ID
+	var lastReleases []wire.VerifiedFragments
 	unpinned, indexes := make([]wire.VerifiedFragments, 0, len(ids)), make([]int, 0, len(ids))
 	for index, verified := range request.Verified {
 		if demoter.Pins.IsPinned(verified.ID) {
@@ -194,13 +171,16 @@ func (demoter *Demoter) releaseUnpinned(ctx context.Context, ids []videoid.ID, r
 			continue
 		}
 		unpinned, indexes = append(unpinned, verified), append(indexes, index)
-		if verified.IsLastRelease && demoter.Local.HasReplica(verified.ID) {
-			lastIDs = append(lastIDs, verified.ID)
+		if (verified.IsLastRelease || verified.CountsDemotion) && demoter.Local.HasReplica(verified.ID) {
+			lastReleases = append(lastReleases, verified)
 		}
 	}
-	demoter.releases.addReleases(lastIDs, time.Now())
+	demoter.releases.addReleases(lastReleases, time.Now())
 	for position, err := range demoter.releaseOwnReplicas(request.Lease, unpinned, epoch) {
 		statuses[indexes[position]] = wire.GetStatus(err)
+		if err == nil && unpinned[position].CountsDemotion {
+			demoter.demotionCount.Inc()
+		}
 	}
 	return statuses, nil
 }
