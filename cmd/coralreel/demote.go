@@ -31,7 +31,11 @@ the pin and released some replicas: the error says so. It needs the admin token.
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runTierChanges(command, flags, arguments, "demotions", (*admin.Client).Demote)
+		ids, err := parseVideoIDs(arguments)
+		if err != nil {
+			return err
+		}
+		return runTierChanges(command, flags, ids, "demotions", (*admin.Client).Demote)
 	}
 	return command
 }
@@ -44,12 +48,8 @@ func computeTierChangeConcurrency(largestBytes int64) int {
 }
 
 // runTierChanges applies change to the videos in parallel, and prints the results in argument order.
-func runTierChanges(command *cobra.Command, flags *clientFlags, arguments []string, noun string,
+func runTierChanges(command *cobra.Command, flags *clientFlags, ids []videoid.ID, noun string,
 	change func(*admin.Client, context.Context, videoid.ID) error) error {
-	ids, err := parseVideoIDs(arguments)
-	if err != nil {
-		return err
-	}
 	cluster, err := flags.connectAdmin(command)
 	if err != nil {
 		return err

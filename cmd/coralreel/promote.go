@@ -3,10 +3,13 @@ package main
 import (
 	"context"
 	"errors"
+	"net/http"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -36,13 +39,62 @@ It needs the admin token.`,
 			}
 			durationText = duration.String()
 		}
-		return runTierChanges(command, flags, arguments, "promotions", func(cluster *admin.Client, ctx context.Context, id videoid.ID) error {
-			response, err := cluster.Promote(ctx, admin.PromotionRequest{IDs: []string{id.String()}, Regions: regions, Duration: durationText})
-			if cause, hasFailed := response.Failures[id.String()]; hasFailed {
-				return errors.New(cause)
-			}
+		ids, err := parseVideoIDs(arguments)
+		if err != nil {
 			return err
+		}
+		batches := planPromotionBatches(ids, admin.PromotionRequest{Regions: regions, Duration: durationText})
+		return runTierChanges(command, flags, ids, "promotions", func(cluster *admin.Client, ctx context.Context, id videoid.ID) error {
+			return batches[id].promoteVideo(ctx, cluster, id)
 		})
 	}
 	return command
+}
+
+// A request costs about 25 calls and nine fsyncs, however few videos it has. A node copies only maxPromotionBatchBytes
+// of a request at a time, so larger videos are faster in separate ones.
+const (
+	maxPromotionBatchCount = 16
+	maxPromotionBatchBytes = 32 << 20
+)
+
+// promotionBatch is one request for several videos, which the first of them sends.
+type promotionBatch struct {
+	request   admin.PromotionRequest
+	sizeBytes int64
+
+	sendOnce sync.Once
+	response admin.PromotionResponse
+	err      error
+}
+
+// planPromotionBatches groups consecutive videos into requests like template, and returns the batch of each.
+func planPromotionBatches(ids []videoid.ID, template admin.PromotionRequest) map[videoid.ID]*promotionBatch {
+	batches := make(map[videoid.ID]*promotionBatch, len(ids))
+	batch := &promotionBatch{request: template}
+	for _, id := range ids {
+		if len(batch.request.IDs) == maxPromotionBatchCount || batch.sizeBytes+id.GetSizeBytes() > maxPromotionBatchBytes {
+			batch = &promotionBatch{request: template}
+		}
+		batch.request.IDs = append(batch.request.IDs, id.String())
+		batch.sizeBytes += id.GetSizeBytes()
+		batches[id] = batch
+	}
+	return batches
+}
+
+func (batch *promotionBatch) promoteVideo(ctx context.Context, cluster *admin.Client, id videoid.ID) error {
+	batch.sendOnce.Do(func() { batch.response, batch.err = cluster.Promote(ctx, batch.request) })
+	response, err := batch.response, batch.err
+	// One ID of another cluster makes a node refuse the whole request.
+	statusError, isAnswered := errors.AsType[*client.StatusError](err)
+	if isAnswered && statusError.StatusCode == http.StatusBadRequest && len(batch.request.IDs) > 1 {
+		request := batch.request
+		request.IDs = []string{id.String()}
+		response, err = cluster.Promote(ctx, request)
+	}
+	if cause, hasFailed := response.Failures[id.String()]; hasFailed {
+		return errors.New(cause)
+	}
+	return err
 }

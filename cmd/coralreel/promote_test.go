@@ -1,0 +1,43 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/api/admin"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+)
+
+func TestPromoteSharesRequestsAndIsolatesForeignID(t *testing.T) {
+	fixture := newAdminFixture(t, map[string]any{})
+	var ids []string
+	for index := range 2*maxPromotionBatchCount + 1 {
+		ids = append(ids, fixture.AddVideo([]byte{byte(index)}, "video/mp4"))
+	}
+	var requestCount, promotedCount atomic.Int64
+	fixture.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		var body admin.PromotionRequest
+		if json.NewDecoder(request.Body).Decode(&body) == nil {
+			requestCount.Add(1)
+		}
+		if slices.Contains(body.IDs, ids[0]) {
+			httputil.WriteProblem(writer, http.StatusBadRequest, "invalid video ID")
+			return
+		}
+		promotedCount.Add(int64(len(body.IDs)))
+		_, _ = writer.Write([]byte("{}"))
+	})
+	fixture.checkOutput("promote "+strings.Join(ids[1:], " "), exitSuccess)
+	if requestCount.Load() != 2 || promotedCount.Load() != 2*maxPromotionBatchCount {
+		t.Errorf("requestCount=%d promotedCount=%d, expected two full batches", requestCount.Load(), promotedCount.Load())
+	}
+	promotedCount.Store(0)
+	fixture.checkOutput("promote --json "+strings.Join(ids, " "), exitFailure, ids[0]+`","succeeded":false`, "1 of 33 promotions failed")
+	if promotedCount.Load() != 2*maxPromotionBatchCount {
+		t.Errorf("promotedCount=%d, expected every video but the foreign one", promotedCount.Load())
+	}
+}
