@@ -124,6 +124,16 @@ func TestReleaseUnderOldSlotListDropsNothing(t *testing.T) {
 		go func() { _ = cluster.demoteVideo(coordinator, subject) }()
 		time.Sleep(time.Second)
 		cluster.crashNodes(coordinator)
+		// The holders have the demotion's record, and would otherwise release under the new slot list themselves.
+		cluster.setInterceptor(func(current step) error {
+			if isRequest(current, wire.Commit) {
+				return errInjected
+			}
+			if isRequest(current, wire.Release) {
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		})
 		cluster.drainNodes(cluster.getHolder(8))
 		time.Sleep(10 * time.Second)
 		cluster.requireRecords(cluster.getHolder(0), subject, replicaRecord|markerRecord|1<<0)
