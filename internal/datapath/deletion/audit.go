@@ -20,6 +20,8 @@ import (
 // was acknowledged by candidates that exceed the fault budget, and that have all stopped since. So each node monitors its
 // predecessor in its region's ring. If that stops or restarts, the node audits the predecessor's groups. If the candidates
 // of one that are silent or have restarted exceed the budget, it floods a gap marker, which is a gap for every node.
+//
+// A busy node counts as alive. So an overload causes no marker, and leaves the budget of calls to the audits of real losses.
 
 const (
 	// auditDelay is how long a loss must exceed the budget, so that nodes can reconnect after a cut or a pause.
@@ -33,6 +35,8 @@ const (
 	// restartWindow is how long after a loss a restart counts as a part of it. An audit can run much later, after a
 	// pause or a cut, and must not add up the steps of a rolling restart.
 	restartWindow = deliveryDeadline
+	// certainLossDelay is the silence of the predecessor after which its audit runs without tokens in the call budget.
+	certainLossDelay = 10 * time.Second
 )
 
 // gapMarkerPrefix is format version 0 and the last group number, which no video has. A marker is otherwise logged,
@@ -80,20 +84,37 @@ func (feed *Feed) runAudits(ctx context.Context) {
 		if state.budget.hasTokens() {
 			state.remainingRoundCount = verdictRoundCount
 		}
-		if view.Nodes[view.Self].State == clustermap.StateRemoved || state.remainingRoundCount == 0 {
-			state.resetAuditDelays()
+		if view.Nodes[view.Self].State == clustermap.StateRemoved {
 			return
 		}
-		state.remainingRoundCount--
 		if state.ringEpoch != view.Epoch {
 			state.ringEpoch, state.predecessors, state.senders = view.Epoch, listPredecessors(view.Map, view.Self), listRemoteSenders(view.Map, view.Self)
 		}
+		if state.remainingRoundCount == 0 {
+			if !state.hasCertainLoss(ctx, view) {
+				state.resetAuditDelays()
+				return
+			}
+			state.remainingRoundCount = verdictRoundCount
+		}
+		state.remainingRoundCount--
 		state.monitorPredecessors(ctx, view)
 		if len(state.audits) > 0 && state.auditGroups(ctx, view, startedAt) && ctx.Err() == nil {
 			clear(state.audits)
 			feed.Publish([]videoid.ID{newGapMarker()})
 		}
 	})
+}
+
+// hasCertainLoss reports whether the monitored node has restarted, or has been silent for longer than congestion explains.
+func (state *auditor) hasCertainLoss(ctx context.Context, view peer.View) bool {
+	if state.monitored == clustermap.NoNode {
+		return false
+	}
+	if startedAt, hasAnswered := fetchStartTimes(ctx, view, []clustermap.NodeIndex{state.monitored})[state.monitored]; hasAnswered {
+		return startedAt.After(state.answeredAt)
+	}
+	return !isBusy(view, state.monitored) && view.GetSilenceDuration(state.monitored) >= certainLossDelay
 }
 
 // monitorPredecessors schedules the audits for the monitored node if it is lost, and for each lost node that directly precedes it.
@@ -111,6 +132,12 @@ func (state *auditor) monitorPredecessors(ctx context.Context, view peer.View) {
 			startTimes = fetchStartTimes(ctx, view, state.predecessors[position:batchEnd])
 		}
 		startedAt, hasAnswered := startTimes[node]
+		if !hasAnswered && monitoredPosition >= 0 && position >= monitoredPosition && isBusy(view, node) {
+			if state.monitored == clustermap.NoNode {
+				state.monitored = node // Its next answer shows whether it has restarted since answeredAt.
+			}
+			return
+		}
 		if hasAnswered && state.monitored == clustermap.NoNode {
 			state.monitored, state.answeredAt = node, time.Now()
 		}
@@ -118,7 +145,12 @@ func (state *auditor) monitorPredecessors(ctx context.Context, view peer.View) {
 			return
 		}
 		if monitoredPosition >= 0 && position >= monitoredPosition {
-			state.scheduleAudits(view, node, answeredAt)
+			// answeredAt can be much older than the stop, if the node was busy.
+			stoppedAfter := startedAt.Add(-restartWindow / 2)
+			if !hasAnswered {
+				stoppedAfter = time.Now().Add(-view.GetSilenceDuration(node))
+			}
+			state.scheduleAudits(view, node, slices.MaxFunc([]time.Time{answeredAt, stoppedAfter}, time.Time.Compare))
 		}
 	}
 }
@@ -166,15 +198,19 @@ func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt
 		return false
 	}
 	reachedNodes, hasWitness := state.probeSilentNodes(ctx, view, nodes, startTimes)
-	for _, node := range reachedNodes {
-		startTimes[node] = time.Time{}
+	if !hasWitness {
+		state.resetAuditDelays()
+		return false
+	}
+	// A node that has just stopped still looks busy, so a busy one prevents the verdict without ending the audit.
+	for _, node := range nodes {
+		if _, hasAnswered := startTimes[node]; !hasAnswered && (isBusy(view, node) || slices.Contains(reachedNodes, node)) {
+			startTimes[node] = time.Time{}
+		}
 	}
 	for group, audit := range state.audits {
-		if !hasWitness || isWithinBudget(group, audit) {
-			audit.exceedingSince = time.Time{}
-			continue
-		}
-		if audit.exceedingSince = cmp.Or(audit.exceedingSince, startedAt); time.Since(audit.exceedingSince) >= auditDelay {
+		audit.exceedingSince = cmp.Or(audit.exceedingSince, startedAt)
+		if time.Since(audit.exceedingSince) >= auditDelay && !isWithinBudget(group, audit) {
 			return true
 		}
 	}

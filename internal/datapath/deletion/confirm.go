@@ -39,6 +39,8 @@ type coverage struct{ since, until time.Time }
 // sourceReport describes the log of a node of another region.
 type sourceReport struct {
 	completeSince time.Time
+	// uncertainty is the duration of a late pull, by which completeSince may be too late. It is zero for any other pull.
+	uncertainty   time.Duration
 	isBehind      bool
 	regionalSince []time.Time // The source's regionalLogs.completeSince.
 }
@@ -99,6 +101,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 	hasCaughtUp := startedAt.Sub(state.disconnectedAt) >= deliveryDeadline && !state.isGapPending
 	ownMissingCount := countMissingLogs(nil, confirmedAt)
 	isTooShort := func(report sourceReport) bool { return report.completeSince.After(confirmedAt) }
+	provesGap := func(report sourceReport) bool { return report.completeSince.Sub(confirmedAt) > report.uncertainty }
 	confirms := func(report sourceReport) bool {
 		hasTwoRegions := ownMissingCount+countMissingLogs(report.regionalSince, confirmedAt) <= maxMissingLogCount
 		return !isTooShort(report) && (!report.isBehind || hasCaughtUp || hasTwoRegions)
@@ -136,7 +139,7 @@ func (state *confirmer) confirmLog(ctx context.Context, view peer.View) {
 		if state.hasHistory() {
 			state.Freshness.UpdateState(func(tracked *freshness.State) { tracked.RecordCatchUp(time.Now(), startedAt) })
 		}
-	case state.isGapPending || slices.ContainsFunc(reports, isTooShort): // A complete log that is behind may have been cut off with this node.
+	case state.isGapPending || slices.ContainsFunc(reports, provesGap): // A complete log that is behind may have been cut off with this node.
 		state.isGapPending = ownMissingCount <= maxMissingLogCount && time.Since(state.disconnectedAt) < reconnectionDelay
 		if !state.isGapPending {
 			state.handleGap(findEarliestStart(reports))
@@ -221,6 +224,9 @@ func (state *confirmer) pullDeletions(ctx context.Context, view peer.View, sourc
 			continue
 		}
 		report := sourceReport{completeSince: cursor.completeSince, isBehind: pulled.IsBehind}
+		if duration := time.Since(sentAt); duration > maxConfirmationAge && !cursor.skippedAt.After(confirmedAt) {
+			report.uncertainty = duration
+		}
 		for _, uptimeMillis := range pulled.RegionalUptimeMillis {
 			report.regionalSince = append(report.regionalSince, getStartTime(uptimeMillis))
 		}

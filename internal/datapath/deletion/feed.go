@@ -24,8 +24,6 @@ const (
 	batchDelay      = 20 * time.Millisecond
 	resendInterval  = 250 * time.Millisecond
 	announceTimeout = 2 * time.Second
-	// replayCount is how many earlier deletions a restarted neighbor gets if it copies no history.
-	replayCount = 1024
 	// Beyond recoveryBurstCount, recoveries start one extra confirmation per recoveryInterval, because congested peers keep flapping.
 	recoveryBurstCount = 8
 	recoveryInterval   = 5 * time.Second
@@ -67,7 +65,6 @@ type neighbor struct {
 	cursor      uint64 // The sequence number of the first deletion that it has not acknowledged.
 	isSending   bool
 	hasAnswered bool // It has acknowledged an announcement of this process.
-	needsReplay bool // It has restarted with release 0.3.0 or earlier, so cursor moves back before the next announcement.
 }
 
 // NewFeed returns a Feed, and registers its handlers.
@@ -135,24 +132,12 @@ func (feed *Feed) markDataStale() {
 	feed.OnGap()
 }
 
-func (feed *Feed) handleAnnounce(_ context.Context, origin peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
-	if announcement.IsFirst && !announcement.CopiesHistory {
-		feed.requestReplay(origin.Name)
-	}
+func (feed *Feed) handleAnnounce(_ context.Context, _ peer.Origin, announcement *wire.Announcement) (*wire.Empty, error) {
 	if announcement.HasGap {
 		feed.handleGap(time.Now())
 	}
 	feed.applyDeletions(announcement)
 	return &wire.Empty{}, nil
-}
-
-func (feed *Feed) requestReplay(name string) {
-	feed.mutex.Lock()
-	defer feed.mutex.Unlock()
-	if node, isNode := feed.followMap().FindNode(name); isNode && feed.neighbors[node] != nil {
-		feed.neighbors[node].needsReplay = true
-		feed.trigger.Fire()
-	}
 }
 
 // applyDeletions publishes deletions, and stores the new ones without waiting for a disk.
@@ -195,9 +180,6 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 	feed.mutex.Lock()
 	view := feed.followMap()
 	for node, target := range feed.neighbors {
-		if target.needsReplay && !target.isSending {
-			target.cursor, target.needsReplay = min(target.cursor, feed.log.findTail(replayCount)), false
-		}
 		if target.cursor == feed.log.getEnd() && target.hasAnswered {
 			continue
 		}
@@ -206,7 +188,7 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 			continue
 		}
 		announcement, end := feed.log.buildAnnouncement(target.cursor, maxBatchSize)
-		announcement.IsFirst, announcement.CopiesHistory, target.isSending = !target.hasAnswered, true, true
+		target.isSending = true
 		sends = append(sends, func() { feed.sendAnnouncement(view, node, target, &announcement, end) })
 	}
 	feed.mutex.Unlock()

@@ -34,7 +34,8 @@ const (
 )
 
 // ErrNoEvidence reports a read that ended before its lookup had a result.
-var ErrNoEvidence = errors.New("this node may have missed a deletion, and too few of the video's holders have confirmed that it is not deleted")
+var ErrNoEvidence = errors.New("this node may have missed a deletion, " +
+	"and too few of the video's holders have confirmed that it is not deleted")
 
 // LookupOptions are the dependencies of Lookups.
 type LookupOptions struct {

@@ -14,14 +14,18 @@ import (
 // A read quorum is a set of synced candidates, under one version of the group, whose complement is within the fault
 // budget. It intersects every set that makes a tombstone durable. The read first asks the smallest one that it can expect
 // to answer, which is normally this region's three candidates and one more. If those fall short, it asks all others.
+//
+// The previous holder of a moving slot drops a tombstone once the current candidates have it. If it were asked after
+// them, the read could miss that tombstone on both sides. So its answer counts only if it precedes their requests.
 type quorumRead struct {
 	clusterMap *clustermap.Map
 	group      uint32
 	// candidates has the current and the previous holders of the candidate slots, in the order of preference.
-	candidates []candidateRequest
-	summaries  map[clustermap.NodeIndex]wire.Summary // Of the candidates that have answered for every video.
-	isDeleted  []bool                                // By video.
-	isMapStale bool
+	candidates            []candidateRequest
+	summaries             map[clustermap.NodeIndex]wire.Summary // Of the candidates that have answered for every video.
+	isDeleted             []bool                                // By video.
+	isMapStale            bool
+	hasAskedCurrentHolder bool
 
 	isDecided bool
 	// verdict is the status of each video for which no tombstone was reported. See getStatus.
@@ -30,6 +34,7 @@ type quorumRead struct {
 
 type candidateRequest struct {
 	node              clustermap.NodeIndex
+	isPrevious        bool // The node holds no candidate slot at present.
 	isSent, isPending bool
 }
 
@@ -46,7 +51,9 @@ func newQuorumRead(clusterMap *clustermap.Map, group uint32, videoCount, region,
 		holders := clusterMap.Groups[group].Slots[slot]
 		for _, node := range []clustermap.NodeIndex{holders.Previous, holders.Node} {
 			if node != clustermap.NoNode && read.findCandidate(node) == nil {
-				read.candidates = append(read.candidates, candidateRequest{node: node})
+				currentSlot, isHolder := clusterMap.FindSlot(group, node)
+				isPrevious := !isHolder || !clusterMap.GetCandidateSlots().Has(currentSlot)
+				read.candidates = append(read.candidates, candidateRequest{node: node, isPrevious: isPrevious})
 			}
 		}
 	}
@@ -64,8 +71,10 @@ func (read *quorumRead) findCandidate(node clustermap.NodeIndex) *candidateReque
 
 // recordReply takes the answers of node, one per video, or nil if its call has failed.
 func (read *quorumRead) recordReply(node clustermap.NodeIndex, answers []wire.TombstoneAnswer) {
-	read.findCandidate(node).isPending = false
-	summary := wire.Summary{IsSynced: true, HasAllVolumes: true}
+	candidate := read.findCandidate(node)
+	candidate.isPending = false
+	isInOrder := !candidate.isPrevious || !read.hasAskedCurrentHolder
+	summary := wire.Summary{IsSynced: isInOrder, HasAllVolumes: isInOrder}
 	hasAnswered := len(answers) > 0
 	for index, answer := range answers {
 		switch answer.Status {
@@ -113,9 +122,21 @@ func (read *quorumRead) decide(verdict wire.Status) {
 func (read *quorumRead) selectNodes(getHealth func(clustermap.NodeIndex) health.State, isOverdue bool) (nodes []clustermap.NodeIndex) {
 	startRequest := func(candidate *candidateRequest) {
 		if !candidate.isSent {
-			*candidate = candidateRequest{node: candidate.node, isSent: true, isPending: true}
+			candidate.isSent = true
+			candidate.isPending = true
+			read.hasAskedCurrentHolder = read.hasAskedCurrentHolder || !candidate.isPrevious
 			nodes = append(nodes, candidate.node)
 		}
+	}
+	awaitsPreviousHolder := false
+	for index := range read.candidates {
+		if candidate := &read.candidates[index]; candidate.isPrevious {
+			startRequest(candidate)
+			awaitsPreviousHolder = awaitsPreviousHolder || candidate.isPending && getHealth(candidate.node) == health.Responsive
+		}
+	}
+	if awaitsPreviousHolder && !isOverdue && !read.hasAskedCurrentHolder {
+		return nodes
 	}
 	expectedSummaries := map[clustermap.NodeIndex]wire.Summary{}
 	for index := range read.candidates {
@@ -124,7 +145,7 @@ func (read *quorumRead) selectNodes(getHealth func(clustermap.NodeIndex) health.
 			expectedSummaries[candidate.node] = summary
 		} else if !isOverdue && getHealth(candidate.node) == health.Responsive && (candidate.isPending || !candidate.isSent) {
 			startRequest(candidate)
-			expectedSummaries[candidate.node] = wire.Summary{IsSynced: true}
+			expectedSummaries[candidate.node] = wire.Summary{IsSynced: !candidate.isPrevious}
 		}
 		if repair.HasTombstoneQuorum(read.clusterMap, read.group, expectedSummaries) {
 			return nodes

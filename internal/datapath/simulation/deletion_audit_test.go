@@ -103,7 +103,7 @@ func TestAuditKeepsCachesWithinFaultBudget(t *testing.T) {
 				}
 			}
 		},
-		"holders of an earlier release": func(cluster *cluster) {
+		"holders that answer only pings": func(cluster *cluster) {
 			holders := cluster.getHolders(1, 2, 3, 4, 5, 6, 7, 8)
 			cluster.setInterceptor(func(current step) error {
 				if isRequest(current, wire.DescribeLog, holders...) {

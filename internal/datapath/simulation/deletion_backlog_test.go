@@ -63,11 +63,13 @@ func TestLateConfirmationWithoutDeletionKeepsCache(t *testing.T) {
 	})
 }
 
-// deleteDuringGap ends a cut after which no log has the deletion of subject. The holders of region 0 take long to pull its tombstone.
-func (cluster *cluster) deleteDuringGap(subject *video) {
+// deleteDuringGap ends a cut after which no log has the deletions of videos. The holders of region 0 take long to pull their tombstones.
+func (cluster *cluster) deleteDuringGap(videos ...*video) {
 	receivers, heal := cluster.listRegionNodes(0), cluster.isolateRegion(0)
 	time.Sleep(2 * downTimeout)
-	cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+	for _, subject := range videos {
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+	}
 	time.Sleep(deletionDelay)
 	cluster.writeCheckpoints()
 	cluster.crashNodes(slices.Concat(cluster.listRegionNodes(1), cluster.listRegionNodes(2))...)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
-	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -27,26 +26,6 @@ func TestSourceWithRestartedRegionConfirmsNothing(t *testing.T) {
 		heal()
 		time.Sleep(deletionDelay)
 		cluster.requireLookupBeforeRead(subject, gateway) // A region and three machines have lost their logs.
-	})
-}
-
-// The gateway stands for a node of release 0.3.0: it gets no history, and its first announcement lacks CopiesHistory.
-func TestRolledBackNodeGetsRecentDeletions(t *testing.T) {
-	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
-		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
-		time.Sleep(deletionDelay)
-		cluster.failSteps(func(current step) bool { return isResponse(current, wire.PullDeletions, gateway) })
-		cluster.crashNodes(gateway)
-		cluster.startNodes(gateway)
-		time.Sleep(deletionDelay)
-		running := cluster.getProcess(gateway)
-		cluster.requireSuccess(running.dataPath.CheckNotDeleted(subject.id))
-		_, err := peer.Call(running.ctx, running.dataPath.Network.GetView(), cluster.getHolder(0).index, wire.Announce,
-			&wire.Announcement{IsFirst: true}, peer.Options{Timeout: time.Second})
-		cluster.requireSuccess(err)
-		if time.Sleep(time.Second); running.dataPath.CheckNotDeleted(subject.id) == nil {
-			cluster.fail(subject, "gateway=%s got no replay of the deletion", gateway.name)
-		}
 	})
 }
 

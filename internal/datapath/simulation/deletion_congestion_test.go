@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -34,7 +33,7 @@ func TestCongestedNodesBoundDeletionCalls(t *testing.T) {
 	})
 }
 
-// The congestion spends the call budget of the audits.
+// The congestion must not spend the call budget of the audits.
 func TestDeletionReachesCachesIfHoldersCrashAfterCongestion(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.DescribeLog) })
@@ -46,6 +45,32 @@ func TestDeletionReachesCachesIfHoldersCrashAfterCongestion(t *testing.T) {
 		}
 		cluster.deleteAndCrashHolders(subject)
 		time.Sleep(deletionDelay)
-		knownbug.ExpectRace(t, cluster.checkNoGatewayServes(subject, cluster.listRunningNodes()...))
+		cluster.requireNoNodeServes(subject)
+	})
+}
+
+func TestOverloadCausesNoGap(t *testing.T) {
+	simulateLargeCache(t, func(cluster *cluster, subject *video) {
+		holders := cluster.getHolders(0, 1, 2, 3, 4, 5, 6, 7, 8)
+		cluster.delaySteps(3*time.Second, func(current step) bool { return isRequest(current, wire.DescribeLog, holders...) })
+		cluster.starveNodes(30 * time.Second)()
+		cluster.requireCachedOnSpareNodes(subject)
+	})
+}
+
+// Each pause of a holder is long enough for an audit, and together they spend its auditor's call budget.
+func TestDeletionReachesCachesLateIfAuditsHaveSpentTheirBudget(t *testing.T) {
+	const maxDelay = 15 * time.Second
+	simulateLargeCache(t, func(cluster *cluster, subject *video) {
+		for round := range 75 {
+			for _, holder := range cluster.getHolders(round%3, 3+round%3, 6+round%3) {
+				time.AfterFunc(2500*time.Millisecond, cluster.pauseNode(holder))
+			}
+			time.Sleep(3 * time.Second)
+		}
+		cluster.requireCachedOnSpareNodes(subject)
+		cluster.deleteAndCrashHolders(subject)
+		time.Sleep(maxDelay - time.Second) // deleteAndCrashHolders has taken the first second.
+		cluster.requireNoNodeServes(subject)
 	})
 }

@@ -16,5 +16,5 @@ type DescribeLogRequest struct {
 // LogDescription answers DescribeLog. It fits in one packet.
 type LogDescription struct {
 	UptimeMillis int64                  // The age of the responder's process, and so of its log.
-	ReachedNodes []clustermap.NodeIndex // Those of ProbedNodes that answered.
+	ReachedNodes []clustermap.NodeIndex // Those of ProbedNodes that answered, or are only busy.
 }

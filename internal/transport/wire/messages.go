@@ -430,15 +430,13 @@ type ListVideosResponse struct {
 	HasFailedVolume bool
 }
 
-// Announcement spreads deletions to every cache.
+// Announcement spreads deletions to every cache. Release 0.4.0 sends one more field, a bool.
 type Announcement struct {
-	IDs     []videoid.ID
-	HasGap  bool // Earlier deletions were discarded before the receiver got them.
-	IsFirst bool // No earlier announcement of the sender's process has been acknowledged.
+	IDs      []videoid.ID
+	HasGap   bool // Earlier deletions were discarded before the receiver got them.
+	Reserved bool
 	// HopCounts has, for each of IDs, the number of nodes that it has passed.
 	HopCounts []byte
-	// CopiesHistory is always true. Without it, release 0.4.0 replays the recent deletions after IsFirst.
-	CopiesHistory bool
 }
 
 // PullDeletionsRequest asks for the deletions that the responder has logged within AgeMillis, from Cursor on.

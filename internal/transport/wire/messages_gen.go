@@ -16,16 +16,15 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0016 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0016])[:])
 	}
 	o = msgp.AppendBool(o, z.HasGap)
-	o = msgp.AppendBool(o, z.IsFirst)
+	o = msgp.AppendBool(o, z.Reserved)
 	o = msgp.AppendBytes(o, z.HopCounts)
-	o = msgp.AppendBool(o, z.CopiesHistory)
 	return
 }
 
@@ -71,9 +70,9 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsFirst, bts, err = msgp.ReadBoolBytes(bts)
+		z.Reserved, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsFirst")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -103,14 +102,6 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CopiesHistory, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CopiesHistory")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -125,7 +116,7 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.HopCounts) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize + msgp.BytesPrefixSize + len(z.HopCounts)
 	return
 }
 

@@ -52,7 +52,9 @@ func main() {
 	}
 }
 
-func listAllGuards() []guard { return slices.Concat(listGuards(), listStoreGuards(), listPinGuards()) }
+func listAllGuards() []guard {
+	return slices.Concat(listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards())
+}
 
 // evaluateGuards evaluates the guards whose description contains options.filter in parallel, and prints the table.
 func evaluateGuards(ctx context.Context, options options) error {

@@ -1,0 +1,73 @@
+package main
+
+// listDeletionGuards returns the guards of the stale marks and the lookups.
+func listDeletionGuards() []guard {
+	const statePath, quorumPath = "internal/datapath/freshness/state.go", "internal/datapath/deletion/quorum.go"
+	return []guard{
+		{
+			"lookup: a gap discards earlier evidence", statePath,
+			"state.evidence = evidenceTable{}", "",
+			"TestLookupBeforeASecondCutIsNoEvidence",
+		},
+		{
+			"lookup: one that was sent before a gap is no evidence", statePath,
+			"evidence.Generation != state.generation", "false",
+			"TestLookupSentBeforeAGapIsNoEvidence",
+		},
+		{
+			"lookup: it expires at a late gateway", statePath,
+			"SentAt) <= LookupValidity", "SentAt) <= time.Minute",
+			"TestLookupOfALateGatewayExpires",
+		},
+		{
+			"lookup: a paused holder marks its responses stale", "internal/datapath/rebuild/resolver.go",
+			"err == nil && wasBehind", "err == nil && wasBehind && false",
+			"TestPausedHolderMarksItsResponsesStale",
+		},
+		{
+			"lookup: a gateway inherits the mark of its source", "internal/datapath/chunkfetch/call.go",
+			"(response.Freshness,", "(wire.FreshnessCurrent,",
+			"TestGatewayInheritsTheMarkOfItsSource",
+		},
+		{
+			"lookup: a rebuild inherits the marks of its shards", "internal/datapath/rebuild/shards.go",
+			"results[index].Freshness", "wire.FreshnessCurrent",
+			"TestEveryOperationNeedsALookupAfterAGap",
+		},
+		{
+			"lookup: a round that began before a gap leaves records stale", statePath,
+			"state.roundGenerations[group] = generation", "state.roundGenerations[group] = state.generation",
+			"TestTombstoneRoundThatBeganBeforeAGapLeavesRecordsStale",
+		},
+		{
+			"lookup: only synced candidates count", quorumPath,
+			"summary.IsSynced && answer.IsSynced", "true",
+			"TestLookupCountsOnlySyncedCandidates",
+		},
+		{
+			"lookup: a quorum needs the current slot list", "internal/datapath/localstore/lookup.go",
+			"local.checkGroupVersion(id.GetGroup(), epoch), ", "",
+			"TestLookupNeedsTheCurrentSlotList",
+		},
+		{
+			"lookup: only pings make a candidate unreachable", quorumPath,
+			"getHealth(candidate.node) != health.Down", "false",
+			"TestLookupTimeoutPermitsNoRead",
+		},
+		{
+			"lookup: no stale cache is served beyond the fault budget", "internal/datapath/deletion/lookup.go",
+			" && lookups.CheckRecords(ctx, id) == nil", "",
+			"TestDeletionReachesCachesWhileEveryHolderStaysDown",
+		},
+		{
+			"lookup: one without a quorum clears no mark", "internal/datapath/deletion/lookup.go",
+			"		lookups.recordEvidence(id, evidence)\n", "		lookups.clearStaleMarks(id, evidence)\n",
+			"TestExceptionsPermitReadsAndClearNoMark",
+		},
+		{
+			"lookup: a busy node counts as alive", "internal/datapath/deletion/describe.go",
+			"return state < health.Unresponsive || state ==", "return false && state ==",
+			"TestOverloadCausesNoGap",
+		},
+	}
+}
