@@ -63,9 +63,6 @@ type consistencyCheck struct {
 
 // Check compares the index with a listing of the store. It can run beside the gateways.
 func (x *Index) Check(ctx context.Context, options CheckOptions) (CheckReport, error) {
-	if options.OrphanAge < 0 {
-		return CheckReport{}, fmt.Errorf("the minimum age of an orphan is negative: age=%s", options.OrphanAge)
-	}
 	c := &consistencyCheck{
 		Index:        x,
 		report:       CheckReport{MissingExtents: []MissingExtent{}, Problems: []string{}},

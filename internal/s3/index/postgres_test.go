@@ -18,3 +18,8 @@ func TestPostgreSQLConformance(t *testing.T) {
 		})
 	}
 }
+
+func BenchmarkPostgreSQL(b *testing.B) {
+	f := newFixture(b, indextest.StartPostgreSQL(b).CreateDatabase)
+	measureIndex(b, f, f.openProcess(f.options), f.openProcess(f.options))
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -63,19 +64,19 @@ func (q *requestQueue) forwardSubmissions(ctx context.Context, database sqldb.Qu
 	if len(encoded) == 0 {
 		return nil
 	}
-	_, err := database.Execute(ctx, "INSERT INTO s3_requests (submissions) VALUES (?)", bytes.Join(encoded, nil))
+	_, err := database.Execute(ctx, "INSERT INTO s3_requests VALUES (?, ?)", time.Now().UnixMilli(), bytes.Join(encoded, nil))
 	return err
 }
 
 // receiveSubmissions moves rows of s3_requests to the queue.
 func (q *requestQueue) receiveSubmissions(ctx context.Context, database sqldb.Querier) error {
+	const selectOldest = "SELECT forwarded_at FROM s3_requests ORDER BY forwarded_at LIMIT ?"
 	// This read spares an idle writer the write lock of SQLite.
-	hasRow, err := sqldb.QueryRow(ctx, database, "SELECT id FROM s3_requests ORDER BY id LIMIT 1", nil, new(int64))
+	hasRow, err := sqldb.QueryRow(ctx, database, selectOldest, []any{1}, new(int64))
 	if err != nil || !hasRow {
 		return err
 	}
-	const statement = `DELETE FROM s3_requests WHERE id IN (SELECT id FROM s3_requests ORDER BY id LIMIT ?)
-		RETURNING submissions`
+	const statement = "DELETE FROM s3_requests WHERE forwarded_at IN (" + selectOldest + ") RETURNING submissions"
 	var received [][]byte
 	err = database.Query(ctx, statement, []any{maxBatchRequestCount}, func(scan sqldb.ScanFunc) error {
 		var joined []byte

@@ -31,13 +31,13 @@ type RebuildOptions struct {
 
 // RebuildReport describes a rebuilt index.
 type RebuildReport struct {
-	Sequence     int64     `json:"sequence"`
-	LastBatchAt  time.Time `json:"last_batch_at"`
-	PageCount    int       `json:"page_count"`
-	SegmentCount int       `json:"segment_count"`
-	ObjectCount  int64     `json:"object_count"`
+	Sequence     int64
+	LastBatchAt  time.Time
+	PageCount    int
+	SegmentCount int
+	ObjectCount  int64
 	// ForeignCount counts the journal videos that names.key does not authenticate.
-	ForeignCount int `json:"foreign_count"`
+	ForeignCount int
 }
 
 // Rebuild fills an empty or stale database from the journal. It only reads the store. The first batch of

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -35,7 +36,7 @@ func readCounters(t testing.TB, database sqldb.Database) counterDeltas {
 	dump := dumpTables(t, database, "s3_videos", "s3_usage")
 	for values := dump["s3_videos"]; len(values) > 0; values = values[columnCounts["s3_videos"]:] {
 		if count := values[1].(int64); count != 0 {
-			counters.referenceCounts[string(values[0].([]byte))] = count
+			counters.referenceCounts[videoid.ID(values[0].([]byte)).String()] = count
 		}
 	}
 	for values := dump["s3_usage"]; len(values) > 0; values = values[columnCounts["s3_usage"]:] {
@@ -103,6 +104,7 @@ func testRebuild(t testing.TB, f *fixture) {
 	requireSuccess(t, err)
 	requireEqual(t, "sequence", report.Sequence, previous.Version-1)
 	requireSuccess(t, f.Close())
+	f.deleteSegment(report.Sequence) // An upload that was not acknowledged may be lost.
 	rebuilt := f.openProcess(options)
 	rebuilt.putObject("new", "text")
 	rebuilt.requireEqualRebuild()
@@ -166,6 +168,34 @@ func testOriginalFencesRebuild(_ testing.TB, f *fixture) {
 	rebuilt.requireFenced()
 	f.putObject("other", "text")
 	f.requireEqualRebuild()
+}
+
+// pausingStore runs an action from pauses between a Stat and its response.
+type pausingStore struct {
+	Store
+	pauses chan func()
+}
+
+func (s pausingStore) Stat(ctx context.Context, videoID string) error {
+	err := s.Store.Stat(ctx, videoID)
+	select {
+	case action := <-s.pauses:
+		action()
+	default:
+	}
+	return err
+}
+
+func testRebuildFencesPausedWriter(t testing.TB, f *fixture) {
+	requireSuccess(t, f.Close())
+	store := pausingStore{f.videos, make(chan func(), 1)}
+	f = f.openProcess(buildOptions(f.options.Database, store))
+	f.putObject("key", "first")
+	options, _ := f.rebuildCopy()
+	rebuilt := f.openProcess(options)
+	store.pauses <- func() { rebuilt.putObjects([]string{"key"}) }
+	f.requireFenced()
+	rebuilt.requireEqualRebuild()
 }
 
 func testUnjournaledRowIsHidden(t testing.TB, f *fixture) {

@@ -23,14 +23,15 @@ var tableDefinitions = []struct{ name, modifier, columns string }{
 	{name: "s3_videos", columns: "video_id BYTEA PRIMARY KEY, reference_count BIGINT NOT NULL, changed_at BIGINT NOT NULL"},
 	{name: "s3_usage", columns: `bucket_id BIGINT PRIMARY KEY, object_count BIGINT NOT NULL,
 		object_bytes BIGINT NOT NULL, part_count BIGINT NOT NULL, part_bytes BIGINT NOT NULL`},
-	{name: "s3_requests", modifier: "UNLOGGED", columns: "id BIGSERIAL PRIMARY KEY, submissions BYTEA NOT NULL"},
+	// s3_requests has no serial column: PostgreSQL 15 can promote a standby with a corrupt unlogged sequence.
+	{name: "s3_requests", modifier: "UNLOGGED", columns: "forwarded_at BIGINT NOT NULL, submissions BYTEA NOT NULL"},
 	{name: "s3_pending", columns: "batch BYTEA NOT NULL"},
 	{name: "s3_outcomes", columns: "sequence BIGINT PRIMARY KEY, outcome BYTEA NOT NULL"},
 	{name: "s3_journal", columns: `video_id BYTEA PRIMARY KEY, kind BIGINT NOT NULL, sequence BIGINT NOT NULL,
 		size_bytes BIGINT NOT NULL, created_at BIGINT NOT NULL`},
 }
 
-var sqliteDialect = strings.NewReplacer("BYTEA", "BLOB", "BIGSERIAL", "INTEGER", "UNLOGGED", "")
+var sqliteDialect = strings.NewReplacer("BYTEA", "BLOB", "UNLOGGED", "")
 
 // replaceSchema replaces the index's tables with empty ones. Until insertHead, they are not an index.
 func replaceSchema(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, key *journal.Key) error {
@@ -40,7 +41,9 @@ func replaceSchema(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, ke
 			"DROP TABLE IF EXISTS "+table.name,
 			fmt.Sprintf("CREATE %s TABLE %s (%s)", table.modifier, table.name, table.columns))
 	}
-	statements = append(statements, "CREATE INDEX s3_garbage ON s3_videos (changed_at) WHERE reference_count = 0")
+	statements = append(statements,
+		"CREATE INDEX s3_request_order ON s3_requests (forwarded_at)",
+		"CREATE INDEX s3_garbage ON s3_videos (changed_at) WHERE reference_count = 0")
 	for _, statement := range statements {
 		if engine == sqldb.SQLite {
 			statement = sqliteDialect.Replace(statement)

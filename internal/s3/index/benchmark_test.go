@@ -1,0 +1,106 @@
+package index
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+var benchmarkNameCount = flag.Int("names", 100_000, "number of names of the benchmarks")
+
+func BenchmarkSQLite(b *testing.B) {
+	f := newFixture(b, createSQLitePath)
+	measureIndex(b, f)
+}
+
+// formatBenchmarkKey scatters consecutive indexes over directories of 100 names.
+func formatBenchmarkKey(nameIndex int) string {
+	directory := uint32(nameIndex%max(1, *benchmarkNameCount/100)) * 2654435761
+	return fmt.Sprintf("users/%08x/videos/%09d/720p.mp4", directory, nameIndex)
+}
+
+// measureIndex fills an index through gateways, beside a store whose uploads take 100 ms, and then reads it.
+func measureIndex(b *testing.B, gateways ...*fixture) {
+	const clientCount = 4096
+	f := gateways[0]
+	ctx := b.Context()
+	nameCount := *benchmarkNameCount
+	reportRate := func(unit string, count int, action func()) {
+		startedAt := time.Now()
+		action()
+		b.ReportMetric(float64(count)/time.Since(startedAt).Seconds(), unit)
+	}
+	f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+		time.Sleep(100 * time.Millisecond)
+		return upload()
+	})
+	latencies := make([]time.Duration, nameCount)
+	reportRate("writes/s", nameCount, func() {
+		var startedCount atomic.Int64
+		var clients sync.WaitGroup
+		for clientIndex := range clientCount {
+			clients.Go(func() {
+				for count := int(startedCount.Add(1)); count <= nameCount; count = int(startedCount.Add(1)) {
+					latencies[count-1] = gateways[clientIndex%len(gateways)].measurePut(formatBenchmarkKey(count - 1))
+				}
+			})
+		}
+		clients.Wait()
+	})
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[nameCount*99/100].Milliseconds()), "write-p99-ms")
+
+	reportRate("listed-keys/s", nameCount, func() { f.listAll(ListQuery{}, nameCount) })
+	reportRate("listed-prefixes/s", nameCount/100, func() { f.listAll(ListQuery{Prefix: "users/", Delimiter: "/"}, nameCount/100) })
+	nameIndexes := rand.Perm(nameCount)[:min(nameCount, 10_000)]
+	for _, unit := range []string{"uncached-lookups/s", "cached-lookups/s"} {
+		reportRate(unit, len(nameIndexes), func() {
+			for _, nameIndex := range nameIndexes {
+				if _, err := f.Lookup(ctx, testBucket, formatBenchmarkKey(nameIndex)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	reportRate("checkpoint-names/s", nameCount, func() { requireSuccess(b, f.WriteCheckpoint(ctx)) })
+	reportRate("rebuilt-names/s", nameCount, func() {
+		_, report := f.rebuildCopy()
+		requireEqual(b, "objectCount", report.ObjectCount, int64(nameCount))
+	})
+}
+
+func (f *fixture) measurePut(key string) time.Duration {
+	const sizeBytes = 8 << 20
+	object := Object{
+		Summary{SizeBytes: sizeBytes, ETag: fmt.Sprintf("%034d", 0), Checksum: Checksum{"CRC64NVME", "FULL_OBJECT", "AAAAAAAAAAA="}},
+		Content{
+			Headers: map[string]string{"Content-Type": "video/mp4"},
+			Extents: []Extent{{VideoID: f.videos.IssueID(videoid.ContentTypeS3Extent, sizeBytes), SizeBytes: sizeBytes}},
+		},
+	}
+	startedAt := time.Now()
+	if _, err := f.Submit(f.t.Context(), Request{PutObject: &PutObject{Bucket: testBucket, Key: key, Object: object}}); err != nil {
+		f.t.Error(err)
+	}
+	return time.Since(startedAt)
+}
+
+func (f *fixture) listAll(query ListQuery, expectedCount int) {
+	query.Limit = 1000
+	actualCount := 0
+	for isTruncated := true; isTruncated; {
+		page, err := f.List(f.t.Context(), testBucket, query)
+		requireSuccess(f.t, err)
+		actualCount += len(page.Entries) + len(page.CommonPrefixes)
+		query.After = page.NextAfter
+		isTruncated = page.IsTruncated
+	}
+	requireEqual(f.t, "elementCount", actualCount, expectedCount)
+}

@@ -1,0 +1,114 @@
+package index
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// requestGenerator draws requests that conflict often.
+type requestGenerator struct {
+	*rand.Rand
+	videos       *indextest.Store
+	uploadNames  []UploadName
+	lastSequence int64
+}
+
+func (g *requestGenerator) drawRequest() Request {
+	bucket := fmt.Sprint(g.IntN(2))
+	key := fmt.Sprint(g.IntN(2))
+	object := uploadObject(g.videos, "text")
+	name := g.uploadNames[max(0, len(g.uploadNames)-1-g.IntN(2))]
+	source := &CopySource{fmt.Sprint(g.IntN(2)), "0", g.lastSequence + g.Int64N(2)}
+	requests := []Request{
+		{CreateBucket: &CreateBucket{Name: bucket}},
+		{DeleteBucket: &DeleteBucket{Name: bucket}},
+		{PutObject: &PutObject{bucket, key, object, Condition{IfAbsent: g.IntN(2) == 0}, nil}},
+		{PutObject: &PutObject{Bucket: bucket, Key: key, Source: source}},
+		{DeleteObjects: &DeleteObjects{bucket, []Deletion{{Key: key}, {Key: "1"}}}},
+		{CreateUpload: &CreateUpload{bucket, Upload{Key: key}}},
+		{PutPart: &PutPart{name, Part{1, object.Summary, object.Extents}}},
+		{PutPart: &PutPart{name, Part{1 + g.IntN(2), object.Summary, object.Extents}}},
+		buildCompletion(name, CompletedPart{1, "text"}),
+		{AbortUpload: &AbortUpload{name}},
+	}
+	return requests[g.IntN(len(requests))]
+}
+
+// TestBatchesMatchWholeTables compares each batch with its evaluation on all rows, and the counters with a recount.
+func TestBatchesMatchWholeTables(t *testing.T) {
+	ctx := t.Context()
+	opened, err := openStorage(buildOptions(createSQLitePath(t), nil), sqldb.OpenOrCreate)
+	requireSuccess(t, err)
+	database := opened.database
+	defer database.Close()
+	_, err = database.Execute(ctx, "PRAGMA synchronous = OFF")
+	requireSuccess(t, err)
+	requireSuccess(t, replaceSchema(ctx, database, sqldb.SQLite, opened.key))
+
+	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), videos: indextest.NewStore(), uploadNames: []UploadName{{}}}
+	var state headState
+	var whole snapshot
+	var submittedVideoIDs []string
+	for range 150 {
+		submissions := make([]submission, 1+generator.IntN(16))
+		for submissionIndex := range submissions {
+			request := generator.drawRequest()
+			submissions[submissionIndex] = submission{Deadline: time.Now().Add(time.Hour), Request: request}
+			submittedVideoIDs = append(submittedVideoIDs, listNewVideoIDs(request)...)
+		}
+		state = state.beginBatch([16]byte{1}, submissions, time.Now())
+		stored, err := loadSnapshot(ctx, database, submissions)
+		requireSuccess(t, err)
+		actual, err := evaluateBatch(stored, submissions, state)
+		requireSuccess(t, err)
+		expected, err := evaluateBatch(whole, submissions, state)
+		requireSuccess(t, err)
+		requireEqual(t, "batch", actual, expected)
+		requireSuccess(t, applyChanges(ctx, database, actual.Changes, stored.rows))
+		state = state.finishBatch("")
+
+		generator.lastSequence = state.Applied.Sequence
+		for responseIndex, answer := range actual.Outcome.Responses {
+			if creation := submissions[responseIndex].Request.CreateUpload; answer.Result.UploadID != "" {
+				generator.uploadNames = append(generator.uploadNames, UploadName{creation.Bucket, creation.Upload.Key, answer.Result.UploadID})
+			}
+		}
+		whole = recountRows(t, database)
+	}
+	trackedIDs, err := queryVideoIDs(ctx, database, "SELECT video_id FROM s3_videos WHERE video_id IN (%s)", submittedVideoIDs)
+	requireSuccess(t, err)
+	requireEqual(t, "trackedVideoCount", len(trackedIDs), len(submittedVideoIDs))
+}
+
+// recountRows checks the counters of database, and returns a snapshot of all its rows.
+func recountRows(t *testing.T, database sqldb.Database) snapshot {
+	rows, err := readRange(t.Context(), database, scanRowsStatement, allRows, 1<<20)
+	requireSuccess(t, err)
+	expectedCounters, err := computeCounterDeltas(changeSet{Rows: rows}, nil)
+	requireSuccess(t, err)
+	actualCounters := readCounters(t, database)
+	requireEqual(t, "counters", actualCounters, expectedCounters)
+	whole := snapshot{rows: map[string]row{}, objectCounts: map[int64]int64{}}
+	for _, storedRow := range rows {
+		whole.rows[storedRow.Key] = storedRow
+	}
+	for bucketID, usage := range expectedCounters.usages {
+		whole.objectCounts[bucketID] = usage.ObjectCount
+	}
+	return whole
+}
+
+func TestLateRequestIsRefused(t *testing.T) {
+	object := uploadObject(indextest.NewStore(), "text")
+	now := time.Now()
+	submissions := []submission{{Deadline: now, Request: Request{PutObject: &PutObject{Object: object}}}}
+	evaluated, err := evaluateBatch(snapshot{}, submissions, headState{}.beginBatch([16]byte{1}, nil, now.Add(time.Second)))
+	requireSuccess(t, err)
+	requireEqual(t, "refusal", evaluated.Outcome.Responses[0].Refusal, errDeadlinePassed)
+	requireEqual(t, "unusedVideoIDs", evaluated.Changes.UnusedVideoIDs, []string{object.Extents[0].VideoID})
+}

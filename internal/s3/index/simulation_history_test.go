@@ -1,0 +1,134 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/journal"
+)
+
+// appliedState is the content of the tables after one batch.
+type appliedState struct {
+	batchID journal.BatchID
+	objects map[string]Object
+}
+
+// history has every state that a read could have seen. The simulation checks these invariants against it:
+//
+//   - A state is in the journal before it is in the tables, and is never replaced by another history.
+//   - A read returns a state from no earlier than the last acknowledged write of its key.
+//   - The store has every extent of the latest state.
+type history struct {
+	mutex                 sync.Mutex
+	states                map[int64]appliedState
+	lastSequence          int64
+	acknowledgedSequences map[string]int64
+	// isBehind holds from the loss of commits until the database has them again. Reads may be stale
+	// until then, and for cacheValidity after recoveredAt.
+	isBehind    bool
+	recoveredAt time.Time
+	lossCount   int
+
+	readCount, writeCount, rebuildCount atomic.Int64
+}
+
+func (s *simulation) reportViolation(format string, arguments ...any) {
+	if !s.t.Failed() {
+		s.t.Errorf("%s time=%s", fmt.Sprintf(format, arguments...), time.Now().Format("04:05.000"))
+	}
+}
+
+func (s *simulation) recordHead(current head) {
+	s.mutex.Lock()
+	defer s.checkExtents()
+	defer s.mutex.Unlock()
+	sequence := current.Applied.Sequence
+	if s.isBehind {
+		s.recoveredAt = time.Now()
+	}
+	s.isBehind = sequence < s.lastSequence
+	if known, isKnown := s.states[sequence]; isKnown {
+		if known.batchID != current.Applied.BatchID {
+			s.reportViolation("a visible batch is replaced: sequence=%d", sequence)
+		}
+		return
+	}
+	rows, err := readRange(context.Background(), s.primary, scanRowsStatement, getPrefixRange(kindObject), simulatedKeyCount)
+	requireSuccess(s.t, err)
+	state := appliedState{current.Applied.BatchID, map[string]Object{}}
+	for _, objectRow := range rows {
+		object, err := decodeObject(objectRow)
+		requireSuccess(s.t, err)
+		state.objects[objectRow.Key[bucketPrefixBytes:]] = *object
+	}
+	s.states[sequence] = state
+	s.lastSequence = sequence
+	if !current.hasPendingBatch() {
+		s.checkDurability(current.Applied)
+	}
+}
+
+// checkDurability checks that the acknowledged uploads alone suffice to rebuild applied.
+func (s *simulation) checkDurability(applied position) {
+	inventory, err := s.readInventory(context.Background(), func(client.Video) error { return nil })
+	requireSuccess(s.t, err)
+	replay, err := journal.PlanReplay(slices.DeleteFunc(inventory.videos, func(video journal.Video) bool {
+		_, isUnacknowledged := s.unacknowledgedVideoIDs.Load(video.ID)
+		return isUnacknowledged
+	}))
+	if !slices.ContainsFunc(replay.Segments, func(video journal.Video) bool { return video.BatchID == applied.BatchID }) {
+		s.reportViolation("a rebuild would lose a visible batch: sequence=%d error=%v", applied.Sequence, err)
+	}
+}
+
+func (s *simulation) checkExtents() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, object := range s.states[s.lastSequence].objects {
+		if err := s.videos.Stat(context.Background(), object.Extents[0].VideoID); err != nil {
+			s.reportViolation("an extent is missing: key=%s error=%v", key, err)
+		}
+	}
+}
+
+func (s *simulation) recordLoss() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBehind = true
+	s.lossCount++
+}
+
+func (s *simulation) recordAcknowledgement(key string, sequence int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.acknowledgedSequences[key] = max(s.acknowledgedSequences[key], sequence)
+	s.writeCount.Add(1)
+}
+
+// beginRead returns the check of the read's result, which is the version 0 for an absent key.
+func (s *simulation) beginRead(key string) func(version int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	minSequence := s.acknowledgedSequences[key]
+	wasBehind := s.isBehind || time.Since(s.recoveredAt) < cacheValidity
+	lossCount := s.lossCount
+	return func(version int64) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if wasBehind || lossCount != s.lossCount {
+			return
+		}
+		s.readCount.Add(1)
+		for sequence := minSequence; sequence <= s.lastSequence; sequence++ {
+			if s.states[sequence].objects[key].Version == version {
+				return
+			}
+		}
+		s.reportViolation("a read is stale: key=%s version=%d acknowledgedSequence=%d", key, version, minSequence)
+	}
+}
