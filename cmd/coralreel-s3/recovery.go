@@ -1,0 +1,105 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/internal/platform/commandline"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+func newRebuildCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebuild",
+		Short: "Restore a lost or outdated database from the journal in the store",
+		Long: `Restore a lost or outdated database from the journal in the store.
+
+Stop every gateway first. The command only reads the store, and you can repeat it after an interruption.`,
+		Example: "  CORALREEL_TOKEN=ADMIN_TOKEN coralreel-s3 rebuild --config s3.toml",
+		Args:    cobra.NoArgs,
+	}
+	flags.requireAdminToken(command)
+	var rebuildOptions index.RebuildOptions
+	command.Flags().BoolVar(&rebuildOptions.ShouldReplace, "replace", false, "also replace an index that is not outdated")
+	command.Flags().TimeVar(&rebuildOptions.Until, "until", time.Time{}, []string{time.RFC3339},
+		"discard the changes after this RFC 3339 `TIME`, such as the start of an export")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		loaded, err := flags.loadSettings()
+		if err != nil {
+			return err
+		}
+		options, err := flags.buildIndexOptions(command, loaded)
+		if err != nil {
+			return err
+		}
+		report, err := index.Rebuild(command.Context(), options, rebuildOptions)
+		if err != nil {
+			return err
+		}
+		if report.ForeignCount > 0 {
+			command.PrintErrf("Ignored journal videos of another names.key: %d\n", report.ForeignCount)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Rebuilt the index up to batch %d of %s.\nObjects: %d\nPages: %d\nSegments: %d\n",
+			report.Sequence, report.LastBatchAt.Format(time.RFC3339), report.ObjectCount, report.PageCount, report.SegmentCount)
+		return nil
+	}
+	return command
+}
+
+func newFsckCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Compare the index with the store, and find orphaned videos",
+		Long: `Compare the index with the store, and find orphaned videos.
+
+It runs beside the gateways. It fails if an extent is missing or the journal is incomplete, but not for orphans.`,
+		Example: "  CORALREEL_TOKEN=ADMIN_TOKEN coralreel-s3 fsck --config s3.toml --delete-orphans",
+		Args:    cobra.NoArgs,
+	}
+	flags.requireAdminToken(command)
+	var options index.CheckOptions
+	command.Flags().BoolVar(&options.ShouldDeleteOrphans, "delete-orphans", false, "delete the orphans")
+	command.Flags().DurationVar(&options.OrphanAge, "min-age", index.DefaultOrphanAge,
+		"age from which a video without a row is an orphan; --delete-orphans fails older uploads in progress")
+	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.OrphanAge < 0 {
+			return commandline.NewUsageError("--min-age=%s is negative", options.OrphanAge)
+		}
+		return flags.runWithIndex(command, func(names *index.Index) error {
+			report, err := names.Check(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if *isJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				printCheckReport(command.OutOrStdout(), report)
+			}
+			if len(report.MissingExtents)+len(report.Problems) > 0 {
+				return fmt.Errorf("the index is inconsistent: missingExtentCount=%d problemCount=%d",
+					len(report.MissingExtents), len(report.Problems))
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func printCheckReport(output io.Writer, report index.CheckReport) {
+	for _, extent := range report.MissingExtents {
+		fmt.Fprintf(output, "missing extent: bucket=%q key=%q uploadID=%q videoID=%s\n",
+			extent.Bucket, extent.Key, extent.UploadID, extent.VideoID)
+	}
+	for _, problem := range report.Problems {
+		fmt.Fprintln(output, "problem:", problem)
+	}
+	fmt.Fprintf(output, "Objects: %d\nExtents: %d\nMissing extents: %d\nOrphans: %d (%s)\nDeleted orphans: %d\n",
+		report.ObjectCount, report.ExtentCount, len(report.MissingExtents),
+		report.OrphanCount, humanize.Bytes(uint64(report.OrphanBytes)), report.DeletedOrphanCount)
+}
