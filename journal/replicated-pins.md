@@ -34,11 +34,27 @@ The regional majorities and the exchange are gone, and so is the code that guess
 - **The record arrives before the stripe.** It makes replicas due, so the policy would encode the video a second time, and would go on with a `demote` that was refused. It now affects only replicas with a commit marker.
 - **The regional majority hid a slow path.** It made `demote` wait for a stalled disk's report. Without it, three attempts each skipped that holder, and
   `TestForcedDemotionSucceedsWhileRequiredCandidateCannotDrop` took 10.3 s against its limit of 10 s. A forced release now waits 3 s longer for its last holder.
+- **Holders now finish a `demote` whose coordinator has failed.** Two tests that expect replicas to stay therefore also block the policy's own commits, or the repair of commit markers.
 
 ## Storage
 
 0.4.0 rewrote its whole table for each request, up to 3.2 MB. A full table now has 20 MB. Three values hold at most 256 records, 8,192 records and the whole table, and a save rewrites the lowest that suffices.
 By calculation, a full table then costs about 13 KB per unbatched request. An append-only log would write 90 bytes, and was drafted, but needs a second way to write values on every volume.
+
+## Cost
+
+Each run moved 10,000 videos of 8 KB on a local cluster of 30 nodes, with 80 ms between regions and 512 videos in progress. The releases alternated, three times each. CPU is that of the nodes; the first three rows include the controllers.
+
+| Operation | 0.4.0 | Now | CPU seconds, 0.4.0 and now | Machine |
+| --- | --- | --- | --- | --- |
+| `demote` of hot videos | 21.9 to 27.2 s | 14.8 to 16.7 s | 27 to 34, 24 to 27 | 32 idle cores |
+| `demote` of pinned videos | 17.9 to 24.1 s | 13.6 to 14.4 s | 42 to 48, 32 to 33 | The same |
+| `promote`, one video per request | 14.2 to 16.1 s | 16.6 to 18.5 s | 131 to 150, 180 to 200 | The same |
+| `promote`, as each release's command sends it | 13.1 to 16.4 s | 9.0 to 9.9 s | 123 to 138, 38 to 43 | 16 shared cores, tmpfs |
+
+The first three rows were measured while the levels were still part of `STATE`. `demote` writes one batch of records while it encodes, and no longer reserves a version per video.
+`promote` needs one more round trip, which made it 17% slower in the median. So the command now sends up to 16 videos or 32 MiB per request. A caller of the API should batch too.
+Both commands also keep 24 to 128 videos in progress instead of 16. The table leaves that gain out. Real-size videos were not timed.
 
 ## Upgrade
 
