@@ -38,6 +38,8 @@ type storedVideo struct {
 	ID        string `json:"id"`
 	SizeBytes int    `json:"size_bytes"`
 	Tier      string `json:"tier"`
+	// wasRead means that an earlier check has given the video views, for which the policy may promote a cold one.
+	wasRead bool
 }
 
 func TestMain(m *testing.M) { testcluster.RunTests(m) }
@@ -103,8 +105,9 @@ func finalizeUpgrade(t *testing.T, cluster *testcluster.Cluster) (output string)
 }
 
 func checkStoredCluster(t *testing.T, cluster *testcluster.Cluster, videos []storedVideo) {
-	for _, stored := range videos {
+	for index, stored := range videos {
 		checkStoredVideo(t, cluster, stored)
+		videos[index].wasRead = true
 	}
 	// A record that no longer decodes would be rebuilt from the others, and so go unnoticed.
 	for _, node := range cluster.Nodes {
@@ -122,7 +125,9 @@ func checkStoredVideo(t *testing.T, cluster *testcluster.Cluster, stored storedV
 		}
 		return
 	}
-	if placement, err := cluster.FetchPlacement(stored.getVideo()); err != nil || placement.Tier != stored.Tier {
+	placement, err := cluster.FetchPlacement(stored.getVideo())
+	isPromotedByViews := stored.wasRead && stored.Tier == "cold" && placement.Tier == "promoted"
+	if err != nil || placement.Tier != stored.Tier && !isPromotedByViews {
 		t.Errorf("video=%+v placement=%+v err=%v", stored, placement, err)
 	}
 	for _, node := range cluster.Nodes {

@@ -48,6 +48,16 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			cluster.WaitUntilHealthy()
 
 			releaseExecutable := cluster.Executable
+			if release.name == "0.4.0" { // It is also the target of a rollback.
+				for _, executable := range []string{"", releaseExecutable} {
+					cluster.Stop(cluster.GetProcesses()...)
+					cluster.Executable = executable
+					cluster.Start(cluster.GetProcesses()...)
+					cluster.WaitUntilHealthy()
+					expectHeatAndPin()
+					checkStoredCluster(t, cluster, videos)
+				}
+			}
 			cluster.Executable = ""
 			for _, expectedOutput := range []string{"Applied.", "Nothing to do"} {
 				killAndRestart(cluster)
@@ -152,6 +162,7 @@ func checkImport(t *testing.T, sourceDirectory string, videos []storedVideo) {
 	for _, stored := range videos {
 		if stored.Tier != tierDeleted {
 			stored.Tier = "cold"
+			stored.wasRead = false
 		}
 		checkStoredVideo(t, successor, stored)
 	}
