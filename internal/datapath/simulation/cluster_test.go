@@ -168,7 +168,7 @@ func (cluster *cluster) waitUntilReady() {
 	for _, member := range cluster.listNodes() {
 		for _, group := range cluster.getMap().GetNodeGroups(member.index) {
 			dataPath := cluster.getProcess(member).dataPath
-			for !dataPath.Local.Groups.IsReady(group) || !dataPath.Local.AreRecordsCurrent(group) {
+			for !dataPath.Local.Groups.IsReady(group) || !dataPath.Freshness.AreRecordsCurrent(group) {
 				if time.Sleep(10 * time.Millisecond); time.Since(cluster.startedAt) > timeout {
 					cluster.t.Fatalf("node=%s does not serve group=%d after timeout=%v", member.name, group, timeout)
 				}
