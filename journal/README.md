@@ -68,6 +68,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Full disks](full-disks.md)
 - [Bad sectors, failed fsyncs and duplicates](disk-errors.md)
 - [An ambiguous log counts as lost records](ambiguous-logs.md)
+- [Heat, pins and cursors in their own files](value-files.md)
+- [Completeness claims stay outside the log](claims-in-the-log.md)
 - [Stalled and slow disks](stalled-disks.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
