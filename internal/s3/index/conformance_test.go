@@ -2,12 +2,16 @@ package index
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
 // conformanceCases run on SQLite in simulated time, and on PostgreSQL in real time.
@@ -19,6 +23,8 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"Multipart":                 testMultipart,
 	"Buckets":                   testBuckets,
 	"Secrets":                   testSecrets,
+	"SaturatedReadPool":         testSaturatedReadPool,
+	"Version1Journal":           testVersion1Journal,
 	"Listing":                   testListing,
 	"UploadListing":             testUploadListing,
 	"Collection":                testCollection,
@@ -239,4 +245,21 @@ func testCommandWithoutGateway(t testing.TB, f *fixture) {
 	gateway.requireText("key", "first")
 	gateway.putObject("key", "second")
 	gateway.requireText("key", "second")
+}
+
+func testSaturatedReadPool(t testing.TB, f *fixture) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 32 {
+		reads.Go(func() {
+			_ = f.readPool.Query(ctx, "SELECT 1", nil, func(sqldb.ScanFunc) error {
+				<-ctx.Done()
+				return nil
+			})
+		})
+	}
+	time.Sleep(cacheValidity)
+	f.putObject("key", "text")
 }

@@ -78,7 +78,9 @@ type Index struct {
 	storage
 	options Options
 	metrics *metrics
-	standby *standby
+	// readPool serves the reads of clients, so that polls and the writer never queue behind them.
+	readPool sqldb.Database
+	standby  *standby
 	// gatewayLock is held by the gateway of a SQLite database. It proves that no other process has a cache.
 	gatewayLock *flock.Flock
 
@@ -93,7 +95,7 @@ type Index struct {
 	closed     <-chan struct{}
 	goroutines sync.WaitGroup
 
-	// mutex guards the remaining fields. Only pollHead changes head, election and configuration.
+	// mutex guards the remaining fields. Only pollHead changes head, election, configuration and validatedAt.
 	mutex         sync.Mutex
 	head          head
 	election      election
@@ -149,6 +151,10 @@ func newIndex(opened storage, options Options) *Index {
 }
 
 func (x *Index) acquireResources() (err error) {
+	x.readPool, err = sqldb.Open(x.options.Database)
+	if err != nil {
+		return err
+	}
 	if x.options.Standby != "" {
 		x.standby, err = openStandby(x.options)
 		return err
@@ -170,6 +176,9 @@ func (x *Index) acquireResources() (err error) {
 
 func (x *Index) releaseResources() error {
 	err := x.database.Close()
+	if x.readPool != nil {
+		err = errors.Join(err, x.readPool.Close())
+	}
 	if x.standby != nil {
 		err = errors.Join(err, x.standby.database.Close())
 	}

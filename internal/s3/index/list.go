@@ -48,7 +48,7 @@ func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (P
 		decodeKey:    func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
 		decodeValue:  func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
 	}
-	return scanner.readPage(ctx, x.database, encodeObjectKey(bucket.ID, query.After))
+	return scanner.readPage(ctx, x.readPool, encodeObjectKey(bucket.ID, query.After))
 }
 
 // ListUploads returns a page of a bucket's uploads that are not completed, or ErrNoSuchBucket.
@@ -67,7 +67,7 @@ func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQu
 	if afterUploadID == "" {
 		afterUploadID = "\xff" // Follows every ID.
 	}
-	return scanner.readPage(ctx, x.database, encodeUploadKey(bucket.ID, query.After, afterUploadID))
+	return scanner.readPage(ctx, x.readPool, encodeUploadKey(bucket.ID, query.After, afterUploadID))
 }
 
 // listScanner builds a page from range scans of one kind of row.

@@ -63,7 +63,7 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 		}
 	}
 	x.metrics.primaryLookups.Inc()
-	return readVersionedRow(ctx, x.database, rowKey, readTimeout)
+	return readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
 }
 
 // readVersionedRow reads a row and the head in one statement, and so from one snapshot.
@@ -119,7 +119,7 @@ func (x *Index) GetUsage(ctx context.Context, bucketName string) (Usage, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	usage, err := readUsage(ctx, x.database, bucket.ID)
+	usage, err := readUsage(ctx, x.readPool, bucket.ID)
 	return usage, wrapUnavailable(err)
 }
 
@@ -131,7 +131,7 @@ func (x *Index) GetUpload(ctx context.Context, name UploadName) (*Upload, error)
 	}
 	uploadKey := encodeUploadKey(bucket.ID, name.Key, name.UploadID)
 	for _, rowKey := range []string{uploadKey, getCompletionKey(uploadKey)} {
-		uploadRow, _, err := readVersionedRow(ctx, x.database, rowKey, readTimeout)
+		uploadRow, _, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
 		if err != nil {
 			return nil, wrapUnavailable(err)
 		}
@@ -155,7 +155,7 @@ func (x *Index) ListParts(ctx context.Context, name UploadName, afterNumber, lim
 	limit = min(max(limit, 0), MaxPartNumber)
 	keys := getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID))
 	keys.start = encodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), MaxPartNumber)+1)
-	rows, err := readRange(ctx, x.database, scanSummariesStatement, keys, limit+1)
+	rows, err := readRange(ctx, x.readPool, scanSummariesStatement, keys, limit+1)
 	if err != nil {
 		return nil, false, wrapUnavailable(err)
 	}

@@ -18,6 +18,8 @@ const (
 	busyPollPeriod = 25 * time.Millisecond
 	// readTimeout limits a poll, and the statements of one read.
 	readTimeout = 5 * time.Second
+	// A process whose last poll is older than maxCatchUpDuration empties its cache instead of catching up.
+	maxCatchUpDuration = 2 * submitTimeout
 )
 
 // newFailureReporter returns a function that counts the errors of a background task, and logs some of them.
@@ -165,6 +167,10 @@ func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outco
 	if current.Applied.Sequence < previous.Applied.Sequence {
 		return nil, fmt.Errorf("the database has lost a commit, which the writer has to repeat: sequence=%d",
 			previous.Applied.Sequence)
+	}
+	// After a long interruption no request waits for an outcome, and reading them all could exceed readTimeout.
+	if (clock.Clock{}).GetElapsed(x.validatedAt) > maxCatchUpDuration {
+		return nil, nil
 	}
 	const statement = "SELECT outcome FROM s3_outcomes WHERE sequence > ? AND sequence <= ? ORDER BY sequence"
 	arguments := []any{previous.Applied.Sequence, current.Applied.Sequence}

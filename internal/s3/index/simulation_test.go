@@ -143,6 +143,7 @@ func (s *simulation) connectProcess(link *simulatedLink, isGateway bool) *Index 
 	options := s.options
 	options.IsGateway = isGateway
 	x := newIndex(storage{simulatedDatabase{link, s.primary}, simulatedStore{s.videos, link}, s.key}, options)
+	x.readPool = x.database
 	x.standby = &standby{database: simulatedDatabase{link, s.standby}}
 	return x
 }

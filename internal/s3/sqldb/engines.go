@@ -1,6 +1,7 @@
 package sqldb
 
 import (
+	"cmp"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
@@ -24,7 +26,12 @@ const (
 	PostgreSQL Engine = "PostgreSQL"
 )
 
-const maxConnectionCount = 16
+const (
+	maxConnectionCount    = 16
+	defaultConnectTimeout = 2 * time.Second
+	// After a failover, each idle connection to a silent primary would cost one statement its whole timeout.
+	maxConnectionIdleTime = 5 * time.Second
+)
 
 // DetectEngine returns PostgreSQL if location is a URL, and SQLite if it is a path.
 func DetectEngine(location string) Engine {
@@ -99,6 +106,8 @@ func openPostgreSQL(address string) (*sql.DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Without a timeout, a silent host would keep the later hosts of the URL from being tried.
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, defaultConnectTimeout)
 	// The timeouts make the server release the locks of a client that is paused or cut off.
 	defaults := map[string]string{
 		"application_name":                    "coralreel-s3",
@@ -110,5 +119,7 @@ func openPostgreSQL(address string) (*sql.DB, error) {
 			config.RuntimeParams[name] = value
 		}
 	}
-	return stdlib.OpenDB(*config), nil
+	connections := stdlib.OpenDB(*config)
+	connections.SetConnMaxIdleTime(maxConnectionIdleTime)
+	return connections, nil
 }

@@ -39,10 +39,15 @@ func (s *Store) IssueID(contentType string, sizeBytes int) string {
 // AddVideo stores a video that is not empty, and returns its ID.
 func (s *Store) AddVideo(contentType string, video []byte) string {
 	videoID := s.IssueID(contentType, len(video))
+	s.ImportVideo(videoID, video)
+	return videoID
+}
+
+// ImportVideo stores a video under an existing ID.
+func (s *Store) ImportVideo(videoID string, video []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.videos[videoID] = bytes.Clone(video)
-	return videoID
 }
 
 // UploadJournalVideo implements index.Store.

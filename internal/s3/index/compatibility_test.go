@@ -1,0 +1,49 @@
+package index
+
+import (
+	"encoding/base64"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/s3/index/indextest"
+)
+
+// testVersion1Journal rebuilds a journal of format version 1, which has an ID and a video in base64 on each line.
+// Every later release must pass this test with the same file.
+func testVersion1Journal(t testing.TB, f *fixture) {
+	lines, err := os.ReadFile("testdata/journal-v1.txt")
+	requireSuccess(t, err)
+	store := indextest.NewStore()
+	for line := range strings.FieldsSeq(string(lines)) {
+		videoID, encoded, _ := strings.Cut(line, ":")
+		video, err := base64.StdEncoding.DecodeString(encoded)
+		requireSuccess(t, err)
+		store.ImportVideo(videoID, video)
+	}
+	options := buildOptions(f.createDatabase(t), store)
+	report, err := Rebuild(t.Context(), options, RebuildOptions{})
+	requireSuccess(t, err)
+	requireEqual(t, "pageCount", report.PageCount, 1)
+
+	f = f.openProcess(options)
+	f.requireUsage(Usage{ObjectCount: 2, ObjectBytes: 7, PartCount: 1, PartBytes: 4})
+	f.requireText("deleted", "")
+	object := f.requireText("inline", "hi")
+	requireEqual(t, "attributes",
+		[]string{object.ETag, object.StorageClass, object.Checksum.Value, object.Headers["h"], object.Metadata["m"]},
+		[]string{"etag", "class", "checksum", "header", "metadata"})
+	accessKey, err := f.GetAccessKey(t.Context(), "application")
+	requireSuccess(t, err)
+	requireEqual(t, "secret", accessKey.Secret, "secret")
+	bucket, err := f.GetBucket(t.Context(), testBucket)
+	requireSuccess(t, err)
+	requireEqual(t, "settings", bucket.BucketSettings, BucketSettings{
+		Policy: []byte("policy"), CORS: []byte("cors"), ReadKeys: [][]byte{[]byte("read key")}, RedirectURL: "url",
+		Lifecycle: []LifecycleRule{{ID: "rule", Prefix: "stories/", ExpirationDays: 1, AbortUploadDays: 2}},
+	})
+	uploads, err := f.ListUploads(t.Context(), testBucket, ListQuery{Limit: 1})
+	requireSuccess(t, err)
+	name := UploadName{testBucket, "upload", uploads.Entries[0].Value.ID}
+	f.submitRequest(buildCompletion(name, CompletedPart{1, "part"}), nil)
+}

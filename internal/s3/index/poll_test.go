@@ -1,0 +1,35 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		// Without its loops, this gateway polls only when it reads.
+		interrupted := &fixture{newIndex(f.storage, f.options), t, f.videos, nil}
+		interrupted.readPool = f.readPool
+		f.putObject("key", "first")
+		interrupted.requireText("key", "first")
+		f.putObject("key", "second")
+		time.Sleep(maxCatchUpDuration + time.Second)
+
+		outcomes, err := interrupted.readOutcomes(t.Context(), interrupted.getHead(), f.getHead())
+		requireSuccess(t, err)
+		requireEqual(t, "outcomeCount", len(outcomes), 0)
+		interrupted.requireText("key", "second")
+	})
+}
+
+func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
+	cache := newRowCache(3*cacheEntryOverheadBytes + 100)
+	for keyIndex := range 10 {
+		cache.addObject(row{Key: fmt.Sprint(keyIndex)}, &Object{}, rowVersion{})
+		cache.getObject("0")
+	}
+	requireEqual(t, "keys", cache.objects.Keys(), []string{"8", "9", "0"})
+}
