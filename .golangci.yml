@@ -42,7 +42,7 @@ linters:
           deny: *internal
           allow: [*core, *platform, &transport github.com/coralreel/coralreel/internal/transport]
         datapath:
-          files: ["**/internal/datapath/**", "!$test", "!**/internal/datapath/**/*test/*"]
+          files: ["**/internal/datapath/**", "!$test", "!**/internal/datapath/**/*test/*", "!**/simulation/mutate/*"]
           list-mode: lax
           deny: *internal
           allow: [*core, *platform, *storage, *transport, &datapath github.com/coralreel/coralreel/internal/datapath]

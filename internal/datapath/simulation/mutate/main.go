@@ -1,4 +1,4 @@
-// Command mutate removes each safety guard of the data path and the store in turn, and shows that a
+// Command mutate removes each safety guard of the data path, the store and the S3 index in turn, and shows that a
 // test fails without it. It uses `go test -overlay`, so the source tree is never changed, and each
 // simulation replays exactly.
 //
@@ -53,7 +53,12 @@ func main() {
 }
 
 func listAllGuards() []guard {
-	return slices.Concat(listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards())
+	return slices.Concat(listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listIndexGuards())
+}
+
+// hasOwnTests holds for the packages that the simulation of the data path does not run.
+func (guard guard) hasOwnTests() bool {
+	return strings.HasPrefix(guard.path, storeDirectory) || guard.isInIndex()
 }
 
 // evaluateGuards evaluates the guards whose description contains options.filter in parallel, and prints the table.
@@ -90,13 +95,15 @@ func evaluateGuard(ctx context.Context, guard guard, options options) (row strin
 		return "", err
 	}
 	pattern := regexp.MustCompile(`VIOLATION at \S+ (.*)`)
-	if guard.isInStore() {
+	if guard.hasOwnTests() {
 		pattern = regexp.MustCompile(`_test\.go:\d+: (.{1,100})`)
 	}
 	var violations []string
 	for seed := options.firstSeed; seed < options.firstSeed+max(options.interleavingCount, 1); seed++ {
 		arguments := []string{"-test.run", "^" + guard.test + "$"}
-		if !guard.isInStore() {
+		if guard.isInIndex() {
+			arguments = append(arguments, "-seeds", "100", "-test.failfast")
+		} else if !guard.hasOwnTests() {
 			arguments = append(arguments, "-seed", fmt.Sprint(seed))
 		}
 		violations = findViolations(ctx, executable, pattern, arguments...)
@@ -106,7 +113,7 @@ func evaluateGuard(ctx context.Context, guard guard, options options) (row strin
 		}
 	}
 	seedResult := "not run"
-	if options.scheduleCount > 0 && !guard.isInStore() {
+	if options.scheduleCount > 0 && !guard.hasOwnTests() {
 		failures := findViolations(ctx, executable, pattern, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(options.scheduleCount))
 		seedResult = fmt.Sprintf("%d of %d", len(failures), options.scheduleCount)
 	}
@@ -132,16 +139,22 @@ func buildMutant(ctx context.Context, guard guard, directory string) (string, er
 		return "", err
 	}
 	testPackage := simulationPackage
-	if guard.isInStore() {
-		testPackage = "./" + storeDirectory
+	if guard.hasOwnTests() {
+		testPackage = "./" + filepath.Dir(guard.path)
 	}
 	build := replay.Build{Package: testPackage, ReplacedFiles: map[string]string{guard.path: mutatedSource}}
+	if guard.isInIndex() {
+		return buildIndexMutant(ctx, build, directory)
+	}
 	return replay.BuildTest(ctx, build, directory)
 }
 
 // findViolations runs tests, and returns the violations that they report. A panic or a timeout is none.
 func findViolations(ctx context.Context, executable string, pattern *regexp.Regexp, arguments ...string) (violations []string) {
-	output, _ := exec.CommandContext(ctx, executable, append(arguments, "-test.timeout", "30m")...).CombinedOutput() // A mutant is expected to fail.
+	command := exec.CommandContext(ctx, executable, append(arguments, "-test.timeout", "30m")...)
+	// Exact replay gives concurrent mutants the same names for temporary directories.
+	command.Env = append(command.Environ(), "TMPDIR="+filepath.Dir(executable))
+	output, _ := command.CombinedOutput() // A mutant is expected to fail.
 	for _, match := range pattern.FindAllSubmatch(output, -1) {
 		violations = append(violations, string(match[1]))
 	}

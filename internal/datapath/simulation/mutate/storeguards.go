@@ -1,11 +1,7 @@
 package main
 
-import "strings"
-
 // storeDirectory holds the disk store. The simulation does not run it, so its own tests check its guards.
 const storeDirectory = "internal/storage/blobstore/"
-
-func (guard guard) isInStore() bool { return strings.HasPrefix(guard.path, storeDirectory) }
 
 func listStoreGuards() []guard {
 	return []guard{

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"github.com/coralreel/coralreel/internal/testutil/replay"
+)
+
+// indexDirectory holds the S3 index, which has a simulation of its own.
+const indexDirectory = "internal/s3/index/"
+
+func (guard guard) isInIndex() bool { return strings.HasPrefix(guard.path, indexDirectory) }
+
+var firstIndexBuild sync.Once
+
+// buildIndexMutant makes the other builds wait for the first, so that only one compiles SQLite.
+func buildIndexMutant(ctx context.Context, build replay.Build, directory string) (string, error) {
+	buildOnce := sync.OnceValues(func() (string, error) { return replay.BuildTest(ctx, build, directory) })
+	firstIndexBuild.Do(func() { _, _ = buildOnce() })
+	return buildOnce()
+}
+
+func listIndexGuards() []guard {
+	return []guard{
+		{
+			"the S3 index acknowledges an overwrite only after every cache has expired", indexDirectory + "submit.go",
+			"x.gatewayLock != nil", "true",
+			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index counts a cache's validity from the start of its poll", indexDirectory + "poll.go",
+			"x.validatedAt = startedAt", "x.validatedAt = clock.Clock{}.GetInstant()",
+			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index caches no row that an invalidation has overtaken", indexDirectory + "cache.go",
+			"!c.isCurrent(version) ||", "",
+			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index reads no row from a lagging standby", indexDirectory + "lookup.go",
+			"isCurrent && objectRow.isPresent()", "_ = isCurrent; objectRow.isPresent()",
+			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index reads no absence from a standby", indexDirectory + "lookup.go",
+			"isCurrent && objectRow.isPresent()", "isCurrent",
+			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index applies only a durable batch", indexDirectory + "commit.go",
+			"encodeValue(&pending.Changes))\n\t\tif err != nil {\n\t\t\treturn err",
+			"encodeValue(&pending.Changes))\n\t\tif err != nil {\n\t\t\tsegment.ID = w.state.MarkerIDs[0]",
+			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index completes the pending batch of the previous writer", indexDirectory + "commit.go",
+			"!w.state.hasPendingBatch()", "true",
+			"TestSimulatedDatabaseLosses",
+		},
+		{
+			"the S3 index deletes a marker with each batch", indexDirectory + "commit.go",
+			"pending.RetiredMarkerIDs = w.state.MarkerIDs", "",
+			"TestSQLiteConformance/RestoredBackup",
+		},
+		{
+			"the S3 index verifies its markers before a batch", indexDirectory + "commit.go",
+			"w.verifyMarkers(ctx, w.state.MarkerIDs); err", "ctx.Err(); err",
+			"TestSQLiteConformance/OriginalFencesRebuild",
+		},
+		{
+			"the S3 index verifies its markers after a segment's upload", indexDirectory + "commit.go",
+			"return w.verifyMarkers(ctx, w.state.MarkerIDs)", "return nil",
+			"TestSQLiteConformance/RebuildFencesPausedWriter",
+		},
+		{
+			"the S3 index fences a writer whose commit was lost", indexDirectory + "commit.go",
+			"stored.Applied != w.state.Applied || stored.Pending != w.state.Pending", "_ = stored; false",
+			"TestSimulatedDatabaseLosses",
+		},
+		{
+			"the S3 index uploads the last segment again after a rebuild", indexDirectory + "rebuild.go",
+			", Pending: getPosition(last.Header)", "",
+			"TestSQLiteConformance/^Rebuild",
+		},
+		{
+			"the S3 index refuses an extent that fsck may delete", indexDirectory + "evaluate.go",
+			"slices.ContainsFunc(newVideoIDs, e.isBeforeOrphanCutoff)", "false",
+			"TestSQLiteConformance/Orphans",
+		},
+		{
+			"the S3 index keeps the segments from the start of a checkpoint", indexDirectory + "checkpoint.go",
+			"record.StartSequence = start.Applied", "record.StartSequence = end.Applied",
+			"TestSQLiteConformance/Checkpoint",
+		},
+	}
+}
