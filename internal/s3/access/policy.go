@@ -51,6 +51,27 @@ func FindUnsupportedFeature(policy []byte) string {
 	return ""
 }
 
+// SelectStatements returns policy without the statements that cannot apply to an access key, or with "", to an
+// anonymous request. It keeps whatever it cannot parse.
+func SelectStatements(policy []byte, accessKeyID string) []byte {
+	var document struct {
+		Version   string `json:",omitempty"`
+		Statement []json.RawMessage
+	}
+	if json.Unmarshal(policy, &document) != nil {
+		return policy
+	}
+	document.Statement = slices.DeleteFunc(document.Statement, func(text json.RawMessage) bool {
+		var element auth.BucketPolicyItem
+		err := json.Unmarshal(text, &element)
+		_, namesKey := element.Principals[accessKeyID]
+		_, namesEveryone := element.Principals["*"]
+		return err == nil && !namesKey && !namesEveryone
+	})
+	selection, _ := json.Marshal(document) // Its parts were valid JSON.
+	return selection
+}
+
 // Grant is a set of rights of one access key to the keys of a bucket that start with Prefix.
 type Grant struct {
 	AccessKeyID string

@@ -224,3 +224,14 @@ func TestPresignedUploadCannotBecomeACopy(t *testing.T) {
 	f.expectReply(f.sendRequest(http.MethodPut, target, "", "x-amz-copy-source: videos/secret"), http.StatusForbidden, "AccessDenied")
 	f.expectReply(f.sendRequest(http.MethodPut, target, "own"), http.StatusOK, "")
 }
+
+func TestDenyAppliesToItsPrincipalsOnly(t *testing.T) {
+	f := startFixture(t)
+	user, other := f.createAccessKey("USER"), f.createAccessKey("OTHER")
+	f.requireSuccess(f.putPolicy(`
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "arn:aws:s3:::videos/*"},
+		{"Effect": "Deny", "Principal": {"AWS": ["*"]}, "Action": "s3:DeleteObject", "Resource": "arn:aws:s3:::videos/*"},
+		{"Effect": "Deny", "principal": {"AWS": ["root", "USER"]}, "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/*"}`))
+	f.expectEqual("rights of the denied key", f.listRights(user, "v/"), "write")
+	f.expectEqual("rights of the other key", f.listRights(other, "v/"), "copy read write")
+}

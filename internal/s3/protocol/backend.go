@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
@@ -23,11 +24,21 @@ var indexContext = context.Background()
 type objectBackend struct {
 	backend.BackendUnsupported
 	Options
-	failureLog rate.Sometimes
+	failureLog       rate.Sometimes
+	selectedPolicies *lru.Cache[policySelector, []byte]
+}
+
+// policySelector needs no invalidation, because the index replaces a bucket's row instead of changing it.
+type policySelector struct {
+	bucket    *index.Bucket
+	accessKey string
 }
 
 func newObjectBackend(options Options) *objectBackend {
-	return &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
+	const maxPolicyCount = 1024
+	b := &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
+	b.selectedPolicies, _ = lru.New[policySelector, []byte](maxPolicyCount) // It fails only for a size below 1.
+	return b
 }
 
 func (b *objectBackend) String() string { return "Coralreel" }

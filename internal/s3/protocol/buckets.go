@@ -94,12 +94,23 @@ func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) err
 	return b.updateBucket(ctx, name, index.FieldPolicy, index.BucketSettings{})
 }
 
-func (b *objectBackend) GetBucketPolicy(_ context.Context, name string) ([]byte, error) {
+// GetBucketPolicy also precedes the authorization of each request, for which the library parses the result anew.
+// It then returns only the requester's statements, so that the grants of other keys cost nothing.
+func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byte, error) {
 	bucket, err := b.findBucket(name)
 	if err != nil {
 		return nil, err
 	}
-	return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
+	if query := getRequest(ctx).QueryArgs(); len(bucket.Policy) == 0 || query.Has("policy") || query.Has("policyStatus") {
+		return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
+	}
+	key := policySelector{bucket, strings.Clone(getAccessKey(ctx))}
+	policy, isCached := b.selectedPolicies.Get(key)
+	if !isCached {
+		policy = access.SelectStatements(bucket.Policy, key.accessKey)
+		b.selectedPolicies.Add(key, policy)
+	}
+	return policy, nil
 }
 
 func (b *objectBackend) PutBucketCors(ctx context.Context, name string, rules []byte) error {
