@@ -17,10 +17,12 @@ An append operation for the pins was planned, and dropped: their table has three
 | Bytes written | 0.4.0, little heat | 0.4.0, much heat | Value files, little heat | Value files, much heat |
 | --- | --- | --- | --- | --- |
 | One save of a sequence number, as in a repair round | 3,415 | 41,946,606 | 3,000 | 3,000 |
-| One delete, on all nodes | 44,931 | 16,481,609 | 79,396; 44,798 | 44,273; 101,876 |
+| One delete, on all nodes | 44,931 | 16,481,609 | 79,396; 44,798; 44,319 | 44,273; 101,876; 46,813 |
 
 The first row is the median of three saves to a store with five volumes and a snapshot of 6.3 MB. The second is `wchar`, which includes the network, of nine nodes during 300 deletes in a library of 150,000 videos.
-It has one run of 0.4.0, and two of the new code.
+It has one run of 0.4.0, and three of the new code, with snapshots of 2.4 MB per node.
+The last figure is the median of nine windows, from 44,791 to 47,360, in which no `heat.value` changed. The window with 101,876 began as soon as the snapshots passed 2 MB,
+and the one with 79,396 just after the uploads. Periodic snapshots and checkpoints are the likely causes, but those two runs did not record them.
 
 ## Rollback
 
