@@ -78,6 +78,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 
 ## Operations
 
+- [The S3 protocol on versitygw](s3-protocol.md)
+- [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)
 - [Deployment, rotation and memory limits](deployment.md)
 - [TLS on the HTTP listeners by default](listener-tls.md)

@@ -74,7 +74,8 @@ func newReadKeyCommand(flags *globalFlags) *cobra.Command {
 		Example: "  coralreel-s3 bucket read-key videos\n  coralreel-s3 bucket read-key videos --rotate",
 		Args:    cobra.ExactArgs(1),
 	}
-	shouldRotate := command.Flags().Bool("rotate", false, "generate a new key; the previous one stays valid until the next rotation")
+	shouldRotate := command.Flags().
+		Bool("rotate", false, "generate a new key; the previous one stays valid until the next rotation")
 	printResult := addResultPrinter(command)
 	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
 		bucket, err := findBucket(command.Context(), names, arguments[0])
@@ -101,7 +102,8 @@ func newSignCommand(flags *globalFlags) *cobra.Command {
 		Example: "  coralreel-s3 bucket sign videos v/42/master.m3u8 --prefix v/42/ --expires-in 6h",
 		Args:    cobra.ExactArgs(2),
 	}
-	prefix := command.Flags().String("prefix", "", "also allow every key that starts with `PREFIX`, which ends with a slash")
+	prefix := command.Flags().
+		String("prefix", "", "also allow every key that starts with `PREFIX`, which ends with a slash")
 	lifetime := command.Flags().Duration("expires-in", time.Hour, "lifetime of the URL")
 	printResult := addResultPrinter(command)
 	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
@@ -113,8 +115,15 @@ func newSignCommand(flags *globalFlags) *cobra.Command {
 			return err
 		}
 		key := arguments[1]
-		path, err := access.SignReadPath(bucket.ReadKeys[0],
-			access.ReadPath{Bucket: bucket.Name, Key: key, Prefix: cmp.Or(*prefix, key), ExpiresAt: time.Now().Add(*lifetime)})
+		path, err := access.SignReadPath(
+			bucket.ReadKeys[0],
+			access.ReadPath{
+				Bucket:    bucket.Name,
+				Key:       key,
+				Prefix:    cmp.Or(*prefix, key),
+				ExpiresAt: time.Now().Add(*lifetime),
+			},
+		)
 		if err != nil {
 			return commandline.NewUsageError("%w", err)
 		}
@@ -129,15 +138,18 @@ func newRedirectCommand(flags *globalFlags) *cobra.Command {
 		Example: "  coralreel-s3 bucket redirect videos https://videos.example.com\n  coralreel-s3 bucket redirect videos off",
 		Args:    cobra.ExactArgs(2),
 	}
-	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) (err error) {
-		update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldRedirectURL}
-		if target := strings.TrimSpace(arguments[1]); !strings.EqualFold(target, "off") {
-			update.Settings.RedirectURL, err = endpointurl.Parse(target, false)
-		}
-		if err != nil {
-			return commandline.NewUsageError("%w", err)
-		}
-		_, err = names.Submit(command.Context(), index.Request{UpdateBucket: update})
-		return err
-	})
+	return flags.setIndexAction(
+		command,
+		func(command *cobra.Command, arguments []string, names *index.Index) (err error) {
+			update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldRedirectURL}
+			if target := strings.TrimSpace(arguments[1]); !strings.EqualFold(target, "off") {
+				update.Settings.RedirectURL, err = endpointurl.Parse(target, false)
+			}
+			if err != nil {
+				return commandline.NewUsageError("%w", err)
+			}
+			_, err = names.Submit(command.Context(), index.Request{UpdateBucket: update})
+			return err
+		},
+	)
 }

@@ -47,7 +47,10 @@ func (flags *globalFlags) readToken(command *cobra.Command, loaded *settings.Set
 	}
 	token := cmp.Or(flags.adminToken, os.Getenv(tokenVariable))
 	if token == "" {
-		return "", commandline.NewUsageError("this command needs the admin token: pass --token, or set %s", tokenVariable)
+		return "", commandline.NewUsageError(
+			"this command needs the admin token: pass --token, or set %s",
+			tokenVariable,
+		)
 	}
 	return token, nil
 }

@@ -60,8 +60,15 @@ func newKeyCreateCommand(flags *globalFlags) *cobra.Command {
 	description := command.Flags().String("description", "", "`TEXT` that 'key list' shows")
 	printResult := addResultPrinter(command)
 	return flags.setIndexAction(command, func(command *cobra.Command, _ []string, names *index.Index) error {
-		key := index.AccessKey{ID: rand.Text()[:accessKeyLength], Secret: rand.Text() + rand.Text(), Description: *description}
-		if _, err := names.Submit(command.Context(), index.Request{CreateAccessKey: &index.CreateAccessKey{AccessKey: key}}); err != nil {
+		key := index.AccessKey{
+			ID:          rand.Text()[:accessKeyLength],
+			Secret:      rand.Text() + rand.Text(),
+			Description: *description,
+		}
+		if _, err := names.Submit(
+			command.Context(),
+			index.Request{CreateAccessKey: &index.CreateAccessKey{AccessKey: key}},
+		); err != nil {
 			return err
 		}
 		return printResult(map[string]string{"access_key": key.ID, "secret_key": key.Secret},
@@ -70,7 +77,12 @@ func newKeyCreateCommand(flags *globalFlags) *cobra.Command {
 }
 
 func newKeyListCommand(flags *globalFlags) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the access keys", Example: "  coralreel-s3 key list", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the access keys",
+		Example: "  coralreel-s3 key list",
+		Args:    cobra.NoArgs,
+	}
 	printResult := addResultPrinter(command)
 	return flags.setIndexAction(command, func(command *cobra.Command, _ []string, names *index.Index) error {
 		keys, err := names.ListAccessKeys(command.Context())
@@ -81,7 +93,10 @@ func newKeyListCommand(flags *globalFlags) *cobra.Command {
 		lines := []string{"ACCESS KEY\tCREATED\tDESCRIPTION"}
 		for _, key := range keys {
 			createdAt := key.CreatedAt.UTC().Format(time.RFC3339)
-			entries = append(entries, map[string]string{"access_key": key.ID, "created_at": createdAt, "description": key.Description})
+			entries = append(
+				entries,
+				map[string]string{"access_key": key.ID, "created_at": createdAt, "description": key.Description},
+			)
 			lines = append(lines, fmt.Sprintf("%s\t%s\t%q", key.ID, createdAt, key.Description))
 		}
 		return printResult(map[string]any{"keys": entries}, strings.Join(lines, "\n"))
@@ -128,9 +143,17 @@ func newKeyRevokeCommand(flags *globalFlags) *cobra.Command {
 		if _, err := names.GetAccessKey(command.Context(), accessKeyID); err != nil {
 			return err
 		}
-		isStillNamed, err := access.Accounts{Index: names}.RemoveGrants(command.Context(), accessKeyID, parseBucketName(arguments[1]))
+		isStillNamed, err := access.Accounts{
+			Index: names,
+		}.RemoveGrants(
+			command.Context(),
+			accessKeyID,
+			parseBucketName(arguments[1]),
+		)
 		if err == nil && isStillNamed {
-			return errors.New("a statement that 'key grant' did not write still names the key: replace the policy with PutBucketPolicy")
+			return errors.New(
+				"a statement that 'key grant' did not write still names the key: replace the policy with PutBucketPolicy",
+			)
 		}
 		return err
 	})

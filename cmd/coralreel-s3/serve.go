@@ -60,13 +60,21 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 	if err != nil {
 		return err
 	}
-	p := &gatewayProcess{settings: loaded, logger: options.Logger, registry: prometheus.NewRegistry(), hangups: make(chan os.Signal, 1)}
+	p := &gatewayProcess{
+		settings: loaded,
+		logger:   options.Logger,
+		registry: prometheus.NewRegistry(),
+		hangups:  make(chan os.Signal, 1),
+	}
 	signal.Notify(p.hangups, syscall.SIGHUP)
 	defer signal.Stop(p.hangups)
 	if err := p.loadReloadableFiles(); err != nil {
 		return err
 	}
-	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 	options.IsGateway = true
 	options.Standby = loaded.StandbyDatabase
 	options.Registerer = p.registry
@@ -128,7 +136,10 @@ func (p *gatewayProcess) serveListeners(ctx context.Context, server *protocol.Se
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{}))
 	metricsServer := &http.Server{
-		Addr: p.settings.MetricsListenAddress, Handler: routes, ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout,
+		Addr:         p.settings.MetricsListenAddress,
+		Handler:      routes,
+		ReadTimeout:  metricsTimeout,
+		WriteTimeout: metricsTimeout,
 	}
 	defer metricsServer.Close()
 	failures := make(chan error, 2)

@@ -55,7 +55,9 @@ func EncodeToken(key string, grant Grant) string {
 	plaintext = append(plaintext, byte(grant.MediaType))
 	keys := deriveKeys(key)
 	mac := keys.computeMAC(plaintext)
-	return base64.RawURLEncoding.EncodeToString(slices.Concat(plaintext[:routeBytes], mac, keys.applyKeyStream(mac, plaintext)))
+	return base64.RawURLEncoding.EncodeToString(
+		slices.Concat(plaintext[:routeBytes], mac, keys.applyKeyStream(mac, plaintext)),
+	)
 }
 
 // DecodeToken returns the grant of a token under any of keys. It checks neither the expiry nor the MAC of the ID.

@@ -110,7 +110,14 @@ func (g Grant) buildStatements() (statements []statement) {
 	addStatement(g.CanDelete, objects, nil, "s3:DeleteObject")
 	prefixCondition := map[string]any{"StringLike": map[string]string{"s3:prefix": g.Prefix + "*"}}
 	addStatement(g.CanList && g.Prefix != "", g.Bucket, prefixCondition, "s3:ListBucket")
-	addStatement(g.CanList && g.Prefix == "", g.Bucket, nil, "s3:ListBucket", "s3:ListBucketMultipartUploads", "s3:GetBucketLocation")
+	addStatement(
+		g.CanList && g.Prefix == "",
+		g.Bucket,
+		nil,
+		"s3:ListBucket",
+		"s3:ListBucketMultipartUploads",
+		"s3:GetBucketLocation",
+	)
 	return statements
 }
 
@@ -128,7 +135,9 @@ func (a Accounts) AddGrant(ctx context.Context, grant Grant) error {
 			document.Statement = append(slices.DeleteFunc(document.Statement, isSame), added)
 		}
 		policy, err := json.Marshal(document)
-		if invalid, isInvalid := errors.AsType[s3err.S3Error](auth.ValidatePolicyDocument(policy, grant.Bucket, a)); isInvalid {
+		if invalid, isInvalid := errors.AsType[s3err.S3Error](
+			auth.ValidatePolicyDocument(policy, grant.Bucket, a),
+		); isInvalid {
 			return errors.New(invalid.BaseError().Description)
 		}
 		return err
@@ -167,7 +176,10 @@ func (a Accounts) attemptEdit(ctx context.Context, bucketName string, edit func(
 		return err
 	}
 	var document policyDocument
-	if err := json.Unmarshal([]byte(cmp.Or(string(bucket.Policy), `{"Version": "2012-10-17"}`)), &document); err != nil {
+	if err := json.Unmarshal(
+		[]byte(cmp.Or(string(bucket.Policy), `{"Version": "2012-10-17"}`)),
+		&document,
+	); err != nil {
 		return err
 	}
 	previousStatements := slices.Clone(document.Statement)

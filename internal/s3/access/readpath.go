@@ -59,7 +59,9 @@ func ParseReadPath(escapedPath string) (ReadPath, error) {
 	expiresSeconds, expiresErr := strconv.ParseUint(fields[0], 10, 36)
 	prefixBytes, prefixErr := strconv.ParseUint(fields[1], 10, 16)
 	if expiresErr != nil || prefixErr != nil || int(prefixBytes) > len(p.Key) {
-		return ReadPath{}, errors.New("EXPIRES must be a Unix time in seconds, and PREFIX_BYTES at most the length of the key")
+		return ReadPath{}, errors.New(
+			"EXPIRES must be a Unix time in seconds, and PREFIX_BYTES at most the length of the key",
+		)
 	}
 	p.ExpiresAt = time.Unix(int64(expiresSeconds), 0)
 	p.Prefix = p.Key[:prefixBytes]

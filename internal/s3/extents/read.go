@@ -42,7 +42,13 @@ type openedExtent struct {
 
 // OpenRange returns once the first chunk of the range is verified. The range must be within extents.
 func (s *Store) OpenRange(extents []index.Extent, offset, length int64) (*Reader, error) {
-	r := &Reader{store: s, extents: extents, offset: offset, unopenedBytes: length, isCounted: length > videoid.ChunkBytes}
+	r := &Reader{
+		store:         s,
+		extents:       extents,
+		offset:        offset,
+		unopenedBytes: length,
+		isCounted:     length > videoid.ChunkBytes,
+	}
 	if r.isCounted && !s.downloads.TryAcquire(1) {
 		return nil, ErrBusy
 	}
@@ -73,7 +79,10 @@ func (r *Reader) takeExtent() func() openedExtent {
 	r.unopenedBytes -= length
 	return func() openedExtent {
 		if extent.VideoID == "" {
-			return openedExtent{body: io.NopCloser(bytes.NewReader(extent.Inline[offset : offset+length])), unreadBytes: length}
+			return openedExtent{
+				body:        io.NopCloser(bytes.NewReader(extent.Inline[offset : offset+length])),
+				unreadBytes: length,
+			}
 		}
 		body, err := r.store.client.OpenRange(r.ctx, extent.VideoID, offset, length)
 		if err != nil {

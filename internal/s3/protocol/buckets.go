@@ -27,8 +27,16 @@ func (b *objectBackend) submitAsRoot(ctx context.Context, request index.Request)
 	return err
 }
 
-func (b *objectBackend) updateBucket(ctx context.Context, name string, field index.BucketFields, values index.BucketSettings) error {
-	return b.submitAsRoot(ctx, index.Request{UpdateBucket: &index.UpdateBucket{Name: name, Fields: field, Settings: values}})
+func (b *objectBackend) updateBucket(
+	ctx context.Context,
+	name string,
+	field index.BucketFields,
+	values index.BucketSettings,
+) error {
+	return b.submitAsRoot(
+		ctx,
+		index.Request{UpdateBucket: &index.UpdateBucket{Name: name, Fields: field, Settings: values}},
+	)
 }
 
 func (b *objectBackend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
@@ -51,7 +59,10 @@ func (b *objectBackend) HeadBucket(_ context.Context, input *s3.HeadBucketInput)
 	return &s3.HeadBucketOutput{}, err
 }
 
-func (b *objectBackend) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (s3response.ListAllMyBucketsResult, error) {
+func (b *objectBackend) ListBuckets(
+	ctx context.Context,
+	input s3response.ListBucketsInput,
+) (s3response.ListAllMyBucketsResult, error) {
 	output := s3response.ListAllMyBucketsResult{Owner: s3response.CanonicalUser{ID: input.Owner}, Prefix: input.Prefix}
 	buckets, err := b.Index.ListBuckets(indexContext)
 	lastName := ""
@@ -101,7 +112,10 @@ func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if query := getRequest(ctx).QueryArgs(); len(bucket.Policy) == 0 || query.Has("policy") || query.Has("policyStatus") {
+	if query := getRequest(
+		ctx,
+	).QueryArgs(); len(bucket.Policy) == 0 || query.Has("policy") ||
+		query.Has("policyStatus") {
 		return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
 	}
 	key := policySelector{bucket, strings.Clone(getAccessKey(ctx))}

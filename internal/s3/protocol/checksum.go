@@ -51,7 +51,12 @@ func getHashType(algorithm string) utils.HashType { return utils.HashType(string
 
 // findDeclaredChecksum returns the algorithm that an upload names, if any. It has a value unless that is absent or
 // in a trailer, which the library verifies.
-func findDeclaredChecksum(ctx context.Context, input any, algorithm types.ChecksumAlgorithm, body io.Reader) index.Checksum {
+func findDeclaredChecksum(
+	ctx context.Context,
+	input any,
+	algorithm types.ChecksumAlgorithm,
+	body io.Reader,
+) index.Checksum {
 	if checksums := listChecksums(input); len(checksums) > 0 {
 		return checksums[0] // The library refuses several.
 	}
@@ -69,7 +74,11 @@ func findQueryChecksum(ctx context.Context) index.Checksum {
 		if !isChecksum || !slices.Contains(types.ChecksumAlgorithm("").Values(), types.ChecksumAlgorithm(algorithm)) {
 			continue
 		}
-		if emptyChecksum, err := computeChecksum(http.NoBody, algorithm); err == nil && emptyChecksum.Value != string(value) {
+		if emptyChecksum, err := computeChecksum(
+			http.NoBody,
+			algorithm,
+		); err == nil &&
+			emptyChecksum.Value != string(value) {
 			return index.Checksum{Algorithm: algorithm, Value: string(value)}
 		}
 	}
@@ -101,7 +110,12 @@ func combineChecksums(algorithm, checksumType string, parts []index.Part) (index
 func concatenateCRCs(algorithm string, parts []index.Part) (value string, err error) {
 	value = parts[0].Checksum.Value
 	for _, part := range parts[1:] {
-		value, err = utils.AddCRCChecksum(types.ChecksumAlgorithm(algorithm), value, part.Checksum.Value, part.SizeBytes)
+		value, err = utils.AddCRCChecksum(
+			types.ChecksumAlgorithm(algorithm),
+			value,
+			part.Checksum.Value,
+			part.SizeBytes,
+		)
 		if err != nil {
 			return "", err
 		}

@@ -49,7 +49,9 @@ func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.C
 
 // parseCompletion returns the request without its Object.
 func parseCompletion(input *s3.CompleteMultipartUploadInput) (request *index.CompleteUpload, err error) {
-	request = &index.CompleteUpload{UploadName: index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}}
+	request = &index.CompleteUpload{
+		UploadName: index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId},
+	}
 	fingerprint := sha256.New()
 	previousNumber := int32(0)
 	for _, part := range input.MultipartUpload.Parts {
@@ -80,7 +82,11 @@ func (b *objectBackend) findCompletion(name index.UploadName) (index.Summary, er
 }
 
 // assembleObject derives the object's row, without extents, from the upload and its stored parts.
-func (b *objectBackend) assembleObject(ctx context.Context, request *index.CompleteUpload, input *s3.CompleteMultipartUploadInput) (
+func (b *objectBackend) assembleObject(
+	ctx context.Context,
+	request *index.CompleteUpload,
+	input *s3.CompleteMultipartUploadInput,
+) (
 	object index.Object, err error,
 ) {
 	upload, err := b.findActiveUpload(ctx, request.UploadName)
@@ -114,7 +120,11 @@ func (b *objectBackend) assembleObject(ctx context.Context, request *index.Compl
 }
 
 // findListedParts returns the stored part for each element of the client's list.
-func (b *objectBackend) findListedParts(name index.UploadName, upload *index.Upload, listedParts []types.CompletedPart) (
+func (b *objectBackend) findListedParts(
+	name index.UploadName,
+	upload *index.Upload,
+	listedParts []types.CompletedPart,
+) (
 	parts []index.Part, err error,
 ) {
 	storedParts, _, err := b.Index.ListParts(indexContext, name, 0, index.MaxPartNumber)
@@ -157,9 +167,15 @@ func verifyPartChecksum(upload *index.Upload, part index.Part, listed types.Comp
 }
 
 // verifyObjectChecksum returns the checksum of the whole object, if it equals the one that the client declares.
-func verifyObjectChecksum(upload *index.Upload, parts []index.Part, input *s3.CompleteMultipartUploadInput) (index.Checksum, error) {
+func verifyObjectChecksum(
+	upload *index.Upload,
+	parts []index.Part,
+	input *s3.CompleteMultipartUploadInput,
+) (index.Checksum, error) {
 	if input.ChecksumType != "" && string(input.ChecksumType) != upload.Checksum.Type {
-		return index.Checksum{}, s3err.GetChecksumTypeMismatchOnMpErr(types.ChecksumType(cmp.Or(upload.Checksum.Type, "null")))
+		return index.Checksum{}, s3err.GetChecksumTypeMismatchOnMpErr(
+			types.ChecksumType(cmp.Or(upload.Checksum.Type, "null")),
+		)
 	}
 	actual, err := combineChecksums(
 		cmp.Or(upload.Checksum.Algorithm, defaultAlgorithm), cmp.Or(upload.Checksum.Type, fullObjectType), parts)
@@ -170,7 +186,11 @@ func verifyObjectChecksum(upload *index.Upload, parts []index.Part, input *s3.Co
 		return actual, err
 	case declared.Algorithm != actual.Algorithm:
 		return actual, s3err.GetChecksumTypeMismatchErr(
-			types.ChecksumAlgorithm(cmp.Or(upload.Checksum.Algorithm, "null")), types.ChecksumAlgorithm(declared.Algorithm))
+			types.ChecksumAlgorithm(
+				cmp.Or(upload.Checksum.Algorithm, "null"),
+			),
+			types.ChecksumAlgorithm(declared.Algorithm),
+		)
 	case declared.Value != actual.Value && declared.Value != valueWithoutCount:
 		return actual, s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithm(declared.Algorithm))
 	default:

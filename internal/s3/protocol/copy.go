@@ -26,7 +26,11 @@ type copySource struct {
 	name index.CopySource
 }
 
-func (b *objectBackend) findCopySource(header string, expectedOwner *string, conditions backend.PreConditions) (copySource, error) {
+func (b *objectBackend) findCopySource(
+	header string,
+	expectedOwner *string,
+	conditions backend.PreConditions,
+) (copySource, error) {
 	bucket, key, versionID, err := backend.ParseCopySource(header)
 	if err := cmp.Or(err, validateVersionID(versionID)); err != nil {
 		return copySource{}, err
@@ -60,7 +64,11 @@ func (b *objectBackend) CopyObject(ctx context.Context, input s3response.CopyObj
 	return output, err
 }
 
-func (b *objectBackend) attemptCopy(input *s3response.CopyObjectInput, options writeOptions, condition index.Condition) (
+func (b *objectBackend) attemptCopy(
+	input *s3response.CopyObjectInput,
+	options writeOptions,
+	condition index.Condition,
+) (
 	*s3response.CopyObjectResult, error,
 ) {
 	source, err := b.findCopySource(*input.CopySource, input.ExpectedSourceBucketOwner, backend.PreConditions{
@@ -74,7 +82,13 @@ func (b *objectBackend) attemptCopy(input *s3response.CopyObjectInput, options w
 	if err != nil {
 		return nil, b.convertError(err)
 	}
-	put := &index.PutObject{Bucket: *input.Bucket, Key: *input.Key, Object: object, Condition: condition, Source: &source.name}
+	put := &index.PutObject{
+		Bucket:    *input.Bucket,
+		Key:       *input.Key,
+		Object:    object,
+		Condition: condition,
+		Source:    &source.name,
+	}
 	result, err := b.submitRequest(index.Request{PutObject: put})
 	if err != nil {
 		return nil, err
@@ -87,7 +101,11 @@ func (b *objectBackend) attemptCopy(input *s3response.CopyObjectInput, options w
 }
 
 // deriveCopy returns the row of a copy, without extents. It reads the source only to compute another kind of checksum.
-func (b *objectBackend) deriveCopy(source copySource, input *s3response.CopyObjectInput, options writeOptions) (index.Object, error) {
+func (b *objectBackend) deriveCopy(
+	source copySource,
+	input *s3response.CopyObjectInput,
+	options writeOptions,
+) (index.Object, error) {
 	object := *source.Object
 	object.Extents = nil
 	object.StorageClass = options.storageClass

@@ -23,7 +23,10 @@ func (b *objectBackend) DeleteObject(_ context.Context, input *s3.DeleteObjectIn
 	return &s3.DeleteObjectOutput{}, cmp.Or(err, keyErrors[0])
 }
 
-func (b *objectBackend) DeleteObjects(_ context.Context, input *s3.DeleteObjectsInput) (output s3response.DeleteResult, err error) {
+func (b *objectBackend) DeleteObjects(
+	_ context.Context,
+	input *s3.DeleteObjectsInput,
+) (output s3response.DeleteResult, err error) {
 	keyErrors, err := b.deleteKeys(*input.Bucket, input.Delete.Objects)
 	if err != nil {
 		return output, err
@@ -76,7 +79,15 @@ func (b *objectBackend) buildDeleteCondition(bucket string, target types.ObjectI
 	if err != nil {
 		return index.Condition{}, err
 	}
-	err = backend.EvaluateObjectDeletePreconditions(object.ETag, object.ModifiedAt, object.SizeBytes,
-		backend.ObjectDeletePreconditions{IfMatch: target.ETag, IfMatchLastModTime: target.LastModifiedTime, IfMatchSize: target.Size})
+	err = backend.EvaluateObjectDeletePreconditions(
+		object.ETag,
+		object.ModifiedAt,
+		object.SizeBytes,
+		backend.ObjectDeletePreconditions{
+			IfMatch:            target.ETag,
+			IfMatchLastModTime: target.LastModifiedTime,
+			IfMatchSize:        target.Size,
+		},
+	)
 	return index.Condition{IfETag: object.ETag, IfVersion: object.Version}, err
 }

@@ -61,7 +61,10 @@ func (b *objectBackend) selectRange(read objectRead) (selected selection, err er
 	if read.ifRange != "" && read.ifRange != selected.ETag {
 		read.byteRange = ""
 	}
-	selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(selected.SizeBytes, read.byteRange)
+	selected.offset, selected.length, selected.isPartial, err = backend.ParseObjectRange(
+		selected.SizeBytes,
+		read.byteRange,
+	)
 	return selected, err
 }
 
@@ -237,7 +240,11 @@ func describeObjectParts(object *index.Object, input *s3.GetObjectAttributesInpu
 	if err != nil || input.MaxParts == nil {
 		return nil, cmp.Or(err, newArgumentError("x-amz-max-parts must be an integer of at least 0."))
 	}
-	page := &s3response.ObjectParts{PartNumberMarker: marker, MaxParts: int(*input.MaxParts), PartsCount: new(int32(len(object.Parts)))}
+	page := &s3response.ObjectParts{
+		PartNumberMarker: marker,
+		MaxParts:         int(*input.MaxParts),
+		PartsCount:       new(int32(len(object.Parts))),
+	}
 	for _, part := range object.Parts {
 		if part.Number <= marker {
 			continue

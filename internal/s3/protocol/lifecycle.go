@@ -84,7 +84,12 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 		if err != nil {
 			return err
 		}
-		return s.backend.updateBucket(c.RequestCtx(), bucketName, index.FieldLifecycle, index.BucketSettings{Lifecycle: rules})
+		return s.backend.updateBucket(
+			c.RequestCtx(),
+			bucketName,
+			index.FieldLifecycle,
+			index.BucketSettings{Lifecycle: rules},
+		)
 	case http.MethodDelete:
 		c.Status(http.StatusNoContent)
 		return s.backend.updateBucket(c.RequestCtx(), bucketName, index.FieldLifecycle, index.BucketSettings{})
@@ -99,7 +104,11 @@ func (s *Server) sendLifecycle(c fiber.Ctx, bucketName string) error {
 		return err
 	}
 	if len(bucket.Lifecycle) == 0 {
-		return newError(http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration.")
+		return newError(
+			http.StatusNotFound,
+			"NoSuchLifecycleConfiguration",
+			"The bucket has no lifecycle configuration.",
+		)
 	}
 	return c.XML(describeLifecycle(bucket.Lifecycle))
 }
@@ -107,7 +116,11 @@ func (s *Server) sendLifecycle(c fiber.Ctx, bucketName string) error {
 func describeLifecycle(rules []index.LifecycleRule) lifecycleDocument {
 	document := lifecycleDocument{Namespace: "http://s3.amazonaws.com/doc/2006-03-01/"}
 	for _, rule := range rules {
-		element := lifecycleRule{ID: rule.ID, Status: enabledStatus, Filter: &lifecycleFilter{Prefix: []string{rule.Prefix}}}
+		element := lifecycleRule{
+			ID:     rule.ID,
+			Status: enabledStatus,
+			Filter: &lifecycleFilter{Prefix: []string{rule.Prefix}},
+		}
 		if rule.IsDisabled {
 			element.Status = disabledStatus
 		}
@@ -138,7 +151,11 @@ func parseLifecycle(body []byte) (rules []index.LifecycleRule, err error) {
 		}
 		hasSameID := func(other index.LifecycleRule) bool { return other.ID == rule.ID }
 		if len(rule.ID) > maxRuleIDBytes || rule.ID != "" && slices.ContainsFunc(rules, hasSameID) {
-			return nil, newArgumentError("The rule ID=%q must be unique, and have at most %d bytes.", rule.ID, maxRuleIDBytes)
+			return nil, newArgumentError(
+				"The rule ID=%q must be unique, and have at most %d bytes.",
+				rule.ID,
+				maxRuleIDBytes,
+			)
 		}
 		rules = append(rules, rule)
 	}

@@ -23,7 +23,10 @@ func buildListQuery(prefix, delimiter, after *string, limit *int32) index.ListQu
 }
 
 // ListObjects also serves the other two forms of a listing.
-func (b *objectBackend) ListObjects(_ context.Context, input *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {
+func (b *objectBackend) ListObjects(
+	_ context.Context,
+	input *s3.ListObjectsInput,
+) (s3response.ListObjectsResult, error) {
 	query := buildListQuery(input.Prefix, input.Delimiter, input.Marker, input.MaxKeys)
 	page, err := b.Index.List(indexContext, *input.Bucket, query)
 	output := s3response.ListObjectsResult{
@@ -38,7 +41,11 @@ func (b *objectBackend) ListObjects(_ context.Context, input *s3.ListObjectsInpu
 	for _, entry := range page.Entries {
 		summary := entry.Value
 		object := s3response.Object{
-			Key: &entry.Key, ETag: &summary.ETag, Size: &summary.SizeBytes, LastModified: &summary.ModifiedAt, Owner: owner,
+			Key:          &entry.Key,
+			ETag:         &summary.ETag,
+			Size:         &summary.SizeBytes,
+			LastModified: &summary.ModifiedAt,
+			Owner:        owner,
 			StorageClass: types.ObjectStorageClass(getStorageClass(summary.StorageClass)),
 			ChecksumType: types.ChecksumType(summary.Checksum.Type),
 		}
@@ -54,12 +61,17 @@ func (b *objectBackend) ListObjects(_ context.Context, input *s3.ListObjectsInpu
 }
 
 // ListObjectsV2 uses the base64url of the page's last key or common prefix as its continuation token.
-func (b *objectBackend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (s3response.ListObjectsV2Result, error) {
+func (b *objectBackend) ListObjectsV2(
+	ctx context.Context,
+	input *s3.ListObjectsV2Input,
+) (s3response.ListObjectsV2Result, error) {
 	token := aws.ToString(input.ContinuationToken)
 	startAfter := aws.ToString(input.StartAfter)
 	lastKey, err := base64.RawURLEncoding.DecodeString(token)
 	if err != nil {
-		return s3response.ListObjectsV2Result{}, newArgumentError("continuation-token is not the NextContinuationToken of a page.")
+		return s3response.ListObjectsV2Result{}, newArgumentError(
+			"continuation-token is not the NextContinuationToken of a page.",
+		)
 	}
 	page, err := b.ListObjects(ctx, &s3.ListObjectsInput{
 		Bucket: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys,
@@ -86,7 +98,11 @@ func (b *objectBackend) ListObjectVersions(ctx context.Context, input *s3.ListOb
 	s3response.ListVersionsResult, error,
 ) {
 	page, err := b.ListObjects(ctx, &s3.ListObjectsInput{
-		Bucket: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys, Marker: input.KeyMarker,
+		Bucket:    input.Bucket,
+		Prefix:    input.Prefix,
+		Delimiter: input.Delimiter,
+		MaxKeys:   input.MaxKeys,
+		Marker:    input.KeyMarker,
 	})
 	output := s3response.ListVersionsResult{
 		Name: page.Name, Prefix: page.Prefix, Delimiter: page.Delimiter, MaxKeys: page.MaxKeys,
@@ -98,10 +114,16 @@ func (b *objectBackend) ListObjectVersions(ctx context.Context, input *s3.ListOb
 	}
 	for _, object := range page.Contents {
 		output.Versions = append(output.Versions, s3response.ObjectVersion{
-			Key: object.Key, ETag: object.ETag, Size: object.Size, LastModified: object.LastModified, Owner: object.Owner,
-			ChecksumAlgorithm: object.ChecksumAlgorithm, ChecksumType: object.ChecksumType,
-			VersionId: new(nullVersionID), IsLatest: new(true),
-			StorageClass: types.ObjectVersionStorageClass(object.StorageClass),
+			Key:               object.Key,
+			ETag:              object.ETag,
+			Size:              object.Size,
+			LastModified:      object.LastModified,
+			Owner:             object.Owner,
+			ChecksumAlgorithm: object.ChecksumAlgorithm,
+			ChecksumType:      object.ChecksumType,
+			VersionId:         new(nullVersionID),
+			IsLatest:          new(true),
+			StorageClass:      types.ObjectVersionStorageClass(object.StorageClass),
 		})
 	}
 	return output, err

@@ -54,7 +54,9 @@ func setLinger(request *fasthttp.RequestCtx) {
 	}
 	declaredBytes := request.Request.Header.ContentLength()
 	isLarge := declaredBytes > drainedBytes || declaredBytes == -1 // The latter is a chunked body.
-	connection.(*timeoutConnection).shouldLinger.Store(isLarge && request.Response.StatusCode() >= http.StatusBadRequest)
+	connection.(*timeoutConnection).shouldLinger.Store(
+		isLarge && request.Response.StatusCode() >= http.StatusBadRequest,
+	)
 }
 
 // Close first discards the rest of a refused upload. Unread bytes would reset the connection, and a client that

@@ -31,8 +31,14 @@ func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3respo
 		Headers: buildHeaders(input.ContentType, input.ContentEncoding, input.ContentDisposition,
 			input.ContentLanguage, input.CacheControl, input.Expires),
 	}
-	result, err := b.submitRequest(index.Request{CreateUpload: &index.CreateUpload{Bucket: *input.Bucket, Upload: upload}})
-	return s3response.InitiateMultipartUploadResult{Bucket: *input.Bucket, Key: *input.Key, UploadId: result.UploadID}, err
+	result, err := b.submitRequest(
+		index.Request{CreateUpload: &index.CreateUpload{Bucket: *input.Bucket, Upload: upload}},
+	)
+	return s3response.InitiateMultipartUploadResult{
+		Bucket:   *input.Bucket,
+		Key:      *input.Key,
+		UploadId: result.UploadID,
+	}, err
 }
 
 // findActiveUpload returns an upload that is not completed, unless the request has an unsupported option.
@@ -57,9 +63,19 @@ func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInpu
 	isOptional := upload.Checksum.Algorithm == "" || declared.Algorithm == "" && upload.Checksum.Type == fullObjectType
 	if declared.Algorithm != upload.Checksum.Algorithm && !isOptional {
 		return nil, s3err.GetChecksumTypeMismatchErr(
-			types.ChecksumAlgorithm(upload.Checksum.Algorithm), types.ChecksumAlgorithm(cmp.Or(declared.Algorithm, "null")))
+			types.ChecksumAlgorithm(
+				upload.Checksum.Algorithm,
+			),
+			types.ChecksumAlgorithm(cmp.Or(declared.Algorithm, "null")),
+		)
 	}
-	part, err := b.storePart(name, upload, *input.PartNumber, newRequestBody(ctx, input.Body, input.ContentLength), declared)
+	part, err := b.storePart(
+		name,
+		upload,
+		*input.PartNumber,
+		newRequestBody(ctx, input.Body, input.ContentLength),
+		declared,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +95,9 @@ func (b *objectBackend) storePart(name index.UploadName, upload *index.Upload, n
 		return index.Part{}, err
 	}
 	part.Number = int(number)
-	result, err := b.submitRequest(index.Request{PutPart: &index.PutPart{UploadName: name, Part: part}}, part.Extents...)
+	result, err := b.submitRequest(
+		index.Request{PutPart: &index.PutPart{UploadName: name, Part: part}},
+		part.Extents...)
 	part.ModifiedAt = result.ModifiedAt
 	return part, err
 }
@@ -107,7 +125,10 @@ func parsePartMarker(marker *string) (int, error) {
 	return int(number), nil
 }
 
-func (b *objectBackend) ListParts(ctx context.Context, input *s3.ListPartsInput) (output s3response.ListPartsResult, err error) {
+func (b *objectBackend) ListParts(
+	ctx context.Context,
+	input *s3.ListPartsInput,
+) (output s3response.ListPartsResult, err error) {
 	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	marker, markerErr := parsePartMarker(input.PartNumberMarker)
 	upload, err := b.findActiveUpload(ctx, name)
@@ -125,7 +146,12 @@ func (b *objectBackend) ListParts(ctx context.Context, input *s3.ListPartsInput)
 		PartNumberMarker:  marker, MaxParts: int(*input.MaxParts), IsTruncated: isTruncated,
 	}
 	for _, part := range parts {
-		entry := s3response.Part{PartNumber: part.Number, ETag: part.ETag, Size: part.SizeBytes, LastModified: part.ModifiedAt}
+		entry := s3response.Part{
+			PartNumber:   part.Number,
+			ETag:         part.ETag,
+			Size:         part.SizeBytes,
+			LastModified: part.ModifiedAt,
+		}
 		if upload.Checksum.Algorithm != "" {
 			setChecksum(&entry, part.Checksum)
 		}

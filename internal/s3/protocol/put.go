@@ -110,7 +110,11 @@ func (b *objectBackend) PutObject(ctx context.Context, input s3response.PutObjec
 	if _, err := b.submitRequest(index.Request{PutObject: put}, stored.Extents...); err != nil {
 		return output, err
 	}
-	output = s3response.PutObjectOutput{ETag: stored.ETag, Size: &stored.SizeBytes, ChecksumType: types.ChecksumTypeFullObject}
+	output = s3response.PutObjectOutput{
+		ETag:         stored.ETag,
+		Size:         &stored.SizeBytes,
+		ChecksumType: types.ChecksumTypeFullObject,
+	}
 	setChecksum(&output, stored.Checksum)
 	return output, nil
 }

@@ -15,8 +15,14 @@ import (
 const minRedirectBytes = 1 << 20
 
 // findRedirect returns a private URL with which a node answers read as the gateway would, or "".
-func (b *objectBackend) findRedirect(bucket *index.Bucket, read objectRead, object *index.Object, expiresAt time.Time) string {
-	if bucket.RedirectURL == "" || len(object.Extents) != 1 || object.SizeBytes <= minRedirectBytes || isPlaylist(read.key, object) {
+func (b *objectBackend) findRedirect(
+	bucket *index.Bucket,
+	read objectRead,
+	object *index.Object,
+	expiresAt time.Time,
+) string {
+	if bucket.RedirectURL == "" || len(object.Extents) != 1 || object.SizeBytes <= minRedirectBytes ||
+		isPlaylist(read.key, object) {
 		return ""
 	}
 	// A node has another ETag, so it would fail a condition on that of the object.

@@ -36,7 +36,11 @@ func (s *Server) serveSignedRead(c fiber.Ctx, path string) error {
 		c.Status(http.StatusNoContent)
 		return nil
 	default:
-		return s3err.GetMethodNotAllowedErr(c.Method(), s3err.ResourceTypeObject, []string{http.MethodGet, http.MethodHead})
+		return s3err.GetMethodNotAllowedErr(
+			c.Method(),
+			s3err.ResourceTypeObject,
+			[]string{http.MethodGet, http.MethodHead},
+		)
 	}
 	signedPath, bucket, err := s.authorizeReadPath(path)
 	if err != nil {
@@ -88,7 +92,12 @@ func (s *Server) authorizeReadPath(path string) (access.ReadPath, *index.Bucket,
 	case err != nil || !signedPath.IsSignedByAny(bucket.ReadKeys):
 		err = newError(http.StatusForbidden, "AccessDenied", "The URL's signature matches no read key of the bucket.")
 	case !time.Now().Before(signedPath.ExpiresAt):
-		err = newError(http.StatusForbidden, "AccessDenied", "The URL expired at %s.", signedPath.ExpiresAt.UTC().Format(time.RFC3339))
+		err = newError(
+			http.StatusForbidden,
+			"AccessDenied",
+			"The URL expired at %s.",
+			signedPath.ExpiresAt.UTC().Format(time.RFC3339),
+		)
 	}
 	return signedPath, bucket, err
 }

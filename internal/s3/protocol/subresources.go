@@ -11,13 +11,40 @@ import (
 var (
 	// unknownSubresources are refused with every method.
 	unknownSubresources = []string{
-		"abac", "metadataConfiguration", "metadataInventoryTable", "metadataJournalTable", "metadataTable", "select", "session",
+		"abac",
+		"metadataConfiguration",
+		"metadataInventoryTable",
+		"metadataJournalTable",
+		"metadataTable",
+		"select",
+		"session",
 	}
 	// unchangeableSubresources are refused with DELETE, and with a PUT that the library does not route.
 	unchangeableSubresources = []string{
-		"accelerate", "acl", "analytics", "attributes", "delete", "encryption", "intelligent-tiering", "inventory",
-		"legal-hold", "location", "logging", "metrics", "notification", "object-lock", "ownershipControls", "policyStatus",
-		"publicAccessBlock", "replication", "requestPayment", "restore", "retention", "tagging", "versioning", "website",
+		"accelerate",
+		"acl",
+		"analytics",
+		"attributes",
+		"delete",
+		"encryption",
+		"intelligent-tiering",
+		"inventory",
+		"legal-hold",
+		"location",
+		"logging",
+		"metrics",
+		"notification",
+		"object-lock",
+		"ownershipControls",
+		"policyStatus",
+		"publicAccessBlock",
+		"replication",
+		"requestPayment",
+		"restore",
+		"retention",
+		"tagging",
+		"versioning",
+		"website",
 	}
 	// bucketSubresources are refused with PUT and DELETE of an object.
 	bucketSubresources = []string{"cors", "lifecycle", "policy"}

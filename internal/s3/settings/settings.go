@@ -98,11 +98,22 @@ func (s *Settings) validateValues() error {
 	case (s.TLSCertificateFile == "") != (s.TLSKeyFile == ""):
 		return errors.New("tls_certificate_file and tls_key_file must be set together")
 	case s.TLSCertificateFile == "" && !isLoopback && !s.IsPlaintext:
-		return fmt.Errorf("listen_address=%q needs tls_certificate_file and tls_key_file, or plaintext = true", s.ListenAddress)
+		return fmt.Errorf(
+			"listen_address=%q needs tls_certificate_file and tls_key_file, or plaintext = true",
+			s.ListenAddress,
+		)
 	case !accessKeyPattern.MatchString(s.RootAccessKey):
-		return fmt.Errorf("root_access_key=%q must have 3 to 128 letters, digits, dots, hyphens or underscores", s.RootAccessKey)
+		return fmt.Errorf(
+			"root_access_key=%q must have 3 to 128 letters, digits, dots, hyphens or underscores",
+			s.RootAccessKey,
+		)
 	case s.MinPartBytes < lowestMinPartBytes || s.MinPartBytes > DefaultMinPartBytes:
-		return fmt.Errorf("min_part_bytes=%d is outside %d to %d", s.MinPartBytes, lowestMinPartBytes, DefaultMinPartBytes)
+		return fmt.Errorf(
+			"min_part_bytes=%d is outside %d to %d",
+			s.MinPartBytes,
+			lowestMinPartBytes,
+			DefaultMinPartBytes,
+		)
 	case s.ExtentBytes < lowestMinPartBytes:
 		return fmt.Errorf("extent_bytes=%d is below %d", s.ExtentBytes, lowestMinPartBytes)
 	case s.MaxConnections < 1:

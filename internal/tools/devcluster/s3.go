@@ -71,7 +71,11 @@ func findS3Executable(executable string) (string, error) {
 		path, err = resolveExecutable(s3ExecutableName)
 	}
 	if err != nil {
-		return "", fmt.Errorf("%s is neither beside %q nor in PATH: build it with 'go build -o bin/ ./cmd/...'", s3ExecutableName, executable)
+		return "", fmt.Errorf(
+			"%s is neither beside %q nor in PATH: build it with 'go build -o bin/ ./cmd/...'",
+			s3ExecutableName,
+			executable,
+		)
 	}
 	return path, nil
 }
@@ -82,15 +86,28 @@ func mergeS3Options(stored *s3Manifest, options S3Options) (*s3Manifest, error) 
 		return nil, nil
 	}
 	stored = cmp.Or(stored, &s3Manifest{})
-	merged := &s3Manifest{Database: cmp.Or(strings.TrimSpace(options.Database), stored.Database), Settings: map[string]string{}}
+	merged := &s3Manifest{
+		Database: cmp.Or(strings.TrimSpace(options.Database), stored.Database),
+		Settings: map[string]string{},
+	}
 	maps.Copy(merged.Settings, stored.Settings)
 	settableKeys := []string{
-		"cache_bytes", "collection_delay", "day_duration", "extent_bytes", "max_connections", "min_part_bytes", "standby_database",
+		"cache_bytes",
+		"collection_delay",
+		"day_duration",
+		"extent_bytes",
+		"max_connections",
+		"min_part_bytes",
+		"standby_database",
 	}
 	for _, setting := range options.Settings {
 		key, value, hasValue := strings.Cut(setting, "=")
 		if !hasValue || !slices.Contains(settableKeys, normalizeName(key)) {
-			return nil, fmt.Errorf("--s3-set %q: expected KEY=VALUE with one of the keys %s", setting, strings.Join(settableKeys, ", "))
+			return nil, fmt.Errorf(
+				"--s3-set %q: expected KEY=VALUE with one of the keys %s",
+				setting,
+				strings.Join(settableKeys, ", "),
+			)
 		}
 		merged.Settings[normalizeName(key)] = strings.TrimSpace(value)
 	}
@@ -100,7 +117,10 @@ func mergeS3Options(stored *s3Manifest, options S3Options) (*s3Manifest, error) 
 	case options.GatewayCount < 0 || options.GatewayCount > maxS3Gateways:
 		return nil, fmt.Errorf("--s3-gateways=%d: expected 1 to %d", options.GatewayCount, maxS3Gateways)
 	case options.GatewayCount > 1 && merged.Database == "":
-		return nil, fmt.Errorf("--s3-gateways=%d needs --s3-database: the embedded index serves one gateway", options.GatewayCount)
+		return nil, fmt.Errorf(
+			"--s3-gateways=%d needs --s3-database: the embedded index serves one gateway",
+			options.GatewayCount,
+		)
 	default:
 		return merged, nil
 	}
@@ -182,7 +202,14 @@ func (c *Cluster) startGateways(ctx context.Context, gateways []*process) error 
 	if err := errors.Join(stateErr, err); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, executable, "init", "--if-absent", "--config", c.layout.getConfigPath(gateways[0]))
+	command := exec.CommandContext(
+		ctx,
+		executable,
+		"init",
+		"--if-absent",
+		"--config",
+		c.layout.getConfigPath(gateways[0]),
+	)
 	command.Env = append(os.Environ(), "CORALREEL_TOKEN="+state.Token)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("create the S3 index: %w: %s", err, bytes.TrimSpace(output))
