@@ -31,6 +31,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 ## Reads and transport
 
 - [One read path for every size](one-data-path.md)
+- [The owner names the resolver, without a vote](owner-names-the-resolver.md)
 - [Flow control, hedges and timeouts of reads](flow-control.md)
 - [Hot serving: the HTTP server, system calls and sendfile](hot-serving.md)
 - [The cost of a small read](read-path.md)

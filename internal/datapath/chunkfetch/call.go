@@ -162,6 +162,7 @@ func (call *Call) sendRequest(exchange *callExchange, index int) (cancel func())
 	node, request, stopsIfCommitted := exchange.Plan.Sources[index].Node, &exchange.request, call.StopsIfCommitted
 	if exchange.sentCount++; exchange.sentCount > 1 {
 		request = new(*request)
+		request.WaitTime = time.Since(exchange.startedAt)
 		request.CanJoinTree = false      // A gateway joins one tree per range.
 		if index >= exchange.nodeCount { // Another region does not choose this one's resolver.
 			request.NeedsResolver, stopsIfCommitted = false, false

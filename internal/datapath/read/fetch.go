@@ -162,6 +162,9 @@ func (stream *stream) askResolvers(ctx context.Context, call chunkfetch.Call) (a
 	call.Options = peer.Options{Timeout: resolverTimeout, HandlerTime: 2 * call.View.GetCrossRegionRoundTrip(group)}
 	// The candidate may have named a node that has just stopped. Only the first reader risks a second rebuild.
 	call.StopsIfSuspect = route.HasResolver && route.RepeatedEnd == 0 && stream.id.GetChunkCount() == 1
+	if call.StopsIfSuspect { // A batched rebuild takes this long on average, so the ping can leave earlier.
+		call.Options.HandlerTime = call.View.GetCrossRegionRoundTrip(group) * 5 / 4
+	}
 	hasDeadline := stream.priority == wire.PriorityNew
 	// Another resolver duplicates no fetch for a request that begins beyond every earlier one.
 	isShared := stream.deadline.IsZero() || route.MayBeHot || call.Request.Range.First < max(route.RepeatedEnd, 1)

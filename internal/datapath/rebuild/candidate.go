@@ -16,7 +16,7 @@ const minPopularStartCount = 5.5
 
 // assignment is what a candidate remembers of a cold video that was read recently.
 type assignment struct {
-	agreement  agreement
+	choice     choice
 	requestEnd int             // The end of the chunks that clients have asked for.
 	starts     decayingCounter // The views that began.
 	// repeats counts the consecutive fetches from repeatedChunk on. They stand for the views whose start a cache has served.
@@ -63,7 +63,7 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 	}
 	view, id, now := resolver.Network.GetView(), request.Range.ID, time.Now()
 	if view.HasGroup(id.GetGroup()) {
-		response.HasResolver, response.Target = true, resolver.agreeOnResolver(view, origin, id)
+		response.HasResolver, response.Target = true, resolver.findResolver(view, origin, request)
 	}
 	resolver.assignments.update(id, now, func(assigned assignment) assignment {
 		response.RepeatedEnd = assigned.requestEnd

@@ -8,21 +8,29 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
-	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// arbiterTimeout is how long a primary that has the other primary's vote waits for the arbiter's.
-const arbiterTimeout = 10 * time.Millisecond
+const (
+	// startOwnerTimeout is how long the start of a view waits for a silent owner, including its gateway's wait before
+	// the hedge. It outlasts a usual wait for a core. Any other request waits for health.UnresponsiveTimeout.
+	startOwnerTimeout = 100 * time.Millisecond
+	// minOwnerTimeout lets a running candidate answer, however long the request has waited.
+	minOwnerTimeout = 15 * time.Millisecond
+)
 
-// agreement is a candidate's choice of a video's resolver. A gateway hedges a late candidate, so all three must name the
-// same node. The third candidate is the arbiter: it keeps the first choice that it makes or receives. A primary proposes its
-// choice to the other two, and adopts the arbiter's vote, or else the other primary's. A disagreement costs one more rebuild.
-type agreement struct {
+// choice is a candidate's record of the resolver of a cold video.
+//
+// A gateway hedges a late candidate, so all three candidates of a region must name the same resolver. Only the owner,
+// which is the first responsive candidate, selects one. Gateways ask it first, so a video's first reader normally causes
+// no call between candidates. Any other candidate asks the owner, and replaces it after a timeout.
+//
+// A candidate also announces the resolver of a video that gets more than one request, without waiting for an answer.
+// The other candidates then need no call, and a new owner keeps that resolver. A disagreement costs one more rebuild.
+type choice struct {
 	hasResolver bool
 	resolver    clustermap.NodeIndex // Retains the video's bytes.
-	sharedAt    int64                // In Unix nanoseconds; 0 while resolver is tentative.
-	pending     chan struct{}        // Closed once this node's proposal is decided; nil without one.
+	announcedAt int64                // In Unix nanoseconds.
 }
 
 // canResolve accepts any index, because a peer with a newer map may name a node that view lacks.
@@ -30,131 +38,111 @@ func canResolve(view peer.View, node clustermap.NodeIndex) bool {
 	return node >= 0 && int(node) < len(view.Nodes) && view.IsResponsive(node)
 }
 
-func getArbiter(view peer.View, id videoid.ID) clustermap.NodeIndex {
-	return view.GetNode(id.GetGroup(), view.Region*view.Width+clustermap.PrimaryCount)
+func (state *choice) isUsable(view peer.View) bool {
+	return state.hasResolver && canResolve(view, state.resolver)
 }
 
-// agreeOnResolver returns the node that rebuilds a cold video for this region.
-func (resolver *Resolver) agreeOnResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {
-	now, isProposer := time.Now(), false
-	current := resolver.updateAgreement(id, func(state *agreement) {
-		if state.pending != nil {
-			return
-		}
-		if !state.hasResolver || !canResolve(view, state.resolver) {
-			*state = agreement{hasResolver: true, resolver: resolver.selectResolver(view, origin, id)}
-		}
-		if state.sharedAt == 0 && view.Self != getArbiter(view, id) {
-			state.pending = make(chan struct{})
-		}
-		// The other candidates forget the resolver after RetentionPeriod, unless the proposal is repeated.
-		if isProposer = now.Sub(time.Unix(0, state.sharedAt)) >= RetentionPeriod/2; isProposer {
-			state.sharedAt = now.UnixNano()
+// proposeResolver records node, unless state already has a usable resolver.
+func (state *choice) proposeResolver(view peer.View, node clustermap.NodeIndex) {
+	if !state.isUsable(view) {
+		*state = choice{hasResolver: true, resolver: node}
+	}
+}
+
+// findResolver returns the node that rebuilds a cold video for this region.
+func (resolver *Resolver) findResolver(
+	view peer.View, origin peer.Origin, request *wire.ReadChunksRequest,
+) clustermap.NodeIndex {
+	id := request.Range.ID
+	previous := resolver.updateChoice(id, func(*choice) {})
+	proposed := previous.resolver
+	if !previous.isUsable(view) {
+		proposed = resolver.askOwner(view, origin, request)
+	}
+	now := time.Now().UnixNano()
+	hasSeveralRequests := previous.hasResolver || id.GetChunkCount() > 1
+	mustAnnounce := false
+	current := resolver.updateChoice(id, func(state *choice) {
+		state.proposeResolver(view, proposed)
+		// The other candidates forget the resolver after RetentionPeriod, unless the announcement is repeated.
+		mustAnnounce = hasSeveralRequests && time.Duration(now-state.announcedAt) >= RetentionPeriod/2
+		if mustAnnounce {
+			state.announcedAt = now
 		}
 	})
-	if isProposer {
-		votes := sendProposals(view, &wire.ResolverProposal{ID: id, Resolver: current.resolver})
-		if current.pending != nil {
-			elected, hasArbiterVoted := waitForVote(view, votes, current.resolver)
-			// The rotation skips a node that is known to be late, and the missing vote is the first sign of that.
-			if !hasArbiterVoted && elected == getArbiter(view, id) && resolver.Batcher.IsBatched(view, id) {
-				elected = view.Self
-			}
-			resolver.updateAgreement(id, func(state *agreement) {
-				*state = agreement{hasResolver: true, resolver: elected, sharedAt: current.sharedAt}
-			})
-			close(current.pending)
-		}
-	}
-	if current.pending != nil {
-		<-current.pending
-		if decided := resolver.updateAgreement(id, func(*agreement) {}); decided.hasResolver {
-			return decided.resolver
-		}
+	if mustAnnounce {
+		announceResolver(view, &wire.ResolverProposal{ID: id, Resolver: current.resolver})
 	}
 	return current.resolver
 }
 
-// updateAgreement returns the video's agreement after change.
-func (resolver *Resolver) updateAgreement(id videoid.ID, change func(*agreement)) (changed agreement) {
-	resolver.assignments.update(id, time.Now(), func(assigned assignment) assignment {
-		change(&assigned.agreement)
-		changed = assigned.agreement
-		return assigned
-	})
-	return changed
-}
-
-type receivedVote struct {
-	resolver      clustermap.NodeIndex // clustermap.NoNode after a failed call.
-	isFromArbiter bool
-}
-
-// sendProposals returns a channel that receives as many votes as its capacity.
-func sendProposals(view peer.View, proposal *wire.ResolverProposal) <-chan receivedVote {
-	var voters []clustermap.NodeIndex
+// askOwner returns the choice of the first earlier candidate that answers. Without one, this node is the owner. It then
+// keeps the node that it has proposed, because a late candidate may still adopt that proposal.
+func (resolver *Resolver) askOwner(
+	view peer.View, origin peer.Origin, request *wire.ReadChunksRequest,
+) clustermap.NodeIndex {
+	id := request.Range.ID
+	selected := resolver.selectResolver(view, origin, id)
+	timeout := health.UnresponsiveTimeout
+	if request.Priority == wire.PriorityNew {
+		timeout = startOwnerTimeout
+	}
+	deadline := time.Now().Add(timeout - request.WaitTime)
 	for slot := range view.GetRegionCandidates(view.Region).All() {
-		if node := view.GetNode(proposal.ID.GetGroup(), slot); node != view.Self && view.IsResponsive(node) {
-			voters = append(voters, node)
+		candidate := view.GetNode(id.GetGroup(), slot)
+		if candidate == view.Self {
+			break
+		}
+		if !view.IsResponsive(candidate) {
+			continue
+		}
+		// The call's own timeout would mark candidate as stalled.
+		ctx, cancel := context.WithTimeout(resolver.ctx, max(time.Until(deadline), minOwnerTimeout))
+		proposal := &wire.ResolverProposal{ID: id, Resolver: selected}
+		answer, err := peer.Call(ctx, view, candidate, wire.ProposeResolver, proposal, peer.Options{Timeout: RetentionPeriod})
+		cancel()
+		if err == nil && canResolve(view, answer.Resolver) {
+			return answer.Resolver
+		}
+		if selected == candidate { // The rotation does not know yet that candidate is late.
+			selected = view.Self
 		}
 	}
-	votes := make(chan receivedVote, len(voters))
-	options := peer.Options{Timeout: RetentionPeriod, HandlerTime: rpc.BackgroundHandlerTime}
-	for _, node := range voters {
-		peer.Start(view, node, wire.ProposeResolver, proposal, options, func(vote *wire.ResolverVote, err error) {
-			if err != nil {
-				vote = &wire.ResolverVote{Resolver: clustermap.NoNode}
-			}
-			votes <- receivedVote{resolver: vote.Resolver, isFromArbiter: node == getArbiter(view, proposal.ID)}
-		})
-	}
-	return votes
+	return selected
 }
 
-// waitForVote returns proposed if no usable vote arrives within health.UnresponsiveTimeout.
-func waitForVote(view peer.View, votes <-chan receivedVote, proposed clustermap.NodeIndex) (elected clustermap.NodeIndex, hasArbiterVoted bool) {
-	elected, timeout := proposed, time.After(health.UnresponsiveTimeout)
-	for range cap(votes) {
-		select {
-		case vote := <-votes:
-			if !canResolve(view, vote.resolver) {
-				continue
-			}
-			if vote.isFromArbiter {
-				return vote.resolver, true
-			}
-			elected, timeout = vote.resolver, time.After(arbiterTimeout)
-		case <-timeout:
-			return elected, false
+func announceResolver(view peer.View, proposal *wire.ResolverProposal) {
+	for _, candidate := range view.GetHolders(proposal.ID.GetGroup(), view.GetRegionCandidates(view.Region)) {
+		if candidate != view.Self && view.IsResponsive(candidate) {
+			peer.Notify(view, candidate, wire.ProposeResolver, proposal, peer.Options{Timeout: RetentionPeriod})
 		}
 	}
-	return elected, false
 }
 
-func (resolver *Resolver) handleProposeResolver(_ context.Context, _ peer.Origin, proposal *wire.ResolverProposal) (*wire.ResolverVote, error) {
-	view, vote := resolver.Network.GetView(), &wire.ResolverVote{Resolver: clustermap.NoNode}
-	if !view.HasGroup(proposal.ID.GetGroup()) {
-		return vote, nil
-	}
-	resolver.updateAgreement(proposal.ID, func(state *agreement) {
-		if state.pending != nil {
-			return
-		}
-		if state.sharedAt == 0 || !canResolve(view, state.resolver) {
-			*state = agreement{hasResolver: true, resolver: proposal.Resolver}
-			if view.Self == getArbiter(view, proposal.ID) {
-				state.sharedAt = time.Now().UnixNano()
-			}
-		}
-		vote.Resolver = state.resolver
-	})
-	return vote, nil
+// handleProposeResolver answers from memory, so no two candidates wait on each other. A candidate of release 0.4.0
+// counts the answer as a vote.
+func (resolver *Resolver) handleProposeResolver(
+	_ context.Context, _ peer.Origin, proposal *wire.ResolverProposal,
+) (*wire.ResolverVote, error) {
+	view := resolver.Network.GetView()
+	current := resolver.updateChoice(proposal.ID, func(state *choice) { state.proposeResolver(view, proposal.Resolver) })
+	return &wire.ResolverVote{Resolver: current.resolver}, nil
 }
 
 // assignToSelf follows a hedge in which this node has beaten the video's resolver.
 func (resolver *Resolver) assignToSelf(id videoid.ID) {
 	self := resolver.Network.GetView().Self
-	resolver.updateAgreement(id, func(state *agreement) {
-		state.hasResolver, state.resolver, state.sharedAt = true, self, time.Now().UnixNano()
+	resolver.updateChoice(id, func(state *choice) {
+		*state = choice{hasResolver: true, resolver: self, announcedAt: time.Now().UnixNano()}
 	})
+}
+
+// updateChoice returns the video's choice after change.
+func (resolver *Resolver) updateChoice(id videoid.ID, change func(*choice)) (changed choice) {
+	resolver.assignments.update(id, time.Now(), func(assigned assignment) assignment {
+		change(&assigned.choice)
+		changed = assigned.choice
+		return assigned
+	})
+	return changed
 }

@@ -141,7 +141,7 @@ func TestColdReadsAvoidACutRegionWithinASecond(t *testing.T) {
 		heal := cluster.isolateRegion(1)
 		time.Sleep(time.Second)
 		for _, cold := range colds[1:] {
-			// The gateway asks a candidate, which asks the arbiter, and then reads the shards.
+			// The gateway asks a candidate, which may ask the owner, and then reads the shards.
 			requireReadWithin(cluster, gateway, cold, 2*maxLocalRoundTrip+maxCrossRegionRoundTrip)
 		}
 		// A link delivers the requests that it has held once it heals.

@@ -31,7 +31,7 @@ func TestColdReadDoesNotWaitForPausedHolder(t *testing.T) {
 	})
 }
 
-// The rotation of resolvers reaches the arbiter in one of these periods.
+// The rotation of resolvers reaches the third candidate in one of these periods.
 func TestColdReadAvoidsPausedArbiterInEveryPeriod(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		const cycle, rotationPeriod = 32 * time.Second, 64 * time.Millisecond

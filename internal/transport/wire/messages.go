@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -99,6 +101,9 @@ type ReadChunksRequest struct {
 	FollowingChunks int  // The chunks that the sender's client has requested after Range.
 	IsHot           bool // The video is popular, so its rebuild must not queue behind those of cold videos.
 	IsHedge         bool // Another resolver is late with Range. This one reads nothing ahead, and refuses if it is congested too.
+
+	// WaitTime is how long the sender has waited for the nodes that it asked before the receiver.
+	WaitTime time.Duration
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.
