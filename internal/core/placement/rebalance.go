@@ -38,11 +38,15 @@ func (p *pool) rebalanceSlots() (deferredCount int) {
 		return 0
 	}
 	r := rebalancer{pool: p, slotsBySource: p.listMemberSlots(), isStrict: true}
-	r.moveSlots()
+	listMembers := func() []*member { return p.members }
+	r.moveSlots(listMembers)
+	r.isStrict = false
+	for _, siblings := range p.machines {
+		r.moveSlots(func() []*member { return p.listBlockingSiblings(siblings) })
+	}
 	if !p.hasMoveInProgress() {
 		// Nothing is blocked, so the rest of the imbalance needs indirect moves.
-		r.isStrict = false
-		r.moveSlots()
+		r.moveSlots(listMembers)
 	}
 	if !p.hasMoveInProgress() {
 		return 0
@@ -82,13 +86,39 @@ func (p *pool) listMemberSlots() map[*member]*[roleCount][]slotAddress {
 	return slotsByMember
 }
 
-// moveSlots serves the largest deficit until no member can receive a slot.
-func (r *rebalancer) moveSlots() {
-	receivers, sources := slices.Clone(r.members), make([]*member, len(r.members))
-	receivers = slices.DeleteFunc(receivers, func(receiver *member) bool { return receiver.isFull })
+// listBlockingSiblings returns the members of one machine that must pass slots to another of its members.
+//
+// A machine holds at most one slot of each group, and both ends of a move are on different machines. So if the
+// siblings' deficits exceed the number of groups that the machine lacks, the rest must go through a third node.
+// A strict pass would relay only one slot per plan, because it never raises that node above its target.
+func (p *pool) listBlockingSiblings(siblings []*member) (blocking []*member) {
+	blockedCount := -float64(len(p.groups))
+	for _, sibling := range siblings {
+		blockedCount += float64(sibling.slotCount)
+		switch deficit := sibling.getDeficit(); {
+		case deficit < 0:
+			blocking = append(blocking, sibling)
+		case !sibling.isFull:
+			blockedCount += deficit
+		}
+	}
+	if blockedCount <= minDeficitGap {
+		return nil
+	}
+	return blocking
+}
+
+// moveSlots serves the largest deficit until no member can receive a slot from a member of listSources.
+func (r *rebalancer) moveSlots(listSources func() []*member) {
+	var sources []*member
+	receivers := slices.DeleteFunc(slices.Clone(r.members), func(receiver *member) bool { return receiver.isFull })
 	for len(receivers) > 0 {
+		sources = append(sources[:0], listSources()...)
+		if len(sources) == 0 {
+			return
+		}
 		index := findExtremeDeficit(receivers, +1)
-		if !r.moveSlotTo(receivers[index], append(sources[:0], r.members...)) {
+		if !r.moveSlotTo(receivers[index], sources) {
 			receivers = slices.Delete(receivers, index, index+1)
 		}
 	}
