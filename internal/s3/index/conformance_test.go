@@ -32,6 +32,7 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"UploadExpiry":              testUploadExpiry,
 	"Initialization":            testInitialization,
 	"Rebuild":                   testRebuild,
+	"PointInTimeRebuild":        testRebuildDiscardsLaterBatches,
 	"Checkpoint":                testCheckpoint,
 	"RestoredBackup":            testRestoredBackup,
 	"RebuildFencesOriginal":     testRebuildFencesOriginal,

@@ -125,7 +125,7 @@ func buildRebuiltState(videos []journal.Video, replay journal.Replay) headState 
 	state := headState{IndexID: last.IndexID, Applied: getPosition(last.Header), Pending: getPosition(last.Header)}
 	state.OrphanCutoffMillis = last.UnixMillis // The journal lacks the cutoff, which precedes its batch.
 	for _, video := range videos {
-		state.Epoch = max(state.Epoch, video.Epoch)
+		state.Epoch = max(state.Epoch, video.Epoch+1)
 		// An older marker is in no current copy of the database, and its deletion may still take effect.
 		if video.Kind == journal.KindMarker && video.Sequence >= last.Sequence-1 {
 			state.MarkerIDs = append(state.MarkerIDs, video.ID)

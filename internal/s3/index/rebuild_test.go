@@ -110,6 +110,20 @@ func testRebuild(t testing.TB, f *fixture) {
 	rebuilt.requireEqualRebuild()
 }
 
+func testRebuildDiscardsLaterBatches(t testing.TB, f *fixture) {
+	until := f.putObject("kept", "text").ModifiedAt
+	f.putObject("discarded", "text")
+	options := buildOptions(f.createDatabase(t), f.videos)
+	_, err := Rebuild(t.Context(), options, RebuildOptions{Until: until})
+	requireSuccess(t, err)
+	options.IsGateway = false
+	rebuilt := f.openProcess(options)
+	requireEqual(t, "problems", rebuilt.runCheck(CheckOptions{}).Problems, []string{})
+	rebuilt.requireText("discarded", "")
+	rebuilt.putObject("new", "text")
+	rebuilt.requireEqualRebuild()
+}
+
 func testCheckpoint(t testing.TB, f *fixture) {
 	f.putObjects([]string{"a", "b", "c"})
 	requireSuccess(t, f.WriteCheckpoint(t.Context()))
