@@ -24,6 +24,9 @@ const (
 	batchDelay      = 20 * time.Millisecond
 	resendInterval  = 250 * time.Millisecond
 	announceTimeout = 2 * time.Second
+	// maxCrossRegionBacklog is the most deletions that a neighbor in another region is sent at once. It pulls the earlier
+	// ones from one source. Its six senders would each send a copy, and fill the link that its lookups need.
+	maxCrossRegionBacklog = 256
 	// Beyond recoveryBurstCount, recoveries start one extra confirmation per recoveryInterval, because congested peers keep flapping.
 	recoveryBurstCount = 8
 	recoveryInterval   = 5 * time.Second
@@ -186,6 +189,9 @@ func (feed *Feed) announceDeletions() (isPending bool) {
 		isPending = true
 		if target.isSending {
 			continue
+		}
+		if view.Nodes[node].Region != view.Region {
+			target.cursor = max(target.cursor, feed.log.findTail(maxCrossRegionBacklog))
 		}
 		announcement, end := feed.log.buildAnnouncement(target.cursor, maxBatchSize)
 		target.isSending = true

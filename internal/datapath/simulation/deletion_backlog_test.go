@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -128,4 +129,34 @@ func (cluster *cluster) checkNotServed(gateway *node, subject *video) error {
 		return fmt.Errorf("node=%s serves the deleted video", gateway.name)
 	}
 	return nil
+}
+
+// Each node of region 0 has six senders in the other regions, and as many neighbors there.
+func TestBacklogIsPulledAndNotAnnouncedAcrossRegions(t *testing.T) {
+	const deletionCount = 4000
+	simulateCachedVideo(t, func(cluster *cluster, _ *node, subject *video) {
+		heal := cluster.isolateRegion(0)
+		cluster.crashNodes(cluster.getHolders(0, 1, 2)...) // They would announce the deletion once they pull it.
+		time.Sleep(2 * downTimeout)
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+		cluster.announceOtherDeletions(cluster.getSpareNode(1), deletionCount)
+		time.Sleep(deletionDelay)
+		var announcedBytes atomic.Int64
+		cluster.setInterceptor(func(current step) error {
+			if isRequest(current, wire.Announce) {
+				announcedBytes.Add(int64(current.requestBytes))
+			}
+			return nil
+		})
+		heal()
+		time.Sleep(deletionDelay)
+		for _, member := range cluster.listRunningNodes() {
+			if cluster.getProcess(member).dataPath.CheckNotDeleted(subject.id) == nil {
+				cluster.fail(subject, "node=%s lacks the oldest deletion of the backlog", member.name)
+			}
+		}
+		if copyCount := announcedBytes.Load() / int64(deletionCount*len(subject.id)); copyCount > 4 {
+			t.Errorf("the announcements had copyCount=%d of the backlog for two nodes", copyCount)
+		}
+	})
 }
