@@ -88,9 +88,13 @@ func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, gr
 	for _, answer := range answers {
 		if !slices.Contains(pulledDigests, answer.summary.Tombstones) {
 			compared, err := pull(ctx, view, group, answer)
-			// A current holder's tombstones are a superset of those in answer.summary. A previous holder may have handed
-			// some off since, so it counts only if compared equals that summary.
-			if _, isCurrentHolder := view.FindSlot(group, answer.node); err != nil || !isCurrentHolder && compared != answer.summary.Tombstones {
+			// A current holder's tombstones are a superset of those in answer.summary, unless it has lost a disk since.
+			// A previous holder may have handed some off, so it counts only if compared equals that summary.
+			isComplete := compared == answer.summary.Tombstones
+			if _, isCurrentHolder := view.FindSlot(group, answer.node); isCurrentHolder {
+				isComplete = isComplete || compared.Count > answer.summary.Tombstones.Count
+			}
+			if err != nil || !isComplete {
 				continue
 			}
 			pulledDigests = append(pulledDigests, compared)

@@ -144,3 +144,25 @@ func TestIsolationDelaysNoRead(t *testing.T) {
 		}
 	})
 }
+
+// Region 1 reports itself synced, and is replaced before the round of region 0 lists its tombstones.
+func TestCandidateThatIsReplacedDuringARoundDoesNotCount(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject, receivers := deleteWhileFirstRegionIsStopped(cluster), cluster.listRegionNodes(0)
+		heal := cluster.isolateRegion(2)
+		cluster.failSteps(func(current step) bool {
+			if isRequest(current, wire.Summarize, receivers...) {
+				time.Sleep(4 * time.Second)
+			}
+			return isDeletionTransfer(current, receivers)
+		})
+		cluster.startNodes(receivers...)
+		time.Sleep(2 * time.Second)
+		cluster.wipeNodes(cluster.listRegionNodes(1)...)
+		cluster.startNodes(cluster.listRegionNodes(1)...)
+		time.Sleep(10 * time.Second)
+		cluster.requireNoNodeServes(subject)
+		heal()
+		cluster.finishScenario()
+	})
+}

@@ -40,6 +40,11 @@ func listDeletionGuards() []guard {
 			"TestTombstoneRoundThatBeganBeforeAGapLeavesRecordsStale",
 		},
 		{
+			"lookup: a candidate that is replaced during a round does not count", "internal/datapath/repair/sync.go",
+			"compared.Count > answer.summary.Tombstones.Count", "true",
+			"TestCandidateThatIsReplacedDuringARoundDoesNotCount",
+		},
+		{
 			"lookup: only synced candidates count", quorumPath,
 			"summary.IsSynced && answer.IsSynced", "true",
 			"TestLookupCountsOnlySyncedCandidates",
