@@ -18,6 +18,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Who checks before a delete, and who repairs](demotion-and-repair.md)
 - [Uploads and demotions without the slowest holder](upload-quorum.md)
 - [Nodes that may be missing deletions](missed-deletions.md)
+- [Lookups fail closed, and caches are revalidated](fail-closed-lookups.md)
 - [Old and re-initialized disks, and suspended machines](old-disks.md)
 - [Erasing deleted bytes](erasure.md)
 - [Pins replicate like tombstones](replicated-pins.md)
@@ -304,7 +305,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Open: promoted replicas move without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
 - [Open: rebalancing can take over 100 plans](slow-rebalancing.md)
-- [Open: separate faults empty every cache](audit-adds-up-separate-faults.md)
+- [Separate faults emptied every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
 - [Open: the first nodes of a wiped region exceed repair's cross-region bound](first-node-of-wiped-region.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)

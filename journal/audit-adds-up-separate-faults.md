@@ -1,4 +1,6 @@
-# Open: separate faults empty every cache
+# Separate faults emptied every cache
+
+The marker now [makes caches stale instead](fail-closed-lookups.md), and the test below is a regression test.
 
 **Found by** an independent review of the [purge after a loss beyond the budget](power-loss-after-delete.md), which causes it.
 

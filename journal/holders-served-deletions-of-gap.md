@@ -1,5 +1,7 @@
 # Holders served deleted videos after a long cut
 
+[Lookups that fail closed](fail-closed-lookups.md) have since replaced this fix, and ended its open cases.
+
 **Found by** an independent test of scale.
 
 **Symptom.** After a cut with 80,000 deletes, the region that had been isolated served the oldest of them for over 11 s.

@@ -15,6 +15,6 @@ A confirmation ignores its budget in an isolated region, and when a log is too s
 114 idle nodes on one core send 1.0 of each. After uploads they sent 1.4 pulls and 5.6 audit calls, and in the next sample, with the bursts spent, 0.9 and 0.1. The core stayed full, and pings were the most frequent message.
 
 **Cost.** A node that has overdrawn its audit budget monitors nothing until it is refilled. After a congestion, the purge that follows a loss beyond the fault budget can so be minutes late, or absent if the lost nodes have returned by then.
-`TestDeletionReachesCachesIfHoldersCrashAfterCongestion` shows that in about half of its runs.
+`TestDeletionReachesCachesIfHoldersCrashAfterCongestion` showed that in about half of its runs, until [a busy node counted as alive](fail-closed-lookups.md#audits).
 
 **Test.** `TestStarvedIdleNodesSendNoMoreRequests` is the expected failure. It shows the added requests; the simulation has no limit on CPU time.

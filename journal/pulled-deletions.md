@@ -25,7 +25,9 @@ A peer of 0.2.0 or 0.3.0 answers a pull from its own cursor, so the confirmation
 **Tests.** `simulation.TestNodeThatNobodyCallsLearnsOfDeletion`, `TestNodeLearnsOfDeletionFromAnyOnePeer` and `TestPausedSenderConfirmsNothing`.
 `TestCachedVideoExpiresAfterMissedDeletion` and `TestTombstonesHandedOffDuringSyncAreNotMissed` now block the pull too, because they need a node that misses the deletion.
 
-## Open: a large backlog on a slow link
+## A large backlog on a slow link
+
+[Lookups that fail closed](fail-closed-lookups.md) have since fixed this.
 
 **Symptom.** After a cut with 8,000 deletes, a region behind links of 2 Mbit/s serves the latest of them for over 20 s, from its caches and its replicas.
 
