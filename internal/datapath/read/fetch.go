@@ -218,7 +218,7 @@ func askParent(ctx context.Context, call chunkfetch.Call, parent clustermap.Node
 	defer cancel()
 	parentCall := chunkfetch.Call{
 		View: call.View, Timer: call.Timer, Request: wire.ReadChunksRequest{Range: chunkRange, Mode: wire.ReadModeParent},
-		Options: peer.Options{Timeout: chunkfetch.DiskTimeout}, StopsIfSuspect: true,
+		Options: peer.Options{Timeout: chunkfetch.DiskTimeout}, StopsIfSuspect: true, Generation: call.Generation,
 	}
 	return parentCall.Run(ctx, parent)
 }
