@@ -45,6 +45,7 @@ The 12 nodes, the gateway and the generator shared 4 cores of a machine with a l
 
 The targets were 3 times and 1.25 times MinIO, and the results are 1.05 and 0.8 times. At real size the gateway spends 53% in the copies of `read` and `write`,
 and 27% in BLAKE3, and the nodes add half as much again. Only redirects remove that.
+The nodes' caches were 32 MiB. In a later series with 256 MiB and without MinIO, redirects to one node gave 5.3 to 6.3 GB per CPU-second (p99 46 to 188 ms), and the gateway 0.90 to 1.00.
 
 I guessed that the goroutine handoffs of `net/http` dominated a small read, because the scheduler had a fifth of the profile. They do not. Each row adds to the one above:
 
