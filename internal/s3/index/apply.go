@@ -126,7 +126,8 @@ func applyCounterDeltas(ctx context.Context, q sqldb.Querier, deltas counterDelt
 		return err
 	}
 	for bucketID, usage := range deltas.usages {
-		usageValues = append(usageValues, bucketID, usage.ObjectCount, usage.ObjectBytes, usage.PartCount, usage.PartBytes)
+		usageValues = append(usageValues,
+			bucketID, usage.ObjectCount, usage.ObjectBytes, usage.PartCount, usage.PartBytes)
 	}
 	const upsertUsage = `INSERT INTO s3_usage VALUES %s ON CONFLICT (bucket_id) DO UPDATE SET
 		object_count = s3_usage.object_count + excluded.object_count,

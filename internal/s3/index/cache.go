@@ -52,7 +52,9 @@ type rowVersion struct {
 func newRowCache(maxBytes int) *rowCache {
 	c := &rowCache{maxBytes: maxBytes, invalidatedAt: map[string]time.Time{}}
 	// NewLRU fails only for a size below 1.
-	c.objects, _ = simplelru.NewLRU(math.MaxInt, func(_ string, evicted cachedObject) { c.sizeBytes -= evicted.sizeBytes })
+	c.objects, _ = simplelru.NewLRU(math.MaxInt, func(_ string, evicted cachedObject) {
+		c.sizeBytes -= evicted.sizeBytes
+	})
 	return c
 }
 
@@ -83,7 +85,9 @@ func (c *rowCache) advanceToHead(current head, outcomes []outcome, now time.Time
 		}
 	}
 	if now.Sub(c.prunedAt) > invalidationDelay {
-		maps.DeleteFunc(c.invalidatedAt, func(_ string, seenAt time.Time) bool { return now.Sub(seenAt) > invalidationDelay })
+		maps.DeleteFunc(c.invalidatedAt, func(_ string, seenAt time.Time) bool {
+			return now.Sub(seenAt) > invalidationDelay
+		})
 		c.prunedAt = now
 	}
 }

@@ -88,7 +88,7 @@ func (w *writer) changeState(ctx context.Context, body func(sqldb.Querier) (head
 		return writeHeadState(ctx, q, nextState)
 	})
 	if err == nil {
-		w.state = nextState
+		w.setState(nextState)
 	}
 	return err
 }

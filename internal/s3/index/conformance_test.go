@@ -33,6 +33,7 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"Initialization":            testInitialization,
 	"Rebuild":                   testRebuild,
 	"PointInTimeRebuild":        testRebuildDiscardsLaterBatches,
+	"RefusedDeletions":          testRefusedDeletions,
 	"Checkpoint":                testCheckpoint,
 	"RestoredBackup":            testRestoredBackup,
 	"RebuildFencesOriginal":     testRebuildFencesOriginal,

@@ -67,7 +67,9 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 }
 
 // readVersionedRow reads a row and the head in one statement, and so from one snapshot.
-func readVersionedRow(ctx context.Context, q sqldb.Querier, rowKey string, timeout time.Duration) (row, rowVersion, error) {
+func readVersionedRow(
+	ctx context.Context, q sqldb.Querier, rowKey string, timeout time.Duration,
+) (row, rowVersion, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	const statement = "SELECT database_id, sequence, summary, content FROM s3_head LEFT JOIN s3_rows ON row_key = ?"

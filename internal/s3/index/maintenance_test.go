@@ -1,11 +1,14 @@
 package index
 
 import (
+	"context"
 	"math"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -42,6 +45,39 @@ func testCollection(t testing.TB, f *fixture) {
 	f.collectAllGarbage(1)
 	f.requireText("source", "replacement")
 	requireEqual(t, "videoRowCount", len(dumpTables(t, f.database, "s3_videos")["s3_videos"])/columnCounts["s3_videos"], 1)
+}
+
+// deletionRefusingStore fails every Delete while isRefusing is set.
+type deletionRefusingStore struct {
+	Store
+	isRefusing atomic.Bool
+}
+
+func (s *deletionRefusingStore) Delete(ctx context.Context, videoID string) error {
+	if s.isRefusing.Load() {
+		return client.ErrUnavailable
+	}
+	return s.Store.Delete(ctx, videoID)
+}
+
+func testRefusedDeletions(t testing.TB, f *fixture) {
+	requireSuccess(t, f.Close())
+	store := &deletionRefusingStore{Store: f.videos}
+	store.isRefusing.Store(true)
+	f = f.openProcess(buildOptions(f.options.Database, store))
+	markerID := f.getHead().MarkerIDs[0]
+	f.putObject("key", "first")
+	f.putObject("key", "second")
+	_, err := f.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay))
+	requireError(t, err, client.ErrUnavailable)
+
+	store.isRefusing.Store(false)
+	f.collectAllGarbage(2)
+	videoCount, err := f.collectVideos(t.Context(), time.Now().Add(2*DefaultCollectionDelay))
+	requireSuccess(t, err)
+	requireEqual(t, "videoCount", videoCount, 3)
+	requireError(t, store.Stat(t.Context(), markerID), client.ErrDeleted)
+	f.requireText("key", "second")
 }
 
 func testLifecycle(t testing.TB, f *fixture) {

@@ -33,3 +33,19 @@ func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
 	}
 	requireEqual(t, "keys", cache.objects.Keys(), []string{"8", "9", "0"})
 }
+
+func TestIdleWriterRepeatsLostCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		backups := make(chan tableDump, 2)
+		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+			backups <- dumpTables(t, f.database)
+			return upload()
+		})
+		f.putObject("key", "text")
+		f.videos.setUploadHook(nil)
+		restoreTables(t, f.database, <-backups)
+		time.Sleep(leaseDuration)
+		f.requireText("key", "text")
+	})
+}

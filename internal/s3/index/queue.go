@@ -64,7 +64,8 @@ func (q *requestQueue) forwardSubmissions(ctx context.Context, database sqldb.Qu
 	if len(encoded) == 0 {
 		return nil
 	}
-	_, err := database.Execute(ctx, "INSERT INTO s3_requests VALUES (?, ?)", time.Now().UnixMilli(), bytes.Join(encoded, nil))
+	const statement = "INSERT INTO s3_requests VALUES (?, ?)"
+	_, err := database.Execute(ctx, statement, time.Now().UnixMilli(), bytes.Join(encoded, nil))
 	return err
 }
 

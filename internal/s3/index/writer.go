@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -27,12 +28,19 @@ type writer struct {
 	*Index
 	processID int64
 	// state equals that of the head during a term. A term ends at any error that leaves this in doubt.
-	state       headState
-	termEndedAt time.Time
+	state headState
+	// appliedSequence is state.Applied.Sequence, for the goroutine that renews the lease.
+	appliedSequence atomic.Int64
+	termEndedAt     time.Time
 }
 
 func newWriter(x *Index) *writer {
 	return &writer{Index: x, processID: x.getElection().processID}
+}
+
+func (w *writer) setState(state headState) {
+	w.state = state
+	w.appliedSequence.Store(state.Applied.Sequence)
 }
 
 func (w *writer) runLoop(ctx context.Context) {
@@ -101,7 +109,7 @@ func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected
 		if err != nil {
 			return err
 		}
-		w.state = state.startEpoch(time.Now())
+		w.setState(state.startEpoch(time.Now()))
 		return writeHeadState(ctx, q, w.state)
 	})
 	if errors.Is(err, errFenced) {
@@ -138,14 +146,20 @@ func updateLease(ctx context.Context, q sqldb.Querier, statement string, argumen
 	return state, err
 }
 
+// renewLeaseRepeatedly also ends the term if the database loses a commit. The gateways then submit no
+// request, so an idle writer would never notice, and never repeat the commit.
 func (w *writer) renewLeaseRepeatedly(ctx context.Context) error {
 	for wait.Sleep(ctx, leaseRenewalPeriod) {
+		minSequence := w.appliedSequence.Load()
 		// A renewal may have to wait for the lock of this writer's own transaction.
 		renewalContext, cancel := context.WithTimeout(ctx, batchTimeout)
-		_, err := w.renewLease(renewalContext, w.database)
+		stored, err := w.renewLease(renewalContext, w.database)
 		cancel()
 		if err != nil {
 			return err
+		}
+		if stored.Applied.Sequence < minSequence {
+			return errFenced
 		}
 	}
 	return nil
