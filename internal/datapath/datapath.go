@@ -156,7 +156,10 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.Pins = pinstore.Open(pinstore.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
-	node.Heat = heattracker.Open(heattracker.Options{Network: network, Local: node.Local, Pins: node.Pins, HalfLife: options.HalfLife, Logger: options.Logger})
+	node.Heat = heattracker.Open(heattracker.Options{
+		Network: network, Local: node.Local, Pins: node.Pins, Logger: options.Logger,
+		HalfLife: options.HalfLife, BatchLeadTime: demotion.GetBatchLeadTime(options.HalfLife),
+	})
 	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Replicator: replicator, Failures: node.failures})
 	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
 		Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Pacer: pacer, DropRebuilt: node.resolver.DropRebuilt, Failures: node.failures,

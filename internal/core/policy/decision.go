@@ -73,8 +73,9 @@ func (e *Engine) decideRelease(video Video, replica Replica, now time.Time) deci
 
 func (e *Engine) decideByHeat(video Video, isCommitted bool, now time.Time) decision {
 	videoHeat := e.getHeat(video, now)
+	dueIdleTime, _ := e.getIdleLimits(videoHeat)
 	switch {
-	case videoHeat.Counts[heat.ScaleLong] == 0 || e.isNearIdleTimeout(videoHeat):
+	case videoHeat.Counts[heat.ScaleLong] == 0 || videoHeat.IdleTime >= dueIdleTime:
 		return decisionIdle
 	case e.predictRate(video, videoHeat, now) < e.getReleaseThreshold(video, isCommitted):
 		return decisionLowRate
@@ -85,12 +86,19 @@ func (e *Engine) decideByHeat(video Video, isCommitted bool, now time.Time) deci
 
 // IsReleaseUrgent reports whether video has been watched, and its idle timeout is within Config.ReleaseLeadTime or past.
 func (e *Engine) IsReleaseUrgent(video Video, now time.Time) bool {
-	return e.isNearIdleTimeout(e.getHeat(video, now))
+	videoHeat := e.getHeat(video, now)
+	_, urgentIdleTime := e.getIdleLimits(videoHeat)
+	return videoHeat.IdleTime >= urgentIdleTime
 }
 
-func (e *Engine) isNearIdleTimeout(videoHeat heat.Heat) bool {
-	timeout := min(maxResidenceTime+idleTimePerView*videoHeat.Counts[heat.ScaleLong], heat.ExpiryTime)
-	return videoHeat.IdleTime >= timeout-float64(e.config.ReleaseLeadTime)/float64(e.config.HalfLife)
+// getIdleLimits returns the idle times from which a replica is due, and from which its release is urgent.
+func (e *Engine) getIdleLimits(videoHeat heat.Heat) (dueIdleTime, urgentIdleTime float64) {
+	halfLife := float64(e.config.HalfLife)
+	extension := min(idleTimePerView*videoHeat.Counts[heat.ScaleLong], heat.ExpiryTime-maxResidenceTime)
+	urgentIdleTime = maxResidenceTime + extension - float64(e.config.ReleaseLeadTime)/halfLife
+	// With a half-life of seconds, BatchLeadTime can exceed the whole timeout of a video with few views.
+	batchLeadTime := min(float64(e.config.BatchLeadTime)/halfLife, extension/2)
+	return urgentIdleTime - batchLeadTime, urgentIdleTime
 }
 
 func (e *Engine) predictRate(video Video, videoHeat heat.Heat, now time.Time) float64 {

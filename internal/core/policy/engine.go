@@ -51,8 +51,10 @@ type Replica struct {
 type Config struct {
 	HalfLife time.Duration
 	Prices   Prices
-	// ReleaseLeadTime is how long before its idle timeout a replica is due, so that its release has ended by then. At most HalfLife.
+	// ReleaseLeadTime is how long before its idle timeout a release is urgent, so that it has ended by then. At most HalfLife.
 	ReleaseLeadTime time.Duration
+	// BatchLeadTime is how much earlier than that the replica is due, so that its release can wait for a batch.
+	BatchLeadTime time.Duration
 }
 
 // Engine is the tiering policy of one node, for its region.

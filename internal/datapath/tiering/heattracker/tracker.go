@@ -39,6 +39,8 @@ type Options struct {
 	Pins     *pinstore.Store
 	HalfLife time.Duration
 	Logger   *slog.Logger
+	// BatchLeadTime is policy.Config.BatchLeadTime.
+	BatchLeadTime time.Duration
 }
 
 // Tracker holds the heat of this node's videos in its region. It is safe for concurrent use.
@@ -66,7 +68,8 @@ func Open(options Options) *Tracker {
 		savedAt: now, videoLocks: map[uint64]chan struct{}{},
 	}
 	leadTime := min(releaseLeadIntervals*tracker.GetEvaluationInterval(), options.HalfLife)
-	tracker.engine = policy.NewEngine(policy.Config{HalfLife: options.HalfLife, ReleaseLeadTime: leadTime}, now)
+	config := policy.Config{HalfLife: options.HalfLife, ReleaseLeadTime: leadTime, BatchLeadTime: options.BatchLeadTime}
+	tracker.engine = policy.NewEngine(config, now)
 	var info policy.SnapshotInfo
 	snapshot, err := options.Local.Blobs.GetValue(snapshotName)
 	if err == nil && snapshot != nil {
