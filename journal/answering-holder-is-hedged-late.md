@@ -4,6 +4,7 @@
 
 **Symptom.** A large range whose holder withholds its shard takes 490 ms instead of 220.
 
-**Probable cause.** The early hedge needs a holder that sends nothing at all, and one that answers a periodic message is not silent.
+**Cause.** The early hedge needs a holder that sends nothing at all, and one that answers a periodic message is not silent.
 
-**Tried.** No fix. That test now starts its read between those messages, with the same limit, and `TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip` is the expected failure of the other start times.
+**Tried.** No fix. That test now starts its read between those messages, with the same limit, and `TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip` is the expected failure.
+It first tried ten other start times, which showed the delay with 5 seeds of 72. It now pings the holder during the read, which showed it with all 48 seeds.

@@ -55,6 +55,7 @@ func TestPopularColdVideoPassesQueuedColdReads(t *testing.T) {
 
 func TestReplicaReadDoesNotWaitForOtherClients(t *testing.T) {
 	simulateCachingGateways(t, func(cluster *cluster) {
+		cluster.waitUntilReady() // A holder that is catching up asks another region for tombstones before it answers.
 		gateway := cluster.getSpareNode(0)
 		hot, err := cluster.uploadVideo(gateway, 1, videoid.ChunkBytes+1)
 		cluster.requireSuccess(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -103,6 +104,7 @@ func TestChildDoesNotWaitForASilentOrSlowParent(t *testing.T) {
 	settings.machinesPerRegion, settings.cacheBytes = 9, 16<<20
 	for isPaused, limit := range map[bool]time.Duration{true: 100 * time.Millisecond, false: time.Second} {
 		runSimulation(t, settings, func(cluster *cluster) {
+			cluster.waitUntilReady() // A holder that is catching up asks another region for tombstones before it answers.
 			viral, err := cluster.uploadVideo(cluster.getSpareNode(1), 1, videoid.ChunkBytes)
 			cluster.requireSuccess(err)
 			holders := cluster.getHolders(0, 1, 2)
@@ -121,34 +123,47 @@ func TestChildDoesNotWaitForASilentOrSlowParent(t *testing.T) {
 
 func TestSilentHolderCostsALargeRangeOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	if err := checkLargeRangeWithSilentHolder(t, 250*time.Millisecond); err != nil {
+	if err := checkLargeRangeWithSilentHolder(t, false); err != nil {
 		t.Error(err)
 	}
 }
 
-// Nodes exchange periodic messages at each whole second. A holder that answers one, but not the read, is hedged later.
+// A holder that answers another call, but not the read, is hedged later.
 func TestHolderThatAnswersOtherCallsCostsALargeRangeOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for phase := 960 * time.Millisecond; phase < 1040*time.Millisecond && violation == nil; phase += 8 * time.Millisecond {
-		violation = checkLargeRangeWithSilentHolder(t, phase)
-	}
-	knownbug.ExpectRace(t, violation)
+	knownbug.ExpectFailure(t, checkLargeRangeWithSilentHolder(t, true))
 }
 
-// checkLargeRangeWithSilentHolder starts its read phase after a whole second.
-func checkLargeRangeWithSilentHolder(t *testing.T, phase time.Duration) (violation error) {
+// startPings makes every node ping each of targets every 10 ms, for the next second.
+func (cluster *cluster) startPings(targets []*node) {
+	for _, source := range cluster.listNodes() {
+		view := cluster.getProcess(source).dataPath.Network.GetView()
+		for _, target := range targets {
+			for delay := time.Duration(0); delay < time.Second; delay += 10 * time.Millisecond {
+				time.AfterFunc(delay, func() {
+					_, _ = peer.Call(cluster.ctx, view, target.index, wire.Ping, &wire.PingRequest{}, peer.Options{Timeout: time.Second})
+				})
+			}
+		}
+	}
+}
+
+// checkLargeRangeWithSilentHolder reads between the periodic messages that nodes exchange at each whole second.
+func checkLargeRangeWithSilentHolder(t *testing.T, answersPings bool) (violation error) {
 	simulateWideStripe(t, func(cluster *cluster) {
 		cold := cluster.createColdVideoOfSize(2 * wire.MaxRangeChunks * videoid.ChunkBytes)
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + phase)))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1250 * time.Millisecond)))
 		silent := cluster.getHolders(6, 11) // The rebuild meets one of them, whichever region it chooses.
+		if answersPings {
+			cluster.startPings(silent)
+		}
 		cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, silent...) })
 		startedAt := time.Now()
 		_, err := cluster.readSlice(cluster.getSpareNode(0), cold, wire.MaxRangeChunks, 2*wire.MaxRangeChunks)
 		cluster.requireSuccess(err)
 		// A simulated round trip takes up to a quarter more than its nominal time, and the latency limit triples that excess.
 		if latency := time.Since(startedAt); latency > 2*crossRegionRoundTrip+100*time.Millisecond {
-			violation = fmt.Errorf("phase=%v latency=%v", phase, latency)
+			violation = fmt.Errorf("latency=%v", latency)
 		}
 	})
 	return violation

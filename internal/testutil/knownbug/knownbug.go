@@ -23,6 +23,7 @@ func ExpectFailure(t T, violation error) {
 }
 
 // ExpectRace is ExpectFailure for a bug that only some runs trigger, so a nil violation passes too.
+// It is for tests of real processes. A test of the simulation must arrange the race, and use ExpectFailure.
 func ExpectRace(t T, violation error) {
 	t.Helper()
 	if violation == nil {
