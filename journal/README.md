@@ -59,6 +59,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The size of a cell](cell-size.md)
 - [Heat policy](heat-policy.md)
 - [The cost of a demotion](demotion-cost.md)
+- [Batching releases, and keeping the idle timeout](batched-releases.md)
 - [Upload weights that follow free space](upload-weights.md)
 - [The cost of an upload and its demotion](write-cost.md)
 
@@ -97,6 +98,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 
 - [An exhaustive model of the protocols](model.md)
 - [Simulating the data path](simulation.md)
+- [Replaying the simulation exactly](exact-replay.md)
 - [Checking the promises on real processes](fault-tests.md)
 - [An independent check of the fixes and the promises](independent-check.md)
 - [Power loss on every machine at once](power-loss.md)
@@ -304,7 +306,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: cells fill unevenly if uploads enter at few nodes](cells-fill-by-gateway.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Open: promoted replicas move without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
-- [Open: rebalancing can take over 100 plans](slow-rebalancing.md)
+- [Rebalancing took over 100 plans](slow-rebalancing.md)
 - [Separate faults emptied every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
 - [Open: the first nodes of a wiped region exceed repair's cross-region bound](first-node-of-wiped-region.md)
