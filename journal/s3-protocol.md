@@ -20,6 +20,19 @@ Tests with handwritten requests, and reading the library, found these too:
 | Options in the query, where presigners put them, are not read | A presigned upload would lose its metadata, class and checksum | Read the query, the header and the form alike |
 | `bytes=N-` as a copy range is one byte too long | | Clamp it |
 
+An independent test against real processes found more. Each was answered with a success:
+
+| Gap | Effect | Remedy |
+| --- | --- | --- |
+| A pattern's `*` is literal if the key has one at that position | A `Deny` of `private/*` let anybody read `private/*draft*.mp4`, and a grant did not cover such a key | Match with `?` for each `*` of the key. Conditions have the same fault and no hook, but their values are the client's choice anyway |
+| `aws:username` and three other condition keys are accepted, and never set | A `Deny` with one denied nothing | `NotImplemented` |
+| A form's `${filename}` is not replaced | Every browser upload overwrote the same key | `NotImplemented`, because the library discards the name |
+| A form's conditions and `Content-MD5` are not read, and its signature covers only its fields | An object was overwritten, a wrong body stored, and the query added unsigned metadata | Verify the digest, and refuse the others |
+| A presigned body is neither decoded nor compared with its SHA-256 | `aws-chunked` framing, or other bytes than the signed ones, became the object | Refuse the former, and verify the latter |
+| `Content-Range`, `?append` and `If-Unmodified-Since` are not read | One chunk replaced the whole object | `NotImplemented` |
+
+It also found that a redirect replaced an object's `private, no-store` with a node's `public, max-age=3600`. Such objects are no longer redirected.
+
 Of the library's 705 integration tests of the supported operations, 567 pass. `internal/s3/protocol/testdata/expected-failures.txt` has the reason for each other one.
 Most need tags, object lock, the library's own user management, or keys that are file paths.
 

@@ -30,48 +30,6 @@ type policyDocument struct {
 	Statement []statement
 }
 
-// FindUnsupportedFeature names a part of a policy that versitygw would accept and ignore, or returns "".
-// A Deny statement with such a part would deny less than its author expects.
-func FindUnsupportedFeature(policy []byte) string {
-	var document policyDocument
-	if json.Unmarshal(policy, &document) != nil {
-		return "This form of a policy"
-	}
-	for _, element := range document.Statement {
-		for name, value := range element {
-			isName := func(knownName string) bool { return strings.EqualFold(knownName, name) }
-			if !slices.ContainsFunc([]string{"Sid", "Effect", "Principal", "Action", "Resource", "Condition"}, isName) {
-				return "The policy element " + name
-			}
-			if isName("Resource") && strings.Contains(fmt.Sprint(value), "${") {
-				return "A variable in a policy's Resource"
-			}
-		}
-	}
-	return ""
-}
-
-// SelectStatements returns policy without the statements that cannot apply to an access key, or with "", to an
-// anonymous request. It keeps whatever it cannot parse.
-func SelectStatements(policy []byte, accessKeyID string) []byte {
-	var document struct {
-		Version   string `json:",omitempty"`
-		Statement []json.RawMessage
-	}
-	if json.Unmarshal(policy, &document) != nil {
-		return policy
-	}
-	document.Statement = slices.DeleteFunc(document.Statement, func(text json.RawMessage) bool {
-		var element auth.BucketPolicyItem
-		err := json.Unmarshal(text, &element)
-		_, namesKey := element.Principals[accessKeyID]
-		_, namesEveryone := element.Principals["*"]
-		return err == nil && !namesKey && !namesEveryone
-	})
-	selection, _ := json.Marshal(document) // Its parts were valid JSON.
-	return selection
-}
-
 // Grant is a set of rights of one access key to the keys of a bucket that start with Prefix.
 type Grant struct {
 	AccessKeyID string

@@ -6,6 +6,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -112,19 +113,34 @@ func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if query := getRequest(
-		ctx,
-	).QueryArgs(); len(bucket.Policy) == 0 || query.Has("policy") ||
-		query.Has("policyStatus") {
+	if len(bucket.Policy) == 0 || isPolicyQuery(getRequest(ctx)) {
 		return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
 	}
 	key := policySelector{bucket, strings.Clone(getAccessKey(ctx))}
 	policy, isCached := b.selectedPolicies.Get(key)
 	if !isCached {
-		policy = access.SelectStatements(bucket.Policy, key.accessKey)
+		policy, err = access.SelectStatements(bucket.Policy, key.accessKey)
+		if err != nil {
+			return nil, b.convertError(err)
+		}
 		b.selectedPolicies.Add(key, policy)
 	}
 	return policy, nil
+}
+
+// isPolicyQuery reports whether request needs the policy as it is stored. Such a request accesses no object.
+func isPolicyQuery(request *fasthttp.RequestCtx) bool {
+	query := request.QueryArgs()
+	if !request.IsGet() || !query.Has("policy") && !query.Has("policyStatus") {
+		return false
+	}
+	_, key := splitPath(string(request.URI().PathOriginal()))
+	return key == ""
+}
+
+// NormalizeObjectKey affects only the evaluation of policies.
+func (b *objectBackend) NormalizeObjectKey(_, keyOrPattern string) string {
+	return access.PrepareMatch(keyOrPattern)
 }
 
 func (b *objectBackend) PutBucketCors(ctx context.Context, name string, rules []byte) error {

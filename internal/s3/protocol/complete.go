@@ -28,6 +28,7 @@ func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.C
 	if err != nil {
 		return output, "", err
 	}
+	setChecksum(input, findQueryChecksum(ctx))
 	request.Object, err = b.assembleObject(ctx, request, input)
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNoSuchUpload)) {
 		// A retry is submitted too, so that it is acknowledged only once every gateway serves the object.

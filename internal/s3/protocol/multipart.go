@@ -69,13 +69,11 @@ func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInpu
 			types.ChecksumAlgorithm(cmp.Or(declared.Algorithm, "null")),
 		)
 	}
-	part, err := b.storePart(
-		name,
-		upload,
-		*input.PartNumber,
-		newRequestBody(ctx, input.Body, input.ContentLength),
-		declared,
-	)
+	body, err := verifyPayload(ctx, newRequestBody(ctx, input.Body, input.ContentLength))
+	if err != nil {
+		return nil, err
+	}
+	part, err := b.storePart(name, upload, *input.PartNumber, body, declared)
 	if err != nil {
 		return nil, err
 	}

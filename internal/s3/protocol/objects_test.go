@@ -195,11 +195,7 @@ func TestStalledUploadTimesOut(t *testing.T) {
 }
 
 func (f *fixture) postForm(name, value string) reply {
-	var body strings.Builder
-	for _, field := range [][2]string{{`"key"`, "clip"}, {strconv.Quote(name), value}, {`"file"; filename="a"`, "content"}} {
-		fmt.Fprintf(&body, "--b\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n", field[0], field[1])
-	}
-	return f.sendRequest(http.MethodPost, "/videos", body.String()+"--b--\r\n", "Content-Type: multipart/form-data; boundary=b")
+	return f.sendRequest(http.MethodPost, "/videos", buildForm("key=clip", name+"="+value), formContentType)
 }
 
 func TestUnsupportedOptionsAreRefused(t *testing.T) {

@@ -41,6 +41,7 @@ var restrictedOptions = []struct {
 	{"x-amz-grant-*", nil},
 	{"x-amz-object-lock-*", nil},
 	{"x-amz-object-ownership", []string{string(types.ObjectOwnershipBucketOwnerEnforced)}},
+	{"x-amz-rename-source", nil},
 	{"x-amz-server-side-encryption*", nil},
 	{storageClassOption, []string{string(types.StorageClassStandard), coldStorageClass}},
 	{"x-amz-tagging", nil},
@@ -51,9 +52,9 @@ var restrictedOptions = []struct {
 // privateACLs grant nothing, because the root key owns every bucket and object.
 var privateACLs = []string{"private", "bucket-owner-full-control"}
 
-// listOptions yields the query parameters, headers and form fields of a request, with names in lower case.
+// listOptions yields the query parameters and headers of a request, and formFields, with names in lower case.
 // An SDK that presigns a request moves its x-amz-* headers to the query, where the library ignores them.
-func listOptions(ctx context.Context) iter.Seq2[string, string] {
+func listOptions(ctx context.Context, formFields map[string]string) iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
 		request := getRequest(ctx)
 		for _, source := range []iter.Seq2[[]byte, []byte]{request.QueryArgs().All(), request.Request.Header.All()} {
@@ -63,8 +64,7 @@ func listOptions(ctx context.Context) iter.Seq2[string, string] {
 				}
 			}
 		}
-		form, _ := ctx.Value(string(utils.ContextKeyObjectPostResult)).(middlewares.PostObjectResult)
-		maps.All(form.Fields)(yield)
+		maps.All(formFields)(yield)
 	}
 }
 
@@ -77,7 +77,7 @@ type writeOptions struct {
 // parseWriteOptions refuses every option that the gateway would not apply. metadata is what the library has parsed.
 func parseWriteOptions(ctx context.Context, key string, metadata map[string]string) (writeOptions, error) {
 	options := writeOptions{metadata: map[string]string{}}
-	for name, value := range listOptions(ctx) {
+	for name, value := range listOptions(ctx, getFormFields(ctx)) {
 		switch {
 		case !isOptionAllowed(name, value):
 			return writeOptions{}, newNotImplementedError("This value of " + name)
@@ -90,7 +90,33 @@ func parseWriteOptions(ctx context.Context, key string, metadata map[string]stri
 		}
 	}
 	maps.Copy(options.metadata, metadata)
-	return options, cmp.Or(validateKey(key), validateMetadata(options.metadata))
+	return options, cmp.Or(validateKey(key), validateMetadata(options.metadata), validateForm(ctx))
+}
+
+// getFormFields returns nil unless the request is the upload of a form.
+func getFormFields(ctx context.Context) map[string]string {
+	form, _ := ctx.Value(string(utils.ContextKeyObjectPostResult)).(middlewares.PostObjectResult)
+	return form.Fields
+}
+
+func validateForm(ctx context.Context) error {
+	fields := getFormFields(ctx)
+	switch {
+	case fields == nil:
+		return nil
+	case strings.Contains(fields["key"], "${filename}"):
+		// The library discards the file's name, so all uploads would overwrite one key.
+		return newNotImplementedError("${filename} in the key of a form")
+	case fields["if-match"] != "" || fields["if-none-match"] != "":
+		return newNotImplementedError("A condition in a form")
+	}
+	// The signature of a form covers neither the query nor the header.
+	for name := range listOptions(ctx, nil) {
+		if name == storageClassOption || strings.HasPrefix(name, metadataPrefix) {
+			return newNotImplementedError(name + " outside the fields of a form")
+		}
+	}
+	return nil
 }
 
 func validateKey(key string) error {

@@ -92,11 +92,12 @@ func (b *objectBackend) PutObject(ctx context.Context, input s3response.PutObjec
 ) {
 	options, optionsErr := parseWriteOptions(ctx, *input.Key, input.Metadata)
 	condition, conditionErr := parseWriteCondition(input.IfMatch, input.IfNoneMatch)
-	if err := cmp.Or(optionsErr, conditionErr); err != nil {
+	body, bodyErr := verifyPayload(ctx, newRequestBody(ctx, input.Body, input.ContentLength))
+	if err := cmp.Or(optionsErr, conditionErr, bodyErr, validateContentRange(ctx, input.ContentLength)); err != nil {
 		return output, err
 	}
 	declared := findDeclaredChecksum(ctx, &input, input.ChecksumAlgorithm, input.Body)
-	stored, err := b.storeBody(newRequestBody(ctx, input.Body, input.ContentLength), declared, options.storageClass)
+	stored, err := b.storeBody(body, declared, options.storageClass)
 	if err != nil {
 		return output, err
 	}

@@ -22,7 +22,7 @@ func (b *objectBackend) findRedirect(
 	expiresAt time.Time,
 ) string {
 	if bucket.RedirectURL == "" || len(object.Extents) != 1 || object.SizeBytes <= minRedirectBytes ||
-		isPlaylist(read.key, object) {
+		isPlaylist(read.key, object) || restrictsCaching(object, time.Until(expiresAt)) {
 		return ""
 	}
 	// A node has another ETag, so it would fail a condition on that of the object.
@@ -37,6 +37,22 @@ func (b *objectBackend) findRedirect(
 	}
 	token := readurl.EncodeToken(key, readurl.Grant{ID: id, ExpiresAt: expiresAt, MediaType: mediaType})
 	return bucket.RedirectURL + readurl.PathPrefix + token + url.PathEscape(filepath.Ext(read.key))
+}
+
+// restrictsCaching reports whether object allows less than the Cache-Control of a node: public, and by default for
+// defaultMaxAge or the URL's lifetime.
+func restrictsCaching(object *index.Object, lifetime time.Duration) bool {
+	for name, value := range parseDirectives(object.Headers[cacheControlHeader]) {
+		switch name {
+		case "no-store", "no-cache", "private":
+			return true
+		case "max-age", "s-maxage":
+			if float64(parseAgeSeconds(value)) < min(lifetime, defaultMaxAge).Seconds() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findMediaType reports whether a media type alone tells a client how to interpret an object with headers.

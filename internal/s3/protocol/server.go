@@ -8,10 +8,12 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -120,7 +122,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 func (s *Server) routeRequest(c fiber.Ctx) error {
 	uri := c.Request().URI()
 	path := string(uri.PathOriginal())
-	bucketName, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	bucketName, key := splitPath(path)
 	switch {
 	case strings.HasPrefix(path, access.ReadPathPrefix):
 		return s.runOperation(c, "SignedRead", func() error { return s.serveSignedRead(c, path) })
@@ -129,11 +131,20 @@ func (s *Server) routeRequest(c fiber.Ctx) error {
 	case bucketName != "" && key == "" && uri.QueryArgs().Has("lifecycle") && c.Method() != http.MethodOptions:
 		return s.runOperation(c, "BucketLifecycle", func() error { return s.serveLifecycle(c, bucketName) })
 	}
-	if subresource := findUnsupportedSubresource(c.RequestCtx(), key != ""); subresource != "" {
-		err := newNotImplementedError(c.Method() + " of the subresource ?" + subresource)
+	request := c.RequestCtx()
+	option := cmp.Or(findUnsupportedSubresource(request, key != ""), findUnsupportedCondition(request, key != ""))
+	if option != "" {
+		err := newNotImplementedError("This " + c.Method() + " with " + option)
 		return s.runOperation(c, unknownOperation, func() error { return err })
 	}
 	return c.Next()
+}
+
+// splitPath decodes the path before it splits it, as the library does.
+func splitPath(escapedPath string) (bucketName, key string) {
+	path, _ := url.PathUnescape(escapedPath) // The library refuses a malformed path.
+	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	return bucketName, key
 }
 
 // runOperation answers an error of serve as the library answers its own.

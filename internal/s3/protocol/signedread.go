@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -142,9 +143,7 @@ func limitCacheControl(cacheControl string, lifetime time.Duration) string {
 	lifetimeSeconds := uint64(max(0, lifetime/time.Second))
 	maxAgeSeconds := uint64(defaultMaxAge / time.Second)
 	restrictions := ""
-	for directive := range strings.SplitSeq(strings.ToLower(cacheControl), ",") {
-		name, value, _ := strings.Cut(directive, "=")
-		name = strings.TrimSpace(name)
+	for name, value := range parseDirectives(cacheControl) {
 		switch name {
 		case "no-store", "no-cache", "private", "no-transform", "immutable":
 			restrictions += ", " + name
@@ -155,6 +154,18 @@ func limitCacheControl(cacheControl string, lifetime time.Duration) string {
 		}
 	}
 	return fmt.Sprintf("max-age=%d, must-revalidate%s", min(maxAgeSeconds, lifetimeSeconds), restrictions)
+}
+
+// parseDirectives yields the directives of cacheControl in lower case.
+func parseDirectives(cacheControl string) iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for directive := range strings.SplitSeq(strings.ToLower(cacheControl), ",") {
+			name, value, _ := strings.Cut(directive, "=")
+			if !yield(strings.TrimSpace(name), value) {
+				return
+			}
+		}
+	}
 }
 
 // parseAgeSeconds returns 0 for a malformed value, and the maximum for one that overflows.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/valyala/fasthttp"
 )
@@ -12,10 +13,12 @@ var (
 	// unknownSubresources are refused with every method.
 	unknownSubresources = []string{
 		"abac",
+		"append",
 		"metadataConfiguration",
 		"metadataInventoryTable",
 		"metadataJournalTable",
 		"metadataTable",
+		"renameObject",
 		"select",
 		"session",
 	}
@@ -43,7 +46,9 @@ var (
 		"restore",
 		"retention",
 		"tagging",
+		"uploads",
 		"versioning",
+		"versions",
 		"website",
 	}
 	// bucketSubresources are refused with PUT and DELETE of an object.
@@ -58,10 +63,28 @@ func findUnsupportedSubresource(request *fasthttp.RequestCtx, hasKey bool) strin
 		name := string(parameter)
 		isChange := request.IsDelete() || request.IsPut() && hasKey && !slices.Contains(routedObjectSubresources, name)
 		if slices.Contains(unknownSubresources, name) ||
+			request.IsDelete() && (name == "partNumber" || strings.HasPrefix(strings.ToLower(name), "x-amz-if-")) ||
 			isChange && slices.Contains(unchangeableSubresources, name) ||
 			isChange && hasKey && slices.Contains(bucketSubresources, name) {
-			return name
+			return "?" + name
 		}
 	}
 	return ""
+}
+
+// findUnsupportedCondition returns a conditional header that the library would ignore in a change, or "".
+func findUnsupportedCondition(request *fasthttp.RequestCtx, hasKey bool) string {
+	hasHeader := func(name string) bool { return len(request.Request.Header.Peek(name)) > 0 }
+	switch {
+	case !request.IsPut() && !request.IsPost() && !request.IsDelete():
+		return ""
+	case hasHeader("If-Unmodified-Since"):
+		return "If-Unmodified-Since"
+	case hasHeader("If-None-Match") && (!hasKey || request.IsDelete()):
+		return "If-None-Match"
+	case hasHeader("If-Match") && !hasKey:
+		return "If-Match"
+	default:
+		return ""
+	}
 }

@@ -1,0 +1,66 @@
+package protocol
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/coralreel/coralreel/internal/s3/access"
+)
+
+func TestDenyCoversKeysWithAsterisks(t *testing.T) {
+	f := startFixture(t)
+	user := f.createAccessKey("USER")
+	f.requireSuccess(f.putPolicy(`
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "arn:aws:s3:::videos/*"},
+		{"Effect": "Deny", "Principal": "*", "Action": "s3:*",
+			"resource": ["arn:aws:s3:::videos/private/*", "arn:aws:s3:::videos/users/*/drafts/*"]}`))
+	for _, prefix := range []string{"private/", "private/*", "private/***new*** ", "users/*a/drafts/"} {
+		f.expectEqual("rights below "+prefix, f.listRights(user, prefix), "")
+		output, err := user.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+			Bucket: new(testBucket),
+			Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new(prefix + "clip")}}},
+		})
+		f.requireSuccess(err)
+		f.expectEqual("deletedCount below "+prefix, len(output.Deleted), 0)
+	}
+	f.expectEqual("rights beside the Deny", f.listRights(user, "*a/"), "copy delete read write")
+	for _, query := range []string{"", "?policy", "?policyStatus"} {
+		for _, bucketPath := range []string{"/videos/", "/videos%2F"} {
+			f.expectReply(f.sendRequest(http.MethodGet, bucketPath+"private/%2Aclip"+query, ""), http.StatusForbidden, "")
+			f.expectReply(f.sendRequest(http.MethodGet, bucketPath+"%2Aa/clip"+query, ""), http.StatusNotFound, "NoSuchKey")
+		}
+	}
+}
+
+func TestGrantCoversKeysWithAsterisks(t *testing.T) {
+	f := startFixture(t)
+	user := f.createAccessKey("USER")
+	grant := access.Grant{AccessKeyID: "USER", Bucket: testBucket, Prefix: "own/", CanRead: true, CanWrite: true}
+	f.requireSuccess(access.Accounts{Index: f.names}.AddGrant(t.Context(), grant))
+	f.expectEqual("rights below the prefix", f.listRights(user, "own/*new* "), "copy read write")
+	f.expectEqual("rights beside the prefix", f.listRights(user, "ow*/"), "")
+
+	bucket, err := f.names.GetBucket(t.Context(), testBucket)
+	f.requireSuccess(err)
+	output, err := f.root.GetBucketPolicy(t.Context(), &s3.GetBucketPolicyInput{Bucket: new(testBucket)})
+	f.requireSuccess(err)
+	f.expectEqual("policy", *output.Policy, string(bucket.Policy))
+}
+
+func TestConditionWithoutAValueIsRefused(t *testing.T) {
+	f := startFixture(t)
+	for condition, expectedCode := range map[string]string{
+		`{"StringEquals": {"aws:username": "USER"}}`:               "NotImplemented",
+		`{"StringLike": {"AWS:UserId": "US*"}}`:                    "NotImplemented",
+		`{"ArnLike": {"aws:PrincipalArn": "arn:aws:iam::*:*"}}`:    "NotImplemented",
+		`{"NumericGreaterThan": {"aws:MultiFactorAuthAge": "60"}}`: "NotImplemented",
+		`{"StringLike": {"s3:prefix": "${aws:username}/*"}}`:       "NotImplemented",
+		`{"StringLike": {"s3:prefix": "aws:username/*"}}`:          "",
+	} {
+		f.expectCode(f.putPolicy(`{"Effect": "Deny", "Principal": "*", "Action": "s3:ListBucket",
+			"Resource": "arn:aws:s3:::videos", "Condition": `+condition+`}`), expectedCode)
+	}
+}
