@@ -10,9 +10,12 @@ Each of up to four resolvers asked the six remote candidates one after another, 
 | Inspect all candidates before the search | Every video that only another region has would start a round trip later |
 | Inspect them beside the search, after two round trips | Chosen. An ordinary read sends no further message |
 
-The video is absent if no candidate has a record, apart from unreachable ones within the fault budget. A slow or failing candidate gives no verdict.
-The response stays `503`, so a wrong verdict beyond the budget only ends the retries early.
+The video is absent if no reachable holder has a record, and the unreachable candidates are within the fault budget. A slow or failing holder gives no verdict.
+
+**Wrong guess.** The first version asked only the current candidates, because a wrong verdict seemed only to end the retries early. But it also cancels the running search.
+So it failed every read of a video that only slow previous holders of moving slots had, and of a stripe whose 18 fragments had outlived all nine candidates.
+The check now asks previous holders too, and then, in one more round trip, the holders that are no candidates.
 
 **Result.** In the simulation such a read fails within 0.5 s instead of after 4 s, also without a region plus two machines.
 
-**Tests.** `TestAbsentVideoFailsQuicklyAsMissing` and `TestVideoOnSlowHoldersIsNotAbsent`.
+**Tests.** `TestAbsentVideoFailsQuicklyAsMissing`, `TestVideoOnSlowHoldersIsNotAbsent`, `TestVideoOnPreviousHoldersIsNotAbsent` and `TestVideoWithoutCandidateRecordsIsNotAbsent`.

@@ -17,7 +17,13 @@ Its `Restore` already reads an existing replica back from the device before it a
 **Old gateways.** The first plan covered only the holders. But a client picks any node, and an old one runs the old check.
 A confirmation therefore has a header field, and the clients try another node without it.
 
-**Cost.** A video that is readable only by combining damaged records, or only with a fragment on the receiver of a move, now fails its verification.
+**Intact stripes.** Without the read as a fallback, the inspection at first failed two kinds of intact video within the fault budget, in the simulation.
+It did not ask the previous holders of moving slots, so a drain while a region was down left too few fragments.
+It also counted the quick answers of empty holders as sufficient, and stopped waiting for those that were still reading.
+It now counts fragments. If the current holders have too few, it asks the previous ones, and then the current ones again, because a handoff may have ended in between.
+
+**Cost.** A video that is readable only by combining damaged records now fails its verification.
 The old test that expected a success while every inspection failed relied on that combining read, and now expects a failure.
 
-**Tests.** `TestVerificationConfirmsOnlyReadableVideo`, `TestImportStoresVideoWithoutIntactReplica`, `TestVerifyVideoAcceptsOnlyDeviceVerification`.
+**Tests.** `TestVerificationConfirmsOnlyReadableVideo`, `TestImportStoresVideoWithoutIntactReplica`, `TestVerifyVideoAcceptsOnlyDeviceVerification`,
+`TestVerificationCountsFragmentsOfMovingSlots`, `TestVerificationWaitsForSlowHoldersBesideEmptyOnes`.

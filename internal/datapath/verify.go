@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,11 +56,48 @@ func getVerificationOptions(id videoid.ID) peer.Options {
 // hasIntactStripe reports whether as many fragments as a rebuild needs pass their checksums. It transfers none of them.
 func (node *Node) hasIntactStripe(ctx context.Context, id videoid.ID) bool {
 	view := node.Network.GetView()
-	isSufficient := func(_ int, slots, _ clustermap.SlotSet) bool { return slots.Count() >= view.GetDataFragmentCount() }
-	holders := peer.SelectEach(view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots()))
-	options := getVerificationOptions(id)
-	locations := peer.InspectRecordsUntilSufficient(ctx, view, []videoid.ID{id}, holders, isSufficient, true, options)[0]
-	return isSufficient(0, locations.Fragments, 0)
+	intactSlots := verifyCurrentFragments(ctx, view, id, 0)
+	if intactSlots.Count() >= view.GetDataFragmentCount() {
+		return true
+	}
+	slotsByPreviousHolder := map[clustermap.NodeIndex]clustermap.SlotSet{}
+	for slot := range (view.GetAllSlots() &^ intactSlots).All() {
+		if previous := view.Groups[id.GetGroup()].Slots[slot].Previous; previous != clustermap.NoNode {
+			slotsByPreviousHolder[previous] = slotsByPreviousHolder[previous].With(slot)
+		}
+	}
+	if len(slotsByPreviousHolder) == 0 || ctx.Err() != nil {
+		return false
+	}
+	previousHolders := slices.Sorted(maps.Keys(slotsByPreviousHolder))
+	for holder, holding := range peer.InspectNodes(ctx, view, previousHolders, id, true, getVerificationOptions(id)) {
+		if holding.Status == wire.StatusOK {
+			intactSlots |= holding.Fragments & slotsByPreviousHolder[holder]
+		}
+		if intactSlots.Count() >= view.GetDataFragmentCount() {
+			return true
+		}
+	}
+	// A handoff between the two inspections hides its fragment from both.
+	return ctx.Err() == nil && verifyCurrentFragments(ctx, view, id, intactSlots).Count() >= view.GetDataFragmentCount()
+}
+
+// verifyCurrentFragments returns intactSlots, plus the other slots whose current holders read their fragments back.
+func verifyCurrentFragments(
+	ctx context.Context, view peer.View, id videoid.ID, intactSlots clustermap.SlotSet,
+) clustermap.SlotSet {
+	slots := view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots()&^intactSlots)
+	inspection := peer.NewInspection([]videoid.ID{id}, peer.SelectEach(slots), true)
+	// The acknowledged slots include those whose holders have no fragment.
+	inspection.IsSufficient = func(int, clustermap.SlotSet, clustermap.SlotSet) bool {
+		return intactSlots.Count() >= view.GetDataFragmentCount()
+	}
+	for target, holding := range inspection.Scatter(ctx, view, getVerificationOptions(id)) {
+		if holding.Status == wire.StatusOK && holding.Fragments.Has(target.Slot) {
+			intactSlots = intactSlots.With(target.Slot)
+		}
+	}
+	return intactSlots
 }
 
 // hasIntactReplica asks one candidate at a time, this region's first, so that normally one disk reads the video.

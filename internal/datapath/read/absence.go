@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -22,7 +23,7 @@ var errAbsent = fmt.Errorf("no reachable holder has a record of the video, so it
 // errUnknownGroup is retried, because a newer map may have the group.
 var errUnknownGroup = fmt.Errorf("the cluster map lacks the video's group, so it is not imported yet: %w", wire.ErrMissing)
 
-// searchUnlessAbsent runs search, and ends it with errAbsent once the candidates have answered that they lack the video.
+// searchUnlessAbsent runs search, and ends it with errAbsent once the holders have answered that they lack the video.
 //
 // A search for such a video would try every resolver, each of which asks every holder, until its timeout blames an
 // overload. A video that another region has is normally found within two round trips, so it causes no check.
@@ -52,22 +53,40 @@ func (stream *stream) searchUnlessAbsent(
 	return answer
 }
 
-// isAbsent reports whether each candidate lacks every record of id or is unreachable, and the unreachable ones are within
-// the fault budget. Those cannot have all replicas or commit markers of an acknowledged video. A slow one proves nothing.
+// isAbsent reports whether no reachable holder has a record of id, and the unreachable candidates are within the fault
+// budget. Those cannot have all replicas or commit markers of an acknowledged video. A slow holder proves nothing.
+//
+// The candidates come first, because they normally decide. The other holders can have a stripe that they all have lost.
 func isAbsent(ctx context.Context, view peer.View, id videoid.ID) bool {
 	group, candidateSlots := id.GetGroup(), view.GetCandidateSlots()
 	if ctx.Err() != nil || view.AreReplicasDurable(group, candidateSlots&^view.GetResponsiveSlots(group, candidateSlots)) {
 		return false
 	}
+	unreachableSlots, mayHaveRecord := inspectSlots(ctx, view, id, candidateSlots)
+	if mayHaveRecord || view.AreReplicasDurable(group, unreachableSlots) {
+		return false
+	}
+	_, mayHaveRecord = inspectSlots(ctx, view, id, view.GetAllSlots()&^candidateSlots)
+	return !mayHaveRecord && ctx.Err() == nil
+}
+
+// inspectSlots asks the current and the previous holders of slots. unreachableSlots is valid unless mayHaveRecord.
+func inspectSlots(
+	ctx context.Context, view peer.View, id videoid.ID, slots clustermap.SlotSet,
+) (unreachableSlots clustermap.SlotSet, mayHaveRecord bool) {
 	options := peer.Options{Timeout: chunkfetch.DiskTimeout}
-	inspection := peer.NewInspection([]videoid.ID{id}, peer.SelectEach(candidateSlots), false)
-	unansweredSlots := candidateSlots
-	for target, holding := range inspection.Scatter(ctx, view, options) {
+	for node, holding := range peer.InspectNodes(ctx, view, view.GetHolders(id.GetGroup(), slots), id, false, options) {
 		if holding == (wire.Holding{Status: wire.StatusOK}) {
-			unansweredSlots = unansweredSlots.Without(target.Slot)
-		} else if holding.Status != wire.StatusUnreachable {
-			return false
+			continue
+		}
+		if holding.Status != wire.StatusUnreachable {
+			return 0, true
+		}
+		for slot := range slots.All() {
+			if holders := view.Groups[id.GetGroup()].Slots[slot]; node == holders.Node || node == holders.Previous {
+				unreachableSlots = unreachableSlots.With(slot)
+			}
 		}
 	}
-	return ctx.Err() == nil && !view.AreReplicasDurable(group, unansweredSlots)
+	return unreachableSlots, false
 }

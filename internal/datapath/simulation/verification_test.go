@@ -36,3 +36,33 @@ func TestVerificationSucceedsWithinFaultBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestVerificationCountsFragmentsOfMovingSlots(t *testing.T) {
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold, gateway := cluster.createColdVideoOfSize(3*videoid.ChunkBytes), cluster.getHolder(0)
+		members := cluster.listNodes()
+		cluster.failSteps(func(current step) bool { return isRecordWrite(current, members) })
+		cluster.drainNodes(cluster.getHolders(3, 4, 8, 9)...)
+		cluster.crashNodes(cluster.listRegionNodes(2)...)
+		time.Sleep(3 * time.Second)
+		cluster.requireSuccess(cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, cold.id))
+	})
+}
+
+// The holders of a replaced region answer at once, because they have no fragment to read.
+func TestVerificationWaitsForSlowHoldersBesideEmptyOnes(t *testing.T) {
+	simulateWideStripe(t, func(cluster *cluster) {
+		cold, gateway := cluster.createColdVideoOfSize(3*videoid.ChunkBytes), cluster.getHolder(0)
+		slowNodes, replacedNodes := cluster.listRegionNodes(1), cluster.listRegionNodes(2)
+		cluster.failSteps(func(current step) bool {
+			if isRequest(current, wire.Inspect, slowNodes...) {
+				time.Sleep(3 * time.Second)
+			}
+			return isRecordWrite(current, replacedNodes)
+		})
+		cluster.wipeNodes(replacedNodes...)
+		cluster.startNodes(replacedNodes...)
+		time.Sleep(3 * time.Second)
+		cluster.requireSuccess(cluster.getProcess(gateway).dataPath.VerifyVideo(cluster.ctx, cold.id))
+	})
+}

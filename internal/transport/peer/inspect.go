@@ -72,6 +72,26 @@ func InspectRecordsUntilSufficient(ctx context.Context, view View, ids []videoid
 	return locationsByVideo
 }
 
+// InspectNodes yields what each of nodes has of one video. Unlike a Batch, it can ask the previous holder of a slot.
+func InspectNodes(
+	ctx context.Context, view View, nodes []clustermap.NodeIndex, id videoid.ID, verifyFragments bool, options Options,
+) iter.Seq2[clustermap.NodeIndex, wire.Holding] {
+	request := &wire.InspectRequest{IDs: []videoid.ID{id}, VerifyFragments: verifyFragments}
+	return func(yield func(clustermap.NodeIndex, wire.Holding) bool) {
+		for reply := range Broadcast(ctx, view, wire.Inspect, BuildRequests(nodes, request), options) {
+			holding := wire.Holding{Status: wire.StatusFailed}
+			if reply.Err != nil {
+				holding.Status = GetCallStatus(reply.Err)
+			} else if len(reply.Response.Holdings) == 1 {
+				holding = reply.Response.Holdings[0]
+			}
+			if !yield(reply.Node, holding) {
+				return
+			}
+		}
+	}
+}
+
 // FetchSummaries asks each node for the summaries of its groups as of now, and yields the complete answers.
 func FetchSummaries(ctx context.Context, view View, groupsByNode map[clustermap.NodeIndex][]uint32, now time.Time,
 	options Options,
