@@ -43,6 +43,8 @@ Twelve clients then read through it for 40 s in a closed loop, and one uploaded.
 | | | 0 of 4,405 | 537, 12 | 39 s | 5, 2 |
 | | With the backlog left to pulls | 0 of 8,125 | 3,627, 0 | 19 s | 57, 0 |
 | | | 0 of 8,676 | 3,580, 0 | 18 s | 55, 0 |
+| 40,000, 20 Mbit/s, the region paused instead | 0.4.0 | 170 of 8,729, until 14 s | 4,370, 0 | 4 s | 36, 0 |
+| | With the backlog left to pulls | 0 of 8,971 | 3,313, 0 | 17 s | 56, 0 |
 | 40,000, 20 Mbit/s | Lookups alone | 0 of 7,710 | 1,705, 1 | 30 s | 31, 0 |
 | | With the backlog left to pulls | 0 of 8,837 | 3,370, 0 | 16 s | 56, 0 |
 
@@ -58,8 +60,16 @@ A late audit can still add up separate faults. That now costs one lookup per vid
 
 ## Wrong guesses
 
-No test showed one of the six rules to be wrong. The errors were in what they rest on.
+An independent test showed both exceptions of the sixth rule to be wrong as first written (90154fb).
 
+- "An isolated gateway serves" brought deleted videos back. A chunk that went stale in a gap stays cached until it is read, so a later cut served it, although every local holder had the tombstone.
+  The first model exempted every isolated gateway. It now has that counterexample, and an isolated gateway asks its own region's candidates, once per video and cut.
+- "The unreachable candidates exceed the budget" stopped every read when one machine of a lost region plus three returned with an empty disk. It was reachable, but could never become synced. An unsynced candidate now counts as lost.
+  The model has no single candidates, so `TestQuorumReadAgreesWithTheDurabilityRule` checks that.
+
+The other errors were in the code.
+
+- The call to a fan-out parent lacked its generation, whose zero value is stale. Every read through a tree waited for a lookup, and my test of inherited marks passed for that reason.
 - I took a tombstone round for a read quorum. A new seed of `TestLookupCountsOnlySyncedCandidates` served a deleted video: candidates reported themselves synced, were replaced, and then listed no tombstone.
   Release 0.4.0 has the same fault after a restart. A candidate now counts only if its listing equals its summary or is longer.
 - I removed the rule that made a late pull a gap, and `TestLatePullIsNoGap` still found one. The start of the source's log was computed from the time of the response's arrival.

@@ -28,6 +28,7 @@ const (
 	DeletionRemovesEvidence Guard = "DeletionRemovesEvidence"
 	ExceptionNeedsRecords   Guard = "ExceptionNeedsRecords"
 	ExceptionClearsNoMark   Guard = "ExceptionClearsNoMark"
+	IsolationAsksRegion     Guard = "IsolationAsksRegion"
 )
 
 // Model selects the rules and the faults.
@@ -84,6 +85,8 @@ type state struct {
 	isQuorumUnreachable                      bool
 	// isDeadlineDue says that 5 s have passed since the acknowledgement, and since the end of the latest fault.
 	isDeadlineDue bool
+	// isSettled says that a deadline has passed at which the gateway was connected and the holder had the tombstone.
+	isSettled bool
 }
 
 // clearUnusedFields merges the states that differ only in a holder which will never serve the video again.
@@ -101,19 +104,21 @@ func (current *state) canHolderServe() bool {
 	return !current.isHolderDown && !current.isUnready && !holder.hasDeletion && gateway.isDisconnected == holder.isDisconnected
 }
 
-// needsLookup is the negation of freshness.State.PermitsRead for the cached copy.
+// needsLookup is the negation of freshness.State.PermitsRead for the cached copy. An isolated gateway asks only the
+// holder, which takes no time.
 func (model Model) needsLookup(current *state) bool {
-	if current.cache == noCopy || current.hasRecentLookup || current.nodes[gatewayIndex].isDisconnected {
+	isDeletedInRegion := current.nodes[holderIndex].hasDeletion && model.hasGuard(IsolationAsksRegion)
+	if current.cache == noCopy || current.hasRecentLookup || current.nodes[gatewayIndex].isDisconnected && !isDeletedInRegion {
 		return false
 	}
 	return current.cache == staleCopy && !current.hasEvidence || current.isGatewayLate && model.hasGuard(LateGatewayNeedsLookup)
 }
 
 // missesDeadline reports whether a connected gateway serves the deleted video, other than from the records of a holder
-// while the unreachable candidates exceed the fault budget.
+// while the unreachable candidates exceed the fault budget. No later fault may bring a settled video back.
 func (model Model) missesDeadline(current *state) bool {
 	isExempt := current.nodes[gatewayIndex].isDisconnected || current.isQuorumUnreachable && current.canHolderServe()
-	return current.isDeadlineDue && !isExempt && current.cache != noCopy && !model.needsLookup(current)
+	return (current.isSettled || current.isDeadlineDue && !isExempt) && current.cache != noCopy && !model.needsLookup(current)
 }
 
 func (model Model) applyDeletion(next *state, index int) {

@@ -19,7 +19,7 @@ func TestEachOmittedGuardMissesTheDeadline(t *testing.T) {
 	for _, guard := range []Guard{
 		GapMarksCache, GapMarksFetch, GapMarksRecords, GapDiscardsEvidence, GapVoidsLookup, GapVoidsRound, MarkerIsGap,
 		HistoryIsCopied, StartNeedsRound, BehindMarksResponse, LateGatewayNeedsLookup, LookupExpires,
-		DeletionRemovesEvidence, ExceptionNeedsRecords, ExceptionClearsNoMark,
+		DeletionRemovesEvidence, ExceptionNeedsRecords, ExceptionClearsNoMark, IsolationAsksRegion,
 	} {
 		t.Run(string(guard), func(t *testing.T) {
 			result := FindMissedDeadline(Model{OmittedGuard: guard})

@@ -35,7 +35,8 @@ func (model Model) listReadSteps() []step {
 		{
 			"gateway sends a lookup",
 			func(current *state) bool {
-				return model.needsLookup(current) && !current.nodes[gatewayIndex].read.isRunning
+				gateway := current.nodes[gatewayIndex]
+				return model.needsLookup(current) && !gateway.read.isRunning && !gateway.isDisconnected
 			},
 			func(next *state) { startQuorumRead(next, gatewayIndex) },
 		},
@@ -152,4 +153,7 @@ func (model Model) elapseDeadline(next *state) {
 		next.nodes[gatewayIndex].read.isRecent = false
 	}
 	next.isDeadlineDue = next.isAcknowledged
+	if next.isDeadlineDue && !next.nodes[gatewayIndex].isDisconnected && next.nodes[holderIndex].hasDeletion {
+		next.isSettled = true
+	}
 }

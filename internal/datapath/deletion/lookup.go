@@ -29,7 +29,7 @@ const (
 	// lookupBatchInterval is the least time between two rounds of batches, during which the next ones fill.
 	lookupBatchInterval = 5 * time.Millisecond
 	// lookupRetryDelay is the least time between a video's failed lookup and its next. A waiting read also checks that
-	// often whether the node has become isolated or has caught up.
+	// often whether the node has caught up.
 	lookupRetryDelay = 100 * time.Millisecond
 )
 
@@ -182,13 +182,16 @@ func (lookups *Lookups) runBatch(ctx context.Context, relay clustermap.NodeIndex
 	}
 	var failures sync.WaitGroup
 	defer failures.Wait()
-	lookups.readThroughRelay(ctx, lookups.Feed.Network.GetView(), relay, ids, func(index int, status wire.Status) {
+	isIsolated := lookups.Feed.Freshness.IsIsolated()
+	receive := func(index int, status wire.Status) {
 		lookups.lookupCounts.WithLabelValues(status.String()).Inc()
-		switch status {
-		case wire.StatusDeleted:
+		switch {
+		case status == wire.StatusDeleted:
 			lookups.Feed.recordTombstone(ids[index])
-		case wire.StatusOK:
-			lookups.clearStaleMarks(ids[index], evidence)
+		case status == wire.StatusOK:
+			lookups.recordEvidence(ids[index], evidence, freshness.ScopeQuorum)
+		case isIsolated:
+			lookups.recordEvidence(ids[index], evidence, freshness.ScopeRegion)
 		default:
 			failures.Go(func() {
 				lookups.handleMissingQuorum(ctx, ids[index], status, evidence)
@@ -197,13 +200,11 @@ func (lookups *Lookups) runBatch(ctx context.Context, relay clustermap.NodeIndex
 			return
 		}
 		lookups.endLookup(batch[index])
-	})
-}
-
-func (lookups *Lookups) clearStaleMarks(id videoid.ID, evidence freshness.Evidence) {
-	evidence.HasQuorum = true
-	if lookups.recordEvidence(id, evidence) {
-		lookups.Cache.RaiseGeneration(id, evidence.Generation)
+	}
+	if view := lookups.Feed.Network.GetView(); isIsolated {
+		lookups.askCandidates(ctx, view, ids, freshness.ScopeRegion, receive)
+	} else {
+		lookups.readThroughRelay(ctx, view, relay, ids, receive)
 	}
 }
 
@@ -214,18 +215,19 @@ func (lookups *Lookups) handleMissingQuorum(ctx context.Context, id videoid.ID, 
 	ctx, cancel := context.WithTimeout(ctx, freshness.LookupValidity)
 	defer cancel()
 	if status == wire.StatusUnreachable && lookups.CheckRecords(ctx, id) == nil {
-		lookups.recordEvidence(id, evidence)
+		lookups.recordEvidence(id, evidence, freshness.ScopeReachable)
 		return
 	}
 	wait.Sleep(ctx, lookupRetryDelay)
 }
 
-func (lookups *Lookups) recordEvidence(id videoid.ID, evidence freshness.Evidence) (isAccepted bool) {
+func (lookups *Lookups) recordEvidence(id videoid.ID, evidence freshness.Evidence, scope freshness.Scope) {
+	evidence.Scope = scope
+	isAccepted := false
 	lookups.Feed.Freshness.UpdateState(func(state *freshness.State) { isAccepted = state.RecordLookup(id, evidence) })
-	// A deletion that arrived during the lookup is visible by now.
-	if lookups.Feed.IsDeleted(id) {
+	if lookups.Feed.IsDeleted(id) { // A deletion that arrived during the lookup is visible by now.
 		lookups.Feed.purgeVideos([]videoid.ID{id})
-		return false
+	} else if isAccepted && scope == freshness.ScopeQuorum {
+		lookups.Cache.RaiseGeneration(id, evidence.Generation)
 	}
-	return isAccepted
 }

@@ -35,6 +35,7 @@ type quorumRead struct {
 type candidateRequest struct {
 	node              clustermap.NodeIndex
 	isPrevious        bool // The node holds no candidate slot at present.
+	isOutOfOrder      bool // It is a previous holder that has answered after a current one was asked.
 	isSent, isPending bool
 }
 
@@ -69,13 +70,18 @@ func (read *quorumRead) findCandidate(node clustermap.NodeIndex) *candidateReque
 	return nil
 }
 
+// excludeNodes precedes the first advance.
+func (read *quorumRead) excludeNodes(isExcluded func(clustermap.NodeIndex) bool) {
+	read.candidates = slices.DeleteFunc(read.candidates, func(candidate candidateRequest) bool { return isExcluded(candidate.node) })
+}
+
 // recordReply takes the answers of node, one per video, or nil if its call has failed.
 func (read *quorumRead) recordReply(node clustermap.NodeIndex, answers []wire.TombstoneAnswer) {
 	candidate := read.findCandidate(node)
 	candidate.isPending = false
-	isInOrder := !candidate.isPrevious || !read.hasAskedCurrentHolder
-	summary := wire.Summary{IsSynced: isInOrder, HasAllVolumes: isInOrder}
 	hasAnswered := len(answers) > 0
+	candidate.isOutOfOrder = hasAnswered && candidate.isPrevious && read.hasAskedCurrentHolder
+	summary := wire.Summary{IsSynced: !candidate.isOutOfOrder, HasAllVolumes: !candidate.isOutOfOrder}
 	for index, answer := range answers {
 		switch answer.Status {
 		case wire.StatusOK:
@@ -157,28 +163,14 @@ func (read *quorumRead) selectNodes(getHealth func(clustermap.NodeIndex) health.
 	return nodes
 }
 
-// classifyFailure judges a read that has ended without a quorum. Only pings make a candidate unreachable: one whose
-// call has timed out or failed may be busy, and may have the tombstone.
+// classifyFailure judges a read that has ended without a quorum. A candidate is lost if it answers that it is unsynced, or
+// if it answers no ping. One whose call has only timed out or failed may be busy, and may have the tombstone.
 func (read *quorumRead) classifyFailure(getHealth func(clustermap.NodeIndex) health.State) wire.Status {
-	isUnreachable := map[clustermap.NodeIndex]bool{}
 	for _, candidate := range read.candidates {
-		if _, hasAnswered := read.summaries[candidate.node]; hasAnswered {
-			continue
-		}
-		if getHealth(candidate.node) != health.Down {
+		_, hasAnswered := read.summaries[candidate.node]
+		if candidate.isOutOfOrder || !hasAnswered && getHealth(candidate.node) != health.Down {
 			return wire.StatusFailed
 		}
-		isUnreachable[candidate.node] = true
-	}
-	var unreachableSlots clustermap.SlotSet
-	for slot := range read.clusterMap.GetCandidateSlots().All() {
-		holders := read.clusterMap.Groups[read.group].Slots[slot]
-		if isUnreachable[holders.Node] || isUnreachable[holders.Previous] && !read.summaries[holders.Node].IsSynced {
-			unreachableSlots = unreachableSlots.With(slot)
-		}
-	}
-	if read.clusterMap.IsWithinFaultBudget(read.group, unreachableSlots) {
-		return wire.StatusNotReady
 	}
 	return wire.StatusUnreachable
 }
@@ -186,7 +178,7 @@ func (read *quorumRead) classifyFailure(getHealth func(clustermap.NodeIndex) hea
 // getStatus returns the outcome for the video at index:
 //   - StatusDeleted: a candidate has its tombstone.
 //   - StatusOK: a read quorum has none.
-//   - StatusUnreachable: no reachable candidate has one, and the others exceed the fault budget.
+//   - StatusUnreachable: no reachable candidate has one, and the lost ones exceed the fault budget.
 //   - Any other status is no evidence. So is that of an undecided read.
 func (read *quorumRead) getStatus(index int) wire.Status {
 	if read.isDeleted[index] {

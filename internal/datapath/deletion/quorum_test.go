@@ -70,7 +70,7 @@ func TestQuorumReadAgreesWithTheDurabilityRule(t *testing.T) {
 		}
 		// Any of the other candidates may have acknowledged a delete.
 		mayBeDeleted := clusterMap.AreReplicasDurable(0, clusterMap.GetCandidateSlots()&^slots[syncedCandidate])
-		isBeyondBudget := clusterMap.AreReplicasDurable(0, slots[downCandidate]) && slots[busyCandidate] == 0
+		isBeyondBudget := clusterMap.AreReplicasDurable(0, slots[downCandidate]|slots[unsyncedCandidate]) && slots[busyCandidate] == 0
 		status, _ := runQuorumRead(clusterMap, kinds, random)
 		statusCounts[status]++
 		isExpected := status != wire.StatusDeleted && (status == wire.StatusOK) != mayBeDeleted && (status == wire.StatusUnreachable) == isBeyondBudget
@@ -81,8 +81,8 @@ func TestQuorumReadAgreesWithTheDurabilityRule(t *testing.T) {
 			t.Fatalf("status=%v for slotsByKind=%b", status, slots)
 		}
 	}
-	if len(statusCounts) != 5 {
-		t.Errorf("statusCounts=%v, expected five outcomes", statusCounts)
+	if len(statusCounts) != 4 {
+		t.Errorf("statusCounts=%v, expected four outcomes", statusCounts)
 	}
 }
 

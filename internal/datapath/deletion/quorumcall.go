@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -38,16 +39,28 @@ type candidateCall struct {
 	answers []wire.TombstoneAnswer // One for each of ids, or nil.
 }
 
-// readQuorums runs the quorumRead of each group of ids. It calls receive once per video, as soon as its group is decided.
-func (lookups *Lookups) readQuorums(ctx context.Context, view peer.View, ids []videoid.ID, receive statusReceiver) {
+// askCandidates runs the quorumRead of each group of ids. It calls receive once per video, as soon as its group is decided.
+// With freshness.ScopeRegion it asks only this region, and waits for no slow node, because an isolated region must serve.
+func (lookups *Lookups) askCandidates(
+	ctx context.Context, view peer.View, ids []videoid.ID, scope freshness.Scope, receive statusReceiver,
+) {
+	groups, timeout := splitByGroup(view, ids, receive), lookupTimeout
+	if scope == freshness.ScopeRegion {
+		timeout = hedgeDelay
+		for _, group := range groups {
+			group.excludeNodes(func(node clustermap.NodeIndex) bool {
+				return view.Nodes[node].Region != view.Region || !view.IsResponsive(node)
+			})
+		}
+	}
 	// Unlike a call's own timeout, this one includes the wait behind large messages.
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	healthTicker := time.NewTicker(health.DetectionDelay)
 	defer healthTicker.Stop()
 	startedAt := time.Now()
 	endedCalls := make(chan *candidateCall)
-	for groups := splitByGroup(view, ids, receive); ; {
+	for {
 		for _, call := range planCalls(view, groups, time.Since(startedAt) >= hedgeDelay) {
 			go func() {
 				call.answers = lookups.askCandidate(ctx, view, call.node, call.ids)
@@ -73,6 +86,9 @@ func (lookups *Lookups) readQuorums(ctx context.Context, view peer.View, ids []v
 		case call := <-endedCalls:
 			call.recordReplies()
 		case <-healthTicker.C:
+			if scope == freshness.ScopeQuorum && lookups.Feed.Freshness.IsIsolated() {
+				cancel()
+			}
 		case <-ctx.Done():
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -24,7 +25,7 @@ func selectRelay(view peer.View, id videoid.ID) clustermap.NodeIndex {
 	return view.Self
 }
 
-// readThroughRelay is readQuorums on relay. This node repeats each lookup that has no definite answer, because only
+// readThroughRelay is askCandidates on relay. This node repeats each lookup that has no definite answer, because only
 // its own pings may permit a read without a quorum.
 func (lookups *Lookups) readThroughRelay(
 	ctx context.Context, view peer.View, relay clustermap.NodeIndex, ids []videoid.ID, receive statusReceiver,
@@ -47,7 +48,9 @@ func (lookups *Lookups) readThroughRelay(
 			remainingIndexes = append(remainingIndexes, index)
 		}
 	}
-	lookups.readQuorums(ctx, view, remainingIDs, func(index int, status wire.Status) { receive(remainingIndexes[index], status) })
+	lookups.askCandidates(ctx, view, remainingIDs, freshness.ScopeQuorum, func(index int, status wire.Status) {
+		receive(remainingIndexes[index], status)
+	})
 }
 
 func isDefinite(status wire.Status) bool {
@@ -59,7 +62,8 @@ func (lookups *Lookups) handleRelayLookup(ctx context.Context, _ peer.Origin, re
 		return nil, fmt.Errorf("relay a lookup: videoCount=%d exceeds maxLookupBatchSize=%d", len(request.IDs), maxLookupBatchSize)
 	}
 	statuses := make([]wire.Status, len(request.IDs))
-	lookups.readQuorums(ctx, lookups.Feed.Network.GetView(), request.IDs, func(index int, status wire.Status) {
+	view := lookups.Feed.Network.GetView()
+	lookups.askCandidates(ctx, view, request.IDs, freshness.ScopeQuorum, func(index int, status wire.Status) {
 		if isDefinite(status) {
 			statuses[index] = status
 		}

@@ -14,14 +14,25 @@ const (
 	rotationInterval = time.Minute
 )
 
+// Scope tells which candidates have answered a lookup.
+type Scope uint8
+
+const (
+	// ScopeReachable is all reachable candidates, after a loss beyond the fault budget, if holders still deliver the
+	// video. It permits reads for LookupValidity.
+	ScopeReachable Scope = iota
+	// ScopeRegion is the candidates of an isolated node's own region. It permits reads until that isolation ends.
+	ScopeRegion
+	// ScopeQuorum is a read quorum. Only it clears stale marks.
+	ScopeQuorum
+)
+
 // Evidence is a lookup in which no candidate reported the video's tombstone. The zero value permits nothing.
 type Evidence struct {
 	// Generation is the node's at SentAt.
 	Generation cache.Generation
 	SentAt     time.Time
-	// HasQuorum is false if the unreachable candidates exceeded the fault budget, and holders delivered the video.
-	// Such evidence permits reads for LookupValidity, and clears no stale mark.
-	HasQuorum bool
+	Scope      Scope
 }
 
 // evidenceTable holds the latest lookups of one generation. A lost entry costs another lookup. The zero value is empty.

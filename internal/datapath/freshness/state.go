@@ -25,7 +25,7 @@ const (
 	// FirstGeneration is the generation of a process that has had no gap.
 	FirstGeneration = cache.StaleGeneration + 1
 
-	// IsolationDelay is the silence of all other regions after which a node serves without lookups. It is below
+	// IsolationDelay is the silence of all other regions after which lookups ask only this one. It is below
 	// BehindDelay by more than the interval between pulls, so a gateway knows of its isolation before the holders of
 	// its region mark their responses stale.
 	IsolationDelay = 1500 * time.Millisecond
@@ -41,7 +41,7 @@ const (
 type State struct {
 	generation cache.Generation
 	observedAt time.Time // The latest instant at which the process is known to have run.
-	isIsolated bool
+	isolatedAt time.Time // When the current isolation was detected, or zero.
 	behindAt   time.Time // The latest instant at which the node may have missed deletions. Zero unless it is behind.
 	lateAt     time.Time // When the node becomes late. Zero unless it has been behind and connected.
 	// roundGenerations has, by group, the generation in which its latest complete tombstone round began.
@@ -58,11 +58,15 @@ func NewState(now time.Time) *State {
 // region last answered if none of them answers pings, and otherwise zero.
 func (state *State) Advance(now time.Time, isolatedDuration time.Duration) {
 	state.detectPause(now)
-	state.isIsolated = isolatedDuration > IsolationDelay
+	if isolatedDuration <= IsolationDelay {
+		state.isolatedAt = time.Time{}
+	} else if !state.IsIsolated() {
+		state.isolatedAt = now
+	}
 	if isolatedDuration > BehindDelay {
 		state.behindAt = now
 	}
-	if !state.behindAt.IsZero() && !state.isIsolated && state.lateAt.IsZero() {
+	if !state.behindAt.IsZero() && !state.IsIsolated() && state.lateAt.IsZero() {
 		state.lateAt = now.Add(LateDelay)
 	}
 	state.evidence.expireEntries(now)
@@ -127,6 +131,9 @@ func (state *State) IsBehind(now time.Time) bool {
 	return !state.behindAt.IsZero() || now.Sub(state.observedAt) > BehindDelay
 }
 
+// IsIsolated reports whether a lookup that is sent now has ScopeRegion.
+func (state *State) IsIsolated() bool { return !state.isolatedAt.IsZero() }
+
 // IsLate reports whether every read needs a lookup within LookupValidity.
 func (state *State) IsLate() bool {
 	return !state.lateAt.IsZero() && !state.observedAt.Before(state.lateAt)
@@ -137,10 +144,7 @@ func (state *State) GetLateTime() time.Time { return state.lateAt }
 
 // GetMinServedGeneration returns the lowest generation of the data that a read may use without evidence.
 func (state *State) GetMinServedGeneration() cache.Generation {
-	switch {
-	case state.isIsolated:
-		return cache.StaleGeneration
-	case state.IsLate():
+	if state.IsLate() {
 		return math.MaxUint32
 	}
 	return state.generation
@@ -148,7 +152,7 @@ func (state *State) GetMinServedGeneration() cache.Generation {
 
 // ApplyEvidence returns the generation of a video's data once its lookup, if there is one, has cleared the stale mark.
 func (state *State) ApplyEvidence(id videoid.ID, generation cache.Generation) cache.Generation {
-	if generation != state.generation && state.evidence.getEntry(id).HasQuorum {
+	if generation != state.generation && state.evidence.getEntry(id).Scope == ScopeQuorum {
 		return state.generation
 	}
 	return generation
@@ -159,5 +163,9 @@ func (state *State) PermitsRead(id videoid.ID, generation cache.Generation, arri
 	if state.ApplyEvidence(id, generation) >= state.GetMinServedGeneration() {
 		return true
 	}
-	return arrivedAt.Sub(state.evidence.getEntry(id).SentAt) <= LookupValidity
+	evidence := state.evidence.getEntry(id)
+	if evidence.Scope == ScopeRegion {
+		return state.IsIsolated() && !evidence.SentAt.Before(state.isolatedAt)
+	}
+	return arrivedAt.Sub(evidence.SentAt) <= LookupValidity
 }

@@ -35,12 +35,16 @@ func (state *clockedState) runIsolated(secondCount int) {
 	}
 }
 
-func (state *clockedState) recordLookup(id videoid.ID, hasQuorum bool) {
-	state.RecordLookup(id, Evidence{Generation: state.GetGeneration(), SentAt: state.now, HasQuorum: hasQuorum})
+func (state *clockedState) recordLookup(id videoid.ID, scope Scope) {
+	state.RecordLookup(id, Evidence{Generation: state.GetGeneration(), SentAt: state.now, Scope: scope})
 }
 
 func TestEventsDecideWhetherOldDataIsServed(t *testing.T) {
 	var id videoid.ID
+	askRegion := func(state *clockedState) {
+		state.runIsolated(2)
+		state.recordLookup(id, ScopeRegion)
+	}
 	becomeLate := func(state *clockedState) {
 		state.runIsolated(4)
 		state.runConnected(3)
@@ -55,7 +59,7 @@ func TestEventsDecideWhetherOldDataIsServed(t *testing.T) {
 		"instant after a pause":    {func(state *clockedState) { state.now = state.now.Add(4 * time.Second) }, true, true},
 		"backlog within LateDelay": {func(state *clockedState) { state.runIsolated(4); state.runConnected(2) }, true, true},
 		"late":                     {becomeLate, true, false},
-		"late, then isolated":      {func(state *clockedState) { becomeLate(state); state.runIsolated(2) }, true, true},
+		"late, then isolated":      {func(state *clockedState) { becomeLate(state); askRegion(state) }, true, true},
 		"late after a second cut":  {func(state *clockedState) { becomeLate(state); state.runIsolated(9); state.runConnected(1) }, true, false},
 		"caught up":                {func(state *clockedState) { becomeLate(state); state.RecordCatchUp(state.now, state.now) }, false, true},
 		"slow confirmation": {func(state *clockedState) {
@@ -68,11 +72,34 @@ func TestEventsDecideWhetherOldDataIsServed(t *testing.T) {
 			state.RecordCatchUp(state.now, state.now.Add(-time.Second))
 		}, true, true},
 		"gap":              {func(state *clockedState) { state.RecordGap() }, false, false},
-		"gap in isolation": {func(state *clockedState) { state.RecordGap(); state.runIsolated(2) }, false, true},
-		"gap and lookup":   {func(state *clockedState) { state.RecordGap(); state.recordLookup(id, true); state.runConnected(30) }, false, true},
-		"recent exception": {func(state *clockedState) { state.RecordGap(); state.recordLookup(id, false); state.runConnected(4) }, false, true},
-		"old exception":    {func(state *clockedState) { state.RecordGap(); state.recordLookup(id, false); state.runConnected(5) }, false, false},
-		"lookup, deletion": {func(state *clockedState) { state.RecordGap(); state.recordLookup(id, true); state.RecordDeletion(id) }, false, false},
+		"gap in isolation": {func(state *clockedState) { state.RecordGap(); state.runIsolated(2) }, false, false},
+		"regional lookup":  {func(state *clockedState) { state.RecordGap(); askRegion(state) }, false, true},
+		"regional lookup of an earlier cut": {func(state *clockedState) {
+			state.RecordGap()
+			askRegion(state)
+			state.runConnected(1)
+			state.runIsolated(2)
+		}, false, false},
+		"gap and lookup": {func(state *clockedState) {
+			state.RecordGap()
+			state.recordLookup(id, ScopeQuorum)
+			state.runConnected(30)
+		}, false, true},
+		"recent exception": {func(state *clockedState) {
+			state.RecordGap()
+			state.recordLookup(id, ScopeReachable)
+			state.runConnected(4)
+		}, false, true},
+		"old exception": {func(state *clockedState) {
+			state.RecordGap()
+			state.recordLookup(id, ScopeReachable)
+			state.runConnected(5)
+		}, false, false},
+		"lookup, deletion": {func(state *clockedState) {
+			state.RecordGap()
+			state.recordLookup(id, ScopeQuorum)
+			state.RecordDeletion(id)
+		}, false, false},
 	} {
 		state := newClockedState()
 		testCase.runEvents(state)
@@ -89,7 +116,7 @@ func TestEvidenceIsBoundedInSizeAndAge(t *testing.T) {
 	var id videoid.ID
 	for number := range uint32(5 * rotationCount) {
 		binary.BigEndian.PutUint32(id[:], number)
-		state.recordLookup(id, true)
+		state.recordLookup(id, ScopeQuorum)
 	}
 	if countEntries() != 2*rotationCount || !state.PermitsRead(id, cache.StaleGeneration, state.now) {
 		t.Errorf("entryCount=%d, expected the latest %d", countEntries(), 2*rotationCount)

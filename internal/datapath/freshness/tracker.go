@@ -83,11 +83,11 @@ func (tracker *Tracker) IsBehind() bool {
 	return tracker.state.IsBehind(time.Now())
 }
 
-// IsLate is State.IsLate.
-func (tracker *Tracker) IsLate() bool {
+// IsIsolated is State.IsIsolated.
+func (tracker *Tracker) IsIsolated() bool {
 	tracker.mutex.RLock()
 	defer tracker.mutex.RUnlock()
-	return tracker.state.IsLate()
+	return tracker.state.IsIsolated()
 }
 
 // GetReceivedGeneration returns the generation of the data in the response to a request that was sent in sentGeneration.

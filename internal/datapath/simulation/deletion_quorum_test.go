@@ -166,3 +166,39 @@ func TestCandidateThatIsReplacedDuringARoundDoesNotCount(t *testing.T) {
 		cluster.finishScenario()
 	})
 }
+
+// Target layouts survive a region plus three machines. Region 0 keeps two replicas.
+func TestReplacementOfAThirdMachineStopsNoRead(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		replaced := cluster.getHolder(5)
+		cluster.powerOffNodes(slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(3, 4, 5))...)
+		time.Sleep(4 * deletionDelay)
+		if err := cluster.readVideo(gateway, subject); err != nil {
+			t.Errorf("before the replacement: %v", err)
+		}
+		cluster.wipeNodes(replaced)
+		cluster.startNodes(replaced)
+		time.Sleep(5 * time.Minute)
+		if err := cluster.readVideo(gateway, subject); err != nil {
+			t.Errorf("after the replacement: %v", err)
+		}
+	})
+}
+
+// One gateway misses more deletes than a log holds. It is then connected for a minute before its region is cut.
+func TestLaterIsolationServesNoVideoDeletedBeforeAGap(t *testing.T) {
+	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
+		cluster.failSteps(func(current step) bool { return isDeletionTransfer(current, []*node{gateway}) })
+		cluster.requireSuccess(cluster.deleteVideo(cluster.getSpareNode(1), subject))
+		cluster.announceOtherDeletions(cluster.getSpareNode(1), 66000)
+		cluster.setInterceptor(nil)
+		time.Sleep(time.Minute)
+		heal := cluster.isolateRegion(0)
+		defer heal()
+		time.Sleep(2 * deletionDelay)
+		if !cluster.hasChunkInMemory(gateway, subject) {
+			cluster.t.Fatalf("gateway=%s did not miss the deletion", gateway.name)
+		}
+		cluster.requireNoNodeServes(subject)
+	})
+}

@@ -345,3 +345,21 @@ func TestLatePullIsNoGap(t *testing.T) {
 		expectNoBytes(cluster, gateway, deleted)
 	})
 }
+
+// The fourth gateway is redirected to a parent. No fault occurs, so no read may cross regions.
+func TestReadFromParentNeedsNoLookup(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.machinesPerRegion, settings.cacheBytes = 7, 16<<20
+	runSimulation(t, settings, func(cluster *cluster) {
+		subject := cluster.createVideoInTier(false, videoid.ChunkBytes)
+		time.Sleep(2 * deletionDelay)
+		for _, gateway := range cluster.listRunningSpareNodes()[:4] {
+			startedAt := time.Now()
+			requestCount := cluster.countLookupRequests(func() { cluster.requireSuccess(cluster.readVideo(gateway, subject)) })
+			if requestCount != 0 {
+				t.Errorf("gateway=%s requestCount=%d latency=%v, expected no lookup", gateway.name, requestCount, time.Since(startedAt))
+			}
+		}
+	})
+}

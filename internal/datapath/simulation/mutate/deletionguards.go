@@ -66,8 +66,13 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"lookup: one without a quorum clears no mark", "internal/datapath/deletion/lookup.go",
-			"		lookups.recordEvidence(id, evidence)\n", "		lookups.clearStaleMarks(id, evidence)\n",
+			"freshness.ScopeReachable", "freshness.ScopeQuorum",
 			"TestExceptionsPermitReadsAndClearNoMark",
+		},
+		{
+			"lookup: an isolated gateway asks its region", "internal/datapath/deletion/quorumcall.go",
+			"|| !view.IsResponsive(node)", "|| true",
+			"TestLaterIsolationServesNoVideoDeletedBeforeAGap",
 		},
 		{
 			"lookup: a busy node counts as alive", "internal/datapath/deletion/describe.go",
