@@ -82,6 +82,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 ## Operations
 
 - [The S3 protocol on versitygw](s3-protocol.md)
+- [Committing names: the journal before the tables](s3-index-commit.md)
+- [The speed of the S3 index](s3-index-speed.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)
 - [Deployment, rotation and memory limits](deployment.md)

@@ -1,0 +1,44 @@
+# The speed of the S3 index
+
+## Problem
+
+The peak is 5,600 writes a second. A prototype of the SQL reached 5,300 on PostgreSQL and 3,900 on SQLite, with batches of 100.
+[Committing one batch at a time](s3-index-commit.md) also adds the upload to each cycle, so the rate might have been lower still.
+
+## Runs
+
+`go test -tags external ./internal/s3/index -run '^$' -bench . -benchtime 1x -names N` calls the index directly. 4,096 clients create keys in
+scattered directories of 100. The store is in memory, and its uploads take 100 ms. The database shares four cores of an AMD EPYC with the test, and
+syncs to a virtual disk. PostgreSQL 15 has its default settings, three gateways and no standby. The machine was heavily loaded, so the figures are noisy.
+
+| One run each | SQLite, 100,000 names | SQLite, 1 million | PostgreSQL, 100,000 | PostgreSQL, 1 million |
+| --- | --- | --- | --- | --- |
+| Writes a second | 9,188 | 6,420 | 8,294 | 9,254 |
+| Their p99 | 729 ms | 1,186 ms | 1,057 ms | 639 ms |
+| Listed keys a second | 312,000 | 299,000 | 228,000 | 350,000 |
+| Listed common prefixes a second | 13,600 | 21,200 | 11,400 | 3,700 |
+| Uncached lookups a second, one client | 13,400 | 20,200 | 10,100 | 5,600 |
+| Names a second: checkpoint; rebuild | 106,000; 55,000 | 121,000; 39,000 | 102,000; 42,000 | 154,000; 45,000 |
+
+Batches grow to thousands of requests, which amortizes the upload. No pipeline is needed for the target at this size.
+
+## What did not help
+
+`pwrite` took 38 of SQLite's 89 CPU-seconds, and the guess was that its 2 MB page cache spills dirty pages more than once per transaction.
+Three alternating runs at 200,000 names gave 9,116 to 9,398 writes a second, and 9,313 to 10,111 with `cache_spill` at 64 MB. That is within the
+noise, so the default stays. Video IDs are random, so each write dirties an index page of its own in either case.
+
+## Through the gateway
+
+Three gateways on PostgreSQL, nine nodes, 80 ms between regions, and one boto3 client. Each figure is the median of nine requests.
+
+| Request | On the writer | On another gateway |
+| --- | --- | --- |
+| A new key, 100 bytes | 177 ms | 214 ms |
+| A new key, 100 KB | 346 ms | 384 ms |
+| An overwrite, 100 KB | 1,449 ms | 1,480 ms |
+
+A write took 3.05 to 3.18 s after the writer was killed, and 3.21 to 3.27 s after it was paused, in three runs each. None failed.
+A client that deletes keys one at a time waits 1.1 s more for each, so it should use `DeleteObjects`.
+
+Tables that exceed the memory, a synchronous standby in another region, and this rate through the S3 protocol are not measured.
