@@ -38,8 +38,8 @@ What each further change gains:
 
 It runs the production code rather than a model: three gateways, a lagging standby and `fsck --delete-orphans`, on SQLite in simulated time.
 Messages are lost or delayed by up to 3 s, and uploads arrive up to 20 s after their failure. Gateways are paused, cut off and killed. In half of
-the runs the database also loses up to five commits, or its head. The last 400 runs had no violation in 2.17 million reads, 35,569 acknowledged
-writes and 1,261 rebuilds. Of the 14 mutations in CI, the simulation catches 8, and directed tests the others.
+the runs the database also loses up to five commits, or its head. After the fixes below, 400 runs had no violation in 2.17 million reads, 35,569 acknowledged
+writes and 1,261 rebuilds. Of the 15 mutations in CI, the simulation catches 9, and directed tests the others.
 
 | Found by | Fault | Fix |
 | --- | --- | --- |

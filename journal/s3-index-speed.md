@@ -22,6 +22,9 @@ syncs to a virtual disk. PostgreSQL 15 has its default settings, three gateways 
 
 Batches grow to thousands of requests, which amortizes the upload. No pipeline is needed for the target at this size.
 
+The worst gap was the listing of common prefixes, at one statement each. Extrapolated to a primary 80 ms away, a page of 1,000 would take 80 s.
+A recursive query would need one statement, but another text for each engine. Such a listing now uses the region's standby, after one round trip to the primary.
+
 ## What did not help
 
 `pwrite` took 38 of SQLite's 89 CPU-seconds, and the guess was that its 2 MB page cache spills dirty pages more than once per transaction.

@@ -48,7 +48,7 @@ func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (P
 		decodeKey:    func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
 		decodeValue:  func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
 	}
-	return scanner.readPage(ctx, x.readPool, encodeObjectKey(bucket.ID, query.After))
+	return scanner.readNearestPage(ctx, x, encodeObjectKey(bucket.ID, query.After))
 }
 
 // ListUploads returns a page of a bucket's uploads that are not completed, or ErrNoSuchBucket.
@@ -67,7 +67,7 @@ func (x *Index) ListUploads(ctx context.Context, bucketName string, query ListQu
 	if afterUploadID == "" {
 		afterUploadID = "\xff" // Follows every ID.
 	}
-	return scanner.readPage(ctx, x.readPool, encodeUploadKey(bucket.ID, query.After, afterUploadID))
+	return scanner.readNearestPage(ctx, x, encodeUploadKey(bucket.ID, query.After, afterUploadID))
 }
 
 // listScanner builds a page from range scans of one kind of row.
@@ -81,6 +81,17 @@ type listScanner[T any] struct {
 	// remainingKeys starts after the last entry, or after all rows of the last common prefix.
 	remainingKeys keyRange
 	page          Page[T]
+}
+
+// readNearestPage uses the standby for a listing with a delimiter, which can take one statement for each
+// common prefix, and so too many round trips to a primary in another region.
+func (s *listScanner[T]) readNearestPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
+	if s.query.Delimiter != "" && x.standby != nil && x.standby.hasReached(ctx, x.readPool) {
+		if page, err := new(*s).readPage(ctx, x.standby.database, afterRowKey); err == nil {
+			return page, nil
+		}
+	}
+	return s.readPage(ctx, x.readPool, afterRowKey)
 }
 
 func (s *listScanner[T]) readPage(ctx context.Context, q sqldb.Querier, afterRowKey string) (Page[T], error) {

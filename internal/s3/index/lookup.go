@@ -113,6 +113,13 @@ func (s *standby) readRow(ctx context.Context, rowKey string) (row, rowVersion) 
 	return storedRow, version
 }
 
+// hasReached reports whether the standby has every batch that primary had at the call.
+func (s *standby) hasReached(ctx context.Context, primary sqldb.Querier) bool {
+	_, required, err := readVersionedRow(ctx, primary, allRows.end, readTimeout)
+	_, actual := s.readRow(ctx, allRows.end)
+	return err == nil && actual.databaseID == required.databaseID && actual.sequence >= required.sequence
+}
+
 // GetUsage returns the usage of a bucket, or ErrNoSuchBucket.
 func (x *Index) GetUsage(ctx context.Context, bucketName string) (Usage, error) {
 	bucket, err := x.GetBucket(ctx, bucketName)

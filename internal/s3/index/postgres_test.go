@@ -3,10 +3,14 @@
 package index
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func TestPostgreSQLConformance(t *testing.T) {
@@ -31,6 +35,46 @@ func TestPausedTransactionReleasesTheHead(t *testing.T) {
 	})
 	if err == nil {
 		t.Error("the paused transaction has committed")
+	}
+}
+
+// countingDatabase counts queries.
+type countingDatabase struct {
+	sqldb.Database
+	queryCount int
+}
+
+func (d *countingDatabase) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
+	d.queryCount++
+	return d.Database.Query(ctx, statement, arguments, visit)
+}
+
+func TestStandbyAnswersReads(t *testing.T) {
+	t.Parallel()
+	primary := indextest.StartPostgreSQL(t)
+	f := newFixture(t, func(testing.TB) string { return primary.GetURL("postgres") })
+	var keys []string
+	for keyIndex := range 200 {
+		keys = append(keys, fmt.Sprintf("%d/%d", keyIndex%10, keyIndex))
+	}
+	f.putObjects(keys)
+	standby := primary.StartStandby()
+	options := f.options
+	options.Standby = standby.GetURL("postgres")
+	options.CacheBytes = 1
+	f = f.openProcess(options)
+	primaryPool := &countingDatabase{Database: f.readPool}
+	f.readPool = primaryPool
+	countPrimaryQueries := func() int {
+		primaryPool.queryCount = 0
+		f.requireText(keys[0], keys[0])
+		f.listAll(ListQuery{Delimiter: "/"}, 10)
+		return primaryPool.queryCount
+	}
+	testsupport.WaitUntil(t, time.Minute, "the standby answers", func() bool { return countPrimaryQueries() == 1 })
+	standby.KillServer()
+	if queryCount := countPrimaryQueries(); queryCount < 10 {
+		t.Errorf("the primary has answered only queryCount=%d", queryCount)
 	}
 }
 

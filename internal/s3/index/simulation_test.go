@@ -211,6 +211,12 @@ func (s *simulation) readKey(ctx context.Context, random *rand.Rand) {
 	}
 	key := drawKey(random)
 	checkResult := s.beginRead(key)
+	if random.IntN(10) == 0 {
+		if page, err := gateway.List(ctx, testBucket, ListQuery{Prefix: key, Delimiter: "/", Limit: 1}); err == nil {
+			checkResult(append(page.Entries, Entry[Summary]{})[0].Value.Version)
+		}
+		return
+	}
 	switch object, err := gateway.Lookup(ctx, testBucket, key); {
 	case err == nil:
 		checkResult(object.Version)

@@ -45,6 +45,11 @@ func listIndexGuards() []guard {
 			"TestSimulatedGatewayFaults",
 		},
 		{
+			"the S3 index lists no lagging standby", indexDirectory + "lookup.go",
+			"actual.sequence >= required.sequence", "true",
+			"TestSimulatedGatewayFaults",
+		},
+		{
 			"the S3 index reads no absence from a standby", indexDirectory + "lookup.go",
 			"isCurrent && objectRow.isPresent()", "isCurrent",
 			"TestSimulatedGatewayFaults",
