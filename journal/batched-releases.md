@@ -11,6 +11,9 @@ The standard mix reads every upload, so each owner started a batch at every scan
 That lead is 49 s at the default half-life, of a timeout of up to 32 hours. At a half-life of 2 s it would be 16 s, more than the whole timeout of a video with one view.
 So it is limited to half of the time that the video's views add to its timeout.
 
+**Cost.** With a half-life of seconds, an idle video now leaves the fast tier after as little as half of its timeout, which the policy's simulator does not model.
+In one run of `simulate --replay` at 2 s, its predictions of demotions, promotions and rebuilds were 6.0%, 7.3% and 4.2% too low. They used to be up to 2.2%, 3.5% and 9.0% too high, and the tolerance is 15%.
+
 **In the simulation,** with 12 nodes and 50 watched uploads a second, a demoted video took 13.4 calls before, and takes 2.0 to 2.1 (`TestWatchedVideosAreDemotedInBatches`).
 That test also showed that urgency alone missed the timeout under such a load, probably because a scan waits for the previous batch. The earlier test had only one video.
 

@@ -28,6 +28,7 @@ The others wait in the bubble's own queue, at whose front or back the seed puts 
 ## Results
 
 - All 2,213 runs of the package had equal digests in two processes: one with 32 threads, and one with 7 threads, a quarter of the heap limit and another order of tests. The machine's load average was above its 32 cores.
+- 48 runs had equal digests on 32 cores, and on 2 cores in another directory. The overlay also works with a toolchain in the module cache, where the go command allows it only through a symbolic link.
 - The race detector needs no process per seed any more. It crashed when two threads ran one bubble's timers, which cannot happen now.
 - The cost is a second build: about 4 CPU minutes with an empty build cache, and a few seconds after a change.
 
