@@ -35,6 +35,8 @@ The regional majorities and the exchange are gone, and so is the code that guess
 - **The regional majority hid a slow path.** It made `demote` wait for a stalled disk's report. Without it, three attempts each skipped that holder, and
   `TestForcedDemotionSucceedsWhileRequiredCandidateCannotDrop` took 10.3 s against its limit of 10 s. A forced release now waits 3 s longer for its last holder.
 - **Holders now finish a `demote` whose coordinator has failed.** Two tests that expect replicas to stay therefore also block the policy's own commits, or the repair of commit markers.
+- **The coordinator's clock ended the pin.** 0.4.0 sent a duration, but a mergeable record needs an absolute end. A coordinator that was behind by more than the duration wrote an expired record, and every candidate acknowledged it.
+  Refusing such a record would have left that node unable to promote. The read now returns each candidate's clock, and the request uses their median (`TestPinLastsItsDurationAtAnyClockOffsetOfOneNode`).
 
 ## Storage
 

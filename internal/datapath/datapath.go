@@ -155,7 +155,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	replicator := replicate.NewReplicator(replicate.Options{
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	node.Pins = pinstore.Open(pinstore.Options{Network: network, Local: node.Local, HalfLife: options.HalfLife, Logger: options.Logger})
+	node.Pins = pinstore.Open(pinstore.Options{
+		Network: network, Local: node.Local, Clock: options.Clock, HalfLife: options.HalfLife, Logger: options.Logger,
+	})
 	node.Heat = heattracker.Open(heattracker.Options{
 		Network: network, Local: node.Local, Pins: node.Pins, Logger: options.Logger,
 		HalfLife: options.HalfLife, BatchLeadTime: demotion.GetBatchLeadTime(options.HalfLife),

@@ -26,6 +26,9 @@ func (clock Clock) WaitUntilResumed() {
 // Instant is one reading of both clocks.
 type Instant struct{ monotonic, wall time.Time }
 
+// GetWallTime returns the reading of the wall clock.
+func (instant Instant) GetWallTime() time.Time { return instant.wall }
+
 // GetInstant reads both clocks.
 func (clock Clock) GetInstant() Instant {
 	now := time.Now()

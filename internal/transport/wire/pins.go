@@ -22,7 +22,10 @@ func (state PinState) GetStatus() Status { return state.Status }
 func (PinState) WithStatus(status Status) PinState { return PinState{Status: status} }
 
 // PinStates answers ReadPins.
-type PinStates struct{ States []PinState }
+type PinStates struct {
+	States         []PinState
+	ClockUnixNanos int64 // The candidate's wall clock.
+}
 
 // WritePinsRequest makes a replica candidate merge and fsync pin records.
 type WritePinsRequest struct {

@@ -88,8 +88,8 @@ func (z *PinState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PinStates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
 	for za0001 := range z.States {
 		// array header, size 2
@@ -97,6 +97,7 @@ func (z *PinStates) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint8(o, uint8(z.States[za0001].Status))
 		o = msgp.AppendBytes(o, z.States[za0001].List)
 	}
+	o = msgp.AppendInt64(o, z.ClockUnixNanos)
 	return
 }
 
@@ -180,6 +181,14 @@ func (z *PinStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClockUnixNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockUnixNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -198,6 +207,7 @@ func (z *PinStates) Msgsize() (s int) {
 	for za0001 := range z.States {
 		s += 1 + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.States[za0001].List)
 	}
+	s += msgp.Int64Size
 	return
 }
 

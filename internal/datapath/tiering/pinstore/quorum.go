@@ -66,12 +66,13 @@ func (store *Store) CheckFinalized() error {
 
 // WriteRequest makes request durable, with a version above that of every earlier acknowledged request.
 func (store *Store) WriteRequest(ctx context.Context, request Request) []Outcome {
-	startedAt := time.Now()
+	clocks := newClockSamples(store.Clock)
 	errs := slices.Repeat([]error{store.CheckFinalized()}, len(request.IDs))
-	records, highestVersions := store.readRecords(ctx, request.IDs, errs)
+	records, highestVersions := store.readRecords(ctx, request.IDs, clocks, errs)
+	startedAt, now := clocks.computeMedianTimes()
 	var entry pin.Entry
 	if request.Duration > 0 {
-		entry.UntilUnixMillis = time.Now().Add(request.Duration).UnixMilli()
+		entry.UntilUnixMillis = now.Add(request.Duration).UnixMilli()
 	}
 	outcomes := make([]Outcome, len(request.IDs))
 	for index, id := range request.IDs {
@@ -80,7 +81,7 @@ func (store *Store) WriteRequest(ctx context.Context, request Request) []Outcome
 		}
 		entry.Version = pin.ComputeNextVersion(startedAt, highestVersions[index])
 		// The merge makes the record outlive the pins that it supersedes, also on candidates that lack them.
-		outcomes[index].Record = pin.MergeRecords(records[index], store.newRecord(id, request.Regions, entry))
+		outcomes[index].Record = pin.MergeRecords(records[index], store.newRecord(id, request.Regions, entry, now))
 	}
 	store.writeRecords(ctx, request.IDs, outcomes, errs)
 	for index, err := range errs {
@@ -90,13 +91,18 @@ func (store *Store) WriteRequest(ctx context.Context, request Request) []Outcome
 }
 
 // readRecords returns, for each video, the merged records of a read quorum and the highest version that it knows.
-func (store *Store) readRecords(ctx context.Context, ids []videoid.ID, errs []error) ([]pin.Record, []int64) {
+func (store *Store) readRecords(
+	ctx context.Context, ids []videoid.ID, clocks clockSamples, errs []error,
+) ([]pin.Record, []int64) {
 	records := make([]pin.Record, len(ids))
 	highestVersions := make([]int64, len(ids))
 	quorumStep[wire.IDList, wire.PinStates, wire.PinState]{
 		batch: peer.Batch[wire.IDList, wire.PinStates, wire.PinState]{
 			Method: wire.ReadPins, IDs: ids, BuildRequest: peer.BuildIDList,
-			GetResults: func(_ clustermap.NodeIndex, response *wire.PinStates) []wire.PinState { return response.States },
+			GetResults: func(node clustermap.NodeIndex, response *wire.PinStates) []wire.PinState {
+				clocks.addSample(node, time.Unix(0, response.ClockUnixNanos))
+				return response.States
+			},
 		},
 		isQuorum: isReadQuorum,
 		failure:  ErrNoReadQuorum,
@@ -201,6 +207,7 @@ func (step quorumStep[Request, Response, Result]) runAttempt(ctx context.Context
 
 func (store *Store) handleRead(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.PinStates, error) {
 	response := &wire.PinStates{States: make([]wire.PinState, len(request.IDs))}
+	response.ClockUnixNanos = store.Clock.GetInstant().GetWallTime().UnixNano()
 	for index, id := range request.IDs {
 		// A group is ready once this process has pulled its records, so a lost or outdated file does not count either.
 		if groups := store.Local.Groups; !groups.IsReady(id.GetGroup()) || !groups.IsSynced(id.GetGroup()) {

@@ -19,6 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -35,6 +36,7 @@ const (
 type Options struct {
 	Network  *peer.Network
 	Local    *localstore.Store
+	Clock    clock.Clock
 	HalfLife time.Duration
 	Logger   *slog.Logger
 }
@@ -141,7 +143,7 @@ func (store *Store) ApplyDemotions(videos []wire.VerifiedFragments) {
 	for _, video := range videos {
 		stored := store.GetEntry(pin.GetKey(video.ID))
 		if demotion := (pin.Entry{Version: video.PinVersion}); demotion != stored && demotion.Version >= stored.Version {
-			list.Records = append(list.Records, store.newRecord(video.ID, []int{store.region}, demotion))
+			list.Records = append(list.Records, store.newRecord(video.ID, []int{store.region}, demotion, time.Now()))
 		}
 	}
 	store.MergeList(list)
@@ -156,9 +158,9 @@ func (store *Store) EndPins(id videoid.ID) {
 	store.MergeList(pin.List{Records: []pin.Record{record}})
 }
 
-func (store *Store) newRecord(id videoid.ID, regions []int, entry pin.Entry) pin.Record {
+func (store *Store) newRecord(id videoid.ID, regions []int, entry pin.Entry, now time.Time) pin.Record {
 	retention := max(heat.ExpiryTime*store.HalfLife, minRetention)
-	return pin.NewRecord(pin.GetKey(id), regions, entry, time.Now().Add(retention))
+	return pin.NewRecord(pin.GetKey(id), regions, entry, now.Add(retention))
 }
 
 // MergeList merges records that another table has accepted. It saves them in the background.

@@ -32,7 +32,7 @@ func (store *Store) storeRegionalPins(ctx context.Context, request *wire.PinRequ
 	entry := pin.Entry{Version: request.Version, UntilUnixMillis: time.Now().UnixMilli() + request.DurationMillis}
 	records := make([]pin.Record, len(request.IDs))
 	for index, id := range request.IDs {
-		records[index] = store.newRecord(id, []int{store.region}, entry)
+		records[index] = store.newRecord(id, []int{store.region}, entry, time.Now())
 	}
 	return store.storeRequests(ctx, records)
 }

@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestPinLastsItsDurationAtAnyClockOffsetOfOneNode(t *testing.T) {
+	const duration, tolerance = time.Minute, 2 * time.Second
+	for _, offset := range []time.Duration{-48 * time.Hour, -2 * duration, 48 * time.Hour} {
+		for _, role := range []string{"coordinator", "candidate", "both"} {
+			t.Run(fmt.Sprintf("offset=%v,role=%s", offset, role), func(t *testing.T) {
+				simulateScenario(t, func(cluster *cluster) {
+					subject, coordinator, skewed := cluster.createColdVideo(), cluster.getSpareNode(0), cluster.getHolder(2)
+					switch role {
+					case "coordinator":
+						skewed = coordinator
+					case "both":
+						coordinator = skewed
+					}
+					cluster.getProcess(skewed).suspendedTime.Add(int64(offset))
+					cluster.requireSuccess(cluster.pinVideo(coordinator, subject, duration, 0))
+					time.Sleep(duration - tolerance)
+					cluster.requirePinOnCandidates(t, subject)
+					time.Sleep(2 * tolerance)
+					cluster.requireSuccess(cluster.checkNotPinned(subject))
+				})
+			})
+		}
+	}
+}
