@@ -37,6 +37,8 @@ The regional majorities and the exchange are gone, and so is the code that guess
 - **Holders now finish a `demote` whose coordinator has failed.** Two tests that expect replicas to stay therefore also block the policy's own commits, or the repair of commit markers.
 - **The coordinator's clock ended the pin.** 0.4.0 sent a duration, but a mergeable record needs an absolute end. A coordinator that was behind by more than the duration wrote an expired record, and every candidate acknowledged it.
   Refusing such a record would have left that node unable to promote. The read now returns each candidate's clock, and the request uses their median (`TestPinLastsItsDurationAtAnyClockOffsetOfOneNode`).
+- **A full disk cannot save the record that lets it free space.** With every disk full, `demote` of a promoted video got `503`, where 0.4.0 succeeded. It now releases after such a write, and repeats the write
+  with the same version before it acknowledges (`TestDemotionFreesSpaceForItsRecord`). Records could have used the space that is kept for tombstones, but a bulk `demote` would then block deletes.
 
 ## Storage
 

@@ -174,14 +174,36 @@ func (demoter *Demoter) demoteForced(batch []*forcedRequest) []error {
 		CheckVideo: func(index int) error { return demoter.checkRequest(batch[index]) },
 	}
 	write.Go(func() { outcomes = demoter.Pins.WriteRequest(demoter.ctx, request) })
-	defer write.Wait()
 	for index, video := range videos {
 		video.awaitRecord = func() pinstore.Outcome {
 			write.Wait()
 			return outcomes[index]
 		}
 	}
-	return demoter.demoteUntilCold(videos)
+	errs := demoter.demoteUntilCold(videos)
+	write.Wait()
+	demoter.repeatWritesAfterRelease(request.IDs, outcomes, errs)
+	return errs
+}
+
+// repeatWritesAfterRelease saves the records for which only the release has freed space. It sets the element of errs of
+// each cold video whose record is still not durable, because a restart could restore its pin.
+func (demoter *Demoter) repeatWritesAfterRelease(ids []videoid.ID, outcomes []pinstore.Outcome, errs []error) {
+	var indexes []int
+	var unsavedIDs []videoid.ID
+	var unsavedOutcomes []pinstore.Outcome
+	for index, outcome := range outcomes {
+		if errs[index] == nil && outcome.Err != nil {
+			indexes = append(indexes, index)
+			unsavedIDs = append(unsavedIDs, ids[index])
+			unsavedOutcomes = append(unsavedOutcomes, outcome)
+		}
+	}
+	for position, err := range demoter.Pins.RepeatWrites(demoter.ctx, unsavedIDs, unsavedOutcomes) {
+		if err != nil {
+			errs[indexes[position]] = fmt.Errorf("%w: %w", ErrReleaseIncomplete, err)
+		}
+	}
 }
 
 // checkRequest keeps a demotion from ending a pin if it has no caller, or is certain to keep the replicas.
@@ -221,9 +243,10 @@ func (demoter *Demoter) demoteUntilCold(videos []*demotion) []error {
 	return errs
 }
 
-// awaitRecordError returns nil once the demotion's record is durable, or if it needs none.
+// awaitRecordError returns nil once the demotion's record is durable, if it needs none, or if the release must first
+// free the space for it.
 func (video *demotion) awaitRecordError() error {
-	if video.awaitRecord == nil {
+	if video.awaitRecord == nil || video.awaitRecord().NeedsSpace() {
 		return nil
 	}
 	return video.awaitRecord().Err

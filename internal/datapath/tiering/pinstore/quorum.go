@@ -18,14 +18,16 @@ import (
 
 const (
 	callTimeout = 20 * time.Second
-	// A step is repeated while candidates are catching up, or have a newer map than the coordinator.
+	// A step is repeated while candidates are catching up, have a newer map than the coordinator, or may be
+	// reclaiming the space of released replicas.
 	maxAttemptCount = 5
 	retryDelay      = 250 * time.Millisecond
 )
 
 // The errors of a request. Only after ErrNotDurable may it still take effect.
 var (
-	ErrNotFinalized = errors.New("promote and demote are unavailable until `coralreel cluster upgrade` has finalized the upgrade")
+	ErrNotFinalized = errors.New("promote and demote are unavailable until `coralreel cluster upgrade` has finalized the upgrade; " +
+		"`coralreel demote --keep-pins` works meanwhile")
 	ErrNoReadQuorum = errors.New("too few replica candidates reported the video's pins")
 	ErrNotDurable   = errors.New("too few replica candidates stored the request, which may still take effect, so repeat it")
 )
@@ -45,6 +47,11 @@ type Request struct {
 type Outcome struct {
 	Record pin.Record // As written. Its highest version is that of the request.
 	Err    error
+}
+
+// NeedsSpace reports whether the write has failed mainly because of full disks. Those candidates have the record in memory.
+func (outcome Outcome) NeedsSpace() bool {
+	return errors.Is(outcome.Err, ErrNotDurable) && errors.Is(outcome.Err, wire.ErrDiskFull)
 }
 
 // EncodeOutcomes returns the list of the records of targets, in their order.
@@ -88,6 +95,14 @@ func (store *Store) WriteRequest(ctx context.Context, request Request) []Outcome
 		outcomes[index].Err = err
 	}
 	return outcomes
+}
+
+// RepeatWrites writes the record of outcomes[index] for ids[index] again, and returns nil for each that is now durable.
+// The records keep their versions, so they supersede no later request.
+func (store *Store) RepeatWrites(ctx context.Context, ids []videoid.ID, outcomes []Outcome) []error {
+	errs := make([]error, len(ids))
+	store.writeRecords(ctx, ids, outcomes, errs)
+	return errs
 }
 
 // readRecords returns, for each video, the merged records of a read quorum and the highest version that it knows.
@@ -189,7 +204,7 @@ func (step quorumStep[Request, Response, Result]) runAttempt(ctx context.Context
 		if status == wire.StatusOK {
 			acknowledgedSlots[index] = acknowledgedSlots[index].With(target.Slot)
 		}
-		isTransient[index] = isTransient[index] || status == wire.StatusNotReady || status == wire.StatusStale
+		isTransient[index] = isTransient[index] || isTransientStatus(status)
 		failures[index].SetStatus(view.GetNode(batch.IDs[index].GetGroup(), target.Slot), status)
 	}
 	for index := range errs {
@@ -203,6 +218,10 @@ func (step quorumStep[Request, Response, Result]) runAttempt(ctx context.Context
 			isPending[index] = isTransient[index]
 		}
 	}
+}
+
+func isTransientStatus(status wire.Status) bool {
+	return status == wire.StatusNotReady || status == wire.StatusStale || status == wire.StatusDiskFull
 }
 
 func (store *Store) handleRead(_ context.Context, origin peer.Origin, request *wire.IDList) (*wire.PinStates, error) {
