@@ -26,16 +26,22 @@ resets the heat; further reads may promote a video again. A demotion that is uns
 at present fails and keeps the replicas. One that a fault interrupts may have ended
 the pin and released some replicas: the error says so. It needs the admin token.`,
 		Example: `  coralreel demote "$ID"
-  coralreel list | xargs coralreel demote`,
+  coralreel list | xargs coralreel demote --keep-pins`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)
+	keepsPins := command.Flags().Bool("keep-pins", false,
+		"skip pinned videos and keep the heat; this also works before an upgrade is finalized")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ids, err := parseVideoIDs(arguments)
 		if err != nil {
 			return err
 		}
-		return runTierChanges(command, flags, ids, "demotions", (*admin.Client).Demote)
+		demoteVideo := (*admin.Client).Demote
+		if *keepsPins {
+			demoteVideo = (*admin.Client).Release
+		}
+		return runTierChanges(command, flags, ids, "demotions", demoteVideo)
 	}
 	return command
 }

@@ -63,6 +63,9 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				killAndRestart(cluster)
 				expectHeatAndPin()
 				checkStoredCluster(t, cluster, videos)
+				if !release.isFirst {
+					checkDemotionThatKeepsPins(t, cluster, pinned)
+				}
 				if output := finalizeUpgrade(t, cluster); !strings.Contains(output, expectedOutput) {
 					t.Errorf("output=%q, expected %q", output, expectedOutput)
 				}
@@ -86,6 +89,17 @@ func killAndRestart(cluster *testcluster.Cluster) {
 		node.Kill()
 	}
 	cluster.Start(cluster.GetProcesses()...)
+	cluster.WaitUntilHealthy()
+}
+
+func checkDemotionThatKeepsPins(t *testing.T, cluster *testcluster.Cluster, pinned storedVideo) {
+	unpinned := cluster.Upload([]byte("an unpinned video"))
+	cluster.Run("demote", "--keep-pins", pinned.ID, unpinned.ID)
+	for expectedTier, subject := range map[string]testcluster.Video{"promoted": pinned.getVideo(), "cold": unpinned} {
+		if placement, err := cluster.FetchPlacement(subject); err != nil || placement.Tier != expectedTier {
+			t.Errorf("placement=%+v expectedTier=%s err=%v", placement, expectedTier, err)
+		}
+	}
 	cluster.WaitUntilHealthy()
 }
 
