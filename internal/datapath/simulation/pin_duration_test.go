@@ -30,3 +30,14 @@ func TestPinLastsItsDurationAtAnyClockOffsetOfOneNode(t *testing.T) {
 		}
 	}
 }
+
+// The scheduler has cached the end of the first pin.
+func TestShorterPinReleasesReplicasEarlier(t *testing.T) {
+	simulateWithHalfLife(t, pinTestHalfLife, func(cluster *cluster) {
+		subject := cluster.createPromotedVideo()
+		time.Sleep(pinTestReleaseTime)
+		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(0), subject, time.Second, 0, 1, 2))
+		time.Sleep(pinTestReleaseTime)
+		cluster.requireReplicaCount(subject, 0)
+	})
+}

@@ -18,6 +18,7 @@ const resetRemovalInterval = time.Minute
 type heatReset struct {
 	appliedAt       time.Time
 	isReplicaNeeded bool // See KeepReplica.
+	isRestored      bool // A previous process has applied it, so reads since then may have created the replica.
 }
 
 // RepeatDemotion has no effect unless a video's latest request is a demotion. It then forgets the reads so far,
@@ -38,6 +39,16 @@ func (tracker *Tracker) KeepReplica(id videoid.ID) {
 	if reset, isReset := tracker.resets[pin.GetKey(id)]; isReset {
 		reset.isReplicaNeeded = true
 		tracker.resets[pin.GetKey(id)] = reset
+	}
+}
+
+// KeepRestoredReplica is KeepReplica for a demotion that a previous process has applied. It runs when another node asks
+// for a vote, and so has a replica too. That indicates a promotion: an interrupted release usually leaves only one.
+func (tracker *Tracker) KeepRestoredReplica(id videoid.ID) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if tracker.resets[pin.GetKey(id)].isRestored {
+		delete(tracker.resets, pin.GetKey(id))
 	}
 }
 
