@@ -52,7 +52,7 @@ func (s *upgradeScenario) moveTier(target video, nodes []devcluster.NodeState, n
 	return nil
 }
 
-// addVideos uploads and deletes through all nodes, and demotes and pins through all that accept it.
+// addVideos uploads, demotes and deletes through all nodes, and pins through all that accept it.
 func (s *upgradeScenario) addVideos() {
 	s.Helper()
 	nodes := s.getNodes()
@@ -60,6 +60,11 @@ func (s *upgradeScenario) addVideos() {
 		return slices.Concat(s.uploadVideos(len(nodes)/2, multiChunkBytes), s.uploadMixed(), s.uploadVideos(1, multiRangeBytes))
 	}
 	hot, cold := append(uploadAllSizes(), s.uploadVideos(len(nodes), multiChunkBytes)...), uploadAllSizes()
+	// Every node accepts this, so the previous release also reads stripes that only the new one has written.
+	s.forEach(len(cold), func(index int) error {
+		_, err := s.tryCommand("demote", "--keep-pins", cold[index].id, "--admin-endpoint", nodes[index%len(nodes)].AdminURL)
+		return err
+	})
 	if tieringNodes := s.selectTieringNodes(nodes); len(tieringNodes) > 0 {
 		moveAll := func(videos []video, operation string) {
 			s.forEach(len(videos), func(index int) error { return s.moveTier(videos[index], tieringNodes, index, operation) })
