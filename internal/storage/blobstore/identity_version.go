@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 )
 
 // The identity file has the clustermap.FormatVersion that a release must support to open the volume. Every release
@@ -27,13 +28,25 @@ func (store *DiskStore) RaiseFormatVersion(version clustermap.FormatVersion) err
 		if volume.raisedFormatVersion >= version {
 			continue
 		}
-		if raiseErr := volume.runInterruptibly(func() error { return volume.raiseIdentity(version) }); raiseErr != nil {
+		if raiseErr := volume.raiseIdentityUnlessStalled(version); raiseErr != nil {
 			err = errors.Join(err, fmt.Errorf("raise formatVersion=%d: directory=%q: %w", version, volume.path, raiseErr))
 		} else {
 			volume.raisedFormatVersion = version
 		}
 	}
 	return err
+}
+
+// raiseIdentityUnlessStalled leaves the raise of a stalled volume to finish in the background.
+func (volume *volume) raiseIdentityUnlessStalled(version clustermap.FormatVersion) error {
+	var raiseErr error
+	done := volume.identityWriter.Submit(func() {
+		raiseErr = volume.runInterruptibly(func() error { return volume.raiseIdentity(version) })
+	})
+	if err := diskmonitor.WaitUnlessStalled(done, volume.checkWritable); err != nil {
+		return err
+	}
+	return raiseErr
 }
 
 func (directory directory) raiseIdentity(version clustermap.FormatVersion) error {

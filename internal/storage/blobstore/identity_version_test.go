@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -13,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func useFormatVersion1(options *blobstore.Options) { options.FormatVersion = clustermap.FormatVersion1 }
@@ -90,4 +92,24 @@ func TestCrashDuringRaiseOfFormatVersionLosesNothing(t *testing.T) {
 	if tornCount != len(harness.listDirectories()) {
 		t.Errorf("tornCount=%d, expected one torn write per volume", tornCount)
 	}
+}
+
+func TestRaiseOfFormatVersionReportsStalledVolume(t *testing.T) {
+	t.Parallel()
+	disk := &observedDisk{}
+	harness := newMemoryHarness(t, useFormatVersion1, disk.wrapFileSystem)
+	resume := disk.stallDirectory(t, "/data/fast", false)
+	result := make(chan error, 1)
+	go func() { result <- harness.RaiseFormatVersion(clustermap.FormatVersion2) }()
+	select {
+	case err := <-result:
+		storetest.ExpectError(t, err, blobstore.ErrStalled)
+	case <-time.After(time.Minute):
+		t.Fatal("RaiseFormatVersion is blocked by a stalled volume")
+	}
+	resume()
+	testsupport.WaitUntil(t, time.Minute, "the raise succeeds", func() bool {
+		return harness.RaiseFormatVersion(clustermap.FormatVersion2) == nil
+	})
+	harness.expectIdentityVersion("2")
 }

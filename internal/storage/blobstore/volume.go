@@ -60,6 +60,7 @@ type volume struct {
 
 	stamp           stampCounter
 	stateWriter     workers.Latest
+	identityWriter  workers.Latest
 	valueCopies     map[string]*valueCopy // by the name of the value
 	checkpointMutex sync.Mutex
 	maintenance     maintenanceTimer
