@@ -34,6 +34,7 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"Rebuild":                   testRebuild,
 	"PointInTimeRebuild":        testRebuildDiscardsLaterBatches,
 	"RefusedDeletions":          testRefusedDeletions,
+	"ListingDuringRebuild":      testListingDuringRebuild,
 	"Checkpoint":                testCheckpoint,
 	"RestoredBackup":            testRestoredBackup,
 	"RebuildFencesOriginal":     testRebuildFencesOriginal,

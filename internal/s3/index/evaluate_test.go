@@ -49,6 +49,7 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 	_, err = database.Execute(ctx, "PRAGMA synchronous = OFF")
 	requireSuccess(t, err)
 	requireSuccess(t, replaceSchema(ctx, database, sqldb.SQLite, opened.key))
+	requireSuccess(t, insertHead(ctx, database, headState{}))
 
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), videos: indextest.NewStore(), uploadNames: []UploadName{{}}}
 	var state headState

@@ -93,3 +93,10 @@ func testUploadListing(t testing.TB, f *fixture) {
 		return f.ListUploads(t.Context(), testBucket, query)
 	})
 }
+
+func testListingDuringRebuild(t testing.TB, f *fixture) {
+	f.putObject("key", "text")
+	restoreTables(t, f.database, tableDump{"s3_head": nil, "s3_rows": nil})
+	_, err := f.List(t.Context(), testBucket, ListQuery{Limit: 1})
+	requireError(t, err, ErrUnavailable)
+}

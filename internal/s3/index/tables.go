@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	scanRowsStatement      = "SELECT row_key, summary, content FROM s3_rows" + scanCondition
-	scanSummariesStatement = "SELECT row_key, summary, NULL FROM s3_rows" + scanCondition
-	scanCondition          = " WHERE row_key >= ? AND row_key < ? ORDER BY row_key LIMIT ?"
+	// The join yields no row during a rebuild, when s3_rows is incomplete, and one with an empty key for an empty range.
+	scanPrefix = "SELECT coalesce(row_key, ''), summary, content FROM s3_head LEFT JOIN (SELECT row_key, summary, "
+	scanSuffix = ` AS content FROM s3_rows WHERE row_key >= ? AND row_key < ? ORDER BY row_key LIMIT ?) AS page ON TRUE
+		ORDER BY row_key`
+	scanRowsStatement      = scanPrefix + "content" + scanSuffix
+	scanSummariesStatement = scanPrefix + "NULL" + scanSuffix
 	// scanPageRowCount is the number of rows that a long scan reads with one statement.
 	scanPageRowCount = 1000
 )
@@ -29,7 +32,16 @@ func readRange(ctx context.Context, q sqldb.Querier, statement string, keys keyR
 		rows = append(rows, scanned)
 		return err
 	})
-	return rows, err
+	switch {
+	case err != nil:
+		return nil, err
+	case len(rows) == 0:
+		return nil, ErrNotInitialized
+	case rows[0].Key == "":
+		return nil, nil
+	default:
+		return rows, nil
+	}
 }
 
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
