@@ -31,12 +31,16 @@ func TestPinLastsItsDurationAtAnyClockOffsetOfOneNode(t *testing.T) {
 	}
 }
 
-// The scheduler has cached the end of the first pin.
+// The scheduler caches a replica's retention until the revision changes.
 func TestShorterPinReleasesReplicasEarlier(t *testing.T) {
 	simulateWithHalfLife(t, pinTestHalfLife, func(cluster *cluster) {
 		subject := cluster.createPromotedVideo()
 		time.Sleep(pinTestReleaseTime)
+		revision := cluster.getHeatTracker(0).GetRevision()
 		cluster.requireSuccess(cluster.pinVideo(cluster.getSpareNode(0), subject, time.Second, 0, 1, 2))
+		if cluster.getHeatTracker(0).GetRevision() == revision {
+			t.Errorf("revision=%d has not changed with the pin", revision)
+		}
 		time.Sleep(pinTestReleaseTime)
 		cluster.requireReplicaCount(subject, 0)
 	})
