@@ -39,7 +39,7 @@ func parseOptions(arguments []string) (parsed options, err error) {
 	flags.DurationVar(&parsed.duration, "duration", 5*time.Second, "the measured interval")
 	flags.DurationVar(&parsed.pollInterval, "poll", 5*time.Millisecond, "the interval between a node's polls")
 	flags.DurationVar(&parsed.batchInterval, "batch", 36*time.Millisecond, "the interval between shard requests")
-	flags.StringVar(&parsed.coldPath, "cold-path", pathOwner, "who rebuilds: owner, candidate or rotation")
+	flags.StringVar(&parsed.coldPath, "cold-path", pathCandidate, "who rebuilds: owner, candidate or rotation")
 	flags.BoolVar(&parsed.hasViewerTLS, "tls", false, "use TLS to viewers too")
 	flags.IntVar(&parsed.contentCount, "hot-videos", 3000, "the number of cached videos, and of distinct contents")
 	flags.IntVar(&parsed.viewerCount, "connections", 192, "viewer connections per node")
