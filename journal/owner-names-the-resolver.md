@@ -13,6 +13,15 @@
 **Design.** A candidate that a gateway has hedged to proposes a resolver to the earlier candidates, and adopts the first answer. The resolver of a video with several chunks or a second read is announced, and nobody waits for that.
 Both use the vote's message, so a node of release 0.4.0 still gets its votes, and no format version is involved.
 
+**Measured** alone, with `bench/mix.sh`: the small mix at 72,000 reads/s on 8 cores of an AMD EPYC guest, with one node killed, for 20 s after a warm-up of 58 s. The runs alternated, and no hot or cold read failed.
+
+| | CPU µs per read | Cold p50, ms | Cold p99, ms |
+| --- | --- | --- | --- |
+| With the vote | 86.0*, 76.4, 90.0* | 135, 131, 139 | 164, 158, 168 |
+| Without | 75.2, 79.6*, 71.4 | 127, 128, 125 | 154, 154, 150 |
+
+Other experiments ran on other cores, and for longer during the starred runs. So the medians, which differ by 13%, overstate the gain: like runs differ by 4% and by 10%.
+
 **Wrong guesses.**
 
 - The first version waited until the owner was unresponsive, and the second for 90 ms. No existing test failed on that, but with the second a view still started 179 ms late behind a paused owner, against the documented 0.12 s.
