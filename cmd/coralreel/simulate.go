@@ -35,7 +35,7 @@ type simulateFlags struct {
 	workloadName, logPath          string
 	plotPath, directory            string
 	halfLife                       time.Duration
-	budgetPercent                  float64
+	budgetPercent, storageRatio    float64
 	prices                         policy.Prices
 	stripeWidth                    int
 	shouldVaryPrices, shouldReplay bool
@@ -72,6 +72,8 @@ func newSimulateCommand() *cobra.Command {
 	flagSet.IntVar(&flags.stripeWidth, "stripe-width", config.Default().Stripe.Width, "value of stripe.width")
 	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare,
 		"fast-tier budget, all copies counted, in percent of the library's bytes")
+	flagSet.Float64Var(&flags.storageRatio, "storage-ratio", 0,
+		"stored bytes per byte of the library, on both tiers; replicas get what the stripes leave, instead of --budget-percent")
 	flagSet.Float64Var(&flags.prices.FastPerGBMonth, "fast-price", defaults.FastPerGBMonth, "dollars per GB-month on the fast tier")
 	flagSet.Float64Var(&flags.prices.CapacityPerGBMonth, "capacity-price", defaults.CapacityPerGBMonth,
 		"dollars per GB-month on the capacity tier")
@@ -100,7 +102,7 @@ func (flags *simulateFlags) rejectFlags(condition string, names ...string) error
 	return nil
 }
 
-func (flags *simulateFlags) runSimulation() error {
+func (flags *simulateFlags) validateSimulationFlags() error {
 	if err := flags.rejectFlags("without --replay", "dir"); err != nil {
 		return err
 	}
@@ -115,6 +117,19 @@ func (flags *simulateFlags) runSimulation() error {
 	if flags.stripeWidth < clustermap.MinWidth || flags.stripeWidth > clustermap.MaxWidth {
 		return newUsageError("--stripe-width=%d must be from %d to %d", flags.stripeWidth, clustermap.MinWidth, clustermap.MaxWidth)
 	}
+	if !flags.command.Flags().Changed("storage-ratio") {
+		return nil
+	}
+	if !(flags.storageRatio > 0 && flags.storageRatio <= policysim.MaxStorageRatio) {
+		return newUsageError("--storage-ratio=%g must be above 0 and at most %d", flags.storageRatio, policysim.MaxStorageRatio)
+	}
+	return flags.rejectFlags("with --storage-ratio", "budget-percent")
+}
+
+func (flags *simulateFlags) runSimulation() error {
+	if err := flags.validateSimulationFlags(); err != nil {
+		return err
+	}
 	trace, err := flags.loadTrace()
 	if err != nil {
 		return err
@@ -124,9 +139,14 @@ func (flags *simulateFlags) runSimulation() error {
 	}
 	ctx, options := flags.command.Context(), policysim.Options{BudgetShare: flags.budgetPercent / 100, Prices: flags.prices}
 	options.StripeWidth = flags.stripeWidth
+	options.StorageRatio = flags.storageRatio
 	flags.printProgress("Simulating %.3g days of %d videos...", trace.Duration.Hours()/24, len(trace.Videos))
 	var output simulateOutput
-	if output.Report, err = policysim.Simulate(ctx, trace, options); err != nil {
+	output.Report, err = policysim.Simulate(ctx, trace, options)
+	if errors.Is(err, policysim.ErrUnreachableRatio) {
+		return newUsageError("%w", err)
+	}
+	if err != nil {
 		return err
 	}
 	text := policysim.FormatReport(output.Report)
@@ -182,7 +202,7 @@ func (flags *simulateFlags) readLog() (*policysim.Trace, error) {
 func (flags *simulateFlags) runReplay() error {
 	if err := flags.rejectFlags("with --replay", "reads", "days", "log", "half-life", "budget-percent", "vary-prices", "plot", "slice-kib",
 		"fast-price", "capacity-price", "cross-region-price", "disk-operation-price", "slow-read-price",
-		"stripe-width"); err != nil {
+		"stripe-width", "storage-ratio"); err != nil {
 		return err
 	}
 	directory := resolveDirectory(flags.directory)

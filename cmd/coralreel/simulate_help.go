@@ -11,7 +11,11 @@ Policies, of which the best variant is chosen in hindsight:
   oracle         knows every true request rate and minimizes the cost; synthetic traces only
 
 The cost covers fast-tier bytes, cross-region bytes, disk operations and penalties. Moves are
-promotions and releases per region.
+promotions and releases per region. Seeks and disk time per read are modelled, for capacity disks
+with 8 ms per seek and 200 MB/s. They cover rebuilds, promotions and stripe writes.
+
+With --storage-ratio, each policy gets the fast-tier budget at which its mean storage ratio has that
+value. A ratio that the stripes alone exceed at --stripe-width is refused.
 
 A synthetic library holds 75 days of uploads of 2 to 60 MB. Demand is log-normal, decays with age,
 drifts, and follows each region's time of day. Half the videos have a home region, and a quarter

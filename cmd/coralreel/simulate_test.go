@@ -21,6 +21,13 @@ func TestSimulateCommand(t *testing.T) {
 		{"--reads 0", exitUsage, "readCount=0"},
 		{"--reads 1000000000000", exitUsage, "use fewer reads"},
 		{"--fast-price 0", exitUsage, "--fast-price=0 must be positive"},
+		{"--log -", exitSuccess, "MODELLED SEEKS/READ  MODELLED DISK MS/READ\n"},
+		{"--log - --storage-ratio 2.5 --stripe-width 12", exitSuccess, "A storage ratio of 2.5 at width 12"},
+		{"--reads 2000 --storage-ratio 1.9 --stripe-width 6", exitUsage, "below the minimum of 2.0"},
+		{"--storage-ratio 0", exitUsage, "--storage-ratio=0 must be above 0"},
+		{"--storage-ratio NaN", exitUsage, "--storage-ratio=NaN must be above 0"},
+		{"--storage-ratio 1.9 --budget-percent 6", exitUsage, "--budget-percent has no effect with --storage-ratio"},
+		{"--storage-ratio 1.9 --replay", exitUsage, "--storage-ratio has no effect with --replay"},
 		{"--workload unknown", exitUsage, "expected one of"},
 		{"--replay --dir absent", exitFailure, "no local cluster"},
 	} {

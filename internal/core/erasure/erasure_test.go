@@ -117,15 +117,23 @@ func TestInversionCacheIsBounded(t *testing.T) {
 }
 
 func BenchmarkCodec(b *testing.B) {
-	codec := NewCodec(9)
+	for _, width := range []int{9, 12, 15} {
+		b.Run(fmt.Sprint("width=", width), func(b *testing.B) { benchmarkWidth(b, width) })
+	}
+}
+
+// benchmarkWidth encodes the first region's fragments, and decodes as a resolver in the second region does.
+func benchmarkWidth(b *testing.B, width int) {
+	b.Helper()
+	codec := NewCodec(width)
 	for _, sizeBytes := range []int{8300, 16 * videoid.ChunkBytes} {
 		id, video := videotest.GenerateVideo(1, 0, sizeBytes)
 		stripe, manifest := encodeVideo(b, codec, id, video)
 		b.Run(fmt.Sprint("encode/", sizeBytes), func(b *testing.B) {
 			b.SetBytes(int64(sizeBytes))
-			memory := make([]byte, codec.GetStripeBytes(id, 1<<9-1))
+			memory := make([]byte, codec.GetStripeBytes(id, 1<<width-1))
 			for b.Loop() {
-				regionStripe := codec.StartStripe(id, manifest, 1<<9-1, memory)
+				regionStripe := codec.StartStripe(id, manifest, 1<<width-1, memory)
 				for chunk := range slices.Chunk(video, videoid.ChunkBytes) {
 					if err := regionStripe.AppendChunk(chunk); err != nil {
 						b.Fatal(err)
@@ -133,7 +141,7 @@ func BenchmarkCodec(b *testing.B) {
 				}
 			}
 		})
-		shards := selectShards(codec, stripe, id, 0, id.GetChunkCount(), listIndexes(9, 24))
+		shards := selectShards(codec, stripe, id, 0, id.GetChunkCount(), listIndexes(width, 3*width-3))
 		chunks := slices.Collect(slices.Chunk(make([]byte, sizeBytes), videoid.ChunkBytes))
 		b.Run(fmt.Sprint("decode/", sizeBytes), func(b *testing.B) {
 			b.SetBytes(int64(sizeBytes))

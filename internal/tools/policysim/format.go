@@ -1,6 +1,7 @@
 package policysim
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -8,21 +9,27 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
+// ratioTolerance is the difference from Report.StorageRatio above which FormatReport prints the cause.
+const ratioTolerance = 0.002
+
 // FormatReport returns report as a table for a terminal.
 func FormatReport(report Report) string {
 	var text strings.Builder
 	trace := report.Trace
 	fmt.Fprintf(&text, "%s: %s reads of %s videos in %.3g days, after %.3g days of warm-up.\n", describeSource(trace),
 		humanize.Comma(trace.ReadCount), humanize.Comma(int64(trace.VideoCount)), trace.Days, trace.WarmUpDays)
-	fmt.Fprintf(&text, "The top 1%% of videos take %.0f%% of the reads, and %.0f%% are never read. Fast-tier budget: %.3g%% of the library.\n\n",
-		100*trace.TopPercentShare, 100*trace.UnreadShare, 100*report.BudgetShare)
-	rows := []string{"POLICY\tREBUILD SHARE\tCOST\tSTORAGE RATIO\tFAST MEAN\tFAST PEAK\tMOVES/DAY\tBEST PARAMETERS"}
+	fmt.Fprintf(&text, "The top 1%% of videos take %.0f%% of the reads, and %.0f%% are never read. %s\n\n",
+		100*trace.TopPercentShare, 100*trace.UnreadShare, describeBudget(report))
+	rows := []string{"POLICY\tREBUILD SHARE\tCOST\tSTORAGE RATIO\tFAST MEAN\tFAST PEAK\tMOVES/DAY\tBEST PARAMETERS" +
+		"\tMODELLED SEEKS/READ\tMODELLED DISK MS/READ"}
 	for _, result := range report.listResults() {
-		rows = append(rows, fmt.Sprintf("%s\t%.2f%%\t$%s\t%.4f\t%.2f%%\t%.2f%%\t%.0f\t%s", result.Name, 100*result.RebuildShare,
-			formatCost(result.Cost),
-			result.StorageRatio, 100*result.FastShare, 100*result.PeakFastShare, result.MovesPerDay, result.Parameters))
+		rows = append(rows, fmt.Sprintf("%s\t%.2f%%\t$%s\t%.4f\t%.2f%%\t%.2f%%\t%.0f\t%s\t%.2f\t%.1f", result.Name,
+			100*result.RebuildShare, formatCost(result.Cost),
+			result.StorageRatio, 100*result.FastShare, 100*result.PeakFastShare, result.MovesPerDay,
+			cmp.Or(result.Parameters, "-"), result.SeeksPerRead, 1000*result.DiskSecondsPerRead))
 	}
 	text.WriteString(alignColumns(rows))
+	text.WriteString(describeMissedRatio(report))
 	if !trace.IsSynthetic {
 		text.WriteString("\nThe oracle needs true request rates, which a log does not have.\n")
 	}
@@ -44,6 +51,31 @@ func FormatPriceVariations(variations []PriceVariation) string {
 			100*tinyLFU.RebuildShare, result.StorageRatio, formatCost(result.Cost), divideOrZero(result.Cost, tinyLFU.Cost), oracleRatio))
 	}
 	return alignColumns(rows)
+}
+
+func describeBudget(report Report) string {
+	if report.StorageRatio > 0 {
+		return fmt.Sprintf("A storage ratio of %g at width %d leaves %.3g%% of the library for the fast tier.",
+			report.StorageRatio, report.StripeWidth, 100*report.BudgetShare)
+	}
+	return fmt.Sprintf("Fast-tier budget: %.3g%% of the library.", 100*report.BudgetShare)
+}
+
+// describeMissedRatio returns a paragraph if the production policy misses Report.StorageRatio, and otherwise "".
+func describeMissedRatio(report Report) string {
+	result, _ := report.FindResult(PolicyCoralreel)
+	switch difference := result.StorageRatio - report.StorageRatio; {
+	case report.StorageRatio == 0:
+		return ""
+	case difference < -ratioTolerance:
+		return fmt.Sprintf("\n%s stays below the storage ratio of %g: too few videos have enough views for replicas.\n",
+			result.Name, report.StorageRatio)
+	case difference > ratioTolerance:
+		return fmt.Sprintf("\n%s exceeds the storage ratio of %g: new replicas and the hottest videos do not fit.\n",
+			result.Name, report.StorageRatio)
+	default:
+		return ""
+	}
 }
 
 func describeSource(trace TraceSummary) string {

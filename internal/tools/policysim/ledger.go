@@ -27,6 +27,7 @@ type totals struct {
 	Counters
 	readCount, slowReadCount, releaseCount, diskOperationCount int64
 	crossRegionBytes                                           float64
+	capacityDisks                                              diskLoad
 	// Sums over sampleCount samples of the stored bytes.
 	fastBytes, stripeBytes, libraryBytes float64
 	sampleCount                          int
@@ -47,9 +48,10 @@ type rebuild struct {
 
 // ledger models the storage system under one policy, and charges for its actions.
 type ledger struct {
-	videos      []Video
-	budgetShare float64
-	stripe      stripeModel
+	videos          []Video
+	budgetShare     float64
+	stripe          stripeModel
+	ratioController ratioController // its targetRatio is 0 if budgetShare is fixed
 
 	states       []videoState
 	rebuilds     [][RegionCount]rebuild
@@ -61,11 +63,12 @@ type ledger struct {
 
 func newLedger(trace *Trace, options Options) *ledger {
 	l := &ledger{
-		videos:      trace.Videos,
-		budgetShare: options.BudgetShare,
-		stripe:      newStripeModel(options.StripeWidth),
-		states:      make([]videoState, len(trace.Videos)),
-		rebuilds:    make([][RegionCount]rebuild, len(trace.Videos)),
+		videos:          trace.Videos,
+		budgetShare:     options.BudgetShare,
+		stripe:          newStripeModel(options.StripeWidth),
+		ratioController: ratioController{targetRatio: options.StorageRatio},
+		states:          make([]videoState, len(trace.Videos)),
+		rebuilds:        make([][RegionCount]rebuild, len(trace.Videos)),
 	}
 	for index, video := range trace.Videos {
 		if video.CreatedAt < 0 {
@@ -80,6 +83,19 @@ func newLedger(trace *Trace, options Options) *ledger {
 // getRegionBudgetBytes returns the fast bytes that one region may use.
 func (l *ledger) getRegionBudgetBytes() int64 {
 	return int64(l.budgetShare * float64(l.libraryBytes) / RegionCount)
+}
+
+// updateBudget adapts the budget to Options.StorageRatio, at the end of a step.
+func (l *ledger) updateBudget() {
+	if l.ratioController.targetRatio == 0 || l.libraryBytes == 0 {
+		return
+	}
+	stripeShare := float64(l.stripeBytes) / float64(l.libraryBytes)
+	l.budgetShare = l.ratioController.updateBudgetShare(stripeShare, l.sumFastBytes()/float64(l.libraryBytes))
+}
+
+func (l *ledger) sumFastBytes() float64 {
+	return float64(l.fastBytes[0] + l.fastBytes[1] + l.fastBytes[2])
 }
 
 // getReplicaBytes returns the fast bytes that video takes in one region.
@@ -138,10 +154,13 @@ func (l *ledger) rebuildRange(read Read) {
 	if prefixBytes > retained.prefixBytes {
 		if read.StartFraction == 0 || retained.prefixBytes == 0 {
 			l.totals.Rebuilds++
+			// Holders read ahead, so the later ranges of a view need no seek.
+			l.totals.capacityDisks.seekCount += int64(l.stripe.dataFragmentCount + extraSeeksPerRebuild)
 		}
 		start := max(retained.prefixBytes, int64(float64(read.StartFraction)*float64(sizeBytes)))
 		l.totals.diskOperationCount += int64(l.stripe.dataFragmentCount)
 		l.totals.crossRegionBytes += l.stripe.getCrossRegionShare() * float64(prefixBytes-start)
+		l.totals.capacityDisks.transferredBytes += float64(prefixBytes - start)
 		retained.prefixBytes = prefixBytes
 	}
 }
@@ -161,7 +180,10 @@ func (l *ledger) releaseReplicas(video VideoIndex, region int) {
 	state := &l.states[video]
 	if !state.isCommitted {
 		state.isCommitted = true
-		l.stripeBytes += l.stripe.computeStoredBytes(l.videos[video].SizeBytes)
+		storedBytes := l.stripe.computeStoredBytes(l.videos[video].SizeBytes)
+		l.stripeBytes += storedBytes
+		l.totals.capacityDisks.seekCount += int64(RegionCount * l.stripe.width)
+		l.totals.capacityDisks.transferredBytes += float64(storedBytes)
 		l.totals.diskOperationCount += l.stripe.countEncodeOperations()
 	}
 	state.hasReplicas[region] = false
@@ -175,14 +197,14 @@ func (l *ledger) releaseReplicas(video VideoIndex, region int) {
 // sampleStorage adds the current stored bytes to the time averages.
 func (l *ledger) sampleStorage() {
 	l.totals.sampleCount++
-	l.totals.fastBytes += float64(l.fastBytes[0] + l.fastBytes[1] + l.fastBytes[2])
+	l.totals.fastBytes += l.sumFastBytes()
 	l.totals.stripeBytes += float64(l.stripeBytes)
 	l.totals.libraryBytes += float64(l.libraryBytes)
 	l.samplePeak()
 }
 
 func (l *ledger) samplePeak() {
-	share := divideOrZero(float64(l.fastBytes[0]+l.fastBytes[1]+l.fastBytes[2]), float64(l.libraryBytes))
+	share := divideOrZero(l.sumFastBytes(), float64(l.libraryBytes))
 	l.totals.peakFastShare = max(l.totals.peakFastShare, share)
 }
 

@@ -15,6 +15,8 @@ type Report struct {
 	Policies    []Result      `json:"policies"`
 	// Extensions are reference policies improved beyond their original design.
 	Extensions []Result `json:"extensions"`
+	// StorageRatio is Options.StorageRatio. If it is set, BudgetShare is what the stripes of all videos leave of it.
+	StorageRatio float64 `json:"storage_ratio,omitempty"`
 }
 
 // TraceSummary describes a trace after its warm-up.
@@ -48,6 +50,9 @@ type Result struct {
 	// MovesPerDay counts promotions and releases, once per video and region.
 	MovesPerDay float64 `json:"moves_per_day"`
 	Counters
+	// SeeksPerRead and DiskSecondsPerRead are the modelled work of all capacity disks, divided by all reads.
+	SeeksPerRead       float64 `json:"modelled_seeks_per_read"`
+	DiskSecondsPerRead float64 `json:"modelled_disk_seconds_per_read"`
 }
 
 // Costs are dollars by cause.
@@ -140,5 +145,8 @@ func (s *simulation) computeResult(trace *Trace, prices policy.Prices) Result {
 		PeakFastShare: t.peakFastShare,
 		MovesPerDay:   float64(t.Promotions+t.releaseCount) / (measured / float64(day)),
 		Counters:      t.Counters,
+
+		SeeksPerRead:       divideOrZero(float64(t.capacityDisks.seekCount), float64(t.readCount)),
+		DiskSecondsPerRead: divideOrZero(t.capacityDisks.computeBusySeconds(), float64(t.readCount)),
 	}
 }

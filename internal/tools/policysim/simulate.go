@@ -19,6 +19,9 @@ const DefaultBudgetShare = 0.06
 // unlimitedBudgetShare is far above six replicas of the whole library.
 const unlimitedBudgetShare = 100
 
+// MaxStorageRatio is the limit of Options.StorageRatio.
+const MaxStorageRatio = unlimitedBudgetShare
+
 // Options holds the conditions of a simulation. A zero field takes its default.
 type Options struct {
 	// BudgetShare is the fast-tier budget, all copies counted, as a share of the
@@ -27,18 +30,24 @@ type Options struct {
 	Prices      policy.Prices
 	// StripeWidth is stripe.width.
 	StripeWidth int
+	// StorageRatio, unless it is 0, replaces BudgetShare: each policy gets the budget at which its
+	// Result.StorageRatio has this value. A policy without demand for that budget stays below it.
+	StorageRatio float64
 }
 
 func (o Options) withDefaults() Options {
 	return Options{
 		BudgetShare: cmp.Or(o.BudgetShare, DefaultBudgetShare), Prices: o.Prices.WithDefaults(),
-		StripeWidth: cmp.Or(o.StripeWidth, config.Default().Stripe.Width),
+		StripeWidth: cmp.Or(o.StripeWidth, config.Default().Stripe.Width), StorageRatio: o.StorageRatio,
 	}
 }
 
 func (o Options) validateRanges() error {
 	if !(o.BudgetShare > 0 && o.BudgetShare <= unlimitedBudgetShare) {
 		return fmt.Errorf("budgetShare=%g must be above 0 and at most %d", o.BudgetShare, unlimitedBudgetShare)
+	}
+	if !(o.StorageRatio >= 0 && o.StorageRatio <= MaxStorageRatio) {
+		return fmt.Errorf("storageRatio=%g must be from 0 to %d", o.StorageRatio, MaxStorageRatio)
 	}
 	if o.StripeWidth < clustermap.MinWidth || o.StripeWidth > clustermap.MaxWidth {
 		return fmt.Errorf("stripeWidth=%d must be from %d to %d", o.StripeWidth, clustermap.MinWidth, clustermap.MaxWidth)
@@ -94,6 +103,7 @@ func (s *simulation) runStep(step *Step, warmUp time.Duration) {
 		}
 	}
 	s.ledger.sampleStorage()
+	s.ledger.updateBudget()
 }
 
 // Simulate replays trace through every policy, in parallel.
@@ -105,6 +115,13 @@ func Simulate(ctx context.Context, trace *Trace, options Options) (Report, error
 func simulateVariants(ctx context.Context, trace *Trace, options Options, variants []variant) (Report, error) {
 	if err := options.validateRanges(); err != nil {
 		return Report{}, fmt.Errorf("simulate: %w", err)
+	}
+	if options.StorageRatio > 0 {
+		availableShare, err := computeAvailableShare(trace, options)
+		if err != nil {
+			return Report{}, err
+		}
+		options.BudgetShare = availableShare
 	}
 	simulations := make([]*simulation, len(variants))
 	for index, v := range variants {
@@ -130,7 +147,7 @@ func simulateVariants(ctx context.Context, trace *Trace, options Options, varian
 	}
 	report := Report{
 		Trace: summarizeTrace(trace, readCounts), BudgetShare: options.BudgetShare, Prices: options.Prices,
-		StripeWidth: options.StripeWidth,
+		StripeWidth: options.StripeWidth, StorageRatio: options.StorageRatio,
 	}
 	for _, result := range selectBestResults(simulations, trace, options.Prices) {
 		if result.Name == PolicyTinyLFUSized {

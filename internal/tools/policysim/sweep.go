@@ -52,6 +52,9 @@ func SimulateBudgets(ctx context.Context, trace *Trace, base Report) ([]Report, 
 			var err error
 			options := Options{BudgetShare: min(factor*base.BudgetShare, unlimitedBudgetShare), Prices: base.Prices}
 			options.StripeWidth = base.StripeWidth
+			if base.StorageRatio > 0 {
+				options.StorageRatio = min(base.StorageRatio+(factor-1)*base.BudgetShare, MaxStorageRatio)
+			}
 			if report, err = Simulate(ctx, trace, options); err != nil {
 				return nil, fmt.Errorf("budgetShare=%g: %w", options.BudgetShare, err)
 			}

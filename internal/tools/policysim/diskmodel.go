@@ -1,0 +1,20 @@
+package policysim
+
+// The model of a capacity disk. It has no queue and no cache.
+const (
+	seekSeconds        = 0.008
+	diskBytesPerSecond = 200e6
+	// extraSeeksPerRebuild is the seeks of a rebuild beyond one per data fragment.
+	// A cluster of width 9 on emulated hard disks takes 17 per cold view. Other widths are assumed to add as many.
+	extraSeeksPerRebuild = 2
+)
+
+// diskLoad is the work of all capacity disks: rebuilds, including those of promotions, and stripe writes.
+type diskLoad struct {
+	seekCount        int64
+	transferredBytes float64
+}
+
+func (load diskLoad) computeBusySeconds() float64 {
+	return float64(load.seekCount)*seekSeconds + load.transferredBytes/diskBytesPerSecond
+}
