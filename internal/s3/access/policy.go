@@ -92,14 +92,28 @@ func (a Accounts) AddGrant(ctx context.Context, grant Grant) error {
 			isSame := func(element statement) bool { return element["Sid"] == added["Sid"] }
 			document.Statement = append(slices.DeleteFunc(document.Statement, isSame), added)
 		}
-		policy, err := json.Marshal(document)
-		if invalid, isInvalid := errors.AsType[s3err.S3Error](
-			auth.ValidatePolicyDocument(policy, grant.Bucket, a),
-		); isInvalid {
-			return errors.New(invalid.BaseError().Description)
-		}
-		return err
+		return a.validatePolicy(document, grant.Bucket)
 	})
+}
+
+func (a Accounts) validatePolicy(document *policyDocument, bucketName string) error {
+	policy, _ := json.Marshal(document) // It has only values that JSON can express.
+	parsed, err := auth.ParsePolicyDocument(policy)
+	if err != nil {
+		return err
+	}
+	for _, element := range parsed.Statement {
+		delete(element.Principals, "*")
+		// ValidatePolicyDocument reports a failure of the index.
+		if missingIDs, _ := a.ResolveAccounts(element.Principals.ToSlice()); len(missingIDs) > 0 {
+			return fmt.Errorf("it names the deleted accessKey=%q: remove that with PutBucketPolicy", missingIDs[0])
+		}
+	}
+	err = auth.ValidatePolicyDocument(policy, bucketName, a)
+	if invalid, isInvalid := errors.AsType[s3err.S3Error](err); isInvalid {
+		return errors.New(invalid.BaseError().Description)
+	}
+	return err
 }
 
 // RemoveGrants removes the statements that AddGrant wrote for an access key. It reports whether others still name it.

@@ -71,6 +71,8 @@ func TestPartialOrConditionalChangeKeepsTheObject(t *testing.T) {
 		f.sendRequest(http.MethodPut, "/videos/clip?uploads", ""),
 		f.sendRequest(http.MethodPut, "/videos/clip", "", "x-amz-rename-source: other"),
 		f.sendRequest(http.MethodPut, "/videos/clip", "new", dateCondition),
+		f.sendRequest(http.MethodPut, "/videos/clip", "new", `If-Match: ""`),
+		f.sendRequest(http.MethodDelete, "/videos/clip", "", `If-Match: ""`),
 		f.sendRequest(http.MethodDelete, "/videos/clip", "", dateCondition),
 		f.sendRequest(http.MethodDelete, "/videos/clip", "", "If-None-Match: *"),
 		f.sendRequest(http.MethodDelete, "/videos/clip?X-Amz-If-Match-Size=1", ""),

@@ -2,12 +2,14 @@ package protocol
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coralreel/coralreel/internal/s3/access"
+	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
 func TestDenyCoversKeysWithAsterisks(t *testing.T) {
@@ -62,5 +64,20 @@ func TestConditionWithoutAValueIsRefused(t *testing.T) {
 	} {
 		f.expectCode(f.putPolicy(`{"Effect": "Deny", "Principal": "*", "Action": "s3:ListBucket",
 			"Resource": "arn:aws:s3:::videos", "Condition": `+condition+`}`), expectedCode)
+	}
+}
+
+func TestGrantNamesADeletedKeyOfThePolicy(t *testing.T) {
+	f := startFixture(t)
+	f.createAccessKey("USER")
+	f.createAccessKey("REVOKED")
+	f.requireSuccess(f.putPolicy(
+		`{"Effect": "Allow", "Principal": {"AWS": "REVOKED"}, "Action": "s3:*", "Resource": "arn:aws:s3:::videos/*"}`))
+	_, err := f.names.Submit(t.Context(), index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: "REVOKED"}})
+	f.requireSuccess(err)
+	grant := access.Grant{AccessKeyID: "USER", Bucket: testBucket, CanRead: true}
+	err = access.Accounts{Index: f.names}.AddGrant(t.Context(), grant)
+	if err == nil || !strings.Contains(err.Error(), "REVOKED") {
+		t.Errorf("err=%v, expected one that names the deleted key", err)
 	}
 }

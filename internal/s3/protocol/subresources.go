@@ -84,6 +84,8 @@ func findUnsupportedCondition(request *fasthttp.RequestCtx, hasKey bool) string 
 		return "If-None-Match"
 	case hasHeader("If-Match") && !hasKey:
 		return "If-Match"
+	case string(request.Request.Header.Peek("If-Match")) == `""`:
+		return "an empty ETag in If-Match"
 	default:
 		return ""
 	}
