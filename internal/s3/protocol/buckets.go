@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"context"
 	"strings"
 
@@ -125,7 +126,25 @@ func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byt
 		}
 		b.selectedPolicies.Add(key, policy)
 	}
-	return policy, nil
+	return policy, validateConditionValues(getRequest(ctx), policy)
+}
+
+// validateConditionValues refuses a request that the library could permit although a condition of policy forbids it.
+func validateConditionValues(request *fasthttp.RequestCtx, policy []byte) error {
+	for _, operand := range []struct {
+		conditionKey string
+		value        []byte
+	}{
+		{"s3:prefix", request.QueryArgs().Peek("prefix")},
+		{"s3:delimiter", request.QueryArgs().Peek("delimiter")},
+		{"aws:Referer", request.Referer()},
+		{"aws:UserAgent", request.UserAgent()},
+	} {
+		if bytes.ContainsRune(operand.value, '*') && access.IsRestrictedByPattern(policy, operand.conditionKey) {
+			return newNotImplementedError("Under this bucket's policy, an asterisk in " + operand.conditionKey)
+		}
+	}
+	return nil
 }
 
 // isPolicyQuery reports whether request needs the policy as it is stored. Such a request accesses no object.

@@ -52,6 +52,27 @@ func TestGrantCoversKeysWithAsterisks(t *testing.T) {
 	f.expectEqual("policy", *output.Policy, string(bucket.Policy))
 }
 
+func TestAsteriskEvadesNoCondition(t *testing.T) {
+	const listing = `"Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::videos"`
+	f := startFixture(t)
+	user := f.createAccessKey("USER")
+	for _, statements := range []string{
+		`{"Effect": "Allow", ` + listing + `, "Condition": {"StringNotLike": {"s3:prefix": "private/*"}}}`,
+		`{"Effect": "Allow", ` + listing + `},
+		{"Effect": "Deny", ` + listing + `, "Condition": {"StringLikeIfExists": {"S3:Prefix": ["private/*"]}}}`,
+	} {
+		f.requireSuccess(f.putPolicy(statements))
+		for prefix, expectedCode := range map[string]string{
+			"public/": "", "private/a": "AccessDenied", "private/*a": "NotImplemented",
+		} {
+			_, err := user.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(testBucket), Prefix: &prefix})
+			f.expectCode(err, expectedCode)
+		}
+		reply := f.sendRequest(http.MethodGet, "/videos?prefix=private/%2Aa", "")
+		f.expectReply(reply, http.StatusNotImplemented, "NotImplemented")
+	}
+}
+
 func TestConditionWithoutAValueIsRefused(t *testing.T) {
 	f := startFixture(t)
 	for condition, expectedCode := range map[string]string{
