@@ -55,7 +55,7 @@ func FormatPriceVariations(variations []PriceVariation) string {
 
 func describeBudget(report Report) string {
 	if report.StorageRatio > 0 {
-		return fmt.Sprintf("A storage ratio of %g at width %d leaves %.3g%% of the library for the fast tier.",
+		return fmt.Sprintf("A storage ratio of %g at width %d leaves at least %.3g%% of the library for the fast tier.",
 			report.StorageRatio, report.StripeWidth, 100*report.BudgetShare)
 	}
 	return fmt.Sprintf("Fast-tier budget: %.3g%% of the library.", 100*report.BudgetShare)
