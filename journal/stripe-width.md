@@ -1,5 +1,7 @@
 # Stripe width
 
+The first comparison chose width 9, which remains the default. [The second](#second-comparison-at-equal-stored-bytes) chooses 12 for the target fleet of 2,400 machines.
+
 ## Problem
 With `w` fragments per region, a stripe stores 3w/(2w-3) bytes per byte, and a cold read needs 2w-3
 fragments, of which w-3 cross regions. The width is fixed when a cluster is created. The limits are 1.9
@@ -38,8 +40,137 @@ the load generator had stalled for three minutes. No read failed in a completed 
 - Small videos store more with a wider stripe, not less: each fragment has its own record and index
   entry. Their storage figure does not predict the real one.
 
-## Choice: 9
+## First choice: 9
 Width 6 makes a small cold read cheaper, by 37% of the requests and about a fifth of the CPU, but stores
 2.006, which is over the limit: 5 PB more at 25 PB. Width 12 would save 2.1 PB, for 35% more requests and
 six more disk reads per span. It also passes 0.45 on small videos that rebuild, and needs 13 machines per
 region to keep a spare. Width 9 is the only one of the three within both limits.
+
+## Second comparison: at equal stored bytes
+The first comparison asked what one cold read costs, and treated saved bytes as a saving. Two facts have changed the question.
+Start shards raised a stripe of width 9 to 1.856, which leaves only 0.044 of the limit for replicas. And on emulated hard disks
+(8 ms per seek, 200 MB/s), a cold view takes 17 seeks and 180 ms of disk time, so four disks per machine saturate with a region down.
+A wider stripe makes each rebuild more expensive, but its saved bytes can hold replicas that avoid rebuilds.
+
+### Simulated: rebuilds and disk time
+`coralreel simulate --storage-ratio 1.9 --stripe-width W --reads 15000000 --seed S`, with the unchanged production policy, on synthetic traces.
+Ranges are over seeds 7001 to 7005, on which nothing was tuned. Seeks and disk time come from a [model](../docs/tiering.md#compare-stripe-widths)
+without queues. Its two seeks per rebuild beyond the data fragments were observed at width 9, and are assumed for the others.
+
+| `standard` | Width 9 | Width 12 | Width 15 |
+| --- | --- | --- | --- |
+| Storage ratio reached | 1.8998 | 1.8995 | 1.8996 to 1.8997 |
+| Fast tier, mean, % of the library | 4.98 to 5.07 | 14.41 to 14.53 | 19.93 to 20.05 |
+| **Rebuild share, %** | 9.75 to 10.89 | 4.47 to 4.86 | 3.58 to 3.84 |
+| Seeks per read | 1.69 to 1.89 | 1.08 to 1.16 | 1.10 to 1.17 |
+| Disk ms per read | 17.3 to 19.2 | 10.4 to 11.2 | 10.1 to 10.9 |
+| GB between regions | 4441 to 4782 | 2135 to 2331 | 1693 to 1832 |
+| Cost including the stripes, $ | 133.0 to 145.0 | 72.2 to 77.1 | 62.6 to 66.0 |
+
+The target was a rebuild share of at most 5.3% at width 12. With 100 million reads and seed 7006, widths 9 and 12 give 10.72% and 4.86%.
+
+The other workloads ran on seeds 7001 to 7003, and at width 15 on 7001 only. `sparse` has 3 million reads.
+
+| Workload | Rebuild share, %: 9 | 12 | 15 | Disk ms per read: 9 | 12 | 15 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `dense` | 7.76 to 11.89 | 3.38 to 5.08 | 2.87 | 13.5 to 20.6 | 7.6 to 11.4 | 7.8 |
+| `fast-decay` | 7.17 to 8.16 | 3.29 to 3.66 | 2.72 | 12.9 to 14.5 | 7.7 to 8.6 | 7.8 |
+| `volatile` | 8.17 to 9.02 | 3.67 to 3.94 | 3.23 | 14.6 to 16.0 | 8.5 to 9.1 | 9.1 |
+| `slow-decay` | 12.72 to 13.74 | 5.88 to 6.37 | 4.64 | 22.4 to 24.1 | 13.5 to 14.6 | 13.0 |
+| `crawled` | 18.27 to 19.20 | 13.37 to 13.72 | 12.48 | 32.5 to 34.0 | 30.5 to 31.3 | 34.5 |
+| `flat` | 43.32 to 43.95 | 28.39 to 28.59 | 24.44 | 74.9 to 75.7 | 63.2 to 63.5 | 66.3 |
+| `sparse` | 13.16 to 13.61 | 11.52 to 11.71 | 11.71 | 26.2 to 27.2 | 29.7 to 30.3 | 36.8 |
+
+Every workload rebuilds less and costs less at width 12 than at 9, on every seed. **`sparse` takes 11 to 14% more disk time, however.**
+There the policy stops at a ratio of 1.834 to 1.837, so its rebuilds fall by less than their seeks rise.
+
+### Calculated: the cost of one stripe
+Bytes are the records' sizes, with start shards, manifests, headers and checksums, and without indexes or space that awaits compaction.
+
+| | Width 9 | Width 12 | Width 15 |
+| --- | --- | --- | --- |
+| Code | 15-of-27 | 21-of-36 | 27-of-45 |
+| Stored bytes per byte, 8.3 MB video | 1.856 | 1.771 | 1.724 |
+| The same at 2 MB, and at 60 MB | 2.017, 1.812 | 1.929, 1.727 | 1.881, 1.681 |
+| The same at 8.3 KB | 2.236 | 2.261 | 2.323 |
+| Seeks and disk ms of one rebuild of 8.3 MB | 17, 178 | 23, 226 | 29, 274 |
+| Cross-region bytes per rebuilt byte | 0.400 | 0.429 | 0.444 |
+| [Repair](repair-traffic.md): bytes read per repaired byte | 16 | 22 | 28 |
+| Repair: cross-region bytes per byte, with partial sums | 1 | 1 | 1 |
+| The same when it falls back to decoding | 7 | 10 | 13 |
+| The same for a lost region | 1.67 | 1.75 | 1.80 |
+| Fewest machines per region, with one spare | 10 | 13 | 16 |
+| [Cell](cell-size.md): nodes per region, and a node's peers | 16, 47 | 22, 65 | 28, 83 |
+
+Repairing a machine of 23 TB reads 368, 506 or 644 TB. The cell grows in the same proportion, so the mean per node stays near 8 TB.
+A larger cell is that much more likely to have a second failure meanwhile. Every width survives a region plus two machines.
+
+### Measured: the codec's CPU time
+`BenchmarkCodec` in `internal/core/erasure`, one process per case with a fixed iteration count. The figures are process CPU time per
+iteration, over three alternating rounds on an AMD EPYC guest with a load of about 100 on 32 cores. Encoding produces one region's fragments.
+
+| | Width 9 | Width 12 | Width 15 |
+| --- | --- | --- | --- |
+| Decode 4 MiB, ms | 1.06 to 1.13 | 1.11 to 1.29 | 1.20 to 1.40 |
+| Encode 4 MiB, ms | 1.11 to 1.24 | 1.14 to 1.41 | 1.30 to 1.63 |
+| Decode 8.3 KB, µs | 6.2 to 7.6 | 7.2 to 8.2 | 7.3 to 11.1 |
+| Encode 8.3 KB, µs | 7.0 to 9.1 | 9.7 to 13.2 | 11.6 to 14.8 |
+
+At real size the ranges of neighboring widths overlap. Messages matter more: the first comparison counted 35% more requests per rebuild at width 12.
+
+### Simulated: what each change gains alone
+All rows are `standard` on seed 7001.
+
+| Change | Storage ratio | Rebuild share | Disk ms per read |
+| --- | --- | --- | --- |
+| Width 9 | 1.900 | 9.75% | 17.3 |
+| Width 12, with the usual fast-tier budget of 6% | 1.819 | 9.17% | 20.8 |
+| Width 12, with a fixed budget of 15% | 1.895 | 4.60% | 10.6 |
+| Width 12, with all that the stripes leave | 1.900 | 4.47% | 10.4 |
+| The same, and the policy prices the real stripe instead of 15-of-27 | 1.900 | 4.48% | 10.4 |
+| The same as the fourth row, with a half-life of 8h instead of 2h | 1.899 | 4.32% | 10.1 |
+
+So the width alone loads the disks more, and the larger fast tier gives the whole gain. A fixed budget of 15% gives 5.01% and 4.85% on seeds 7002 and 7003.
+
+Two guesses were wrong:
+
+- **That the policy must know the stripe's real cost.** While the budget binds, the pressure controller scales all thresholds until it is full, which cancels a common factor.
+  Three seeds each moved by 0.01 points. The cost could matter between videos of different widths on one node, which was not simulated.
+- **That cheaper storage would make `sparse` fill its budget.** Dividing both storage prices by 16 moved it from 11.71% to 11.66%. The likely limits are those that scale with the half-life: the idle timeout,
+  and the 6 recent views of a promotion. A half-life of 4h gives 8.31% and 22.9 ms, and 8h gives 7.08 to 7.33% and 20.2 to 20.8 ms at a ratio of 1.900, which is below width 9.
+  At width 12, 8h does not hurt `volatile` (3.56% against 3.67%) or `crawled` (13.16% against 13.37%). At width 9 it takes `standard` from 9.75% to 10.50%, so the default stays.
+
+### Not chosen: packs, and a warm tier
+These figures come from an earlier analysis of release 0.4.0, and were not reproduced. Its prototype is not in the repository.
+
+**Packs (calculated).** At this storage cost and durability, a stripe of a single video needs at least 15 seeks. [A stripe of many videos](stripe-layout.md) needs about 7,
+but moves a quarter more bytes between regions. At the policy's prices, a million views of 8.3 MB would save $0.80 of disk operations, and pay $8.30 more for traffic.
+
+**A warm tier (simulated).** A region keeps one whole copy on a capacity disk, instead of two fast replicas, of each video below a threshold of views per hour.
+The same bytes then cover more videos, but those views use the capacity disks. The rows are `standard` at a ratio of 1.900, on seed 1, on which the thresholds were chosen.
+Stripes had a constant overhead of 0.06. "Eager" promotes at 3.2 views instead of 6, with four times the half-life.
+
+| Width | Warm below | Rebuild share | Warm reads | Disk ms per read | Fast tier |
+| --- | --- | --- | --- | --- | --- |
+| 9 | No warm tier | 11.99% | | 21.0 | 4.57% |
+| 9 | 60 per hour | 8.13% | 43.0% | 31.3 | 0.37% |
+| 9 | 4 per hour | 9.73% | 10.1% | 20.7 | 2.40% |
+| 12 | No warm tier | 5.14% | | 11.8 | 14.09% |
+| 12 | 60 per hour | 3.46% | 47.6% | 27.1 | 0.37% |
+| 12 | 1 per hour | 4.07% | 5.5% | 11.7 | 7.29% |
+| 12 | 1 per hour, eager | 3.87% | 5.6% | 11.5 | 7.32% |
+| 15 | No warm tier | 3.98% | | 11.2 | 19.65% |
+| 15 | 1 per hour, eager | 2.67% | 6.8% | 10.7 | 7.33% |
+
+Width 12 divides the rebuilds by 2.3. At equal disk time, a warm tier divides them by a further 1.26, and on `flat` by only 1.02. It counts one seek per warm view, which is optimistic,
+and the eager variant lets two scans and some prefetches promote a video. That does not justify a third kind of record. It does halve the fast tier, so reconsider it if flash becomes the limit.
+
+### Second choice: 12 for the target fleet
+Width 12 with a fast-tier budget of 15% has under half the rebuilds of width 9, about half the traffic between regions, and about 40% less disk time, within the same 1.9.
+Width 15 removes another fifth of the rebuilds and has the lowest simulated cost. But it saves only 3 to 4% of the disk time, which is the scarce resource, and takes more on five of the eight workloads.
+It also needs over a quarter more repair reads and peers, and its 0.444 leaves no margin under the limit of 0.45.
+
+- The cost is flash. By calculation, each of 2,400 machines needs 2.0 TB of fast disks instead of 0.8 TB, and the stored bytes cost 19% more at the policy's prices. The cost in the first table includes that.
+- A library with few views per video should raise `heat.half_life` together with the width.
+- Kilobyte videos only lose from a wider stripe, so the standard mix, `dev up` and the default stay at width 9.
+- No running cluster has confirmed the rebuild share or the seeks at width 12.
