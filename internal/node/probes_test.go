@@ -26,10 +26,11 @@ func (source stubMapSource) GetMap() *clustermap.Map { return source.clusterMap 
 
 func (stubMapSource) CatchUp(context.Context, string, clustermap.Epoch) error { return nil }
 
-// stubPeer answers every request with responseBody after stubRoundTrip.
+// stubPeer answers every request with responseBody after responseDelay.
 type stubPeer struct {
 	rpc.Peer
-	responseBody []byte
+	responseBody  []byte
+	responseDelay time.Duration
 }
 
 func (stub stubPeer) GetPeer(string) rpc.Peer { return stub }
@@ -38,11 +39,13 @@ func (stubPeer) GetRoundTrip() time.Duration  { return stubRoundTrip }
 func (stubPeer) IsConnected() bool            { return true }
 
 func (stub stubPeer) Send(request rpc.Request, done func(rpc.Response)) func() {
-	time.AfterFunc(stubRoundTrip, func() { done(rpc.Response{Body: stub.responseBody, Epoch: request.Epoch}) })
+	time.AfterFunc(stub.responseDelay, func() { done(rpc.Response{Body: stub.responseBody, Epoch: request.Epoch}) })
 	return func() {}
 }
 
-func newStubNetwork(t *testing.T, response interface{ MarshalMsg([]byte) ([]byte, error) }) *peer.Network {
+func newStubNetwork(
+	t *testing.T, response interface{ MarshalMsg([]byte) ([]byte, error) }, responseDelay time.Duration,
+) *peer.Network {
 	t.Helper()
 	spec := placement.ClusterSpec{ClusterID: "c", Width: 3, Regions: [...]string{"east", "central", "west"}}
 	for _, region := range spec.Regions {
@@ -61,12 +64,13 @@ func newStubNetwork(t *testing.T, response interface{ MarshalMsg([]byte) ([]byte
 	if err != nil {
 		t.Fatal(err)
 	}
-	return peer.NewNetwork(t.Context(), 0, stubMapSource{clusterMap: clusterMap}, stubPeer{responseBody: responseBody})
+	stub := stubPeer{responseBody: responseBody, responseDelay: responseDelay}
+	return peer.NewNetwork(t.Context(), 0, stubMapSource{clusterMap: clusterMap}, stub)
 }
 
 func TestCanceledCallerDoesNotIsolateRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		probe := newRegionProbe(newStubNetwork(t, &wire.PingResponse{}))
+		probe := newRegionProbe(newStubNetwork(t, &wire.PingResponse{}, stubRoundTrip))
 		ctx, cancel := context.WithTimeout(t.Context(), stubRoundTrip/8)
 		defer cancel()
 		_ = probe.checkRegions(ctx)
@@ -78,12 +82,24 @@ func TestCanceledCallerDoesNotIsolateRegion(t *testing.T) {
 
 func TestCanceledCallerDoesNotHideSlowRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		search := newSlowReadSearch(newStubNetwork(t, &wire.FindUploadResponse{IsWaiting: true}))
+		search := newSlowReadSearch(newStubNetwork(t, &wire.FindUploadResponse{IsWaiting: true}, stubRoundTrip))
 		ctx, cancel := context.WithTimeout(t.Context(), stubRoundTrip/8)
 		defer cancel()
 		search.findSlowRead(ctx)
 		if !search.findSlowRead(t.Context()) {
 			t.Error("after a canceled caller, the search found no slow read")
+		}
+	})
+}
+
+// On a full link, a call outlasts its timeout.
+func TestSlowReadSearchEndsOnAFullLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		search := newSlowReadSearch(newStubNetwork(t, &wire.FindUploadResponse{}, time.Minute))
+		startedAt := time.Now()
+		search.findSlowRead(t.Context())
+		if duration := time.Since(startedAt); duration > regionProbeTimeout {
+			t.Errorf("duration=%s exceeds regionProbeTimeout=%s", duration, regionProbeTimeout)
 		}
 	})
 }

@@ -35,6 +35,9 @@ func (search *slowReadSearch) findSlowRead(ctx context.Context) bool {
 }
 
 func askCellForSlowRead(ctx context.Context, view peer.View) bool {
+	// A call's timeout does not expire while its link is full, and every later check waits for this search.
+	ctx, cancel := context.WithTimeout(ctx, regionProbeTimeout)
+	defer cancel()
 	var nodes []clustermap.NodeIndex
 	for region := range clustermap.RegionCount {
 		nodes = append(nodes, view.GetCellPeers(region)...)
