@@ -45,7 +45,8 @@ writes and 1,261 rebuilds. Of the 15 mutations in CI, the simulation catches 9, 
 | --- | --- | --- |
 | Simulation, 1 run in 50 | The database lost only the commit that applied a batch. Every gateway refused requests until the writer repeated it, and the idle writer would notice only with a request | Each renewal of the lease checks the sequence |
 | Simulation, 33 runs in 200 | Stale reads just after lost commits were repaired | A wrong guess of the checker: a cache that was filled from the outdated database is valid for 1 s more. The manual states that limit |
-| Simulation with listings, 2 runs in 200 | A gateway that was left running listed the incomplete tables of a rebuild | Each range scan joins the head row, which a rebuild inserts last |
+| Simulation with listings, 2 runs in 200 | An acknowledged key was absent. These runs did not repeat, so the cause is inferred: a directed test showed that a running gateway listed the incomplete tables of a rebuild | Each range scan joins the head row, which a rebuild inserts last |
+| Simulation, 1 run in 1,000 | A commit was lost between a poll's read of the head and its read of the buckets. The gateway then kept the older buckets | That read checks the sequence too |
 | A surviving mutation | The simulation failed a segment's upload only together with its marker's, so ignoring the first error went unnoticed | They fail independently |
 | A real failover | On a promoted PostgreSQL 15 standby, the unlogged sequence of `s3_requests` had a `bad magic number`. Only the writer's own requests succeeded | That table has no sequence |
 | A real export and import | After `rebuild --until`, `fsck` took the discarded segments for those of another database | A rebuild raises the epoch |

@@ -2,7 +2,9 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/s3/journal"
@@ -15,25 +17,30 @@ type configuration struct {
 	accessKeys  map[string]*AccessKey
 }
 
-func (s *storage) loadConfiguration(ctx context.Context) (*configuration, error) {
+// loadConfiguration fails unless the result reflects the batch minSequence.
+func (s *storage) loadConfiguration(ctx context.Context, minSequence int64) (*configuration, error) {
+	rows, sequence, err := readRangeAndSequence(ctx, s.database, scanSummariesStatement, configurationRows, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	if sequence < minSequence {
+		return nil, fmt.Errorf("load buckets and access keys: sequence=%d minSequence=%d", sequence, minSequence)
+	}
 	loaded := &configuration{
 		buckets:     map[string]*Bucket{},
 		bucketsByID: map[int64]*Bucket{},
 		accessKeys:  map[string]*AccessKey{},
 	}
-	err := scanRange(ctx, s.database, scanSummariesStatement, configurationRows, func(rows []row) error {
-		for _, storedRow := range rows {
-			addRow := loaded.addAccessKey
-			if getKind(storedRow.Key) == kindBucket {
-				addRow = loaded.addBucket
-			}
-			if err := addRow(storedRow.Summary, s.key); err != nil {
-				return err
-			}
+	for _, storedRow := range rows {
+		addRow := loaded.addAccessKey
+		if getKind(storedRow.Key) == kindBucket {
+			addRow = loaded.addBucket
 		}
-		return nil
-	})
-	return loaded, err
+		if err := addRow(storedRow.Summary, s.key); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, nil
 }
 
 func (c *configuration) addBucket(encoded []byte, key *journal.Key) error {

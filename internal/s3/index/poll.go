@@ -203,5 +203,5 @@ func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes
 	if isContinued && !slices.ContainsFunc(outcomes, changesConfiguration) {
 		return previousConfiguration, nil
 	}
-	return x.loadConfiguration(ctx)
+	return x.loadConfiguration(ctx, current.Applied.Sequence)
 }

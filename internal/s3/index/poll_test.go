@@ -49,3 +49,15 @@ func TestIdleWriterRepeatsLostCommit(t *testing.T) {
 		f.requireText("key", "text")
 	})
 }
+
+func TestConfigurationIsNotOlderThanItsPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		backup := dumpTables(t, f.database)
+		f.submitRequest(Request{DeleteBucket: &DeleteBucket{testBucket}}, nil)
+		store := pausingStore{f.videos, make(chan func(), 1)}
+		store.pauses <- func() { restoreTables(t, f.database, backup) }
+		_, err := newIndex(storage{f.database, store, f.key}, f.options).GetBucket(t.Context(), testBucket)
+		requireError(t, err, ErrUnavailable)
+	})
+}

@@ -10,7 +10,8 @@ import (
 
 const (
 	// The join yields no row during a rebuild, when s3_rows is incomplete, and one with an empty key for an empty range.
-	scanPrefix = "SELECT coalesce(row_key, ''), summary, content FROM s3_head LEFT JOIN (SELECT row_key, summary, "
+	scanPrefix = `SELECT sequence, coalesce(row_key, ''), summary, content
+		FROM s3_head LEFT JOIN (SELECT row_key, summary, `
 	scanSuffix = ` AS content FROM s3_rows WHERE row_key >= ? AND row_key < ? ORDER BY row_key LIMIT ?) AS page ON TRUE
 		ORDER BY row_key`
 	scanRowsStatement      = scanPrefix + "content" + scanSuffix
@@ -19,29 +20,30 @@ const (
 	scanPageRowCount = 1000
 )
 
-func scanRow(scan sqldb.ScanFunc) (scanned row, err error) {
-	err = scan(&scanned.Key, &scanned.Summary, &scanned.Content)
-	return scanned, err
-}
-
 // readRange returns the first limit rows of keys. statement is scanRowsStatement or scanSummariesStatement.
 func readRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int) ([]row, error) {
-	var rows []row
-	err := q.Query(ctx, statement, []any{[]byte(keys.start), []byte(keys.end), limit}, func(scan sqldb.ScanFunc) error {
-		scanned, err := scanRow(scan)
-		rows = append(rows, scanned)
+	rows, _, err := readRangeAndSequence(ctx, q, statement, keys, limit)
+	return rows, err
+}
+
+// readRangeAndSequence also returns the sequence of the last batch that the rows reflect.
+func readRangeAndSequence(
+	ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int,
+) (rows []row, sequence int64, err error) {
+	hasHead := false
+	err = q.Query(ctx, statement, []any{[]byte(keys.start), []byte(keys.end), limit}, func(scan sqldb.ScanFunc) error {
+		hasHead = true
+		var scanned row
+		err := scan(&sequence, &scanned.Key, &scanned.Summary, &scanned.Content)
+		if scanned.isPresent() {
+			rows = append(rows, scanned)
+		}
 		return err
 	})
-	switch {
-	case err != nil:
-		return nil, err
-	case len(rows) == 0:
-		return nil, ErrNotInitialized
-	case rows[0].Key == "":
-		return nil, nil
-	default:
-		return rows, nil
+	if err == nil && !hasHead {
+		err = ErrNotInitialized
 	}
+	return rows, sequence, err
 }
 
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
@@ -69,7 +71,8 @@ func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[s
 	}
 	const statement = "SELECT row_key, summary, content FROM s3_rows WHERE row_key IN (%s)"
 	return sqldb.QueryKeys(ctx, q, statement, arguments, func(scan sqldb.ScanFunc) error {
-		scanned, err := scanRow(scan)
+		var scanned row
+		err := scan(&scanned.Key, &scanned.Summary, &scanned.Content)
 		rows[scanned.Key] = scanned
 		return err
 	})
