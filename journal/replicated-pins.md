@@ -39,8 +39,10 @@ The regional majorities and the exchange are gone, and so is the code that guess
   Refusing such a record would have left that node unable to promote. The read now returns each candidate's clock, and the request uses their median (`TestPinLastsItsDurationAtAnyClockOffsetOfOneNode`).
 - **A full disk cannot save the record that lets it free space.** With every disk full, `demote` of a promoted video got `503`, where 0.4.0 succeeded. It now releases after such a write, and repeats the write
   with the same version before it acknowledges (`TestDemotionFreesSpaceForItsRecord`). Records could have used the space that is kept for tombstones, but a bulk `demote` would then block deletes.
-- **A start cannot date its replicas.** It repeated each stored demotion, so a crash of both primaries released the replicas that later views had created. Such a demotion now counts only in the node's own vote.
-  A single leftover replica is still released at once, and two are left to the policy (`TestCrashOfRegionKeepsReplicasPromotedAfterDemotion`).
+- **A start cannot date its replicas.** It repeated each stored demotion, so a crash of both primaries released the replicas that later views had created.
+  The first fix cancelled that demotion when another node asked for a vote. Two holders that had crashed during an acknowledged `demote` then kept their replicas (`TestHoldersThatCrashBeforeReleaseFinishAcknowledgedDemotion`).
+  Now the heat is saved within about a minute of such a promotion, which costs at most one snapshot a minute (`TestCrashOfRegionKeepsReplicasPromotedAfterDemotion`).
+  If both primaries crash before that, they release the replicas, and further views promote the video again.
 
 ## Storage
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// The demotion is still the video's latest request, and the crash loses the views that have promoted it since.
+// The demotion is still the video's latest request, and no periodic snapshot has the views that have promoted it since.
 func TestCrashOfRegionKeepsReplicasPromotedAfterDemotion(t *testing.T) {
 	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
 		subject := cluster.createColdVideo()
@@ -43,4 +44,33 @@ func TestDemotionThatBothPrimariesOfRegionMissEndsTheirPinAfterRestart(t *testin
 		cluster.requireSuccess(cluster.checkNotPinned(subject))
 		cluster.requireReplicaCount(subject, 0)
 	})
+}
+
+// The holders have saved the demotion's record, and crash before they release their replicas.
+func TestHoldersThatCrashBeforeReleaseFinishAcknowledgedDemotion(t *testing.T) {
+	for name, slots := range map[string][]int{"oneRegion": {0, 1}, "twoRegions": {1, 9}} {
+		t.Run(name, func(t *testing.T) {
+			simulateDefaultWidth(t, func(cluster *cluster) {
+				cluster.waitUntilReady()
+				subject, holders := cluster.createPromotedVideo(), cluster.getHolders(slots...)
+				crashHolders := sync.OnceFunc(func() { go cluster.crashNodes(holders...) })
+				cluster.setInterceptor(func(current step) error {
+					if !isRequest(current, wire.Release, holders...) {
+						return nil
+					}
+					crashHolders()
+					return wire.ErrOverloaded
+				})
+				cluster.requireSuccess(cluster.demoteVideo(cluster.getSpareNode(2), subject))
+				cluster.setInterceptor(nil)
+				cluster.startNodes(holders...)
+				time.Sleep(3 * time.Minute)
+				for _, holder := range holders {
+					if cluster.getRecords(holder, subject)&replicaRecord != 0 {
+						t.Errorf("node=%s has a replica", holder.name)
+					}
+				}
+			})
+		})
+	}
 }

@@ -183,9 +183,6 @@ func (demoter *Demoter) handleCommit(_ context.Context, origin peer.Origin, requ
 	statuses := demoter.Local.AcknowledgeWrites(request.IDs, demoter.Local.PutCommitMarkers(request.IDs), origin.Epoch).Statuses
 	response := &wire.CommitResponse{Votes: make([]wire.Vote, len(request.IDs)), Lease: demoter.Local.IssueLease()}
 	for index, id := range request.IDs {
-		if origin.Name != view.Nodes[view.Self].Name {
-			demoter.Heat.KeepRestoredReplica(id)
-		}
 		replica, hasReplica := demoter.Local.FindReplica(id)
 		vote := wire.Vote{Status: statuses[index], HasReplica: hasReplica, IsPinned: demoter.Pins.IsPinnedInAnyRegion(id)}
 		if hasReplica && view.IsActingPrimary(id.GetGroup()) {

@@ -40,7 +40,7 @@ func (tracker *Tracker) reconcileSnapshot(snapshot policy.SnapshotInfo, now time
 		until, isInSnapshot := snapshot.Pins[key.Hash]
 		switch entry := tracker.Pins.GetEntry(key); {
 		case entry.IsDemotion():
-			tracker.resets[key] = heatReset{appliedAt: now, isRestored: true}
+			tracker.resets[key] = heatReset{appliedAt: now}
 		case entry == pin.Entry{} && isInSnapshot:
 			entry = pin.Entry{Version: pin.LowestVersion, UntilUnixMillis: until.UnixMilli()}
 			snapshotPins.Records = append(snapshotPins.Records, pin.NewRecord(key, []int{view.Region}, entry, until))

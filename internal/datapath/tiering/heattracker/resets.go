@@ -18,7 +18,7 @@ const resetRemovalInterval = time.Minute
 type heatReset struct {
 	appliedAt       time.Time
 	isReplicaNeeded bool // See KeepReplica.
-	isRestored      bool // A previous process has applied it, so reads since then may have created the replica.
+	isPromoted      bool // See recordPromotionLocked.
 }
 
 // RepeatDemotion has no effect unless a video's latest request is a demotion. It then forgets the reads so far,
@@ -42,14 +42,16 @@ func (tracker *Tracker) KeepReplica(id videoid.ID) {
 	}
 }
 
-// KeepRestoredReplica is KeepReplica for a demotion that a previous process has applied. It runs when another node asks
-// for a vote, and so has a replica too. That indicates a promotion: an interrupted release usually leaves only one.
-func (tracker *Tracker) KeepRestoredReplica(id videoid.ID) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	if tracker.resets[pin.GetKey(id)].isRestored {
-		delete(tracker.resets, pin.GetKey(id))
+// recordPromotionLocked requests an early snapshot when reads first qualify a demoted video for replicas. A start cannot
+// date its replicas, so it repeats the demotion, and only the saved heat then keeps the new ones.
+func (tracker *Tracker) recordPromotionLocked(id videoid.ID) {
+	reset := tracker.resets[pin.GetKey(id)]
+	if reset.isPromoted || !tracker.Pins.IsDemoted(id) {
+		return
 	}
+	reset.isPromoted = true
+	tracker.resets[pin.GetKey(id)] = reset
+	tracker.needsEarlySnapshot = true
 }
 
 // isDemotedLocked reports whether replica was stored before a forced demotion.

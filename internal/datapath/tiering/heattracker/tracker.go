@@ -55,8 +55,10 @@ type Tracker struct {
 	resetsRemovedAt time.Time
 	savedAt         time.Time
 	isChanged       bool
-	pinRevision     uint64                   // Counts the calls of handlePinChange.
-	videoLocks      map[uint64]chan struct{} // By ID.GetHash. Each channel closes when its lock ends.
+	// needsEarlySnapshot shortens snapshotInterval to minSnapshotInterval until the next snapshot.
+	needsEarlySnapshot bool
+	pinRevision        uint64                   // Counts the calls of handlePinChange.
+	videoLocks         map[uint64]chan struct{} // By ID.GetHash. Each channel closes when its lock ends.
 }
 
 // Open restores the heat from its snapshot, and registers the tracker's handlers.
@@ -123,6 +125,7 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 		video := tracker.describeVideo(entry.ID)
 		tracker.engine.RecordViews(video, float64(entry.Views), now)
 		if tracker.engine.ShouldPromote(video, now) {
+			tracker.recordPromotionLocked(entry.ID)
 			hotIDs = append(hotIDs, entry.ID)
 		}
 	}
@@ -158,7 +161,8 @@ func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
 	// Replicas that have overflowed to the capacity disk count as pressure too.
 	tracker.engine.ObservePressure(usage.ReplicaBytes, int64(fastTierBudget*float64(usage.Fast.LimitBytes)), now)
 	tracker.removeOldResetsLocked(now)
-	isSnapshotDue := now.Sub(tracker.savedAt) > tracker.snapshotInterval
+	snapshotAge := now.Sub(tracker.savedAt)
+	isSnapshotDue := snapshotAge > tracker.snapshotInterval || tracker.needsEarlySnapshot && snapshotAge > minSnapshotInterval
 	tracker.mutex.Unlock()
 	if isSnapshotDue {
 		tracker.saveSnapshot()
@@ -172,6 +176,7 @@ func (tracker *Tracker) saveSnapshot() {
 		snapshot = tracker.engine.EncodeSnapshot()
 	}
 	tracker.savedAt, tracker.isChanged = time.Now(), false
+	tracker.needsEarlySnapshot = false
 	tracker.mutex.Unlock()
 	if snapshot == nil {
 		return
