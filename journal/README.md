@@ -44,6 +44,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Slow clients](slow-clients.md)
 - [One fetch, on the request's goroutine](fetch.md)
 - [Telling an absent video from a slow one](absent-videos.md)
+- [One stalled drop kept a whole group from serving](stalled-drop-blocked-group.md)
 - [Proxies, and routing by video](route-by-video.md)
 - [nginx's cache after a power loss](nginx-cache-after-power-loss.md)
 - [Slow peers, timeouts and versions](slow-peers.md)

@@ -46,13 +46,15 @@ func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View, 
 		}
 	}
 	var latencies []time.Duration // Ascending.
+	view = view.TrackEpochs()
 	for node, summaries := range peer.FetchSummaries(ctx, view, groupsByNode, result.takenAt, peer.Options{Timeout: callTimeout}) {
 		latencies = append(latencies, time.Since(result.takenAt))
 		result.medianLatency = latencies[len(latencies)/2]
 		for index, group := range groupsByNode[node] {
 			// The candidates of an outdated map may have handed their tombstones off.
+			// Without a newer map, IsStale only reports a fenced drop, and that node counts as silent.
 			if summaries[index].IsStale {
-				result.isStale[group] = true
+				result.isStale[group] = view.HasSeenNewerMap() || repairer.Network.GetView().Epoch > view.Epoch
 				continue
 			}
 			position := len(result.answers[group])
