@@ -31,5 +31,13 @@ Other experiments ran on other cores, and for longer during the starred runs. So
 **Cost.** Until a silent owner counts as unresponsive, views start up to 0.1 s late; before, they waited for the hedge alone. An owner that resumes after more than 100 ms can name a second resolver, if it handles a new request before the queued proposal.
 One that stops after a one-chunk video's first read takes its choice with it. Each costs one more rebuild.
 
+| A separate comparison with release 0.4.0 | That release | Now |
+| --- | --- | --- |
+| A 100 KB read behind a paused owner | At most 118 ms | 183 to 191 ms |
+| Bursts that rebuilt twice, with the owner killed after 8 ms | 0 of 8 | 8 of 8 |
+| The slowest read of a burst on an 8 KB video, with the third candidate paused | 149 ms | 398 ms |
+
+The last is probably the wait of later readers for a paused resolver, which the vote avoided for that one node. On real processes without failures, 40 of 40 bursts rebuilt once, also beside nodes of that release.
+
 **Tests.** Four in `simulation/owner_choice_test.go`. With the vote, the one that counts calls fails, and the other three pass too.
 A first reader still leaves a resolver that is suspect. That gave a second rebuild in 1 of 377 interleavings, in which the rotation had named the resumed owner, so the burst's test starts after the owner's period.
