@@ -7,6 +7,7 @@
 //   - Decisions affect cost and latency only. Durability is checked elsewhere.
 //   - Every time constant is a multiple of the half-life, and sizes count
 //     relative to their mean, so scaling time or sizes changes no decision.
+//     The exceptions are the lead times of Config, which are absolute.
 //   - Nothing is released within one half-life of the engine's start.
 //   - The promotion threshold is above the release threshold.
 //   - Memory is bounded.
