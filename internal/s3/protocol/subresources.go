@@ -61,6 +61,9 @@ var (
 func findUnsupportedSubresource(request *fasthttp.RequestCtx, hasKey bool) string {
 	for parameter := range request.QueryArgs().All() {
 		name := string(parameter)
+		if isRefusedByLibrary(request, name, hasKey) {
+			continue
+		}
 		isChange := request.IsDelete() || request.IsPut() && hasKey && !slices.Contains(routedObjectSubresources, name)
 		if slices.Contains(unknownSubresources, name) ||
 			request.IsDelete() && (name == "partNumber" || strings.HasPrefix(strings.ToLower(name), "x-amz-if-")) ||
@@ -70,6 +73,21 @@ func findUnsupportedSubresource(request *fasthttp.RequestCtx, hasKey bool) strin
 		}
 	}
 	return ""
+}
+
+// isRefusedByLibrary reports whether the library answers the parameter name with S3's own error.
+func isRefusedByLibrary(request *fasthttp.RequestCtx, name string, hasKey bool) bool {
+	hasUploadID := len(request.QueryArgs().Peek("uploadId")) > 0
+	switch name {
+	case "uploads":
+		return hasUploadID
+	case "partNumber":
+		return hasKey && hasUploadID
+	case "renameObject":
+		return hasKey && request.IsPut()
+	default:
+		return false
+	}
 }
 
 // findUnsupportedCondition returns a conditional header that the library would ignore in a change, or "".
