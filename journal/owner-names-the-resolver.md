@@ -37,7 +37,7 @@ One that stops after a one-chunk video's first read takes its choice with it. Ea
 | Bursts that rebuilt twice, with the owner killed after 8 ms | 0 of 8 | 8 of 8 |
 | The slowest read of a burst on an 8 KB video, with the third candidate paused | 149 ms | 398 ms |
 
-The last is probably the wait of later readers for a paused resolver, which the vote avoided for that one node. On real processes without failures, 40 of 40 bursts rebuilt once, also beside nodes of that release.
+The last is the wait of later readers for a paused resolver. The vote avoided it for that one node only: with the vote, a paused first or second candidate also gave 398 ms. On real processes without failures, 40 of 40 bursts rebuilt once, also beside nodes of that release.
 
 **Tests.** Four in `simulation/owner_choice_test.go`. With the vote, the one that counts calls fails, and the other three pass too.
 A first reader still leaves a resolver that is suspect. That gave a second rebuild in 1 of 377 interleavings, in which the rotation had named the resumed owner, so the burst's test starts after the owner's period.

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/smallobject"
+	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -95,5 +97,27 @@ func TestOwnerAnnouncesResolverAtSecondRead(t *testing.T) {
 		cluster.requireSuccess(cluster.readVideo(cluster.getSpareNode(0), cold))
 		resume()
 		cluster.requireOneRebuild()
+	})
+}
+
+func TestLaterReaderOfSmallVideoLeavesPausedResolver(t *testing.T) {
+	t.Parallel()
+	simulateWideStripe(t, func(cluster *cluster) {
+		cluster.waitUntilReady()
+		cold := cluster.createColdVideoOfSize(100_000)
+		resolver := cluster.getHolder(3)
+		cluster.requireSuccess(cluster.readVideo(resolver, cold))
+		defer cluster.pauseNode(resolver)()
+		startedAt := time.Now()
+		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(4), cold))
+		latency := time.Since(startedAt)
+		if latency > time.Second {
+			t.Errorf("latency=%v, expected at most 1s", latency)
+		}
+		var violation error
+		if latency > maxCrossRegionRoundTrip+120*time.Millisecond {
+			violation = fmt.Errorf("the read waited until its resolver was unresponsive: latency=%v", latency)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
