@@ -56,6 +56,19 @@ Figures are CPU µs per read at 80,000 reads/s. In this first series a cluster r
 | `RWF_NOWAIT` on ext4 (one run, busy machine): cached; uncached | p50 1.8 µs; p50 5 µs, p99 134 µs and at most 0.6 ms |
 
 In the same series, a rebuild on the owner, which is the base above, cost 38.4, 38.2 and 40.9 µs per read. A candidate and then the rotation's resolver cost 36.4, 33.7 and 38.7, and the rotation alone 33.9, 34.0 and 34.6.
+A second series had the guest to itself, on a noisy host. Runs with a star dropped over 0.05% of their requests.
+
+| Variant | 80,000 reads/s | 184,000 reads/s, which is 23,000 per core |
+| --- | --- | --- |
+| Hits only | 36.2, 33.0, 38.4 | 28.1, 26.6, 26.4 |
+| The owner rebuilds | 38.1, 34.1, 45.8 | 33.9, 30.2, 33.7 |
+| The same, with batches of 55 ms | 38.2, 35.7, 38.2 | 32.5, 30.1, 35.5 |
+| The rotation alone | 36.3, 33.6, 42.1 | 29.0, 29.4, 36.4 |
+| A candidate, then the rotation: `floor`'s default, and the base of the rows below | 36.2, 34.4, 32.2 | 34.0, 28.6, 28.3 |
+| TLS to viewers | 48.0, 44.6, 58.6 | |
+| A raw sleep after a yield | 33.6, 32.4, 30.6 | 31.4, 26.5, 36.6 |
+| That, every 10 ms | 31.6*, 30.1*, 37.3* | 26.4, 29.1, 31.2 |
+| That, every 5 ms, with `SCHED_BATCH` | 31.1, 30.7*, 38.1 | 33.1*, 27.9, 30.9 |
 
 **Wrong guesses.** A library's loop was expected to beat goroutines, and `time.Sleep` to be as cheap as a raw sleep. Both lose to the runtime's own wake-ups.
 One worker per turn was designed, with a rule against head-of-line blocking, before it measured as no gain. Rebuilding on the owner was expected to save CPU time, because it saves a call.
@@ -584,8 +597,12 @@ This is a calculation, not a measurement. The figures for release 0.4.0 are from
 | Sum | | 77 | | 36.8 | |
 | With polls every 10 ms while cores are short | | | | 34.1 | Half as many wake-ups |
 
-**The candidate for the last step** is that longer interval. It saved 2.7 µs at the floor's median, and [4% of the product](wake-ups.md), where it was rejected because cold reads had no margin.
-Without the vote they have one: the floor's cold p99 is 167 ms. Its price is a hit p50 of 6 ms instead of 3 on busy cores, and only kilobyte videos gain.
+**The floor does not support this budget on the EPYC guest.** A bare hit took 15 µs on the Intel guest with an earlier generator, but 33 to 38 µs here at 80,000 reads/s, and 26 to 28 at 184,000.
+Hits alone cost as much as the mix, and less at a higher rate. So the cause is probably waking idle cores, the generator's included, and not the work; that is unverified, and should be profiled on idle cores before stage 2.
+Judge each step by its peak rate too. At 23,000 reads/s per core a read may take 43 µs, of which the floor takes about 29 and uploads 5.
+
+**The candidate for the last step** is that longer interval. It saved 2.7 µs at the floor's median in the first series, 0.8 to 2.3 µs within the noise in the second, and [4% of the product](wake-ups.md), where it was rejected because cold reads had no margin.
+Without the vote they have a small one: the floor's cold p99 is then 171 to 175 ms, but up to 199 at the higher rate. Its price is a hit p50 of 6 ms instead of 3 on busy cores, and only kilobyte videos gain.
 A second candidate is the scheduling policy `SCHED_BATCH`. The floor took 35.9, 29.0 and 34.8 µs with it, but alternating halves of the product's nodes gained only 1 to 3%, on a busy machine.
 
 ## Our own TLS records are not shipped
