@@ -16,7 +16,7 @@ Ciphers, digests, checksums and decoding together are 4%.
 
 ## Experiments
 
-`bench/floor` runs 30 bare loops on 8 cores of an AMD EPYC guest, with `GOMAXPROCS=1` and a poll every 5 ms. Each variant was a switch in a copy of it, and ran three times for 2 s, in random order.
+`bench/floor` runs 30 bare loops on 8 cores of an AMD EPYC guest, with `GOMAXPROCS=1` and a poll every 5 ms. Each variant was a switch in a copy of it (`experiments/` in commit `3700ad1`), and ran three times for 2 s, in random order.
 Figures are CPU µs per read at 80,000 reads/s. In this first series a cluster ran on the guest's other cores, and differences under 3 µs are noise.
 
 | Question | Option | Runs | Decision |
