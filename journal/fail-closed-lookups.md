@@ -64,6 +64,7 @@ An independent test showed both exceptions of the sixth rule to be wrong as firs
 
 - "An isolated gateway serves" brought deleted videos back. A chunk that went stale in a gap stays cached until it is read, so a later cut served it, although every local holder had the tombstone.
   The first model exempted every isolated gateway. It now has that counterexample, and an isolated gateway asks its own region's candidates, once per video and cut.
+  At first that lookup lasted for the cut even if no candidate had answered it. One that lacks an answer now expires after 4 s (`TestUnansweredRegionalLookupExpiresDuringIsolation`).
 - "The unreachable candidates exceed the budget" stopped every read when one machine of a lost region plus three returned with an empty disk. It was reachable, but could never become synced. An unsynced candidate now counts as lost.
   The model has no single candidates, so `TestQuorumReadAgreesWithTheDurabilityRule` checks that.
 

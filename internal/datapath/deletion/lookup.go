@@ -190,8 +190,10 @@ func (lookups *Lookups) runBatch(ctx context.Context, relay clustermap.NodeIndex
 			lookups.Feed.recordTombstone(ids[index])
 		case status == wire.StatusOK:
 			lookups.recordEvidence(ids[index], evidence, freshness.ScopeQuorum)
-		case isIsolated:
+		case isIsolated && status == wire.StatusUnreachable:
 			lookups.recordEvidence(ids[index], evidence, freshness.ScopeRegion)
+		case isIsolated:
+			lookups.recordEvidence(ids[index], evidence, freshness.ScopePartialRegion)
 		default:
 			failures.Go(func() {
 				lookups.handleMissingQuorum(ctx, ids[index], status, evidence)

@@ -26,6 +26,8 @@ type quorumRead struct {
 	isDeleted             []bool                                // By video.
 	isMapStale            bool
 	hasAskedCurrentHolder bool
+	isRegional            bool // See restrictToRegion.
+	hasSkippedCandidate   bool
 
 	isDecided bool
 	// verdict is the status of each video for which no tombstone was reported. See getStatus.
@@ -70,9 +72,15 @@ func (read *quorumRead) findCandidate(node clustermap.NodeIndex) *candidateReque
 	return nil
 }
 
-// excludeNodes precedes the first advance.
-func (read *quorumRead) excludeNodes(isExcluded func(clustermap.NodeIndex) bool) {
-	read.candidates = slices.DeleteFunc(read.candidates, func(candidate candidateRequest) bool { return isExcluded(candidate.node) })
+// restrictToRegion precedes the first advance. StatusUnreachable then needs the answer of every candidate of region.
+func (read *quorumRead) restrictToRegion(region int, isSkipped func(clustermap.NodeIndex) bool) {
+	read.isRegional = true
+	read.candidates = slices.DeleteFunc(read.candidates, func(candidate candidateRequest) bool {
+		return read.clusterMap.Nodes[candidate.node].Region != region
+	})
+	localCount := len(read.candidates)
+	read.candidates = slices.DeleteFunc(read.candidates, func(candidate candidateRequest) bool { return isSkipped(candidate.node) })
+	read.hasSkippedCandidate = len(read.candidates) < localCount
 }
 
 // recordReply takes the answers of node, one per video, or nil if its call has failed.
@@ -166,6 +174,9 @@ func (read *quorumRead) selectNodes(getHealth func(clustermap.NodeIndex) health.
 // classifyFailure judges a read that has ended without a quorum. A candidate is lost if it answers that it is unsynced, or
 // if it answers no ping. One whose call has only timed out or failed may be busy, and may have the tombstone.
 func (read *quorumRead) classifyFailure(getHealth func(clustermap.NodeIndex) health.State) wire.Status {
+	if read.isRegional && (read.hasSkippedCandidate || len(read.summaries) < len(read.candidates)) {
+		return wire.StatusFailed
+	}
 	for _, candidate := range read.candidates {
 		_, hasAnswered := read.summaries[candidate.node]
 		if candidate.isOutOfOrder || !hasAnswered && getHealth(candidate.node) != health.Down {

@@ -48,9 +48,7 @@ func (lookups *Lookups) askCandidates(
 	if scope == freshness.ScopeRegion {
 		timeout = hedgeDelay
 		for _, group := range groups {
-			group.excludeNodes(func(node clustermap.NodeIndex) bool {
-				return view.Nodes[node].Region != view.Region || !view.IsResponsive(node)
-			})
+			group.restrictToRegion(view.Region, func(node clustermap.NodeIndex) bool { return !view.IsResponsive(node) })
 		}
 	}
 	// Unlike a call's own timeout, this one includes the wait behind large messages.

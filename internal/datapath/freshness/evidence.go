@@ -23,6 +23,8 @@ const (
 	ScopeReachable Scope = iota
 	// ScopeRegion is the candidates of an isolated node's own region. It permits reads until that isolation ends.
 	ScopeRegion
+	// ScopePartialRegion is ScopeRegion without the answer of some candidate. It also expires after LookupValidity.
+	ScopePartialRegion
 	// ScopeQuorum is a read quorum. Only it clears stale marks.
 	ScopeQuorum
 )

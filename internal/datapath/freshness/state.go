@@ -164,8 +164,12 @@ func (state *State) PermitsRead(id videoid.ID, generation cache.Generation, arri
 		return true
 	}
 	evidence := state.evidence.getEntry(id)
+	isFromCurrentIsolation := state.IsIsolated() && !evidence.SentAt.Before(state.isolatedAt)
 	if evidence.Scope == ScopeRegion {
-		return state.IsIsolated() && !evidence.SentAt.Before(state.isolatedAt)
+		return isFromCurrentIsolation
+	}
+	if evidence.Scope == ScopePartialRegion && !isFromCurrentIsolation {
+		return false
 	}
 	return arrivedAt.Sub(evidence.SentAt) <= LookupValidity
 }

@@ -71,7 +71,7 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"lookup: an isolated gateway asks its region", "internal/datapath/deletion/quorumcall.go",
-			"|| !view.IsResponsive(node)", "|| true",
+			"return !view.IsResponsive(node)", "return true",
 			"TestLaterIsolationServesNoVideoDeletedBeforeAGap",
 		},
 		{
