@@ -15,11 +15,22 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/replay"
 )
 
-const (
-	simulationPackage = "./internal/datapath/simulation"
-	// seedsPerRound is the number of schedules that each seeded test of the simulation runs in one round.
-	seedsPerRound = 50
-)
+// seedsPerRound is the number of schedules that each seeded test of a simulation runs in one round.
+const seedsPerRound = 50
+
+// simulation is a package whose tests replay exactly.
+type simulation struct {
+	packagePath string
+	// alternatingFlags are boolean flags that every second seed sets.
+	alternatingFlags []string
+}
+
+func listSimulations() []simulation {
+	return []simulation{
+		{packagePath: "./internal/datapath/simulation", alternatingFlags: []string{"-skip-ready-wait"}},
+		{packagePath: "./internal/s3/index"},
+	}
+}
 
 var (
 	replayCommandPattern = regexp.MustCompile(`replay: (go test .*)`)
@@ -42,16 +53,14 @@ func buildSuites(ctx context.Context, pattern, buildDirectory string) (suites []
 	if err != nil {
 		return nil, fmt.Errorf("parse -run: %w", err)
 	}
-	executable, err := replay.BuildTest(ctx, replay.Build{Package: simulationPackage}, buildDirectory)
-	if err != nil {
-		return nil, err
-	}
-	simulationTests, err := exec.CommandContext(ctx, executable, "-test.list", "^Test").Output()
-	if err != nil {
-		return nil, fmt.Errorf("list the tests of package=%s: %w", simulationPackage, err)
-	}
-	if slices.ContainsFunc(strings.Fields(string(simulationTests)), selector.MatchString) {
-		suites = append(suites, describeSimulation(executable, pattern))
+	for _, simulated := range listSimulations() {
+		executable, testNames, err := simulated.buildExecutable(ctx, buildDirectory)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(testNames, selector.MatchString) {
+			suites = append(suites, simulated.describeSuite(executable, pattern))
+		}
 	}
 	propertyTests, err := findPropertyTests(os.DirFS("."))
 	if err != nil {
@@ -75,15 +84,37 @@ func buildSuites(ctx context.Context, pattern, buildDirectory string) (suites []
 	return suites, nil
 }
 
-func describeSimulation(executable, pattern string) suite {
+func (simulated simulation) buildExecutable(
+	ctx context.Context, buildDirectory string,
+) (executable string, testNames []string, err error) {
+	outputDirectory, err := os.MkdirTemp(buildDirectory, "")
+	if err != nil {
+		return "", nil, err
+	}
+	executable, err = replay.BuildTest(ctx, replay.Build{Package: simulated.packagePath}, outputDirectory)
+	if err != nil {
+		return "", nil, err
+	}
+	output, err := exec.CommandContext(ctx, executable, "-test.list", "^Test").Output()
+	if err != nil {
+		return "", nil, fmt.Errorf("list the tests of package=%s: %w", simulated.packagePath, err)
+	}
+	return executable, strings.Fields(string(output)), nil
+}
+
+func (simulated simulation) describeSuite(executable, pattern string) suite {
 	return suite{
-		packagePath: simulationPackage,
+		packagePath: simulated.packagePath,
 		executable:  executable,
 		listArguments: func(seed uint64) []string {
-			return []string{
+			arguments := []string{
 				"-test.run", pattern, "-test.skip", "^TestRunsReplayExactly$",
-				"-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(seedsPerRound), fmt.Sprintf("-skip-ready-wait=%t", seed%2 == 0),
+				"-seed", fmt.Sprint(seed), "-seeds", fmt.Sprint(seedsPerRound),
 			}
+			if seed%2 == 0 {
+				arguments = append(arguments, simulated.alternatingFlags...)
+			}
+			return arguments
 		},
 		listReplayCommands: func(_ uint64, output string) []string { return findCaptures(replayCommandPattern, output) },
 	}

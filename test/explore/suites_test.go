@@ -29,7 +29,7 @@ func TestEveryPropertyTestHasADefaultSeed(t *testing.T) {
 func TestReplayCommandsAreFoundInOutput(t *testing.T) {
 	const output = "--- FAIL: TestA (0.1s)\n    a_test.go:1: replay: go test ./a -seed 7\n    --- FAIL: TestA/b (0.1s)\n" +
 		"replay: go test ./a -seed 7\n--- FAIL: TestB (0.1s)\n"
-	commands := describeSimulation("", "").listReplayCommands(7, output)
+	commands := simulation{}.describeSuite("", "").listReplayCommands(7, output)
 	if expected := []string{"go test ./a -seed 7"}; !slices.Equal(commands, expected) {
 		t.Errorf("commands=%q, expected %q", commands, expected)
 	}

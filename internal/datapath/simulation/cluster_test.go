@@ -180,7 +180,7 @@ func (cluster *cluster) waitUntilReady() {
 func (cluster *cluster) shutDown(cancel context.CancelFunc) {
 	cluster.withLock(cluster.checkAllVideosLocked)
 	cluster.reportViolation()
-	if *digestsFlag {
+	if replaySuite.PrintsDigests() {
 		cluster.printDigest()
 	}
 	cancel()

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -52,7 +51,7 @@ func TestSQLiteConformance(t *testing.T) {
 	for name, runCase := range conformanceCases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runCase(t, newFixture(t, createSQLitePath)) })
+			runInBubble(t, func(t *testing.T) { runCase(t, newFixture(t, createSQLitePath)) })
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/client"
@@ -135,7 +134,7 @@ func TestAgeIsCountedToMidnight(t *testing.T) {
 }
 
 func TestMaintenanceRunsWithoutCommands(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		requireSuccess(t, f.Close())
 		options := f.options

@@ -3,12 +3,11 @@ package index
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
 func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		// Without its loops, this gateway polls only when it reads.
 		interrupted := &fixture{newIndex(f.storage, f.options), t, f.videos, nil}
@@ -35,7 +34,7 @@ func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
 }
 
 func TestIdleWriterRepeatsLostCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		backups := make(chan tableDump, 2)
 		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
@@ -51,7 +50,7 @@ func TestIdleWriterRepeatsLostCommit(t *testing.T) {
 }
 
 func TestConfigurationIsNotOlderThanItsPoll(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		backup := dumpTables(t, f.database)
 		f.submitRequest(Request{DeleteBucket: &DeleteBucket{testBucket}}, nil)

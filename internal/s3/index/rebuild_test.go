@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/client"
@@ -237,7 +236,7 @@ func testUnjournaledRowIsHidden(t testing.TB, f *fixture) {
 }
 
 func TestBatchesAndPagesAreSplit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		const extentCount = 250
 		object := Object{Summary: Summary{SizeBytes: extentCount * MaxInlineBytes}}

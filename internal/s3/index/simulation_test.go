@@ -3,14 +3,12 @@ package index
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -18,8 +16,6 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
-
-var seedCount = flag.Int("seeds", 8, "number of seeds of each simulation")
 
 const (
 	simulatedGatewayCount = 3
@@ -59,9 +55,9 @@ func TestSimulatedDatabaseLosses(t *testing.T) { runSeeds(t, true) }
 
 func runSeeds(t *testing.T, losesDatabase bool) {
 	t.Parallel()
-	for seed := range uint64(*seedCount) {
+	for seed := *seedFlag; seed < *seedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { newSimulation(t, seed).runScenario(losesDatabase) })
+			runInBubbleWithSeed(t, seed, func(t *testing.T) { newSimulation(t, seed).runScenario(losesDatabase) })
 		})
 	}
 }

@@ -28,6 +28,7 @@ const packageDirectory = "internal/testutil/replay"
 type Build struct {
 	Package       string
 	DetectsRaces  bool
+	Tags          string            // The value of -tags.
 	ReplacedFiles map[string]string // Content by path, for example a mutant.
 }
 
@@ -63,7 +64,8 @@ func BuildTest(ctx context.Context, build Build, outputDirectory string) (string
 	}
 	executable := filepath.Join(outputDirectory, "replay.test")
 	command := exec.CommandContext(ctx, filepath.Join(goRoot, "bin", "go"), "test", "-c", "-vet=off", "-trimpath",
-		"-race="+strconv.FormatBool(build.DetectsRaces), "-overlay", overlayPath, "-o", executable, build.Package)
+		"-race="+strconv.FormatBool(build.DetectsRaces), "-tags="+build.Tags,
+		"-overlay", overlayPath, "-o", executable, build.Package)
 	command.Dir = moduleDirectory
 	command.Env = append(command.Environ(), "GOROOT="+goRoot, "GOTOOLCHAIN=local")
 	if output, err := command.CombinedOutput(); err != nil {

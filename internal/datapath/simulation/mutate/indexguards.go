@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 
@@ -12,6 +13,12 @@ import (
 const indexDirectory = "internal/s3/index/"
 
 func (guard guard) isInIndex() bool { return strings.HasPrefix(guard.path, indexDirectory) }
+
+// listIndexArguments gives each seed of this command its own range of the simulation's seeds, of which one must fail.
+func listIndexArguments(seed uint64) []string {
+	const seedCount = 1000
+	return []string{"-seed", fmt.Sprint(seed * seedCount), "-seeds", fmt.Sprint(seedCount), "-test.failfast"}
+}
 
 var firstIndexBuild sync.Once
 

@@ -102,7 +102,7 @@ func evaluateGuard(ctx context.Context, guard guard, options options) (row strin
 	for seed := options.firstSeed; seed < options.firstSeed+max(options.interleavingCount, 1); seed++ {
 		arguments := []string{"-test.run", "^" + guard.test + "$"}
 		if guard.isInIndex() {
-			arguments = append(arguments, "-seeds", "100", "-test.failfast")
+			arguments = append(arguments, listIndexArguments(seed)...)
 		} else if !guard.hasOwnTests() {
 			arguments = append(arguments, "-seed", fmt.Sprint(seed))
 		}
