@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -98,7 +97,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if !isMember {
 		return nil, fmt.Errorf("node name=%q is not in the cluster map", options.Name)
 	}
-	network, codec := peer.NewNetwork(ctx, self, options.Maps, options.Caller), erasure.NewCodec(clusterMap.Width)
+	network := peer.NewNetwork(ctx, self, options.Maps, options.Caller)
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	tracker := freshness.NewTracker()
 	node.feed = deletion.NewFeed(deletion.Options{
@@ -108,7 +107,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	var err error
 	if node.Local, err = localstore.Open(localstore.Options{
-		Blobs: options.Store, Network: network, Codec: codec, Clock: options.Clock, Logger: options.Logger,
+		Blobs: options.Store, Network: network, Clock: options.Clock, Logger: options.Logger,
 		OnDeletion:      func(ids []videoid.ID) { node.feed.Publish(ids) },
 		GetDurableEpoch: options.GetDurableEpoch, OnRelease: node.dropRebuilt,
 		GetPinDigest:      func(group uint32) wire.Digest { return node.Pins.GetDigest(group) },
@@ -133,8 +132,9 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	})
 	node.Reader = read.NewReader(read.Options{
 		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
-		HasReplica: node.Local.HasReplica, HasStartShards: codec.HasStartShards, CheckServable: node.checkServable,
-		Shedder: &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
+		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
+		HasStartShards: func(id videoid.ID) bool { return network.GetCodec(id.GetGroup()).HasStartShards(id) },
+		Shedder:        &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
 		Freshness: tracker, AwaitEvidence: node.lookups.AwaitEvidence,
 		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
 			return node.resolver.Resolve(ctx, request)
@@ -144,7 +144,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		},
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
-		Network: network, Local: node.Local, Codec: codec, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
+		Network: network, Local: node.Local, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
 		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Freshness: tracker, Shedder: node.Shedder, ShedCount: shedCount,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -153,7 +153,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	}
 	pacer := admission.NewPacer(options.GetSchedulingDelay)
 	replicator := replicate.NewReplicator(replicate.Options{
-		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Codec: codec, Logger: options.Logger, Registerer: options.Registerer,
+		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	node.Pins = pinstore.Open(pinstore.Options{
 		Network: network, Local: node.Local, Clock: options.Clock, HalfLife: options.HalfLife, Logger: options.Logger,
@@ -257,7 +257,7 @@ func (node *Node) announceReplayedTombstones() {
 func (node *Node) storeAnnouncedTombstones(ids []videoid.ID) {
 	view := node.Network.GetView()
 	node.Local.PutTombstones(slices.DeleteFunc(ids, func(id videoid.ID) bool {
-		if view.HoldsSlotIn(id.GetGroup(), view.GetAllSlots()) {
+		if view.HoldsSlotIn(id.GetGroup(), view.GetAllSlots(id.GetGroup())) {
 			return false
 		}
 		entry, _ := node.Local.Blobs.GetEntry(id)

@@ -102,7 +102,7 @@ func startLoopbackCluster(t testing.TB) *loopbackCluster {
 			background.Wait()
 		})
 	}
-	for slot := range cluster.clusterMap.GetAllSlots().All() {
+	for slot := range cluster.clusterMap.GetAllSlots(0).All() {
 		testsupport.WaitUntil(t, time.Minute, "a holder is ready", func() bool { return cluster.getHolder(slot).Local.Groups.IsReady(0) })
 	}
 	return cluster

@@ -47,7 +47,7 @@ func listReadClasses() []readClass {
 // prepareRound stores the videos of class, and returns the function that reads them through a node without a slot.
 func (cluster *loopbackCluster) prepareRound(t testing.TB, class readClass) (runRound func()) {
 	gateway := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *Node) bool {
-		return !node.Network.GetView().HoldsSlotIn(0, cluster.clusterMap.GetAllSlots())
+		return !node.Network.GetView().HoldsSlotIn(0, cluster.clusterMap.GetAllSlots(0))
 	})]
 	ids := make([]videoid.ID, class.videoCount)
 	forEachVideo := func(action func(index int) error) {
@@ -63,7 +63,7 @@ func (cluster *loopbackCluster) prepareRound(t testing.TB, class readClass) (run
 		ids[index], err = gateway.Upload(t.Context(), bytes.NewReader(content), 0)
 		return err
 	})
-	for slot := range cluster.clusterMap.GetPrimarySlots().All() {
+	for slot := range cluster.clusterMap.GetPrimarySlots(0).All() {
 		testsupport.WaitUntil(t, 2*time.Minute, "a primary has its replicas", func() bool {
 			return !slices.ContainsFunc(ids, func(id videoid.ID) bool { return !cluster.getHolder(slot).Local.HasReplica(id) })
 		})

@@ -57,11 +57,11 @@ func getVerificationOptions(id videoid.ID) peer.Options {
 func (node *Node) hasIntactStripe(ctx context.Context, id videoid.ID) bool {
 	view := node.Network.GetView()
 	intactSlots := verifyCurrentFragments(ctx, view, id, 0)
-	if intactSlots.Count() >= view.GetDataFragmentCount() {
+	if intactSlots.Count() >= view.GetDataFragmentCount(id.GetGroup()) {
 		return true
 	}
 	slotsByPreviousHolder := map[clustermap.NodeIndex]clustermap.SlotSet{}
-	for slot := range (view.GetAllSlots() &^ intactSlots).All() {
+	for slot := range (view.GetAllSlots(id.GetGroup()) &^ intactSlots).All() {
 		if previous := view.Groups[id.GetGroup()].Slots[slot].Previous; previous != clustermap.NoNode {
 			slotsByPreviousHolder[previous] = slotsByPreviousHolder[previous].With(slot)
 		}
@@ -74,23 +74,23 @@ func (node *Node) hasIntactStripe(ctx context.Context, id videoid.ID) bool {
 		if holding.Status == wire.StatusOK {
 			intactSlots |= holding.Fragments & slotsByPreviousHolder[holder]
 		}
-		if intactSlots.Count() >= view.GetDataFragmentCount() {
+		if intactSlots.Count() >= view.GetDataFragmentCount(id.GetGroup()) {
 			return true
 		}
 	}
 	// A handoff between the two inspections hides its fragment from both.
-	return ctx.Err() == nil && verifyCurrentFragments(ctx, view, id, intactSlots).Count() >= view.GetDataFragmentCount()
+	return ctx.Err() == nil && verifyCurrentFragments(ctx, view, id, intactSlots).Count() >= view.GetDataFragmentCount(id.GetGroup())
 }
 
 // verifyCurrentFragments returns intactSlots, plus the other slots whose current holders read their fragments back.
 func verifyCurrentFragments(
 	ctx context.Context, view peer.View, id videoid.ID, intactSlots clustermap.SlotSet,
 ) clustermap.SlotSet {
-	slots := view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots()&^intactSlots)
+	slots := view.GetResponsiveSlots(id.GetGroup(), view.GetAllSlots(id.GetGroup())&^intactSlots)
 	inspection := peer.NewInspection([]videoid.ID{id}, peer.SelectEach(slots), true)
 	// The acknowledged slots include those whose holders have no fragment.
 	inspection.IsSufficient = func(int, clustermap.SlotSet, clustermap.SlotSet) bool {
-		return intactSlots.Count() >= view.GetDataFragmentCount()
+		return intactSlots.Count() >= view.GetDataFragmentCount(id.GetGroup())
 	}
 	for target, holding := range inspection.Scatter(ctx, view, getVerificationOptions(id)) {
 		if holding.Status == wire.StatusOK && holding.Fragments.Has(target.Slot) {
@@ -104,7 +104,7 @@ func verifyCurrentFragments(
 func (node *Node) hasIntactReplica(ctx context.Context, id videoid.ID) bool {
 	view := node.Network.GetView()
 	for regionOffset := range clustermap.RegionCount {
-		candidateSlots := view.GetRegionCandidates((view.Region + regionOffset) % clustermap.RegionCount)
+		candidateSlots := view.GetRegionCandidates(id.GetGroup(), (view.Region+regionOffset)%clustermap.RegionCount)
 		for _, holder := range view.GetHolders(id.GetGroup(), view.GetResponsiveSlots(id.GetGroup(), candidateSlots)) {
 			if ctx.Err() == nil && isReplicaIntact(ctx, view, holder, id) {
 				return true

@@ -60,5 +60,5 @@ func checkStripeWidth(configuration config.Config) error {
 	if err != nil {
 		return err
 	}
-	return configuration.Stripe.CheckWidth(bootstrapMap.Width)
+	return configuration.Stripe.CheckWidth(bootstrapMap.UploadWidth)
 }

@@ -120,7 +120,7 @@ func (group *groupHolders) assessRisk(layout videoLayout) (health groupHealth) {
 		}
 		return durability.IsDurable(holders, requiredCount)
 	}
-	dataFragmentCount := group.clusterMap.GetDataFragmentCount()
+	dataFragmentCount := group.clusterMap.GetDataFragmentCount(group.number)
 	isDurableWithout := func(machine int) bool {
 		return areRecordsDurable(replicaRecord, 1, machine) || layout.hasRecord(markerRecord) &&
 			areRecordsDurable(fragmentRecord, dataFragmentCount, machine) && areRecordsDurable(replicaRecord|markerRecord, 1, machine)

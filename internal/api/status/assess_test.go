@@ -17,13 +17,13 @@ import (
 
 // buildSummaries returns the summaries of a group that has its target layout.
 func buildSummaries(clusterMap *clustermap.Map, committed, hot wire.Digest) []*wire.Summary {
-	summaries := make([]*wire.Summary, clusterMap.GetAllSlots().Count())
+	summaries := make([]*wire.Summary, clusterMap.GetAllSlots(0).Count())
 	for slot := range summaries {
 		summaries[slot] = &wire.Summary{IsSynced: true, Fragments: committed, FragmentIndexes: 1 << slot}
-		if clusterMap.GetCandidateSlots().Has(slot) {
+		if clusterMap.GetCandidateSlots(0).Has(slot) {
 			summaries[slot].CommitMarkers = committed
 		}
-		if clusterMap.GetPrimarySlots().Has(slot) {
+		if clusterMap.GetPrimarySlots(0).Has(slot) {
 			summaries[slot].Hot, summaries[slot].HotCount = hot, hot.Count
 		}
 	}
@@ -95,7 +95,7 @@ func TestTwoHoldersShort(t *testing.T) {
 			holdings := make([]wire.Holding, len(summaries))
 			for slot := range holdings {
 				if slot != 5 && (slot != 6 || video < 90-uncommittedCount) {
-					holdings[slot] = wire.Holding{IsCommitted: clusterMap.GetCandidateSlots().Has(slot), Fragments: 1 << slot}
+					holdings[slot] = wire.Holding{IsCommitted: clusterMap.GetCandidateSlots(0).Has(slot), Fragments: 1 << slot}
 				}
 			}
 			current.inspected = append(current.inspected, inspectedVideo{holdings: holdings})
@@ -138,10 +138,10 @@ func TestBulkDemotionIsNotDamage(t *testing.T) {
 			encodedCount := rapid.IntRange(100, 900).Draw(t, "encodedCount")
 			markerCount := rapid.IntRange(0, encodedCount-1).Draw(t, "markerCount")
 			summary.Fragments = digestRange(0, encodedCount)
-			if clusterMap.GetCandidateSlots().Has(slot) {
+			if clusterMap.GetCandidateSlots(0).Has(slot) {
 				summary.CommitMarkers = digestRange(0, markerCount)
 			}
-			if clusterMap.GetPrimarySlots().Has(slot) {
+			if clusterMap.GetPrimarySlots(0).Has(slot) {
 				summary.Hot = digestRange(markerCount, videoCount)
 				summary.HotCount = summary.Hot.Count
 			}
@@ -217,7 +217,7 @@ func TestUpperBoundAloneIsUnprovedAndNotAtRisk(t *testing.T) {
 func TestAtRiskBoundCoversVideosOutsideLargestDigest(t *testing.T) {
 	clusterMap := placementtest.CreateMap(t, 3, 4)
 	summaries := buildSummaries(clusterMap, wire.Digest{}, wire.Digest{})
-	for slot := range clusterMap.GetPrimarySlots().All() {
+	for slot := range clusterMap.GetPrimarySlots(0).All() {
 		summaries[slot].Hot = wire.Digest{Count: 2, Sum: 0b111 &^ (1 << (slot / 3))}
 	}
 	if health := assessSummaries(clusterMap, summaries, Report{RepairQueue: 1}); health.atRiskCount < 3 {

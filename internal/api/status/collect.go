@@ -28,7 +28,7 @@ type nodeReports map[clustermap.NodeIndex]nodeReport
 
 // countPromoted returns the most replicas of committed videos that one candidate of group has.
 func (reports nodeReports) countPromoted(clusterMap *clustermap.Map, group uint32) (promotedCount int) {
-	for slot := range clusterMap.GetCandidateSlots().All() {
+	for slot := range clusterMap.GetCandidateSlots(group).All() {
 		promotedCount = max(promotedCount, reports[clusterMap.Groups[group].Slots[slot].Node].PromotedCounts[group])
 	}
 	return promotedCount

@@ -121,7 +121,7 @@ func (group *groupHolders) assessSummaries(reports nodeReports, silentCandidates
 		promotedCount = reports.countPromoted(group.clusterMap, group.number)
 	}
 	switch {
-	case silentCandidates == group.clusterMap.GetCandidateSlots() && overall.hotCount+overall.committedCount == 0:
+	case silentCandidates == group.clusterMap.GetCandidateSlots(group.number) && overall.hotCount+overall.committedCount == 0:
 		return group.assessTier(digests, fragmentRecord).groupHealth, nil
 	case !group.hasStaleSlotList() && !overall.needsRecords(promotedCount):
 		return overall.groupHealth, nil
@@ -378,7 +378,7 @@ func (comparison *comparison) compareCommittedVideos(ctx context.Context, bucket
 	comparison.inspected = append(comparison.inspected, videos...)
 	var remainder estimate
 	for _, member := range comparison.holders {
-		if member.hasStalledDisk && comparison.clusterMap.GetCandidateSlots().Has(member.slot) { // It has listed nothing.
+		if member.hasStalledDisk && comparison.clusterMap.GetCandidateSlots(comparison.number).Has(member.slot) { // It has listed nothing.
 			remainder.silentCandidates = remainder.silentCandidates.With(member.slot)
 		}
 	}

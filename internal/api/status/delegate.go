@@ -95,10 +95,10 @@ func decodeHolders(clusterMap *clustermap.Map, encoded wire.ComparedGroup) (*gro
 	}
 	group := &groupHolders{clusterMap: clusterMap, number: encoded.Group, healths: map[string]groupHealth{}}
 	for _, described := range encoded.Holders {
-		if uint(described.Node) >= uint(len(clusterMap.Nodes)) || uint(described.Slot) >= uint(clusterMap.GetAllSlots().Count()) {
+		if uint(described.Node) >= uint(len(clusterMap.Nodes)) || uint(described.Slot) >= uint(clusterMap.GetAllSlots(group.number).Count()) {
 			return nil, fmt.Errorf("compare groups: node=%d slot=%d is not in the map of epoch=%d", described.Node, described.Slot, clusterMap.Epoch)
 		}
-		member := newHolder(clusterMap, described.Node, described.Slot, described.IsPrevious)
+		member := newHolder(clusterMap, encoded.Group, described.Node, described.Slot, described.IsPrevious)
 		member.summary, member.hasVisibleFault, member.hasStalledDisk = described.Summary, described.HasVisibleFault, described.HasStalledDisk
 		if !described.IsServing {
 			member.served = 0

@@ -136,7 +136,7 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 			case isEmpty && (!isTarget || member.served == 0):
 			case !member.hasVisibleFault && !isTarget && record == replicaRecord:
 				result.hasUninspectedReplicas, result.precision = true, precisionNone
-				result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots()
+				result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots(group.number)
 			case !member.hasVisibleFault && (record != fragmentRecord || !digests[index].isFragmentDifferenceFault):
 				result.isUnproved, result.precision = true, precisionNone
 				if isTarget {
@@ -148,7 +148,7 @@ func (group *groupHolders) assessTier(digests []holderDigests, records ...record
 					missingCount = max(missingCount, int(expected.Count)-int(digest.Count))
 				}
 				if record == records[0] && !isEmpty && digest != expected { // It may have videos that no other holder has.
-					result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots()
+					result.silentCandidates = result.silentCandidates.With(member.slot) & group.clusterMap.GetCandidateSlots(group.number)
 					result.hasUninspectedReplicas, result.precision = result.hasUninspectedReplicas || record == replicaRecord, precisionNone
 					if !slices.Contains(otherSets, digest) {
 						otherSets = append(otherSets, digest)

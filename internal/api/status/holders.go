@@ -43,22 +43,22 @@ type groupHolders struct {
 func listHolders(clusterMap *clustermap.Map, number uint32) *groupHolders {
 	group := &groupHolders{clusterMap: clusterMap, number: number, healths: map[string]groupHealth{}}
 	for slot, nodes := range clusterMap.Groups[number].Slots {
-		group.holders = append(group.holders, newHolder(clusterMap, nodes.Node, slot, false))
+		group.holders = append(group.holders, newHolder(clusterMap, number, nodes.Node, slot, false))
 		if nodes.Previous != clustermap.NoNode {
-			group.holders = append(group.holders, newHolder(clusterMap, nodes.Previous, slot, true))
+			group.holders = append(group.holders, newHolder(clusterMap, number, nodes.Previous, slot, true))
 		}
 	}
 	return group
 }
 
-func newHolder(clusterMap *clustermap.Map, node clustermap.NodeIndex, slot int, isPrevious bool) holder {
+func newHolder(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex, slot int, isPrevious bool) holder {
 	member := holder{node: node, slot: slot, isPrevious: isPrevious, served: fragmentRecord}
-	if clusterMap.GetCandidateSlots().Has(slot) {
+	if clusterMap.GetCandidateSlots(group).Has(slot) {
 		member.served |= markerRecord | replicaRecord
 	}
 	if !isPrevious {
 		member.committedTarget = member.served &^ replicaRecord
-		if clusterMap.GetPrimarySlots().Has(slot) {
+		if clusterMap.GetPrimarySlots(group).Has(slot) {
 			member.hotTarget = replicaRecord
 		}
 	}
@@ -67,7 +67,7 @@ func newHolder(clusterMap *clustermap.Map, node clustermap.NodeIndex, slot int, 
 
 // markFaults completes the holders once they have their summaries, and returns a health without any video.
 func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) {
-	candidates := group.clusterMap.GetCandidateSlots()
+	candidates := group.clusterMap.GetCandidateSlots(group.number)
 	health.blocked, health.silentCandidates = group.findBlockedSlots(reports), candidates
 	for index := range group.holders {
 		member := &group.holders[index]
@@ -94,7 +94,7 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 func (group *groupHolders) getCandidateSummaries() map[clustermap.NodeIndex]wire.Summary {
 	summaries := map[clustermap.NodeIndex]wire.Summary{}
 	for _, member := range group.holders {
-		if member.summary == nil || !group.clusterMap.GetCandidateSlots().Has(member.slot) {
+		if member.summary == nil || !group.clusterMap.GetCandidateSlots(group.number).Has(member.slot) {
 			continue
 		}
 		summary := *member.summary

@@ -99,7 +99,7 @@ func (reader *inventoryReader) fetchBucketDigests(ctx context.Context, records r
 
 // canListVideos reports whether a holder may have replicas or commit markers.
 func (reader *inventoryReader) canListVideos(member holder) bool {
-	return reader.clusterMap.GetCandidateSlots().Has(member.slot) || member.summary.HotCount+member.summary.CommitMarkers.Count > 0
+	return reader.clusterMap.GetCandidateSlots(reader.number).Has(member.slot) || member.summary.HotCount+member.summary.CommitMarkers.Count > 0
 }
 
 // listing is a request for the holders of a group.

@@ -133,7 +133,7 @@ func explainMissingSlots(view peer.View, group uint32, missing clustermap.SlotSe
 // queryCandidates asks the previous holders before the current ones, so that a record which is handed
 // off meanwhile is in one of the two replies.
 func queryCandidates(ctx context.Context, view peer.View, request *wire.ListVideosRequest) (replies []peer.Reply[wire.ListVideosResponse]) {
-	holders, currentCount := view.GetHolders(request.Group, view.GetCandidateSlots()), view.GetCandidateSlots().Count()
+	holders, currentCount := view.GetHolders(request.Group, view.GetCandidateSlots(request.Group)), view.GetCandidateSlots(request.Group).Count()
 	for _, nodes := range [][]clustermap.NodeIndex{holders[currentCount:], holders[:currentCount]} {
 		replies = slices.AppendSeq(replies, peer.Broadcast(ctx, view, wire.ListVideos, peer.BuildRequests(nodes, request),
 			peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}))
@@ -144,7 +144,7 @@ func queryCandidates(ctx context.Context, view peer.View, request *wire.ListVide
 // findMissingSlots returns the slots of which answers may lack a video. During a move, the slot's two holders together
 // have its videos, unless either has lost records, or the previous one was given up as down.
 func findMissingSlots(clusterMap *clustermap.Map, group uint32, answers map[clustermap.NodeIndex]*wire.ListVideosResponse) (missing clustermap.SlotSet) {
-	for slot := range clusterMap.GetCandidateSlots().All() {
+	for slot := range clusterMap.GetCandidateSlots(group).All() {
 		holders := clusterMap.Groups[group].Slots[slot]
 		switch current, previous := answers[holders.Node], answers[holders.Previous]; {
 		case current == nil || !current.IsVerified:

@@ -12,7 +12,7 @@ func TestUnverifiedAnswerDoesNotCountTowardListing(t *testing.T) {
 	const unverifiedSlot = 4
 	clusterMap := placementtest.CreateMap(t, 3, 4)
 	answers := map[clustermap.NodeIndex]*wire.ListVideosResponse{}
-	for slot := range clusterMap.GetCandidateSlots().All() {
+	for slot := range clusterMap.GetCandidateSlots(0).All() {
 		answers[clusterMap.Groups[0].Slots[slot].Node] = &wire.ListVideosResponse{IsSynced: true, IsVerified: slot != unverifiedSlot}
 	}
 	if actual := findMissingSlots(clusterMap, 0, answers); actual != 1<<unverifiedSlot {

@@ -65,10 +65,10 @@ func inspectPlacement(ctx context.Context, view peer.View, id videoid.ID) (Place
 		return Placement{}, wire.ErrStale
 	}
 	placement := Placement{
-		Tier: TierHot, SizeBytes: id.GetSizeBytes(), DataFragments: view.GetDataFragmentCount(), TotalFragments: view.GetAllSlots().Count(),
+		Tier: TierHot, SizeBytes: id.GetSizeBytes(), DataFragments: view.GetDataFragmentCount(id.GetGroup()), TotalFragments: view.GetAllSlots(id.GetGroup()).Count(),
 		Replicas: []Location{}, Fragments: []FragmentLocation{},
 	}
-	requests := peer.BuildRequests(view.GetHolders(id.GetGroup(), view.GetAllSlots()), &wire.InspectRequest{IDs: []videoid.ID{id}})
+	requests := peer.BuildRequests(view.GetHolders(id.GetGroup(), view.GetAllSlots(id.GetGroup())), &wire.InspectRequest{IDs: []videoid.ID{id}})
 	isCommitted, isSilent := false, map[clustermap.NodeIndex]bool{}
 	var found clustermap.SlotSet
 	for reply := range peer.Broadcast(ctx, view, wire.Inspect, requests, peer.Options{Timeout: callTimeout}) {
@@ -100,7 +100,7 @@ func inspectPlacement(ctx context.Context, view peer.View, id videoid.ID) (Place
 	}
 	// Fragments without any replica belong to a committed stripe, even if no holder of its marker answers.
 	if isCommitted || found != 0 && len(placement.Replicas) == 0 {
-		placement.addAbsentFragments(view.Map, view.Groups[id.GetGroup()].Slots, view.GetAllSlots()&^found, isSilent)
+		placement.addAbsentFragments(view.Map, view.Groups[id.GetGroup()].Slots, view.GetAllSlots(id.GetGroup())&^found, isSilent)
 	}
 	placement.UnreadableReason = placement.explainUnreadable(found.Count())
 	for _, locations := range [][]Location{placement.Replicas, placement.UnreachableHolders} {

@@ -29,7 +29,7 @@ func assessFaults(clusterMap *clustermap.Map, getFaults func(holder) holderFault
 	for index, member := range statusGroup.holders {
 		faults := getFaults(member)
 		isEmpty := faults.isReplaced || !member.isPrevious && clusterMap.Groups[0].Slots[member.slot].Previous != clustermap.NoNode
-		hasReplica, isHidden := !isEmpty && clusterMap.GetPrimarySlots().Has(member.slot), faults.isStopped || faults.hasFailedVolume || faults.hasStalledDisk
+		hasReplica, isHidden := !isEmpty && clusterMap.GetPrimarySlots(0).Has(member.slot), faults.isStopped || faults.hasFailedVolume || faults.hasStalledDisk
 		outcome.hasUnreachableReplica = outcome.hasUnreachableReplica || hasReplica && isHidden
 		if faults.isStopped {
 			continue
@@ -99,7 +99,7 @@ func TestVerdictsAreNeverSaferThanUnreachableRecords(t *testing.T) {
 					return rapid.SampledFrom(anyFaults).Draw(t, "faults")
 				case member.slot == lastSlot && member.isPrevious == movingSlots.Has(lastSlot):
 					return rapid.SampledFrom(hidingFaults).Draw(t, "lastHolderFaults")
-				case clusterMap.GetPrimarySlots().Has(member.slot):
+				case clusterMap.GetPrimarySlots(0).Has(member.slot):
 					return replaced
 				}
 				return holderFaults{}

@@ -110,5 +110,5 @@ func (group *groupHolders) markRemovals(reports nodeReports, isRemoved map[clust
 			complete = complete.With(member.slot)
 		}
 	}
-	return group.clusterMap.GetCandidateSlots() &^ (answered & complete)
+	return group.clusterMap.GetCandidateSlots(group.number) &^ (answered & complete)
 }

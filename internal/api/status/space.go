@@ -49,7 +49,7 @@ func countUploadGroups(clusterMap *clustermap.Map, reports nodeReports, healths 
 			continue
 		}
 		var writable clustermap.SlotSet
-		for slot := range clusterMap.GetCandidateSlots().All() {
+		for slot := range clusterMap.GetCandidateSlots(uint32(index)).All() {
 			if report, isReachable := reports[group.Slots[slot].Node]; isReachable && report.hasWorkingDisk() && !report.isFull() {
 				writable = writable.With(slot)
 			}

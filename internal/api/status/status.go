@@ -106,7 +106,7 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	members := view.ListMembers()
 	cluster := Cluster{
 		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
-		StripeWidth: view.Width, IsDemotionPaused: view.IsDemotionPaused, FormatVersion: view.FormatVersion,
+		StripeWidth: view.UploadWidth, IsDemotionPaused: view.IsDemotionPaused, FormatVersion: view.FormatVersion,
 	}
 	if mapErr != nil {
 		cluster.UnassessedGroups = 1 // The map that could not be fetched may have other groups or holders.
@@ -124,8 +124,8 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
 	cluster.markUnrestartableNodes()
 	cluster.Cells = summarizeCells(view.Map, members, reports)
-	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount())/float64(view.GetAllSlots().Count()) +
-		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots().Count())
+	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount(0))/float64(view.GetAllSlots(0).Count()) +
+		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots(0).Count())
 	if videoBytes > 0 {
 		cluster.StorageRatio = float64(cluster.Totals.FastBytes+cluster.Totals.CapacityBytes) / videoBytes
 	}

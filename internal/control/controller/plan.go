@@ -91,7 +91,7 @@ func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.
 		Epoch: current.Epoch, NextEpoch: next.Epoch, Nodes: []protocol.NodeChange{},
 		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount,
 	}
-	slotCount := len(current.Groups) * clustermap.RegionCount * current.Width
+	slotCount := len(current.Groups) * clustermap.RegionCount * current.UploadWidth
 	summary.MovedShare = float64(summary.MoveCount+summary.DeferredMoveCount) / float64(slotCount)
 	changes := make([]protocol.NodeChange, len(next.Nodes))
 	for _, move := range plan.Moves {

@@ -32,7 +32,7 @@ type NodeOverview struct {
 // DescribeMap summarizes current.
 func DescribeMap(current *clustermap.Map) Overview {
 	overview := Overview{
-		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.Width,
+		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.UploadWidth,
 		GroupCount: len(current.Groups), CellCount: current.GetCellCount(), IsDemotionPaused: current.IsDemotionPaused,
 		FormatVersion: current.FormatVersion,
 	}

@@ -42,7 +42,7 @@ func TestDefaultStripeWidthFitsTheSmallestRegion(t *testing.T) {
 		deployment, err := CreateCluster(topology, t.TempDir(), "")
 		testsupport.RequireSuccess(t, err)
 		_, clusterMap := loadProcess(t, deployment.Processes[0].Directory)
-		if actual, expected := deployment.StripeLayout, testCase.expected; clusterMap.Width != expected.Width || actual.Width != expected.Width ||
+		if actual, expected := deployment.StripeLayout, testCase.expected; clusterMap.UploadWidth != expected.Width || actual.Width != expected.Width ||
 			math.Abs(actual.StorageRatio-expected.StorageRatio) > 1e-9 || actual.SpareMachineCount != expected.SpareMachineCount {
 			t.Errorf("machineCounts=%v actual=%+v expected=%+v", testCase.machineCounts, actual, expected)
 		}

@@ -62,8 +62,8 @@ func TestExampleYieldsSelfContainedDirectories(t *testing.T) {
 		t.Errorf("configuration=%+v", configuration)
 	}
 	index, _ := clusterMap.FindNode(configuration.Name)
-	if node := clusterMap.Nodes[index]; clusterMap.Width != 3 || node.Weight != 200 || node.Address != "east-3.example.com:7002" || node.URL != "https://east-3.example.com:7000" {
-		t.Errorf("width=%d node=%+v", clusterMap.Width, node)
+	if node := clusterMap.Nodes[index]; clusterMap.UploadWidth != 3 || node.Weight != 200 || node.Address != "east-3.example.com:7002" || node.URL != "https://east-3.example.com:7000" {
+		t.Errorf("width=%d node=%+v", clusterMap.UploadWidth, node)
 	}
 	configuration, _ = loadProcess(t, GetControllerDirectory(outputDirectory, "west-0.example.com-controller"))
 	if configuration.Controller.PeerListenAddress != ":7004" || configuration.Controller.MetricsListenAddress != ":7005" ||

@@ -37,8 +37,8 @@ func countMachinesOfSmallestRegion(cluster placement.ClusterSpec) int {
 
 func describeStripeLayout(cluster placement.ClusterSpec, clusterMap *clustermap.Map) StripeLayout {
 	return StripeLayout{
-		Width:             clusterMap.Width,
-		StorageRatio:      float64(clustermap.RegionCount*clusterMap.Width) / float64(clusterMap.GetDataFragmentCount()),
-		SpareMachineCount: countMachinesOfSmallestRegion(cluster) - clusterMap.Width,
+		Width:             clusterMap.UploadWidth,
+		StorageRatio:      float64(clustermap.RegionCount*clusterMap.UploadWidth) / float64(clustermap.CountDataFragments(clusterMap.UploadWidth)),
+		SpareMachineCount: countMachinesOfSmallestRegion(cluster) - clusterMap.UploadWidth,
 	}
 }

@@ -2,8 +2,8 @@
 // each placement group, the node that holds each slot.
 //
 // Invariants, all checked by Map.Validate:
-//   - A group has Width slots per region. Slot i holds fragment i, and the first
-//     CandidateCount slots of a region are its replica candidates.
+//   - A group has the same number of slots in each region: its width, which never changes.
+//     Slot i holds fragment i, and the first CandidateCount slots of a region are its replica candidates.
 //   - The current and previous holders of a group are on distinct machines, in
 //     the slot's region and in the group's cell.
 //   - A machine belongs to one region. Its nodes may belong to different cells.
@@ -119,9 +119,17 @@ type Group struct {
 	// Version is the epoch at which any Slot.Node last changed. Ending a move
 	// does not change it.
 	Version Epoch
-	// Slots is indexed by region*Width+position. Successive maps share the
+	// Slots is indexed by region*width+position. Successive maps share the
 	// backing array of an unchanged group.
 	Slots []Slot
+}
+
+// GetWidth returns the number of slots per region.
+func (g *Group) GetWidth() int { return len(g.Slots) / RegionCount }
+
+// GetSlotsInRegion returns the part of Slots that lies in region.
+func (g *Group) GetSlotsInRegion(region int) []Slot {
+	return g.Slots[region*g.GetWidth():][:g.GetWidth()]
 }
 
 // Map is one epoch of the cluster's membership and placement.
@@ -129,7 +137,7 @@ type Map struct {
 	ClusterID        string
 	Epoch            Epoch
 	FormatVersion    FormatVersion
-	Width            int
+	UploadWidth      int // the width of the groups that take uploads; stored videos have that of GetWidth
 	Regions          [RegionCount]string
 	Machines         []string
 	Nodes            []Node
@@ -147,7 +155,7 @@ type Map struct {
 // Clone returns a deep copy that may be modified until its first query.
 func (m *Map) Clone() *Map {
 	clone := m.cloneSharingSlots()
-	slots := make([]Slot, 0, len(m.Groups)*RegionCount*m.Width)
+	slots := make([]Slot, 0, len(m.Groups)*RegionCount*m.UploadWidth)
 	for index := range clone.Groups {
 		start := len(slots)
 		slots = append(slots, clone.Groups[index].Slots...)
@@ -162,7 +170,7 @@ func (m *Map) cloneSharingSlots() *Map {
 		ClusterID:        m.ClusterID,
 		Epoch:            m.Epoch,
 		FormatVersion:    m.FormatVersion,
-		Width:            m.Width,
+		UploadWidth:      m.UploadWidth,
 		Regions:          m.Regions,
 		Machines:         slices.Clone(m.Machines),
 		Nodes:            slices.Clone(m.Nodes),

@@ -44,20 +44,20 @@ func planChange(t testing.TB, m *clustermap.Map, change placement.Change) *clust
 }
 
 func TestSlotSets(t *testing.T) {
-	m := &clustermap.Map{Width: 4}
+	m := &clustermap.Map{UploadWidth: 4}
 	for name, testCase := range map[string]struct {
 		actual   clustermap.SlotSet
 		expected []int
 	}{
-		"region":     {m.GetRegionSlots(1), []int{4, 5, 6, 7}},
-		"candidates": {m.GetCandidateSlots(), []int{0, 1, 2, 4, 5, 6, 8, 9, 10}},
-		"primaries":  {m.GetPrimarySlots().Without(4).Without(3).With(62), []int{0, 1, 5, 8, 9, 62}},
+		"region":     {m.GetRegionSlots(0, 1), []int{4, 5, 6, 7}},
+		"candidates": {m.GetCandidateSlots(0), []int{0, 1, 2, 4, 5, 6, 8, 9, 10}},
+		"primaries":  {m.GetPrimarySlots(0).Without(4).Without(3).With(62), []int{0, 1, 5, 8, 9, 62}},
 	} {
 		if actual := slices.Collect(testCase.actual.All()); !slices.Equal(actual, testCase.expected) || testCase.actual.Count() != len(actual) {
 			t.Errorf("%s: actual=%v expected=%v", name, actual, testCase.expected)
 		}
 	}
-	if all := (&clustermap.Map{Width: clustermap.MaxWidth}).GetAllSlots(); all.Count() != 63 || all.Has(63) {
+	if all := (&clustermap.Map{UploadWidth: clustermap.MaxWidth}).GetAllSlots(0); all.Count() != 63 || all.Has(63) {
 		t.Errorf("all slots at the maximum width: %b", all)
 	}
 }
@@ -71,16 +71,16 @@ func TestEpochsOrderByGenerationFirst(t *testing.T) {
 
 func TestDurabilityOfSlotSets(t *testing.T) {
 	m := createMap(t, 9, 10)
-	all, primaries := m.GetAllSlots(), m.GetPrimarySlots()
+	all, primaries := m.GetAllSlots(0), m.GetPrimarySlots(0)
 	for name, isCorrect := range map[string]bool{
 		"five primaries":          m.AreReplicasDurable(5, primaries.Without(0)),
 		"four primaries":          !m.AreReplicasDurable(5, primaries.Without(0).Without(9)),
-		"3+3":                     m.AreReplicasDurable(5, m.GetCandidateSlots()&^m.GetRegionSlots(1)),
+		"3+3":                     m.AreReplicasDurable(5, m.GetCandidateSlots(0)&^m.GetRegionSlots(0, 1)),
 		"26 fragments":            m.IsStripeDurable(5, all.Without(3)),
 		"25 fragments":            !m.IsStripeDurable(5, all.Without(3).Without(26)),
-		"bits beyond the group":   !m.IsStripeDurable(5, ^m.GetRegionSlots(2)),
-		"region and two missing":  m.IsWithinFaultBudget(5, m.GetRegionSlots(2).With(0).With(9)),
-		"region and three absent": !m.IsWithinFaultBudget(5, m.GetRegionSlots(2).With(0).With(1).With(9)),
+		"bits beyond the group":   !m.IsStripeDurable(5, ^m.GetRegionSlots(0, 2)),
+		"region and two missing":  m.IsWithinFaultBudget(5, m.GetRegionSlots(0, 2).With(0).With(9)),
+		"region and three absent": !m.IsWithinFaultBudget(5, m.GetRegionSlots(0, 2).With(0).With(1).With(9)),
 	} {
 		if !isCorrect {
 			t.Errorf("%s: wrong result", name)
@@ -146,7 +146,7 @@ func TestValidateNamesTheViolation(t *testing.T) {
 	valid := createMap(t, 3, 4)
 	for expectedMessage, modify := range map[string]func(*clustermap.Map){
 		"cluster ID":          func(m *clustermap.Map) { m.ClusterID = "" },
-		"width=22":            func(m *clustermap.Map) { m.Width = 22 },
+		"width=22":            func(m *clustermap.Map) { m.UploadWidth = 22 },
 		"distinct":            func(m *clustermap.Map) { m.Regions[2] = "east" },
 		"not unique":          func(m *clustermap.Map) { m.Controllers[0].Name = "east-0" },
 		"region=3":            func(m *clustermap.Map) { m.Nodes[0].Region = 3 },

@@ -51,11 +51,11 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 		return nil, d.err
 	}
 	if baseEpoch != base.Epoch || expectedChecksum != actualChecksum ||
-		(magic == magicDelta && (m.ClusterID != base.ClusterID || m.Width != base.Width)) {
+		(magic == magicDelta && (m.ClusterID != base.ClusterID || m.UploadWidth != base.UploadWidth)) {
 		return nil, fmt.Errorf("%w: its base has clusterID=%q epoch=%d checksum=%08x, this map has clusterID=%q epoch=%d checksum=%08x",
 			ErrBaseMismatch, m.ClusterID, baseEpoch, expectedChecksum, base.ClusterID, base.Epoch, actualChecksum)
 	}
-	slotCount := RegionCount * m.Width
+	slotCount := RegionCount * m.UploadWidth
 	m.Machines = readList(d, base.Machines, func(machine *string) { *machine = d.readString() })
 	m.Nodes = readList(d, base.Nodes, d.readNode)
 	m.Controllers = readList(d, base.Controllers, d.readController)
@@ -143,7 +143,7 @@ func readList[T any](d *decoder, base []T, readElement func(*T)) []T {
 }
 
 func (d *decoder) readHeader() *Map {
-	m := &Map{ClusterID: d.readString(), Epoch: Epoch(d.readUint(math.MaxUint64)), Width: d.readInt(MaxWidth)}
+	m := &Map{ClusterID: d.readString(), Epoch: Epoch(d.readUint(math.MaxUint64)), UploadWidth: d.readInt(MaxWidth)}
 	for region := range m.Regions {
 		m.Regions[region] = d.readString()
 	}

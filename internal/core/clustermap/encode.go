@@ -61,7 +61,7 @@ func encodeMap(magic string, base, target *Map) []byte {
 	}
 	e.writeStrings(target.ClusterID)
 	e.writeUint(uint64(target.Epoch))
-	e.writeInts(target.Width)
+	e.writeInts(target.UploadWidth)
 	e.writeStrings(target.Regions[:]...)
 	e.writeBool(target.IsDemotionPaused)
 	writeList(e, base.Machines, target.Machines, isEqual, func(_, machine string) { e.writeStrings(machine) })

@@ -49,7 +49,7 @@ func TestEncodingRoundTrips(t *testing.T) {
 
 // Maps are persisted, so every release must read and write these bytes.
 func TestFormatVersion1IsStable(t *testing.T) {
-	m := &clustermap.Map{ClusterID: "c", Epoch: 2, Width: 3, Regions: [3]string{"x", "y", "z"}, IsDemotionPaused: true}
+	m := &clustermap.Map{ClusterID: "c", Epoch: 2, UploadWidth: 3, Regions: [3]string{"x", "y", "z"}, IsDemotionPaused: true}
 	m.FormatVersion = clustermap.FormatVersion1
 	m.Controllers = []clustermap.Controller{{Name: "k", Region: 1, PeerURL: "p"}}
 	m.Groups = []clustermap.Group{{UploadWeight: 100, Created: 1, Version: 2}}
@@ -117,7 +117,7 @@ func checkUsable(t *testing.T, m *clustermap.Map) {
 	}
 	for node := range clustermap.NodeIndex(len(m.Nodes)) {
 		for _, group := range append(m.GetNodeGroups(node), m.SampleUploadGroup(node, rand.New(rand.NewPCG(1, 2)))) {
-			if !m.IsStripeDurable(group, m.GetAllSlots()) {
+			if !m.IsStripeDurable(group, m.GetAllSlots(0)) {
 				t.Fatalf("accepted map has a group that is not durable: group=%d", group)
 			}
 		}
@@ -173,7 +173,7 @@ func BenchmarkMapOf2400Nodes(b *testing.B) {
 	})
 	b.Run("IsStripeDurable", func(b *testing.B) {
 		for b.Loop() {
-			m.IsStripeDurable(0, m.GetAllSlots())
+			m.IsStripeDurable(0, m.GetAllSlots(0))
 		}
 	})
 }

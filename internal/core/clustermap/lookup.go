@@ -76,11 +76,11 @@ func (m *Map) GetNodeGroups(node NodeIndex) []uint32 {
 
 func (m *Map) scanNodeGroups(node NodeIndex) []uint32 {
 	var groups []uint32
-	cell, start := m.Nodes[node].Cell, m.Nodes[node].Region*m.Width
+	cell, region := m.Nodes[node].Cell, m.Nodes[node].Region
 	isHeld := func(slot Slot) bool { return slot.Node == node || slot.Previous == node }
 	for index := range m.Groups {
 		group := &m.Groups[index]
-		if group.Cell == cell && slices.ContainsFunc(group.Slots[start:start+m.Width], isHeld) {
+		if group.Cell == cell && slices.ContainsFunc(group.GetSlotsInRegion(region), isHeld) {
 			groups = append(groups, uint32(index))
 		}
 	}

@@ -33,30 +33,45 @@ func (s SlotSet) All() iter.Seq[int] {
 	}
 }
 
-// GetDataFragmentCount returns k, the number of fragments that decode a stripe.
-// It leaves one machine of slack after the loss of a region plus two machines.
-func (m *Map) GetDataFragmentCount() int { return 2*m.Width - 3 }
-
-// GetRegionSlots returns the slots of region.
-func (m *Map) GetRegionSlots(region int) SlotSet {
-	return (1<<m.Width - 1) << (region * m.Width)
+// GetWidth returns the number of slots that group has in each region. It never changes. An ID can name a group of a
+// newer map: the result is then UploadWidth, an estimate that must not decide anything about stored records.
+func (m *Map) GetWidth(group uint32) int {
+	if int(group) >= len(m.Groups) {
+		return m.UploadWidth
+	}
+	return m.Groups[group].GetWidth()
 }
 
-// GetAllSlots returns the slots of every region.
-func (m *Map) GetAllSlots() SlotSet { return m.getLeadingSlots(m.Width) }
+// GetSlotRegion returns the region of a slot of group.
+func (m *Map) GetSlotRegion(group uint32, slot int) int { return slot / m.GetWidth(group) }
 
-// GetCandidateSlots returns the first CandidateCount slots of every region.
-func (m *Map) GetCandidateSlots() SlotSet { return m.getLeadingSlots(CandidateCount) }
+// GetDataFragmentCount returns k, the number of fragments that decode a stripe of group.
+func (m *Map) GetDataFragmentCount(group uint32) int { return CountDataFragments(m.GetWidth(group)) }
 
-// GetPrimarySlots returns the first PrimaryCount slots of every region.
-func (m *Map) GetPrimarySlots() SlotSet { return m.getLeadingSlots(PrimaryCount) }
+// CountDataFragments returns k for a stripe of width fragments per region.
+// It leaves one machine of slack after the loss of a region plus two machines.
+func CountDataFragments(width int) int { return 2*width - 3 }
 
-func (m *Map) getLeadingSlots(count int) SlotSet {
-	var slots SlotSet
-	for region := range RegionCount {
-		slots |= (1<<count - 1) << (region * m.Width)
-	}
-	return slots
+// GetRegionSlots returns the slots of group in region.
+func (m *Map) GetRegionSlots(group uint32, region int) SlotSet {
+	width := m.GetWidth(group)
+	return (1<<width - 1) << (region * width)
+}
+
+// GetAllSlots returns the slots of group in every region.
+func (m *Map) GetAllSlots(group uint32) SlotSet { return 1<<(RegionCount*m.GetWidth(group)) - 1 }
+
+// GetCandidateSlots returns the first CandidateCount slots of group in every region.
+func (m *Map) GetCandidateSlots(group uint32) SlotSet {
+	return m.getLeadingSlots(group, CandidateCount)
+}
+
+// GetPrimarySlots returns the first PrimaryCount slots of group in every region.
+func (m *Map) GetPrimarySlots(group uint32) SlotSet { return m.getLeadingSlots(group, PrimaryCount) }
+
+func (m *Map) getLeadingSlots(group uint32, count int) SlotSet {
+	width, leading := m.GetWidth(group), SlotSet(1)<<count-1
+	return leading | leading<<width | leading<<(2*width)
 }
 
 // FindSlot returns the slot of group whose current holder is node. It returns
@@ -65,10 +80,11 @@ func (m *Map) FindSlot(group uint32, node NodeIndex) (slot int, ok bool) {
 	if int(group) >= len(m.Groups) || !m.hasNode(node) {
 		return 0, false
 	}
-	start := m.Nodes[node].Region * m.Width
-	for position, candidate := range m.Groups[group].Slots[start : start+m.Width] {
+	region := m.Nodes[node].Region
+	slots := m.Groups[group].GetSlotsInRegion(region)
+	for position, candidate := range slots {
 		if candidate.Node == node {
-			return start + position, true
+			return region*len(slots) + position, true
 		}
 	}
 	return 0, false
@@ -91,7 +107,7 @@ func (m *Map) AreReplicasDurable(group uint32, slots SlotSet) bool {
 // in slots satisfies the durability rule.
 func (m *Map) IsStripeDurable(group uint32, slots SlotSet) bool {
 	var buffer [RegionCount * MaxWidth]durability.Holder
-	return durability.IsDurable(m.appendHolders(buffer[:0], group, slots), m.GetDataFragmentCount())
+	return durability.IsDurable(m.appendHolders(buffer[:0], group, slots), m.GetDataFragmentCount(group))
 }
 
 // IsWithinFaultBudget reports whether one region plus two machines cover the

@@ -21,8 +21,8 @@ func (m *Map) validateHeader() error {
 	if m.ClusterID == "" {
 		return errors.New("cluster ID is empty")
 	}
-	if m.Width < MinWidth || m.Width > MaxWidth {
-		return fmt.Errorf("width=%d is outside [%d, %d]", m.Width, MinWidth, MaxWidth)
+	if m.UploadWidth < MinWidth || m.UploadWidth > MaxWidth {
+		return fmt.Errorf("width=%d is outside [%d, %d]", m.UploadWidth, MinWidth, MaxWidth)
 	}
 	for index, region := range m.Regions {
 		if region == "" || slices.Contains(m.Regions[:index], region) {
@@ -100,14 +100,14 @@ func (m *Map) validateGroups() error {
 }
 
 func (m *Map) validateGroup(group *Group, lastGroupByMachine []*Group) error {
-	if len(group.Slots) != RegionCount*m.Width {
-		return fmt.Errorf("slotCount=%d, expected %d", len(group.Slots), RegionCount*m.Width)
+	if len(group.Slots) != RegionCount*m.UploadWidth {
+		return fmt.Errorf("slotCount=%d, expected %d", len(group.Slots), RegionCount*m.UploadWidth)
 	}
 	if group.Created > group.Version || group.Version > m.Epoch {
 		return fmt.Errorf("created=%d, version=%d and epoch=%d are not in ascending order", group.Created, group.Version, m.Epoch)
 	}
 	for region := range RegionCount {
-		for index := region * m.Width; index < (region+1)*m.Width; index++ {
+		for index := region * m.UploadWidth; index < (region+1)*m.UploadWidth; index++ {
 			slot := group.Slots[index]
 			err := m.validateHolder(group, region, slot.Node, lastGroupByMachine)
 			if err == nil && slot.Previous != NoNode {

@@ -46,11 +46,11 @@ func countCells(m *clustermap.Map) int {
 // many cells, they would be too few in each to hold its new groups, and old slots would move.
 func needsNewCells(m *clustermap.Map, added regionNodes, cellCount int, shouldGrow bool) bool {
 	for _, nodes := range added {
-		if len(nodes) < getSplitCellSize(m.Width)/2 || countMachines(m, nodes) <= m.Width {
+		if len(nodes) < getSplitCellSize(m.UploadWidth)/2 || countMachines(m, nodes) <= m.UploadWidth {
 			return false
 		}
 	}
-	return shouldGrow || countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.Width)
+	return shouldGrow || countStayingNodes(m) > clustermap.RegionCount*cellCount*getSplitCellSize(m.UploadWidth)
 }
 
 func countStayingNodes(m *clustermap.Map) int {
@@ -67,7 +67,7 @@ func countStayingNodes(m *clustermap.Map) int {
 // that is needed to give each one a spare machine or, up to maxCellSize, to fill its heaviest machine.
 func createCells(m *clustermap.Map, nodes regionNodes, firstCell int) {
 	nodeCount, cellCount := min(len(nodes[0]), len(nodes[1]), len(nodes[2])), 1
-	if preferredSize := getPreferredCellSize(m.Width); nodeCount > getSplitCellSize(m.Width) {
+	if preferredSize := getPreferredCellSize(m.UploadWidth); nodeCount > getSplitCellSize(m.UploadWidth) {
 		cellCount = (nodeCount + preferredSize/2) / preferredSize
 	}
 	for {
@@ -89,14 +89,14 @@ func partitionNodes(m *clustermap.Map, nodes regionNodes, firstCell, cellCount i
 			loads[index] = cellLoad{cell: firstCell + index, groupCount: 1, machineWeights: make(map[int]float64)}
 		}
 		for _, index := range sortByDescendingWeight(m, nodes) {
-			load := chooseCell(loads, m.Nodes[index].Machine, m.Width)
+			load := chooseCell(loads, m.Nodes[index].Machine, m.UploadWidth)
 			m.Nodes[index].Cell = load.cell
 			load.addNode(m.Nodes[index])
 		}
-		requiredCount := min(m.Width+1, countMachines(m, nodes))
+		requiredCount := min(m.UploadWidth+1, countMachines(m, nodes))
 		for _, load := range loads {
 			hasEnoughMachines = hasEnoughMachines && len(load.machineWeights) >= requiredCount
-			canFillMachines = canFillMachines && load.canFillMachines(m.Width)
+			canFillMachines = canFillMachines && load.canFillMachines(m.UploadWidth)
 		}
 	}
 	return hasEnoughMachines, canFillMachines
@@ -139,13 +139,13 @@ func joinCells(current, next *clustermap.Map, added regionNodes, rebuiltRegion i
 				loads[node.Cell].addNode(*node)
 				continue
 			}
-			openLoads := slices.DeleteFunc(slices.Clone(loads), func(load cellLoad) bool { return load.isFull(next.Width) })
+			openLoads := slices.DeleteFunc(slices.Clone(loads), func(load cellLoad) bool { return load.isFull(next.UploadWidth) })
 			hasFullCell = hasFullCell || len(openLoads) < len(loads)
 			if len(openLoads) == 0 {
 				loads = append(loads, cellLoad{cell: len(loads), machineWeights: make(map[int]float64)})
 				openLoads = loads[len(loads)-1:]
 			}
-			node.Cell = chooseCell(openLoads, node.Machine, next.Width).cell
+			node.Cell = chooseCell(openLoads, node.Machine, next.UploadWidth).cell
 			loads[node.Cell].addNode(*node)
 		}
 	}
@@ -256,7 +256,7 @@ func addGroups(m *clustermap.Map, uploadWeight uint32) {
 		hasGroups[group.Cell] = true
 	}
 	for cell, missingCount := range missingCounts {
-		requiredMachineCount := m.Width
+		requiredMachineCount := m.UploadWidth
 		if oldGroupCount > 0 && !hasGroups[cell] {
 			requiredMachineCount++ // An added cell waits for a spare machine.
 		}
@@ -281,7 +281,7 @@ func appendGroup(m *clustermap.Map, cell int, uploadWeight uint32) {
 	emptySlot := []clustermap.Slot{{Node: clustermap.NoNode, Previous: clustermap.NoNode}}
 	m.Groups = append(m.Groups, clustermap.Group{
 		Cell: cell, UploadWeight: uploadWeight, Created: m.Epoch, Version: m.Epoch,
-		Slots: slices.Repeat(emptySlot, clustermap.RegionCount*m.Width),
+		Slots: slices.Repeat(emptySlot, clustermap.RegionCount*m.UploadWidth),
 	})
 }
 

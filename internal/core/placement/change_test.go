@@ -124,7 +124,7 @@ func TestFailureOfTheNewNodeKeepsThePreviousOneListed(t *testing.T) {
 		first := applyChange(t, f.createMap(t), testCase.change)
 		for _, move := range first.Moves {
 			second := applyChange(t, first.Map, Change{MarkDown: []string{first.Map.Nodes[move.To].Name}})
-			slot, isReversed := second.Map.Groups[move.Group].Slots[move.Slot], testCase.isReversed || first.Map.GetCandidateSlots().Has(move.Slot)
+			slot, isReversed := second.Map.Groups[move.Group].Slots[move.Slot], testCase.isReversed || first.Map.GetCandidateSlots(0).Has(move.Slot)
 			if slot.Node == move.To || (slot.Node == move.From) != isReversed || (slot.Previous == move.From) == isReversed {
 				t.Errorf("%s: move=%+v became slot=%+v", name, move, slot)
 			}
@@ -265,7 +265,7 @@ func BenchmarkPlanChange(b *testing.B) {
 					}
 				}
 				final, moveCount := completeChange(b, m, changes[name])
-				_, fraction := measureImbalance(final.Map, m.Width)
+				_, fraction := measureImbalance(final.Map, m.UploadWidth)
 				b.ReportMetric(float64(moveCount)/countNecessaryMoves(m, final.Map), "moves/necessary")
 				b.ReportMetric(100*fraction, "imbalance-%")
 			})

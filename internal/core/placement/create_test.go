@@ -44,7 +44,7 @@ func checkSurvival(t *testing.T, m *clustermap.Map, region, firstMachine, second
 				survivors = survivors.With(slotIndex)
 			}
 		}
-		if survivors.Count() < m.GetDataFragmentCount()+1 || (survivors&m.GetPrimarySlots()).Count() < 2 {
+		if survivors.Count() < m.GetDataFragmentCount(0)+1 || (survivors&m.GetPrimarySlots(0)).Count() < 2 {
 			t.Fatalf("group=%d region=%d machines=%d,%d: survivors=%b leave no slack", index, region, firstMachine, secondMachine, survivors)
 		}
 	}
@@ -53,7 +53,7 @@ func checkSurvival(t *testing.T, m *clustermap.Map, region, firstMachine, second
 func TestCreatedMapsAreBalanced(t *testing.T) {
 	for _, f := range []fleet{{9, 10, 1, false}, {21, 22, 1, false}, {9, 40, 1, true}, {9, 300, 20, false}, {9, 800, 20, true}, {9, 800, 1, true}, {9, 3334, 1, true}} {
 		m := f.createMap(t)
-		if _, fraction := measureImbalance(m, m.Width); fraction > 0.05 || len(m.Groups) != groupsPerNode*f.nodeCount {
+		if _, fraction := measureImbalance(m, m.UploadWidth); fraction > 0.05 || len(m.Groups) != groupsPerNode*f.nodeCount {
 			t.Errorf("%v: imbalance=%.3f groupCount=%d", f, fraction, len(m.Groups))
 		}
 		if slotCount, _ := measureImbalance(m, 1); slotCount > 3 {
@@ -102,7 +102,7 @@ func TestSecondCandidatesVary(t *testing.T) {
 		secondsByOwner := make(map[clustermap.NodeIndex]map[clustermap.NodeIndex]int)
 		for _, group := range m.Groups {
 			for region := range clustermap.RegionCount {
-				owner, second := group.Slots[region*m.Width].Node, group.Slots[region*m.Width+1].Node
+				owner, second := group.Slots[region*m.UploadWidth].Node, group.Slots[region*m.UploadWidth+1].Node
 				if secondsByOwner[owner] == nil {
 					secondsByOwner[owner] = make(map[clustermap.NodeIndex]int)
 				}
@@ -121,7 +121,7 @@ func TestCellsKeepASpareMachine(t *testing.T) {
 	// With ten machines of mixed weights, only large cells can fill the heaviest machine.
 	for f, minCellCount := range map[fleet]int{{9, 400, 40, false}: 17, {9, 400, 40, true}: 4} {
 		m := f.createMap(t)
-		if _, fraction := measureImbalance(m, m.Width); fraction > 0.05 || m.GetCellCount() < minCellCount {
+		if _, fraction := measureImbalance(m, m.UploadWidth); fraction > 0.05 || m.GetCellCount() < minCellCount {
 			t.Errorf("%v: imbalance=%.3f cellCount=%d", f, fraction, m.GetCellCount())
 		}
 		for cell := range m.GetCellCount() {
@@ -150,7 +150,7 @@ func TestCellsGrowUntilTheirHeaviestMachineCanBeFilled(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, fraction := measureImbalance(m, m.Width)
+		_, fraction := measureImbalance(m, m.UploadWidth)
 		if meanNodeCount := nodeCount / m.GetCellCount(); meanNodeCount > testCase.maxCellNodeCount || testCase.isBalanced && fraction > 0.05 {
 			t.Errorf("%+v: meanNodeCount=%d imbalance=%.3f", testCase, meanNodeCount, fraction)
 		}
@@ -164,7 +164,7 @@ func TestHeavyMachineHoldsOneSlotPerGroup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if counts := countNodeSlots(m, m.Width); int(counts[0]) != len(m.Groups) || counts[1] > counts[2]/10 {
+	if counts := countNodeSlots(m, m.UploadWidth); int(counts[0]) != len(m.Groups) || counts[1] > counts[2]/10 {
 		t.Errorf("slotCounts=%v groupCount=%d", counts[:12], len(m.Groups))
 	}
 }
@@ -206,7 +206,7 @@ func BenchmarkCreateMap(b *testing.B) {
 			for b.Loop() {
 				m = f.createMap(b)
 			}
-			_, fraction := measureImbalance(m, m.Width)
+			_, fraction := measureImbalance(m, m.UploadWidth)
 			ownerSlots, _ := measureImbalance(m, 1)
 			b.ReportMetric(100*fraction, "imbalance-%")
 			b.ReportMetric(100*measureFillImbalance(m), "fill-imbalance-%")

@@ -13,7 +13,7 @@ func (p *pool) fillGroups(groups []uint32) {
 		return
 	}
 	p.computeQuotas(len(groups))
-	holders := make([]*member, 0, p.m.Width)
+	holders := make([]*member, 0, p.m.UploadWidth)
 	for index, group := range groups {
 		holders = p.sampleHolders(holders[:0], len(groups)-index)
 		p.orderHolders(holders)
@@ -50,7 +50,7 @@ func (p *pool) computeQuotas(groupCount int) {
 	if p.spreadsNewGroups {
 		getDemand = func(m *member) float64 { return m.target }
 	}
-	machineQuotas := apportionCount(p.sumByMachine(getDemand), groupCount*p.m.Width, groupCount)
+	machineQuotas := apportionCount(p.sumByMachine(getDemand), groupCount*p.m.UploadWidth, groupCount)
 	for machine, members := range p.machines {
 		demands := make([]float64, len(members))
 		for index, member := range members {

@@ -22,7 +22,7 @@ func TestFullDrainingNodeHoldsSlotOnlyWhileReceiverIsDown(t *testing.T) {
 			t.Fatal(err)
 		}
 		slot := plan.Map.Groups[move.Group].Slots[move.Slot]
-		if !plan.Map.GetCandidateSlots().Has(move.Slot) {
+		if !plan.Map.GetCandidateSlots(0).Has(move.Slot) {
 			if slot.Node == move.To || slot.Previous != move.From {
 				t.Fatalf("move=%+v became slot=%+v, expected a third node as its receiver", move, slot)
 			}

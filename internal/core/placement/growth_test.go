@@ -49,8 +49,8 @@ func TestSmallGrowthSharesExistingVideos(t *testing.T) {
 		before := f.createMap(t)
 		final, _ := completeChange(t, before, Change{Add: f.buildAllRegions(f.nodeCount, addedCount), Grow: true})
 		final.Map.Groups = final.Map.Groups[:len(before.Groups)]
-		meanCount := float64(len(before.Groups)*before.Width) / float64(f.nodeCount+addedCount)
-		if maxCount := slices.Max(countNodeSlots(final.Map, before.Width)); maxCount > 1.08*meanCount {
+		meanCount := float64(len(before.Groups)*before.UploadWidth) / float64(f.nodeCount+addedCount)
+		if maxCount := slices.Max(countNodeSlots(final.Map, before.UploadWidth)); maxCount > 1.08*meanCount {
 			t.Errorf("addedCount=%d: a node has maxCount=%v slots of the existing groups, and meanCount=%.1f", addedCount, maxCount, meanCount)
 		}
 	}

@@ -134,7 +134,7 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 	if before.Previous != clustermap.NoNode {
 		source = before.Previous
 	}
-	hasDownReceiver := slot%next.Width < clustermap.CandidateCount && source != before.Node && next.Nodes[before.Node].State == clustermap.StateDown
+	hasDownReceiver := slot%next.UploadWidth < clustermap.CandidateCount && source != before.Node && next.Nodes[before.Node].State == clustermap.StateDown
 	if hasDownReceiver && next.Nodes[source].State == clustermap.StateRemoved {
 		source = before.Node
 	}
@@ -150,7 +150,7 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 	case isVoluntary && before.Previous != clustermap.NoNode:
 		t.Fatalf("slot %+v started a second move: %+v", before, after)
 	}
-	if position := slot % next.Width; isVoluntary && position < clustermap.CandidateCount {
+	if position := slot % next.UploadWidth; isVoluntary && position < clustermap.CandidateCount {
 		others := slices.Clone(newGroup.Slots[slot-position:][:clustermap.CandidateCount])
 		if hasMove(slices.Delete(others, position, position+1)) {
 			t.Fatalf("slot=%d started a voluntary move beside another candidate's: %+v", slot, newGroup.Slots)
@@ -195,7 +195,7 @@ func countNodeSlots(m *clustermap.Map, positionCount int) []float64 {
 	counts := make([]float64, len(m.Nodes))
 	for _, group := range m.Groups {
 		for index, slot := range group.Slots {
-			if index%m.Width < positionCount {
+			if index%m.UploadWidth < positionCount {
 				counts[slot.Node]++
 			}
 		}
@@ -244,8 +244,8 @@ func measureFillImbalance(m *clustermap.Map) (fraction float64) {
 // countNecessaryMoves returns the net number of slots that nodes lose between
 // before and after: the fewest moves that reach the same balance.
 func countNecessaryMoves(before, after *clustermap.Map) float64 {
-	necessaryCount, afterCounts := 0.0, countNodeSlots(after, after.Width)
-	for index, count := range countNodeSlots(before, before.Width) {
+	necessaryCount, afterCounts := 0.0, countNodeSlots(after, after.UploadWidth)
+	for index, count := range countNodeSlots(before, before.UploadWidth) {
 		necessaryCount += max(0, count-afterCounts[index])
 	}
 	return necessaryCount

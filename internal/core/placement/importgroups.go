@@ -68,7 +68,7 @@ func appendImportedGroups(m *clustermap.Map, minGroupCount int) error {
 		addedCounts[group.Cell] = 0
 	}
 	for cell := range addedCounts {
-		if !hasActiveMachines(m, cell, m.Width) {
+		if !hasActiveMachines(m, cell, m.UploadWidth) {
 			delete(addedCounts, cell)
 		}
 	}
@@ -80,7 +80,7 @@ func appendImportedGroups(m *clustermap.Map, minGroupCount int) error {
 			}
 		}
 		if best < 0 {
-			return fmt.Errorf("no cell has width=%d active machines in every region to hold new groups", m.Width)
+			return fmt.Errorf("no cell has width=%d active machines in every region to hold new groups", m.UploadWidth)
 		}
 		addedCounts[best]++
 		appendGroup(m, best, 0)

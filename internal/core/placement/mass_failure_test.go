@@ -12,7 +12,7 @@ func TestMassFailureStartsOnlyRepairsOfOtherRegions(t *testing.T) {
 	downNode := slots[0].Node
 	current.Nodes[downNode].State = clustermap.StateDown
 	current.Nodes[slots[1].Node].State = clustermap.StateDraining
-	current.Nodes[slots[current.Width].Node].State = clustermap.StateDown
+	current.Nodes[slots[current.UploadWidth].Node].State = clustermap.StateDown
 	plan, err := PlanChange(current, Change{MassFailureRegions: []string{current.Regions[1]}})
 	if err != nil {
 		t.Fatal(err)

@@ -154,10 +154,10 @@ func checkSpareMachines(m *clustermap.Map) error {
 						machineCount--
 					}
 				}
-				if machineCount < m.Width {
+				if machineCount < m.UploadWidth {
 					return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
 						"but stripe width %d needs %d: add %d more to that cell first",
-						node.Name, node.Cell, machineCount, m.Regions[node.Region], m.Width, m.Width, m.Width-machineCount)
+						node.Name, node.Cell, machineCount, m.Regions[node.Region], m.UploadWidth, m.UploadWidth, m.UploadWidth-machineCount)
 				}
 			}
 		}

@@ -110,10 +110,10 @@ func CreateMap(spec ClusterSpec) (*clustermap.Map, error) {
 func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 	m := &clustermap.Map{
 		ClusterID: spec.ClusterID, Epoch: 1, FormatVersion: clustermap.NewestFormatVersion,
-		Width: spec.Width, Controllers: slices.Clone(spec.Controllers),
+		UploadWidth: spec.Width, Controllers: slices.Clone(spec.Controllers),
 	}
-	if m.Width < clustermap.MinWidth || m.Width > clustermap.MaxWidth {
-		return nil, fmt.Errorf("stripe width %d is outside [%d, %d]", m.Width, clustermap.MinWidth, clustermap.MaxWidth)
+	if m.UploadWidth < clustermap.MinWidth || m.UploadWidth > clustermap.MaxWidth {
+		return nil, fmt.Errorf("stripe width %d is outside [%d, %d]", m.UploadWidth, clustermap.MinWidth, clustermap.MaxWidth)
 	}
 	for region, name := range spec.Regions {
 		name = strings.TrimSpace(name)
@@ -127,9 +127,9 @@ func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 		return nil, err
 	}
 	for region, nodes := range added {
-		if machineCount := countMachines(m, nodes); machineCount < m.Width {
+		if machineCount := countMachines(m, nodes); machineCount < m.UploadWidth {
 			return nil, fmt.Errorf("region %q has %d machines, but stripe width %d needs at least %d: add machines or lower stripe.width",
-				m.Regions[region], machineCount, m.Width, m.Width)
+				m.Regions[region], machineCount, m.UploadWidth, m.UploadWidth)
 		}
 	}
 	createCells(m, added, 0)

@@ -110,7 +110,7 @@ func (p *pool) addGroup(group uint32) {
 // of each group, however heavy it is.
 func (p *pool) computeTargets() {
 	machineWeights := p.sumByMachine(func(m *member) float64 { return m.weight })
-	shares := computeShares(machineWeights, float64(len(p.groups)*p.m.Width), float64(len(p.groups)))
+	shares := computeShares(machineWeights, float64(len(p.groups)*p.m.UploadWidth), float64(len(p.groups)))
 	for machine, members := range p.machines {
 		for _, member := range members {
 			member.target = shares[machine] * member.weight / machineWeights[machine]
@@ -146,18 +146,18 @@ func (p *pool) sumByMachine(getValue func(*member) float64) []float64 {
 
 // getSlots returns the pool's slots of group, indexed by position.
 func (p *pool) getSlots(group uint32) []clustermap.Slot {
-	return p.m.Groups[group].Slots[p.region*p.m.Width:][:p.m.Width]
+	return p.m.Groups[group].Slots[p.region*p.m.UploadWidth:][:p.m.UploadWidth]
 }
 
 func (p *pool) countRolePositions(role int) int {
 	if role == fragmentRole {
-		return p.m.Width - clustermap.CandidateCount
+		return p.m.UploadWidth - clustermap.CandidateCount
 	}
 	return 1
 }
 
 func (p *pool) getRoleDeficit(m *member, role int) float64 {
-	return m.target*float64(p.countRolePositions(role))/float64(p.m.Width) - float64(m.roleCounts[role])
+	return m.target*float64(p.countRolePositions(role))/float64(p.m.UploadWidth) - float64(m.roleCounts[role])
 }
 
 // assignSlot makes receiver the current holder. The node that has the data

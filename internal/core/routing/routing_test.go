@@ -29,9 +29,9 @@ func TestClientAndProxiesChooseTheSamePrimary(t *testing.T) {
 		id, _ := videotest.GenerateVideo(uint64(seed), uint32(seed/10), 1)
 		name := servers[router.FindEndpoints(id)[0]].Name
 		node, _ := clusterMap.FindNode(name)
-		expectedSlots := clusterMap.GetPrimarySlots()
+		expectedSlots := clusterMap.GetPrimarySlots(0)
 		if downSlot, isHolder := clusterMap.FindSlot(id.GetGroup(), downNode); isHolder && expectedSlots.Has(downSlot) {
-			expectedSlots = clusterMap.GetCandidateSlots().Without(downSlot)
+			expectedSlots = clusterMap.GetCandidateSlots(0).Without(downSlot)
 		}
 		slot, isHolder := clusterMap.FindSlot(id.GetGroup(), node)
 		if !isHolder || !expectedSlots.Has(slot) || !strings.Contains(haproxyMap, "\n"+id.String()[:prefixLength]+" "+name+"\n") {

@@ -38,8 +38,8 @@ func BuildTable(clusterMap *clustermap.Map) Table {
 	}
 	for group := range table.Groups {
 		table.Groups[group] = [...][]int{{}, {}, {}} // JSON would encode nil as null.
-		for slot := range clusterMap.GetCandidateSlots().All() {
-			holders, primaries := clusterMap.Groups[group].Slots[slot], &table.Groups[group][slot/clusterMap.Width]
+		for slot := range clusterMap.GetCandidateSlots(uint32(group)).All() {
+			holders, primaries := clusterMap.Groups[group].Slots[slot], &table.Groups[group][clusterMap.GetSlotRegion(uint32(group), slot)]
 			isSettled := holders.Previous == clustermap.NoNode && clusterMap.Nodes[holders.Node].State.IsServing()
 			if isSettled && len(*primaries) < clustermap.PrimaryCount {
 				*primaries = append(*primaries, int(holders.Node))

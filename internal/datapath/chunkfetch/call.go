@@ -133,9 +133,9 @@ func (call *Call) planExchange(nodes []clustermap.NodeIndex) *callExchange {
 
 func (exchange *callExchange) addRemoteCandidates() {
 	view, group := exchange.View, exchange.request.Range.ID.GetGroup()
-	remote := view.GetCandidateSlots() &^ view.GetRegionSlots(view.Region)
-	exchange.addSources(view.GetHolders(group, remote&view.GetPrimarySlots()), 0, 0)
-	exchange.addSources(view.GetHolders(group, remote&^view.GetPrimarySlots()), 0, 0)
+	remote := view.GetCandidateSlots(group) &^ view.GetRegionSlots(group, view.Region)
+	exchange.addSources(view.GetHolders(group, remote&view.GetPrimarySlots(group)), 0, 0)
+	exchange.addSources(view.GetHolders(group, remote&^view.GetPrimarySlots(group)), 0, 0)
 }
 
 func (exchange *callExchange) addSources(nodes []clustermap.NodeIndex, handlerTime, hedgeDelay time.Duration) {

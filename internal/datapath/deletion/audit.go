@@ -157,7 +157,7 @@ func (state *auditor) monitorPredecessors(ctx context.Context, view peer.View) {
 
 func (state *auditor) scheduleAudits(view peer.View, lostNode clustermap.NodeIndex, stoppedAfter time.Time) {
 	for _, group := range view.GetNodeGroups(lostNode) {
-		if state.audits[group] == nil && slices.Contains(view.GetHolders(group, view.GetCandidateSlots()), lostNode) {
+		if state.audits[group] == nil && slices.Contains(view.GetHolders(group, view.GetCandidateSlots(group)), lostNode) {
 			state.audits[group] = &groupAudit{stoppedAfter: stoppedAfter}
 		}
 	}
@@ -175,7 +175,7 @@ func (state *auditor) resetAuditDelays() {
 func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt time.Time) (mayHaveLostDeletion bool) {
 	nodes := slices.Clone(state.senders)
 	for group := range state.audits {
-		nodes = append(nodes, view.GetHolders(group, view.GetCandidateSlots())...)
+		nodes = append(nodes, view.GetHolders(group, view.GetCandidateSlots(group))...)
 	}
 	slices.Sort(nodes)
 	nodes = slices.Compact(nodes)
@@ -187,7 +187,7 @@ func (state *auditor) auditGroups(ctx context.Context, view peer.View, startedAt
 	startTimes := fetchStartTimes(ctx, view, nodes)
 	isWithinBudget := func(group uint32, audit *groupAudit) bool {
 		var lostSlots clustermap.SlotSet
-		for slot := range view.GetCandidateSlots().All() {
+		for slot := range view.GetCandidateSlots(group).All() {
 			if startTime, hasAnswered := startTimes[view.GetNode(group, slot)]; !hasAnswered || audit.includesRestart(startTime) {
 				lostSlots = lostSlots.With(slot)
 			}

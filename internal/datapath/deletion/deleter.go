@@ -47,7 +47,7 @@ func (feed *Feed) Delete(ctx context.Context, id videoid.ID) error {
 	}
 	view := feed.Network.GetView()
 	if view.HasGroup(id.GetGroup()) {
-		failures.AddUnresponsive(view, id.GetGroup(), view.GetCandidateSlots())
+		failures.AddUnresponsive(view, id.GetGroup(), view.GetCandidateSlots(id.GetGroup()))
 	}
 	return failures.WrapError(view.Map, ErrNotDurable)
 }

@@ -47,15 +47,15 @@ func newQuorumRead(clusterMap *clustermap.Map, group uint32, videoCount, region,
 		clusterMap: clusterMap, group: group,
 		summaries: map[clustermap.NodeIndex]wire.Summary{}, isDeleted: make([]bool, videoCount),
 	}
-	localSlots := slices.Collect((clusterMap.GetCandidateSlots() & clusterMap.GetRegionSlots(region)).All())
-	remoteSlots := slices.Collect((clusterMap.GetCandidateSlots() &^ clusterMap.GetRegionSlots(region)).All())
+	localSlots := slices.Collect((clusterMap.GetCandidateSlots(group) & clusterMap.GetRegionSlots(group, region)).All())
+	remoteSlots := slices.Collect((clusterMap.GetCandidateSlots(group) &^ clusterMap.GetRegionSlots(group, region)).All())
 	firstRemoteIndex := seed % len(remoteSlots)
 	for _, slot := range slices.Concat(localSlots, remoteSlots[firstRemoteIndex:], remoteSlots[:firstRemoteIndex]) {
 		holders := clusterMap.Groups[group].Slots[slot]
 		for _, node := range []clustermap.NodeIndex{holders.Previous, holders.Node} {
 			if node != clustermap.NoNode && read.findCandidate(node) == nil {
 				currentSlot, isHolder := clusterMap.FindSlot(group, node)
-				isPrevious := !isHolder || !clusterMap.GetCandidateSlots().Has(currentSlot)
+				isPrevious := !isHolder || !clusterMap.GetCandidateSlots(group).Has(currentSlot)
 				read.candidates = append(read.candidates, candidateRequest{node: node, isPrevious: isPrevious})
 			}
 		}

@@ -63,13 +63,13 @@ func TestQuorumReadAgreesWithTheDurabilityRule(t *testing.T) {
 	for range 20_000 {
 		kinds, slots := map[clustermap.NodeIndex]candidateKind{}, map[candidateKind]clustermap.SlotSet{}
 		usedKinds := []candidateKind{syncedCandidate, candidateKind(random.IntN(5)), candidateKind(random.IntN(5))}
-		for slot := range clusterMap.GetCandidateSlots().All() {
+		for slot := range clusterMap.GetCandidateSlots(0).All() {
 			kind := usedKinds[random.IntN(len(usedKinds))]
 			kinds[clusterMap.Groups[0].Slots[slot].Node] = kind
 			slots[kind] = slots[kind].With(slot)
 		}
 		// Any of the other candidates may have acknowledged a delete.
-		mayBeDeleted := clusterMap.AreReplicasDurable(0, clusterMap.GetCandidateSlots()&^slots[syncedCandidate])
+		mayBeDeleted := clusterMap.AreReplicasDurable(0, clusterMap.GetCandidateSlots(0)&^slots[syncedCandidate])
 		isBeyondBudget := clusterMap.AreReplicasDurable(0, slots[downCandidate]|slots[unsyncedCandidate]) && slots[busyCandidate] == 0
 		status, _ := runQuorumRead(clusterMap, kinds, random)
 		statusCounts[status]++

@@ -55,7 +55,7 @@ func checkRelease(view peer.View, entry blobstore.Entry, verified wire.VerifiedF
 		return wire.ErrNotCommitted
 	case !view.IsUnchangedSince(group, epoch):
 		return wire.ErrStale
-	case !view.IsStripeDurable(group, verified.Slots&view.GetAllSlots()):
+	case !view.IsStripeDurable(group, verified.Slots&view.GetAllSlots(group)):
 		return fmt.Errorf("verifiedCount=%d: %w", verified.Slots.Count(), wire.ErrStripeNotDurable)
 	}
 	return nil

@@ -44,7 +44,7 @@ func (local *Store) ReadStartShard(id videoid.ID, fragment int) ([]byte, error) 
 }
 
 func (local *Store) readStartShard(id videoid.ID, fragment int, skipsReadAhead bool) ([]byte, *buffer.Buffer, error) {
-	offset, length := local.Codec.GetTrailerRange(id)
+	offset, length := local.Network.GetCodec(id.GetGroup()).GetTrailerRange(id)
 	request := local.getFragmentRange(id, fragment, offset, length)
 	request.SkipsReadAhead = skipsReadAhead
 	trailer, owner, err := local.Blobs.ReadRange(request)
@@ -59,10 +59,10 @@ func (local *Store) readStartShard(id videoid.ID, fragment int, skipsReadAhead b
 
 // IsStartShardMissing reports, from the index alone, whether this node has the fragment without its start shard.
 func (local *Store) IsStartShardMissing(id videoid.ID, fragment int) bool {
-	if _, exists := local.Codec.FindStartShard(id, fragment); !exists {
+	if _, exists := local.Network.GetCodec(id.GetGroup()).FindStartShard(id, fragment); !exists {
 		return false
 	}
-	offset, length := local.Codec.GetTrailerRange(id)
+	offset, length := local.Network.GetCodec(id.GetGroup()).GetTrailerRange(id)
 	_, _, err := local.Blobs.ReadRange(local.getFragmentRange(id, fragment, offset+length, 0))
 	return errors.Is(err, blobstore.ErrInvalid)
 }
@@ -92,14 +92,14 @@ func (local *Store) findStartShardHolder(part wire.ShardRange) (fragment int, ex
 		return 0, false
 	}
 	view := local.Network.GetView()
-	fragment, exists = local.Codec.FindStartShardHolder(part.Range.ID, part.Fragment)
-	return fragment, exists && fragment/view.Width == view.Region
+	fragment, exists = view.GetCodec(part.Range.ID.GetGroup()).FindStartShardHolder(part.Range.ID, part.Fragment)
+	return fragment, exists && view.GetSlotRegion(part.Range.ID.GetGroup(), fragment) == view.Region
 }
 
 // isStartShardInFirstWindow reports whether part is a start shard that the read-ahead for its holder's own first shard
 // loads, which saves a seek.
 func (local *Store) isStartShardInFirstWindow(part wire.ShardRange) bool {
 	_, isStartShard := local.findStartShardHolder(part)
-	offset, length := local.Codec.GetTrailerRange(part.Range.ID)
+	offset, length := local.Network.GetCodec(part.Range.ID.GetGroup()).GetTrailerRange(part.Range.ID)
 	return isStartShard && offset+length <= blobstore.ReadAheadBytes
 }

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -31,7 +30,6 @@ import (
 type Options struct {
 	Blobs   blobstore.Store
 	Network *peer.Network
-	Codec   *erasure.Codec
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	// GetDurableEpoch returns the epoch of the map that a restart would load. If it is nil, that is the installed map.

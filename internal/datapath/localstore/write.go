@@ -40,7 +40,7 @@ func (local *Store) PutCommitMarkers(ids []videoid.ID) []error {
 func (local *Store) DetectMisplacedRecords(entry blobstore.Entry) {
 	view, group := local.Network.GetView(), entry.ID.GetGroup()
 	slot, isHolder := view.FindSlot(group, view.Self)
-	if isHolder && (clustermap.SlotSet(entry.Fragments).Without(slot) != 0 || entry.IsCommitted && !view.GetCandidateSlots().Has(slot)) {
+	if isHolder && (clustermap.SlotSet(entry.Fragments).Without(slot) != 0 || entry.IsCommitted && !view.GetCandidateSlots(group).Has(slot)) {
 		local.Groups.markUnclean(group)
 	}
 }
@@ -139,7 +139,11 @@ func (local *Store) handlePutTombstones(_ context.Context, origin peer.Origin, r
 
 func (local *Store) handlePutFragments(_ context.Context, origin peer.Origin, request *wire.PutFragmentsRequest) (*wire.StatusList, error) {
 	defer request.Release()
-	if expectedProfile := uint32(local.Codec.GetProfile()); request.Profile != expectedProfile {
+	if len(request.Fragments) == 0 {
+		return &wire.StatusList{}, nil
+	}
+	firstCodec := local.Network.GetCodec(request.Fragments[0].ID.GetGroup())
+	if expectedProfile := uint32(firstCodec.GetProfile()); request.Profile != expectedProfile {
 		return nil, fmt.Errorf("put fragments: profile=%08x expectedProfile=%08x", request.Profile, expectedProfile)
 	}
 	ids, errs := make([]videoid.ID, len(request.Fragments)), make([]error, len(request.Fragments))
@@ -156,9 +160,10 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 	for index, fragment := range fragments {
 		if errs[index] == nil {
 			local.fragmentIndexes.addIndexes(fragment.ID.GetGroup(), 1<<uint8(fragment.Index), nil)
+			codec := local.Network.GetCodec(fragment.ID.GetGroup())
 			records = append(records, blobstore.Record{
-				Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(local.Codec.GetProfile()),
-				Payload: fragment.Payload, Trailer: local.Codec.GetTrailerParts(fragment.ID, fragment.Index, fragment.StartShard),
+				Key: GetFragmentKey(fragment.ID, fragment.Index), Profile: uint32(codec.GetProfile()),
+				Payload: fragment.Payload, Trailer: codec.GetTrailerParts(fragment.ID, fragment.Index, fragment.StartShard),
 			})
 			recordIndexes = append(recordIndexes, index)
 		}
@@ -174,7 +179,7 @@ func (local *Store) putFragments(fragments []wire.Fragment, errs []error) {
 }
 
 func (local *Store) checkFragment(fragment wire.Fragment, epoch clustermap.Epoch) error {
-	if int64(len(fragment.Payload)) != local.Codec.GetFragmentBytes(fragment.ID) ||
+	if int64(len(fragment.Payload)) != local.Network.GetCodec(fragment.ID.GetGroup()).GetFragmentBytes(fragment.ID) ||
 		erasure.ComputeChecksum(fragment.Payload) != fragment.Checksum {
 		return videoid.ErrDigestMismatch
 	}

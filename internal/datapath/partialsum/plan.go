@@ -15,14 +15,15 @@ type plan struct {
 // choosePlan returns the cheapest plan for a node of region, and of equal ones that with preferredRegion. It
 // reports false if the task has too few sources, or if decoding the video is no worse.
 func choosePlan(clusterMap *clustermap.Map, task Task, region, preferredRegion int) (best plan, isUseful bool) {
+	group := task.ID.GetGroup()
 	best = buildPlan(clusterMap, task, region, preferredRegion)
 	if other := buildPlan(clusterMap, task, region, getThirdRegion(region, preferredRegion)); other.crossingCount < best.crossingCount {
 		best = other
 	}
-	if best.sources.Count() <= clusterMap.GetDataFragmentCount() {
+	if best.sources.Count() <= clusterMap.GetDataFragmentCount(group) {
 		return plan{}, false
 	}
-	decodeCrossingCount := clusterMap.GetDataFragmentCount() - (best.sources & clusterMap.GetRegionSlots(region)).Count()
+	decodeCrossingCount := clusterMap.GetDataFragmentCount(group) - (best.sources & clusterMap.GetRegionSlots(group, region)).Count()
 	// A video of one chunk costs messages rather than bytes, and only sums share their messages.
 	return best, best.crossingCount < decodeCrossingCount || task.ID.GetChunkCount() == 1
 }
@@ -30,18 +31,19 @@ func choosePlan(clusterMap *clustermap.Map, task Task, region, preferredRegion i
 // buildPlan takes all sources of region, then those of remoteRegion, which cross as one sum per target, and then
 // those of the third region, which cross whole.
 func buildPlan(clusterMap *clustermap.Map, task Task, region, remoteRegion int) plan {
+	group := task.ID.GetGroup()
 	result, thirdRegion := plan{remoteRegion: remoteRegion}, getThirdRegion(region, remoteRegion)
 	// The group rotates the choice, so that all holders share the reads, and a batch needs few coefficients.
-	rotation := int(task.ID.GetGroup()) % clusterMap.Width
+	rotation := int(group) % clusterMap.GetWidth(group)
 	for _, sourceRegion := range [...]int{region, remoteRegion, thirdRegion} {
-		for position := range clusterMap.Width {
-			slot := sourceRegion*clusterMap.Width + (position+rotation)%clusterMap.Width
-			if task.Sources.Has(slot) && !task.Targets.Has(slot) && result.sources.Count() <= clusterMap.GetDataFragmentCount() {
+		for position := range clusterMap.GetWidth(group) {
+			slot := sourceRegion*clusterMap.GetWidth(group) + (position+rotation)%clusterMap.GetWidth(group)
+			if task.Sources.Has(slot) && !task.Targets.Has(slot) && result.sources.Count() <= clusterMap.GetDataFragmentCount(group) {
 				result.sources = result.sources.With(slot)
 			}
 		}
 	}
-	result.crossingCount = task.Targets.Count() + (result.sources & clusterMap.GetRegionSlots(thirdRegion)).Count()
+	result.crossingCount = task.Targets.Count() + (result.sources & clusterMap.GetRegionSlots(group, thirdRegion)).Count()
 	return result
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestChoosePlan(t *testing.T) {
 	const regionSlots, largeBytes = clustermap.SlotSet(1<<9 - 1), 2 * videoid.ChunkBytes
-	clusterMap := &clustermap.Map{Width: 9}
+	clusterMap := &clustermap.Map{UploadWidth: 9}
 	for name, testCase := range map[string]struct {
 		targets, absent                                  clustermap.SlotSet
 		sizeBytes, expectedCrossingCount, expectedRegion int
@@ -26,7 +26,7 @@ func TestChoosePlan(t *testing.T) {
 		"a region of small videos":           {regionSlots, 0, 1000, 16, 1},
 	} {
 		id, _ := videotest.GenerateVideo(1, 5, testCase.sizeBytes)
-		task := Task{ID: id, Targets: testCase.targets, Sources: clusterMap.GetAllSlots() &^ testCase.absent}
+		task := Task{ID: id, Targets: testCase.targets, Sources: clusterMap.GetAllSlots(0) &^ testCase.absent}
 		actual, isUseful := choosePlan(clusterMap, task, 0, 1)
 		if !isUseful {
 			actual = plan{}
@@ -40,9 +40,9 @@ func TestChoosePlan(t *testing.T) {
 
 // The first node that starts in a wiped region has no local source, and no neighbor that shares its transfer.
 func TestRepairWithoutLocalSourcesCrossesAtMostSevenFragments(t *testing.T) {
-	clusterMap := &clustermap.Map{Width: 9}
+	clusterMap := &clustermap.Map{UploadWidth: 9}
 	id, _ := videotest.GenerateVideo(1, 5, 2*videoid.ChunkBytes)
-	actual, isUseful := choosePlan(clusterMap, Task{ID: id, Targets: 1, Sources: clusterMap.GetAllSlots() &^ clusterMap.GetRegionSlots(0)}, 0, 1)
+	actual, isUseful := choosePlan(clusterMap, Task{ID: id, Targets: 1, Sources: clusterMap.GetAllSlots(0) &^ clusterMap.GetRegionSlots(0, 0)}, 0, 1)
 	if !isUseful {
 		t.Fatal("the task has no plan")
 	}

@@ -44,14 +44,13 @@ type Task struct {
 // Rebuilder rebuilds fragments for this node, and is a relay for the others. It is safe for concurrent use.
 type Rebuilder struct {
 	network *peer.Network
-	codec   *erasure.Codec
 	logger  *slog.Logger
 	relays  *semaphore.Weighted
 }
 
 // NewRebuilder returns a Rebuilder, and registers its handler.
-func NewRebuilder(network *peer.Network, codec *erasure.Codec, logger *slog.Logger) *Rebuilder {
-	rebuilder := &Rebuilder{network: network, codec: codec, logger: logger, relays: semaphore.NewWeighted(maxConcurrentRelays)}
+func NewRebuilder(network *peer.Network, logger *slog.Logger) *Rebuilder {
+	rebuilder := &Rebuilder{network: network, logger: logger, relays: semaphore.NewWeighted(maxConcurrentRelays)}
 	peer.Handle(network, wire.SumShards, rebuilder.handleSumShards)
 	return rebuilder
 }
@@ -95,7 +94,7 @@ func (rebuilder *Rebuilder) planCalls(view peer.View, tasks []Task, outputs []ou
 		if !isUseful {
 			continue
 		}
-		outputs[index].fragments = rebuilder.codec.NewSummedFragments(task.ID, uint64(task.Targets))
+		outputs[index].fragments = view.GetCodec(task.ID.GetGroup()).NewSummedFragments(task.ID, uint64(task.Targets))
 		for chunkRange := range wire.SplitVideo(task.ID) {
 			current := latestCalls[chosen.remoteRegion]
 			if current == nil || current.sizeBytes+chunkRange.GetSizeBytes() > maxCallBytes {
@@ -129,7 +128,8 @@ func (rebuilder *Rebuilder) runCall(ctx context.Context, view peer.View, planned
 		if len(local.Sum) == 0 || len(remote.Sum) == 0 {
 			continue
 		}
-		err := rebuilder.codec.CombineSums(destination.fragments, convertRange(sumRange), erasure.PartialSum(local), erasure.PartialSum(remote))
+		codec := view.GetCodec(sumRange.ID.GetGroup())
+		err := codec.CombineSums(destination.fragments, convertRange(sumRange), erasure.PartialSum(local), erasure.PartialSum(remote))
 		if err != nil {
 			rebuilder.logger.Warn("the video is decoded to find a wrong fragment", "error", err)
 			continue

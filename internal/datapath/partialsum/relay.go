@@ -38,8 +38,8 @@ func planReads(view peer.View, request *wire.SumShardsRequest) (sourceReads, err
 			return reads, fmt.Errorf("sum shards: invalid range: group=%d first=%d count=%d", id.GetGroup(), chunkRange.First, chunkRange.Count)
 		}
 		needsManifest := !isRemote && chunkRange.First == 0 && id.GetManifestBytes() > 0
-		for source := range (sumRange.Sources & view.GetAllSlots()).All() {
-			if (source/view.Width == request.RemoteRegion) != isRemote {
+		for source := range (sumRange.Sources & view.GetAllSlots(id.GetGroup())).All() {
+			if (view.GetSlotRegion(id.GetGroup(), source) == request.RemoteRegion) != isRemote {
 				continue
 			}
 			reads.addRead(view, index, chunkRange, source)
@@ -82,7 +82,14 @@ func (rebuilder *Rebuilder) handleSumShards(ctx context.Context, _ peer.Origin, 
 func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, ranges []wire.SumRange, reads sourceReads,
 ) (sums []erasure.PartialSum, hasFailed []bool) {
 	sums, hasFailed = make([]erasure.PartialSum, len(ranges)), make([]bool, len(ranges))
-	summer := rebuilder.codec.NewSummer()
+	summers, summersByCodec := make([]*erasure.Summer, len(ranges)), map[*erasure.Codec]*erasure.Summer{}
+	for index, sumRange := range ranges {
+		codec := view.GetCodec(sumRange.ID.GetGroup())
+		if summersByCodec[codec] == nil {
+			summersByCodec[codec] = codec.NewSummer()
+		}
+		summers[index] = summersByCodec[codec]
+	}
 	for reply := range peer.Broadcast(ctx, view, wire.ReadShards, reads.requests, peer.Options{Class: rpc.ClassBulk, Timeout: readTimeout}) {
 		parts := reads.requests[reply.Node].Ranges
 		isAnswered := reply.Err == nil && len(reply.Response.Results) == len(parts)
@@ -93,7 +100,7 @@ func (rebuilder *Rebuilder) sumSources(ctx context.Context, view peer.View, rang
 			}
 			if shards := reply.Response.Results[position].Shards; parts[position].Range.Count == 0 {
 				sums[index].Manifest = bytes.Clone(shards)
-			} else if summer.AddTerms(&sums[index], convertRange(ranges[index]), parts[position].Fragment, shards) != nil {
+			} else if summers[index].AddTerms(&sums[index], convertRange(ranges[index]), parts[position].Fragment, shards) != nil {
 				hasFailed[index] = true
 			}
 		}

@@ -58,7 +58,7 @@ func (stream *stream) searchUnlessAbsent(
 //
 // The candidates come first, because they normally decide. The other holders can have a stripe that they all have lost.
 func isAbsent(ctx context.Context, view peer.View, id videoid.ID) bool {
-	group, candidateSlots := id.GetGroup(), view.GetCandidateSlots()
+	group, candidateSlots := id.GetGroup(), view.GetCandidateSlots(id.GetGroup())
 	if ctx.Err() != nil || view.AreReplicasDurable(group, candidateSlots&^view.GetResponsiveSlots(group, candidateSlots)) {
 		return false
 	}
@@ -66,7 +66,7 @@ func isAbsent(ctx context.Context, view peer.View, id videoid.ID) bool {
 	if mayHaveRecord || view.AreReplicasDurable(group, unreachableSlots) {
 		return false
 	}
-	_, mayHaveRecord = inspectSlots(ctx, view, id, view.GetAllSlots()&^candidateSlots)
+	_, mayHaveRecord = inspectSlots(ctx, view, id, view.GetAllSlots(group)&^candidateSlots)
 	return !mayHaveRecord && ctx.Err() == nil
 }
 

@@ -115,7 +115,7 @@ func (stream *stream) askCandidates(ctx context.Context, call chunkfetch.Call) c
 	if err := stream.reserveChunk(ctx, reader.budget.replica); err != nil {
 		return chunkfetch.Answer{Err: err}
 	}
-	nodes := view.GetHolders(stream.id.GetGroup(), view.GetRegionCandidates(view.Region))
+	nodes := view.GetHolders(stream.id.GetGroup(), view.GetRegionCandidates(stream.id.GetGroup(), view.Region))
 	call.Request.Mode, call.Request.NeedsResolver, call.Request.CanJoinTree = wire.ReadModeReplica, true, reader.CanJoinTree
 	if reader.HasReplica(stream.id) {
 		nodes = slices.Insert(slices.DeleteFunc(nodes, func(node clustermap.NodeIndex) bool { return node == view.Self }), 0, view.Self)
@@ -235,7 +235,7 @@ func listResolvers(view peer.View, group uint32, route chunkfetch.Route, lateRes
 	if route.HasResolver {
 		addResolver(route.Resolver)
 	}
-	for slot := range view.GetRegionCandidates(view.Region).All() {
+	for slot := range view.GetRegionCandidates(group, view.Region).All() {
 		addResolver(view.GetNode(group, slot))
 	}
 	addResolver(view.Self)

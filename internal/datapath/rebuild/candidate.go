@@ -88,7 +88,7 @@ func (resolver *Resolver) readOwnReplica(
 }
 
 func isStripeUnreachable(view peer.View, group uint32) bool {
-	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots()).Count() < view.GetDataFragmentCount()
+	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots(group)).Count() < view.GetDataFragmentCount(group)
 }
 
 // selectResolver prefers the first gateway that asks, which saves a transfer and a digest of every byte.

@@ -88,7 +88,7 @@ func (resolver *Resolver) askOwner(
 		timeout = startOwnerTimeout
 	}
 	deadline := time.Now().Add(timeout - request.WaitTime)
-	for slot := range view.GetRegionCandidates(view.Region).All() {
+	for slot := range view.GetRegionCandidates(id.GetGroup(), view.Region).All() {
 		candidate := view.GetNode(id.GetGroup(), slot)
 		if candidate == view.Self {
 			break
@@ -112,7 +112,7 @@ func (resolver *Resolver) askOwner(
 }
 
 func announceResolver(view peer.View, proposal *wire.ResolverProposal) {
-	for _, candidate := range view.GetHolders(proposal.ID.GetGroup(), view.GetRegionCandidates(view.Region)) {
+	for _, candidate := range view.GetHolders(proposal.ID.GetGroup(), view.GetRegionCandidates(proposal.ID.GetGroup(), view.Region)) {
 		if candidate != view.Self && view.IsResponsive(candidate) {
 			peer.Notify(view, candidate, wire.ProposeResolver, proposal, peer.Options{Timeout: RetentionPeriod})
 		}

@@ -61,7 +61,7 @@ func (search *search) runInWindow(ctx context.Context, fetch func() error) error
 // isLocalStart reports whether a client waits for chunk 0 of a video whose start shards put it in this region.
 func (resolver *Resolver) isLocalStart(chunkRange wire.ChunkRange, priority wire.Priority) bool {
 	return chunkRange.First == 0 && chunkRange.Count == 1 && priority != wire.PriorityBackground &&
-		resolver.Codec.HasStartShards(chunkRange.ID)
+		resolver.Network.GetCodec(chunkRange.ID.GetGroup()).HasStartShards(chunkRange.ID)
 }
 
 func (search *search) describeOperation() admission.Operation {
@@ -87,12 +87,12 @@ func (search *search) fetchAndDecode(ctx context.Context) (span localstore.Span,
 	if chunkRange.Count == 0 {
 		requiredCount := 1
 		if search.isProbe {
-			requiredCount = view.GetDataFragmentCount()
+			requiredCount = view.GetDataFragmentCount(id.GetGroup())
 		}
 		fetched, err := search.fetchShards(ctx, requiredCount)
 		return localstore.Span{Manifest: fetched.manifest, Generation: fetched.generation}, err
 	}
-	fetched, err := search.fetchShards(ctx, view.GetDataFragmentCount())
+	fetched, err := search.fetchShards(ctx, view.GetDataFragmentCount(id.GetGroup()))
 	defer fetched.release()
 	if err != nil {
 		return localstore.Span{}, fmt.Errorf("rebuild video=%s: %w", id.GetLabel(), err)
@@ -103,15 +103,15 @@ func (search *search) fetchAndDecode(ctx context.Context) (span localstore.Span,
 		span.Owners[position] = search.buffers.Get(id.GetChunkBytes(chunkRange.First + position))
 		span.Chunks[position] = span.Owners[position].Bytes()
 	}
-	badShards, err := search.Codec.Decode(id, span.Manifest, chunkRange.First, span.Chunks, fetched.shards)
+	badShards, err := search.view.GetCodec(id.GetGroup()).Decode(id, span.Manifest, chunkRange.First, span.Chunks, fetched.shards)
 	if errors.Is(err, videoid.ErrDigestMismatch) {
 		// A fragment passed its own checksum and is wrong all the same. Any further ones help to identify it.
 		var refetched *shardSet
-		if refetched, err = search.fetchShards(ctx, view.GetAllSlots().Count()); err == nil || errors.Is(err, erasure.ErrTooFewFragments) {
-			_, err = search.Codec.Decode(id, span.Manifest, chunkRange.First, span.Chunks, refetched.shards)
+		if refetched, err = search.fetchShards(ctx, view.GetAllSlots(id.GetGroup()).Count()); err == nil || errors.Is(err, erasure.ErrTooFewFragments) {
+			_, err = search.view.GetCodec(id.GetGroup()).Decode(id, span.Manifest, chunkRange.First, span.Chunks, refetched.shards)
 		}
 		if refetched.release(); err == nil { // The second decode may have avoided the wrong shard, and has no start shards.
-			badShards = search.Codec.FindBadShards(id, chunkRange.First, span.Chunks, fetched.shards)
+			badShards = search.view.GetCodec(id.GetGroup()).FindBadShards(id, chunkRange.First, span.Chunks, fetched.shards)
 		}
 	}
 	if err != nil {
@@ -128,7 +128,7 @@ func (search *search) reportBadShards(badShards []erasure.BadShard) {
 		search.Logger.Warn("fragment differs from its stripe", "video", id.GetLabel(), "fragment", bad.Fragment)
 		report := &wire.BadShardReport{ID: id, Fragment: bad.Fragment, Chunk: bad.Chunk, ExpectedDigest: bad.ExpectedDigest}
 		slots := clustermap.SlotSet(0).With(bad.Fragment)
-		if holder, exists := search.Codec.FindStartShardHolder(id, bad.Fragment); exists && bad.Chunk == 0 {
+		if holder, exists := search.view.GetCodec(id.GetGroup()).FindStartShardHolder(id, bad.Fragment); exists && bad.Chunk == 0 {
 			slots = slots.With(holder)
 		}
 		for _, node := range search.view.GetHolders(id.GetGroup(), slots) {

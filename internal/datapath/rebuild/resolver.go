@@ -24,7 +24,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
@@ -67,7 +66,6 @@ type ShardReceiver interface {
 type Options struct {
 	Network   *peer.Network
 	Local     *localstore.Store
-	Codec     *erasure.Codec
 	Cache     *cache.Cache
 	Timer     *chunkfetch.Timer
 	Batcher   Batcher

@@ -36,7 +36,7 @@ type shardFetch struct {
 // first, it returns what it has, and erasure.ErrTooFewFragments. The caller releases the set in any case.
 func (search *search) fetchShards(ctx context.Context, requiredCount int) (*shardSet, error) {
 	view := search.view
-	fetch := &shardFetch{shardSet: newShardSet(search.chunkRange, requiredCount, view.GetAllSlots().Count())}
+	fetch := &shardFetch{shardSet: newShardSet(search.chunkRange, requiredCount, view.GetAllSlots(search.chunkRange.ID.GetGroup()).Count())}
 	fetch.View, fetch.Timer, fetch.IsFromDisk = view, search.Timer, true
 	fetch.generation = search.generation
 	run := search.runDirectly
@@ -44,7 +44,7 @@ func (search *search) fetchShards(ctx context.Context, requiredCount int) (*shar
 		run = search.runInBatches
 	}
 	err := run(ctx, fetch)
-	if extraCount := fetch.Plan.RemoteRequestCount - max(requiredCount-view.Width, 0); extraCount > 0 {
+	if extraCount := fetch.Plan.RemoteRequestCount - max(requiredCount-view.GetWidth(search.chunkRange.ID.GetGroup()), 0); extraCount > 0 {
 		search.extraShardBytes.Add(float64(int64(extraCount) * search.getShardBytes()))
 	}
 	switch {
@@ -69,7 +69,7 @@ func (search *search) planShards(requiredCount int, seed uint64, waitTime time.D
 		RequiredCount: requiredCount, FailedHealth: health.Down,
 	}
 	for region := range plan.Latencies {
-		link := view.GetLink(view.GetNode(group, region*view.Width))
+		link := view.GetLink(view.GetNode(group, region*view.GetWidth(group)))
 		latency := chunkfetch.EstimateLatency(link, shardBytes, waitTime)
 		// The limit follows the median, but this request's connection may be in slow start.
 		if slowStartLimit := computeSlowStartLatency(shardBytes, link.RoundTrip) - link.RoundTrip; slowStartLimit > latency.Limit {
@@ -86,9 +86,9 @@ func (search *search) planShards(requiredCount int, seed uint64, waitTime time.D
 func (search *search) runDirectly(ctx context.Context, fetch *shardFetch) error {
 	view, chunkRange := search.view, search.chunkRange
 	fetch.Plan = search.planShards(fetch.requiredCount, chunkRange.ID.GetHash(), 0)
-	if search.isLocalStart(chunkRange, search.priority) && fetch.requiredCount == view.GetDataFragmentCount() {
-		addStartShards(fetch.Plan.Sources, search.Codec, chunkRange.ID)
-	} else if search.priority == wire.PriorityNew && chunkRange.Count == 1 && fetch.requiredCount > view.Width {
+	if search.isLocalStart(chunkRange, search.priority) && fetch.requiredCount == view.GetDataFragmentCount(chunkRange.ID.GetGroup()) {
+		addStartShards(fetch.Plan.Sources, search.view.GetCodec(chunkRange.ID.GetGroup()), chunkRange.ID)
+	} else if search.priority == wire.PriorityNew && chunkRange.Count == 1 && fetch.requiredCount > view.GetWidth(chunkRange.ID.GetGroup()) {
 		fetch.Plan.SpareCount = 1 // A client waits for its first chunk, so a shard is worth hiding a lost packet or a slow disk.
 	}
 	return fetch.Run(ctx, func(index int) (cancel func()) {

@@ -92,7 +92,7 @@ func (search *search) mustHedgeOwnReplica() bool {
 // gives up once one of them has released its own.
 func (search *search) askReplicas(ctx context.Context, stopsIfCommitted bool) chunkfetch.Answer {
 	view := search.view
-	local := view.GetHolders(search.chunkRange.ID.GetGroup(), view.GetRegionCandidates(view.Region))
+	local := view.GetHolders(search.chunkRange.ID.GetGroup(), view.GetRegionCandidates(search.chunkRange.ID.GetGroup(), view.Region))
 	local = slices.DeleteFunc(local, func(node clustermap.NodeIndex) bool { return node == view.Self })
 	if search.mustHedgeOwnReplica() {
 		local = slices.Insert(local, 0, view.Self)
@@ -129,7 +129,7 @@ func (search *search) listRemoteSources(asked []clustermap.NodeIndex) (sources [
 	addSource(search.hint)
 	regions := search.orderRemoteRegions(uint64(group))
 	holders := [...][]clustermap.NodeIndex{
-		view.GetHolders(group, view.GetRegionCandidates(regions[0])), view.GetHolders(group, view.GetRegionCandidates(regions[1])),
+		view.GetHolders(group, view.GetRegionCandidates(group, regions[0])), view.GetHolders(group, view.GetRegionCandidates(group, regions[1])),
 	}
 	for position := range 2 * clustermap.CandidateCount {
 		for _, regional := range holders {
@@ -155,7 +155,7 @@ func (search *search) getCallOptions(isRemote bool) peer.Options {
 }
 
 func (search *search) getShardBytes() int64 {
-	return search.chunkRange.GetSizeBytes() / int64(search.view.GetDataFragmentCount())
+	return search.chunkRange.GetSizeBytes() / int64(search.view.GetDataFragmentCount(search.chunkRange.ID.GetGroup()))
 }
 
 // orderRemoteRegions returns the other two regions, the better one first. Between equals seed decides,
@@ -165,16 +165,16 @@ func (search *search) orderRemoteRegions(seed uint64) [2]int {
 	first := (view.Region + 1 + int(seed%2)) % clustermap.RegionCount
 	second := clustermap.RegionCount - view.Region - first
 	// A region needs only enough holders for its share of a rebuild, and one to spare.
-	neededCount := view.Width - 2
+	neededCount := view.GetWidth(group) - 2
 	countUsable := func(region int) (usableCount int) {
-		for slot := region * view.Width; slot < (region+1)*view.Width && usableCount < neededCount; slot++ {
+		for slot := region * view.GetWidth(group); slot < (region+1)*view.GetWidth(group) && usableCount < neededCount; slot++ {
 			if node := view.GetNode(group, slot); view.GetHealth(node) == health.Responsive && !view.IsSlow(node) {
 				usableCount++
 			}
 		}
 		return usableCount
 	}
-	firstLink, secondLink := view.GetLink(view.GetNode(group, first*view.Width)), view.GetLink(view.GetNode(group, second*view.Width))
+	firstLink, secondLink := view.GetLink(view.GetNode(group, first*view.GetWidth(group))), view.GetLink(view.GetNode(group, second*view.GetWidth(group)))
 	// A link that is avoided yields no measurements, so it is tried again once they are old.
 	shardBytes := search.getShardBytes()
 	isFirstFull := firstLink.PredictLatency(shardBytes) > secondLink.GetLatencyLimit(shardBytes)+secondLink.RoundTrip &&

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -57,7 +56,7 @@ func TestCandidateToleratesResolverFromNewerMap(t *testing.T) {
 	maps := &preemptingMaps{current: placementtest.CreateMap(t, 3, 4)}
 	network := peer.NewNetwork(t.Context(), maps.current.Groups[0].Slots[0].Node, maps, responsivePeers{})
 	local, err := localstore.Open(localstore.Options{
-		Blobs: memorystore.New(memorystore.Options{}), Network: network, Codec: erasure.NewCodec(3), Logger: slog.New(slog.DiscardHandler),
+		Blobs: memorystore.New(memorystore.Options{}), Network: network, Logger: slog.New(slog.DiscardHandler),
 	})
 	testsupport.RequireSuccess(t, err)
 	local.Groups.StartObservation(network.GetView()).MarkReady([]uint32{0})

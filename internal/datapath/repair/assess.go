@@ -23,7 +23,7 @@ type redundancy struct {
 
 // assessRedundancy evaluates the summaries of one group's holders, by slot. The holder of ownSlot
 // counts as incomplete, because only the videos that it lacks are of interest.
-func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot int, summaries map[int]wire.Summary) (result redundancy) {
+func assessRedundancy(clusterMap *clustermap.Map, group uint32, kind blobstore.Kind, ownSlot int, summaries map[int]wire.Summary) (result redundancy) {
 	recordDigests, isVideoDigest := map[int]wire.Digest{}, map[wire.Digest]bool{}
 	for slot, summary := range summaries {
 		records, videos := summary.Fragments, summary.CommitMarkers
@@ -33,11 +33,11 @@ func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot i
 		recordDigests[slot], isVideoDigest[videos] = records, true
 		result.videoCount, result.answered = max(result.videoCount, int(videos.Count)), result.answered.With(slot)
 	}
-	result.minMargin = -clusterMap.GetDataFragmentCount()
+	result.minMargin = -clusterMap.GetDataFragmentCount(group)
 	if kind == blobstore.KindReplica {
 		result.minMargin = -1
 	}
-	for slot := range getTargetSlots(clusterMap, kind).All() {
+	for slot := range getTargetSlots(clusterMap, group, kind).All() {
 		records, summary := recordDigests[slot], summaries[slot]
 		// Records of other videos, or fragments of another slot, may hide missing ones.
 		hasNoSurplus := isVideoDigest[records] && (kind == blobstore.KindReplica || summary.HasOnlyFragmentsOf(slot))
@@ -52,11 +52,11 @@ func assessRedundancy(clusterMap *clustermap.Map, kind blobstore.Kind, ownSlot i
 }
 
 // getTargetSlots returns the slots that should hold a hot video's replicas, or a committed video's fragments.
-func getTargetSlots(clusterMap *clustermap.Map, kind blobstore.Kind) clustermap.SlotSet {
+func getTargetSlots(clusterMap *clustermap.Map, group uint32, kind blobstore.Kind) clustermap.SlotSet {
 	if kind == blobstore.KindReplica {
-		return clusterMap.GetPrimarySlots()
+		return clusterMap.GetPrimarySlots(group)
 	}
-	return clusterMap.GetAllSlots()
+	return clusterMap.GetAllSlots(group)
 }
 
 // supersedes reports whether what was found out under previous is outdated: a holder has returned, so
@@ -98,6 +98,7 @@ const (
 // assessTask completes a task of the holder of ownSlot from an inspection of the video's holders.
 // responsive are the slots whose holders could serve a rebuild, whether or not they were inspected.
 func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsive clustermap.SlotSet, locations peer.RecordLocations) task {
+	group := assessed.id.GetGroup()
 	assessed.slots = clustermap.SlotSet(0).With(ownSlot)
 	if locations.IsDeleted || assessed.kind == blobstore.KindReplica && locations.CommitMarkers != 0 {
 		assessed.state = taskSuperseded
@@ -107,7 +108,7 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 		assessed.margin = locations.Replicas.Count() - 1
 		return assessed
 	}
-	assessed.margin = locations.Fragments.Count() - clusterMap.GetDataFragmentCount()
+	assessed.margin = locations.Fragments.Count() - clusterMap.GetDataFragmentCount(group)
 	// An inspection leaves out the previous holders of moving slots, which may have records too.
 	var moving clustermap.SlotSet
 	for slot, holders := range clusterMap.Groups[assessed.id.GetGroup()].Slots {
@@ -119,11 +120,11 @@ func assessTask(clusterMap *clustermap.Map, assessed task, ownSlot int, responsi
 		assessed.state = taskFailed
 		return assessed
 	}
-	if locations.Replicas&clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) == 0 {
+	if locations.Replicas&clusterMap.GetRegionSlots(group, clusterMap.GetSlotRegion(group, ownSlot)) == 0 {
 		assessed.sumSources = locations.Fragments
 	}
 	// The holder of a moving slot decides for itself between the handoff and a rebuild.
-	assessed.slots |= locations.Answered & clusterMap.GetRegionSlots(ownSlot/clusterMap.Width) &^ locations.Fragments &^ moving
+	assessed.slots |= locations.Answered & clusterMap.GetRegionSlots(group, clusterMap.GetSlotRegion(group, ownSlot)) &^ locations.Fragments &^ moving
 	lacking := slices.Collect(assessed.slots.All())
 	assessed.rank = (slices.Index(lacking, ownSlot) + int(assessed.id.GetHash()%uint64(len(lacking)))) % len(lacking)
 	return assessed

@@ -120,7 +120,7 @@ func TestAssessRedundancy(t *testing.T) {
 				summaries[slot] = wire.Summary{CommitMarkers: wire.Digest{Count: 100}, Fragments: records, Hot: records, FragmentIndexes: newSlotSet(slot)}
 			}
 		}
-		actual := assessRedundancy(createMap(t), testCase.kind, 0, summaries)
+		actual := assessRedundancy(createMap(t), 0, testCase.kind, 0, summaries)
 		if actual.minMargin != testCase.expectedMargin || actual.missingCount != testCase.expectedMissing {
 			t.Errorf("%s: actual=%+v, expected %+v", name, actual, testCase)
 		}
@@ -182,7 +182,7 @@ func TestCutTaskBatch(t *testing.T) {
 		"rank":              {[]*task{fragment, laterRank}, 1 << 20, 1},
 	}
 	for name, testCase := range testCases {
-		batch, rest := cutTaskBatch(testCase.tasks, erasure.NewCodec(testWidth), testCase.maxWrittenBytes)
+		batch, rest := cutTaskBatch(testCase.tasks, func(uint32) *erasure.Codec { return erasure.NewCodec(testWidth) }, testCase.maxWrittenBytes)
 		if len(batch) != testCase.expectedCount || len(batch)+len(rest) != len(testCase.tasks) {
 			t.Errorf("%s: batchCount=%d restCount=%d expectedCount=%d", name, len(batch), len(rest), testCase.expectedCount)
 		}

@@ -42,7 +42,7 @@ func (repairer *Repairer) completeGroups(ctx context.Context) (areComplete bool)
 	view, table := repairer.Network.GetView(), repairer.Local.Groups
 	observation, groups := table.StartObservation(view), slices.DeleteFunc(table.ListIncompleteGroups(), func(group uint32) bool { return !view.HasGroup(group) })
 	// A listing asks only the candidates.
-	needsNoCheck := func(group uint32) bool { return !view.HoldsSlotIn(group, view.GetCandidateSlots()) }
+	needsNoCheck := func(group uint32) bool { return !view.HoldsSlotIn(group, view.GetCandidateSlots(group)) }
 	round := repairer.collectSummaries(ctx, view, slices.DeleteFunc(slices.Clone(groups), needsNoCheck))
 	isComplete := make([]bool, len(groups))
 	var checks errgroup.Group
@@ -142,7 +142,7 @@ func isRepairUnfinished(view peer.View, group uint32, summaries map[clustermap.N
 	countFlags := func(summary wire.Summary) uint32 { return summary.CommitMarkers.Count + summary.Tombstones.Count }
 	return slices.ContainsFunc(sources, func(source answer) bool {
 		var filled clustermap.SlotSet
-		for slot := range view.GetCandidateSlots().All() {
+		for slot := range view.GetCandidateSlots(group).All() {
 			if summary := summaries[view.GetNode(group, slot)]; countFlags(summary)+summary.HotCount >= countFlags(source.summary)+source.summary.Hot.Count {
 				filled = filled.With(slot)
 			}
@@ -161,7 +161,7 @@ func checkDurable(ctx context.Context, view peer.View, ids []videoid.ID, isDurab
 				return errVideoMissing
 			}
 			options := peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}
-			for index, locations := range peer.InspectRecords(ctx, view, batch, peer.SelectEach(view.GetCandidateSlots()), false, options) {
+			for index, locations := range peer.InspectRecords(ctx, view, batch, peer.SelectByGroup(ids, view.GetCandidateSlots), false, options) {
 				isDurable[batch[index]] = locations.IsDeleted || view.AreReplicasDurable(batch[index].GetGroup(), locations.Replicas|locations.CommitMarkers)
 			}
 			batch = slices.DeleteFunc(slices.Clone(batch), isKnown)

@@ -50,19 +50,19 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
 	for rank, margin := 0, 0; len(pending) > 0; {
 		var batch []*task
-		batch, pending = cutTaskBatch(pending, repairer.Local.Codec, int64(repairer.limiter.Burst()))
+		batch, pending = cutTaskBatch(pending, view.GetCodec, int64(repairer.limiter.Burst()))
 		// The running batches finish before the rank or the margin changes. Meanwhile the neighbors write this node's
 		// fragments of the next rank, and no video overtakes one with a lower margin.
 		if batch[0].rank != rank || batch[0].margin != margin {
 			batches.Wait()
 			rank, margin = batch[0].rank, batch[0].margin
 		}
-		costBytes := min(max(countWrittenBytes(repairer.Local.Codec, batch), int64(len(batch))*minTaskBytes, minBatchBytes), maxInFlightBytes/3)
+		costBytes := min(max(countWrittenBytes(view.GetCodec, batch), int64(len(batch))*minTaskBytes, minBatchBytes), maxInFlightBytes/3)
 		if inFlightBytes.Acquire(ctx, costBytes) != nil {
 			return
 		}
 		batch = repairer.selectDueTasks(view, current, batch)
-		repairer.waitForBudget(ctx, len(batch), countWrittenBytes(repairer.Local.Codec, batch))
+		repairer.waitForBudget(ctx, len(batch), countWrittenBytes(view.GetCodec, batch))
 		batches.Go(func() {
 			defer inFlightBytes.Release(costBytes)
 			repairer.executeBatch(ctx, view, batch)
@@ -72,11 +72,11 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 
 // cutTaskBatch returns a prefix of tasks with one kind and rank, and the rest. Unless it is a single
 // task, the prefix writes at most maxWrittenBytes.
-func cutTaskBatch(tasks []*task, codec *erasure.Codec, maxWrittenBytes int64) (batch, rest []*task) {
+func cutTaskBatch(tasks []*task, getCodec func(group uint32) *erasure.Codec, maxWrittenBytes int64) (batch, rest []*task) {
 	batch, _ = replicate.CutBatch(tasks[:min(len(tasks), maxBatchTaskCount)], func(item *task) videoid.ID { return item.id })
 	var writtenBytes int64
 	for index, item := range batch {
-		writtenBytes += int64(item.slots.Count()) * getRecordBytes(codec, item)
+		writtenBytes += int64(item.slots.Count()) * getRecordBytes(getCodec, item)
 		if index > 0 && (writtenBytes > maxWrittenBytes || item.kind != batch[0].kind || item.rank != batch[0].rank) {
 			return tasks[:index], tasks[index:]
 		}
@@ -84,16 +84,16 @@ func cutTaskBatch(tasks []*task, codec *erasure.Codec, maxWrittenBytes int64) (b
 	return batch, tasks[len(batch):]
 }
 
-func getRecordBytes(codec *erasure.Codec, item *task) int64 {
+func getRecordBytes(getCodec func(group uint32) *erasure.Codec, item *task) int64 {
 	if item.kind == blobstore.KindReplica {
 		return item.id.GetSizeBytes()
 	}
-	return codec.GetFragmentBytes(item.id)
+	return getCodec(item.id.GetGroup()).GetFragmentBytes(item.id)
 }
 
-func countWrittenBytes(codec *erasure.Codec, batch []*task) (writtenBytes int64) {
+func countWrittenBytes(getCodec func(group uint32) *erasure.Codec, batch []*task) (writtenBytes int64) {
 	for _, item := range batch {
-		writtenBytes += int64(item.slots.Count()) * getRecordBytes(codec, item)
+		writtenBytes += int64(item.slots.Count()) * getRecordBytes(getCodec, item)
 	}
 	return writtenBytes
 }
@@ -120,7 +120,7 @@ func (repairer *Repairer) executeBatch(ctx context.Context, view peer.View, batc
 	for index, result := range write(ctx, view, batch) {
 		item := batch[index]
 		repairer.repairedCount.Add(float64(result.stored.Count()))
-		writtenBytes += int64(result.stored.Count()) * getRecordBytes(repairer.Local.Codec, item)
+		writtenBytes += int64(result.stored.Count()) * getRecordBytes(view.GetCodec, item)
 		if repairer.completeIfObsolete(view, item) {
 			completedCount++
 		} else if item.state = taskFailed; result.isRejected {

@@ -96,7 +96,7 @@ func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 // that it cannot hand off. See groupScan.mayPreviousHolderHaveLastReplica.
 func (handoff *handoff) mayFailedVolumeHaveLastReplica(ctx context.Context) bool {
 	view := handoff.view
-	candidates := view.GetHolders(handoff.group, view.GetCandidateSlots())
+	candidates := view.GetHolders(handoff.group, view.GetCandidateSlots(handoff.group))
 	if handoff.ownSlot != noSlot || !slices.Contains(candidates, view.Self) || !handoff.Local.HasFailedVolume() {
 		return false
 	}
@@ -123,7 +123,7 @@ func cutHandoffBatch[Item any](handoff *handoff, kind blobstore.Kind, items []It
 	batch, rest = replicate.CutBatch(items, getID)
 	var writtenBytes int64
 	for index, item := range batch {
-		writtenBytes += getRecordBytes(handoff.Local.Codec, &task{id: getID(item), kind: kind})
+		writtenBytes += getRecordBytes(handoff.view.GetCodec, &task{id: getID(item), kind: kind})
 		if index > 0 && writtenBytes > int64(handoff.limiter.Burst()/maxConcurrentHandoffs) {
 			return items[:index], items[index:]
 		}
@@ -159,7 +159,7 @@ func (handoff *handoff) moveOtherRecords(ctx context.Context) (isEmptied bool) {
 // moveEntries moves the misplaced fragments, commit markers and tombstones of entries, and reports
 // whether no misplaced record of any kind is left.
 func (handoff *handoff) moveEntries(ctx context.Context, entries []blobstore.Entry) (isEmptied bool) {
-	misplaced := findMisplacedRecords(handoff.view.Map, handoff.ownSlot, entries)
+	misplaced := findMisplacedRecords(handoff.view.Map, handoff.group, handoff.ownSlot, entries)
 	areFragmentsMoved := handoff.moveFragments(ctx, misplaced.fragments)
 	areMarkersMoved := handoff.moveMarkers(ctx, wire.PutCommitMarkers, blobstore.KindCommitMarker, misplaced.markerIDs)
 	areTombstonesMoved := handoff.moveMarkers(ctx, wire.PutTombstones, blobstore.KindTombstone, misplaced.tombstoneIDs)
@@ -171,7 +171,7 @@ func (handoff *handoff) moveEntries(ctx context.Context, entries []blobstore.Ent
 func (handoff *handoff) moveMarkers(ctx context.Context, method wire.Method[wire.IDList, wire.StatusList], kind blobstore.Kind, ids []videoid.ID) (areMoved bool) {
 	view := handoff.view
 	isDurable := func(slots clustermap.SlotSet) bool { return view.AreReplicasDurable(handoff.group, slots) }
-	candidates := view.SkipStalled(handoff.group, view.GetResponsiveSlots(handoff.group, view.GetCandidateSlots()), isDurable)
+	candidates := view.SkipStalled(handoff.group, view.GetResponsiveSlots(handoff.group, view.GetCandidateSlots(handoff.group)), isDurable)
 	if len(ids) == 0 || !isDurable(candidates) {
 		return len(ids) == 0
 	}

@@ -19,7 +19,7 @@ func (handoff *handoff) moveFragments(ctx context.Context, keys []blobstore.Key)
 	for len(keys) > 0 {
 		var batch []blobstore.Key
 		batch, keys = cutHandoffBatch(handoff, blobstore.KindFragment, keys, func(key blobstore.Key) videoid.ID { return key.ID })
-		targets := handoff.view.GetResponsiveSlots(handoff.group, handoff.view.GetAllSlots()&^handoff.failedSlots)
+		targets := handoff.view.GetResponsiveSlots(handoff.group, handoff.view.GetAllSlots(handoff.group)&^handoff.failedSlots)
 		reachable := slices.DeleteFunc(slices.Clone(batch), func(key blobstore.Key) bool { return !targets.Has(int(key.Fragment)) })
 		areMoved = handoff.moveFragmentBatch(ctx, reachable) && len(reachable) == len(batch) && areMoved
 	}

@@ -27,12 +27,12 @@ func (handoff *handoff) moveReplicas(ctx context.Context) {
 		}
 	})
 	required := getRequiredSlots(view.Map, group, view.Self)
-	targets := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots()|required),
+	targets := view.SkipStalled(group, view.GetResponsiveSlots(group, view.GetPrimarySlots(group)|required),
 		func(slots clustermap.SlotSet) bool { return canDropReplica(view.Map, group, slots, required) })
 	if len(ids) == 0 || !canDropReplica(view.Map, group, targets, required) {
 		return
 	}
-	thirdCandidates := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^view.GetPrimarySlots()&^required)
+	thirdCandidates := view.GetResponsiveSlots(group, view.GetCandidateSlots(group)&^view.GetPrimarySlots(group)&^required)
 	for len(ids) > 0 && ctx.Err() == nil {
 		var batch []videoid.ID
 		batch, ids = cutHandoffBatch(handoff, blobstore.KindReplica, ids, func(id videoid.ID) videoid.ID { return id })
@@ -88,7 +88,7 @@ func (handoff *handoff) restoreOnThirdCandidates(
 // has one, so no video leaves the fast tier.
 func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 	view, group := handoff.view, handoff.group
-	if view.HoldsSlotIn(group, view.GetCandidateSlots()) {
+	if view.HoldsSlotIn(group, view.GetCandidateSlots(group)) {
 		return
 	}
 	var ids []videoid.ID
@@ -97,12 +97,12 @@ func (handoff *handoff) movePromotedReplicas(ctx context.Context) {
 			ids = append(ids, replica.ID)
 		}
 	})
-	responsive := view.GetResponsiveSlots(group, view.GetAllSlots())
+	responsive := view.GetResponsiveSlots(group, view.GetAllSlots(group))
 	required := getRequiredSlots(view.Map, group, view.Self)
-	if required&view.GetPrimarySlots() == 0 { // Only primaries take promoted replicas.
-		required = view.GetPrimarySlots()
+	if required&view.GetPrimarySlots(group) == 0 { // Only primaries take promoted replicas.
+		required = view.GetPrimarySlots(group)
 	}
-	required &= view.GetRegionSlots(view.Region)
+	required &= view.GetRegionSlots(group, view.Region)
 	isDurable := func(_ int, acknowledged, _ clustermap.SlotSet) bool { return view.IsStripeDurable(group, acknowledged) }
 	for len(ids) > 0 && ctx.Err() == nil && view.IsStripeDurable(group, responsive) {
 		var batch []videoid.ID

@@ -19,8 +19,8 @@ type misplacedRecords struct {
 }
 
 // findMisplacedRecords sorts out the entries of the holder of ownSlot, which may be noSlot.
-func findMisplacedRecords(clusterMap *clustermap.Map, ownSlot int, entries []blobstore.Entry) (misplaced misplacedRecords) {
-	isCandidate := ownSlot != noSlot && clusterMap.GetCandidateSlots().Has(ownSlot)
+func findMisplacedRecords(clusterMap *clustermap.Map, group uint32, ownSlot int, entries []blobstore.Entry) (misplaced misplacedRecords) {
+	isCandidate := ownSlot != noSlot && clusterMap.GetCandidateSlots(group).Has(ownSlot)
 	for _, entry := range entries {
 		for fragment := range clustermap.SlotSet(entry.Fragments).All() {
 			if fragment != ownSlot {
@@ -44,12 +44,12 @@ func findMisplacedRecords(clusterMap *clustermap.Map, ownSlot int, entries []blo
 // drop makes the video no less durable. If node is leaving a candidate's slot, its replica goes to that slot's new
 // holder, which is in the same region. Any other replica may stand in for any primary.
 func getRequiredSlots(clusterMap *clustermap.Map, group uint32, node clustermap.NodeIndex) clustermap.SlotSet {
-	for slot := range clusterMap.GetCandidateSlots().All() {
+	for slot := range clusterMap.GetCandidateSlots(group).All() {
 		if clusterMap.Groups[group].Slots[slot].Previous == node {
 			return clustermap.SlotSet(0).With(slot)
 		}
 	}
-	return clusterMap.GetPrimarySlots()
+	return clusterMap.GetPrimarySlots(group)
 }
 
 // canDropReplica reports whether a node that is not a primary may drop its replica of a hot video.
@@ -57,7 +57,7 @@ func getRequiredSlots(clusterMap *clustermap.Map, group uint32, node clustermap.
 // include required, the result of getRequiredSlots. So a third candidate in stored keeps its replica until every
 // primary has one, or its slot's new holder has.
 func canDropReplica(clusterMap *clustermap.Map, group uint32, stored, required clustermap.SlotSet) bool {
-	primaries := clusterMap.GetPrimarySlots()
+	primaries := clusterMap.GetPrimarySlots(group)
 	if primaries&^stored == 0 {
 		required = primaries
 	}

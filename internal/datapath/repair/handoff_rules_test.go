@@ -28,7 +28,7 @@ func TestFindMisplacedRecords(t *testing.T) {
 		"records without slot":      {noSlot, blobstore.Entry{IsCommitted: true, Fragments: 3}, counts{fragmentCount: 2, markerCount: 1}},
 	}
 	for name, testCase := range testCases {
-		misplaced := findMisplacedRecords(createMap(t), testCase.ownSlot, []blobstore.Entry{testCase.entry})
+		misplaced := findMisplacedRecords(createMap(t), 0, testCase.ownSlot, []blobstore.Entry{testCase.entry})
 		if actual := (counts{len(misplaced.fragments), len(misplaced.markerIDs), len(misplaced.tombstoneIDs), misplaced.hasReplica}); actual != testCase.expected {
 			t.Errorf("%s: actual=%+v expected=%+v", name, actual, testCase.expected)
 		}

@@ -61,5 +61,5 @@ func isBehind(clusterMap *clustermap.Map, group uint32, node clustermap.NodeInde
 	lacksFlags := summary.Tombstones.Count < other.Tombstones.Count || summary.CommitMarkers.Count < other.CommitMarkers.Count ||
 		summary.Pins.Count <= other.Pins.Count && summary.Pins != other.Pins
 	return isHolder && (needsComparison(summary.Fragments, other.CommitMarkers) ||
-		clusterMap.GetCandidateSlots().Has(slot) && lacksFlags || clusterMap.GetPrimarySlots().Has(slot) && summary.Hot.Count < other.Hot.Count)
+		clusterMap.GetCandidateSlots(group).Has(slot) && lacksFlags || clusterMap.GetPrimarySlots(group).Has(slot) && summary.Hot.Count < other.Hot.Count)
 }

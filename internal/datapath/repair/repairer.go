@@ -91,7 +91,7 @@ func NewRepairer(options Options) *Repairer {
 	}
 	repairer := &Repairer{
 		Options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(options.BytesPerSecond/burstsPerSecond+1)),
-		sums: partialsum.NewRebuilder(options.Network, options.Local.Codec, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
+		sums: partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
 		repairedCount:   newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
 		repairedBytes:   newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),

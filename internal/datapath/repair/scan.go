@@ -77,7 +77,7 @@ func assessBuckets(ctx context.Context, view peer.View, buckets []*bucket) {
 	for _, found := range buckets {
 		if found.missingCount > 0 && summariesByGroup[found.group] == nil {
 			summariesByGroup[found.group] = map[int]wire.Summary{}
-			for slot := range view.GetResponsiveSlots(found.group, view.GetAllSlots()).All() {
+			for slot := range view.GetResponsiveSlots(found.group, view.GetAllSlots(found.group)).All() {
 				node := view.GetNode(found.group, slot)
 				groupsByNode[node] = append(groupsByNode[node], found.group)
 			}
@@ -95,7 +95,7 @@ func assessBuckets(ctx context.Context, view peer.View, buckets []*bucket) {
 			continue
 		}
 		ownSlot, _ := view.FindSlot(found.group, view.Self)
-		found.redundancy = assessRedundancy(view.Map, found.kind, ownSlot, summariesByGroup[found.group])
+		found.redundancy = assessRedundancy(view.Map, found.group, found.kind, ownSlot, summariesByGroup[found.group])
 	}
 }
 
@@ -114,10 +114,10 @@ type groupScan struct {
 // failed comparison does not stop the others.
 func (scan *groupScan) run(ctx context.Context) (err error) {
 	view, local := scan.round.view, scan.repairer.Local
-	if view.GetCandidateSlots().Has(scan.slot) {
+	if view.GetCandidateSlots(scan.group).Has(scan.slot) {
 		err = scan.pullCommitMarkers(ctx)
 	}
-	if view.GetPrimarySlots().Has(scan.slot) {
+	if view.GetPrimarySlots(scan.group).Has(scan.slot) {
 		hot := local.SummarizeGroup(scan.group, scan.round.takenAt).Hot
 		err = errors.Join(err, scan.findBuckets(ctx, blobstore.KindReplica, hot, local.DigestBuckets(scan.group, wire.InventoryHot)))
 	}
@@ -140,7 +140,7 @@ func (scan *groupScan) mayLackRecentUpload(moveStartedAt time.Time) bool {
 	round := scan.round
 	isNewMove := round.takenAt.Sub(moveStartedAt) < localstore.InFlightWindow
 	ownCount := scan.repairer.Local.SummarizeGroup(scan.group, round.takenAt).HotCount
-	return round.view.GetPrimarySlots().Has(scan.slot) && slices.ContainsFunc(round.answers[scan.group], func(answer answer) bool {
+	return round.view.GetPrimarySlots(scan.group).Has(scan.slot) && slices.ContainsFunc(round.answers[scan.group], func(answer answer) bool {
 		return answer.summary.HotCount > answer.summary.Hot.Count && (isNewMove || ownCount < answer.summary.HotCount)
 	})
 }
@@ -150,7 +150,7 @@ func (scan *groupScan) mayLackRecentUpload(moveStartedAt time.Time) bool {
 func (scan *groupScan) mayPreviousHolderHaveLastReplica() bool {
 	view, summaries := scan.round.view, scan.repairer.indexSummaries(scan.round.answers[scan.group])
 	previous := view.Groups[scan.group].Slots[scan.slot].Previous
-	return view.GetCandidateSlots().Has(scan.slot) && view.Nodes[previous].State != clustermap.StateRemoved &&
+	return view.GetCandidateSlots(scan.group).Has(scan.slot) && view.Nodes[previous].State != clustermap.StateRemoved &&
 		!HasVideoQuorum(view.Map, scan.group, summaries)
 }
 
@@ -159,11 +159,11 @@ func (scan *groupScan) mayPreviousHolderHaveLastReplica() bool {
 // stays listed until the other nodes form a video quorum.
 func (scan *groupScan) listAbandonedMoves() (ends []placement.MoveEnd) {
 	view := scan.round.view
-	if !view.GetCandidateSlots().Has(scan.slot) {
+	if !view.GetCandidateSlots(scan.group).Has(scan.slot) {
 		return nil
 	}
 	group := view.Groups[scan.group]
-	for slot := range view.GetCandidateSlots().All() {
+	for slot := range view.GetCandidateSlots(scan.group).All() {
 		holders := group.Slots[slot]
 		receiverState := view.Nodes[holders.Node].State
 		isAbandoned := receiverState == clustermap.StateDown || receiverState == clustermap.StateDraining

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
@@ -71,7 +70,7 @@ func TestScrubVerifiesEveryRecordWithinInterval(t *testing.T) {
 				putErr := errors.Join(store.Put(records)...)
 				local, err := localstore.Open(localstore.Options{
 					Blobs: store, Network: peer.NewNetwork(t.Context(), 0, scrubbedMap{clusterMap}, nil),
-					Codec: erasure.NewCodec(width), Logger: logger, OnDeletion: func([]videoid.ID) {},
+					Logger: logger, OnDeletion: func([]videoid.ID) {},
 				})
 				if err := errors.Join(putErr, err); err != nil {
 					t.Fatal(err)

@@ -99,7 +99,7 @@ func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, s
 	local := repairer.Local
 	var batchBytes int64
 	for _, id := range ids {
-		batchBytes += local.Codec.GetFragmentBytes(id)
+		batchBytes += local.Network.GetCodec(id.GetGroup()).GetFragmentBytes(id)
 	}
 	if batchBytes > local.Blobs.GetUsage().Capacity.AvailableBytes {
 		return 0, blobstore.ErrFull // The reserve is for demotion.
@@ -123,7 +123,7 @@ func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, s
 
 // fetchStartShards returns those of ids, which are in one group, whose start shards the source has.
 func (repairer *Repairer) fetchStartShards(ctx context.Context, view peer.View, slot int, ids []videoid.ID) (foundIDs []videoid.ID, startShards [][]byte, err error) {
-	source, _ := repairer.Local.Codec.FindStartShard(ids[0], slot)
+	source, _ := view.GetCodec(ids[0].GetGroup()).FindStartShard(ids[0], slot)
 	request := &wire.ReadShardsRequest{}
 	for _, id := range ids {
 		request.Ranges = append(request.Ranges, wire.ShardRange{Range: wire.ChunkRange{ID: id, Count: 1}, Fragment: source})

@@ -71,17 +71,17 @@ func (repairer *Repairer) collectSummaries(ctx context.Context, view peer.View, 
 
 // chooseSlotsToAsk keeps routine comparisons inside the region, except among the candidates.
 func (repairer *Repairer) chooseSlotsToAsk(view peer.View, group uint32) clustermap.SlotSet {
-	localCandidates := view.GetRegionCandidates(view.Region)
+	localCandidates := view.GetRegionCandidates(group, view.Region)
 	switch {
 	case view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region)):
 		// The tombstone of a refused delete may survive only on a holder that is not a candidate.
-		return view.GetCandidateSlots() | view.GetRegionSlots(view.Region)
+		return view.GetCandidateSlots(group) | view.GetRegionSlots(group, view.Region)
 	case !repairer.Local.Groups.IsReady(group) || !repairer.Freshness.AreRecordsCurrent(group) || view.HoldsSlotIn(group, localCandidates):
-		return view.GetCandidateSlots()
-	case !view.HoldsSlotIn(group, view.GetAllSlots()) && !repairer.hasLiveRecords(group):
+		return view.GetCandidateSlots(group)
+	case !view.HoldsSlotIn(group, view.GetAllSlots(group)) && !repairer.hasLiveRecords(group):
 		return 0
 	case view.GetResponsiveSlots(group, localCandidates) == 0:
-		return view.GetCandidateSlots()
+		return view.GetCandidateSlots(group)
 	}
 	return localCandidates
 }

@@ -80,7 +80,7 @@ func (repairer *Repairer) syncTombstones(ctx context.Context) int {
 // pullTombstones returns the summaries of the nodes whose tombstones this node now has.
 func (repairer *Repairer) pullTombstones(ctx context.Context, view peer.View, group uint32, answers []answer) map[clustermap.NodeIndex]wire.Summary {
 	pull := repairer.pullTombstonesOfLiveRecords
-	if view.HoldsSlotIn(group, view.GetCandidateSlots()) {
+	if view.HoldsSlotIn(group, view.GetCandidateSlots(group)) {
 		pull = repairer.pullAllTombstones
 	}
 	pulled := map[clustermap.NodeIndex]wire.Summary{}
@@ -121,7 +121,7 @@ func HasTombstoneQuorum(clusterMap *clustermap.Map, group uint32, pulled map[clu
 // enough that no more than those are missing.
 func hasRecordQuorum(clusterMap *clustermap.Map, group uint32, summaries map[clustermap.NodeIndex]wire.Summary, isComplete func(wire.Summary) bool) bool {
 	var missing, hidden clustermap.SlotSet
-	for slot := range clusterMap.GetCandidateSlots().All() {
+	for slot := range clusterMap.GetCandidateSlots(group).All() {
 		holders := clusterMap.Groups[group].Slots[slot]
 		current, hasAnswered := summaries[holders.Node]
 		// During a move, the slot's two holders together have its records, unless the previous one has lost some.

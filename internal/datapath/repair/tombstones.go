@@ -97,8 +97,8 @@ func (repairer *Repairer) runTombstoneExpiry(ctx context.Context) {
 
 // canDropTombstones reports whether this node holds a slot that is no candidate, and could ask all candidates.
 func canDropTombstones(view peer.View, group uint32) bool {
-	candidates := view.GetCandidateSlots()
-	return view.HoldsSlotIn(group, view.GetAllSlots()&^candidates) && view.GetResponsiveSlots(group, candidates) == candidates
+	candidates := view.GetCandidateSlots(group)
+	return view.HoldsSlotIn(group, view.GetAllSlots(group)&^candidates) && view.GetResponsiveSlots(group, candidates) == candidates
 }
 
 func (repairer *Repairer) listExpiringTombstones(view peer.View) map[uint32][]videoid.ID {
@@ -126,7 +126,7 @@ func (repairer *Repairer) dropTombstones(ctx context.Context, group uint32, ids 
 		return
 	}
 	batch := peer.Batch[wire.InspectRequest, wire.InspectResponse, wire.Holding]{
-		Method: wire.Inspect, IDs: ids, GetSlots: peer.SelectEach(view.GetCandidateSlots()),
+		Method: wire.Inspect, IDs: ids, GetSlots: peer.SelectByGroup(ids, view.GetCandidateSlots),
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.InspectRequest {
 			return &wire.InspectRequest{IDs: ids}
 		},
@@ -140,7 +140,7 @@ func (repairer *Repairer) dropTombstones(ctx context.Context, group uint32, ids 
 	}
 	var keys []blobstore.Key
 	for index, id := range ids {
-		if stored[index] == view.GetCandidateSlots() {
+		if stored[index] == view.GetCandidateSlots(group) {
 			keys = append(keys, blobstore.Key{ID: id, Kind: blobstore.KindTombstone})
 		}
 	}

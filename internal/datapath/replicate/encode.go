@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,10 +31,14 @@ func (replicator *Replicator) handleEncode(
 	encodings := make([]wire.Encoding, len(request.IDs))
 	var tasks []EncodeTask
 	var taskIndexes []int
-	regionSlots := view.GetRegionSlots(view.Region)
-	assumed := slices.Repeat([]clustermap.SlotSet{view.GetAllSlots() &^ regionSlots}, len(request.IDs))
+	assumed := make([]clustermap.SlotSet, len(request.IDs))
 	copy(assumed, request.Assumed)
 	for index, id := range request.IDs {
+		group := id.GetGroup()
+		regionSlots := view.GetRegionSlots(group, view.Region)
+		if index >= len(request.Assumed) {
+			assumed[index] = view.GetAllSlots(group) &^ regionSlots
+		}
 		entry, err := replicator.Local.GetEntry(id)
 		switch {
 		case err != nil:
@@ -46,7 +49,7 @@ func (replicator *Replicator) handleEncode(
 			encodings[index].Status = wire.StatusStale
 		default:
 			// An unresponsive holder gets its grace period, because the repair of its fragment would cross regions.
-			slots := view.SelectSlots(id.GetGroup(), regionSlots&^assumed[index], health.Unresponsive, view.Width)
+			slots := view.SelectSlots(group, regionSlots&^assumed[index], health.Unresponsive, view.GetWidth(group))
 			tasks, taskIndexes = append(tasks, EncodeTask{ID: id, Slots: slots}), append(taskIndexes, index)
 		}
 	}
@@ -68,7 +71,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 	offsets := make([]int, len(tasks)+1) // Of the stripes in their buffer.
 	for index, task := range tasks {
 		ids[index], sizeBytes = task.ID, min(sizeBytes+task.ID.GetSizeBytes(), encodingBudgetBytes)
-		offsets[index+1] = offsets[index] + replicator.Codec.GetStripeBytes(task.ID, uint64(task.Slots))
+		offsets[index+1] = offsets[index] + replicator.Network.GetCodec(task.ID.GetGroup()).GetStripeBytes(task.ID, uint64(task.Slots))
 	}
 	if replicator.encoding.Acquire(ctx, sizeBytes) != nil {
 		return encodings
@@ -126,7 +129,7 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 
 // EncodeVideo computes the fragments of a task from verified bytes of any source.
 func (replicator *Replicator) EncodeVideo(ctx context.Context, task EncodeTask) (*erasure.Stripe, error) {
-	return replicator.encodeIntoMemory(ctx, task, make([]byte, replicator.Codec.GetStripeBytes(task.ID, uint64(task.Slots))))
+	return replicator.encodeIntoMemory(ctx, task, make([]byte, replicator.Network.GetCodec(task.ID.GetGroup()).GetStripeBytes(task.ID, uint64(task.Slots))))
 }
 
 func (replicator *Replicator) encodeIntoMemory(ctx context.Context, task EncodeTask, memory []byte) (stripe *erasure.Stripe, err error) {
@@ -143,7 +146,7 @@ func (replicator *Replicator) encodeIntoMemory(ctx context.Context, task EncodeT
 			return nil, err
 		}
 		if stripe == nil {
-			stripe = replicator.Codec.StartStripe(task.ID, span.Manifest, uint64(task.Slots), memory)
+			stripe = replicator.Network.GetCodec(task.ID.GetGroup()).StartStripe(task.ID, span.Manifest, uint64(task.Slots), memory)
 		}
 		for position := 0; err == nil && position < len(span.Chunks); position++ {
 			err = stripe.AppendChunk(span.Chunks[position])
@@ -181,7 +184,8 @@ func (replicator *Replicator) newFragmentBatch(ids []videoid.ID,
 	return peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status]{
 		Method: wire.PutFragments, IDs: ids, GetSlots: getSlots, GetResults: peer.GetStatuses,
 		BuildRequest: func(_ clustermap.NodeIndex, _ []videoid.ID, targets []peer.Target) *wire.PutFragmentsRequest {
-			request := &wire.PutFragmentsRequest{Profile: uint32(replicator.Codec.GetProfile()), Fragments: make([]wire.Fragment, len(targets))}
+			profile := replicator.Network.GetCodec(ids[targets[0].Index].GetGroup()).GetProfile()
+			request := &wire.PutFragmentsRequest{Profile: uint32(profile), Fragments: make([]wire.Fragment, len(targets))}
 			for position, target := range targets {
 				request.Fragments[position] = getFragment(target)
 			}

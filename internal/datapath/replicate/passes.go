@@ -12,7 +12,7 @@ import (
 func (replicator *Replicator) SelectPassSlots(task EncodeTask, required clustermap.SlotSet) clustermap.SlotSet {
 	selected := required
 	for slot := range task.Slots.All() {
-		if selected == 0 || replicator.Codec.GetStripeBytes(task.ID, uint64(selected.With(slot))) <= replicator.maxPassBytes {
+		if selected == 0 || replicator.Network.GetCodec(task.ID.GetGroup()).GetStripeBytes(task.ID, uint64(selected.With(slot))) <= replicator.maxPassBytes {
 			selected = selected.With(slot)
 		}
 	}

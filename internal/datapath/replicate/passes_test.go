@@ -20,7 +20,7 @@ func checkEncodingPasses(t *testing.T) {
 	}
 	fetchesPerPass := environment.fetchCount.Load()
 	for passSlots, expectedPassCount := range map[uint64]int32{0: 4, 0b1: 4, 0b111: 2, 0b1111: 1} {
-		replicator.maxPassBytes = replicator.Codec.GetStripeBytes(task.ID, passSlots)
+		replicator.maxPassBytes = replicator.Network.GetCodec(task.ID.GetGroup()).GetStripeBytes(task.ID, passSlots)
 		environment.fetchCount.Store(0)
 		encoding := requestEncoding(t, replicator, task.ID)
 		if encoding.Status != wire.StatusOK || encoding.Stored != task.Slots || encoding.Fingerprint != expected.GetFingerprint() {

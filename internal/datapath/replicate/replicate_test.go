@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
@@ -45,14 +44,14 @@ func newTestReplicator(t *testing.T, sizeBytes int) (*Replicator, *testEnvironme
 	environment := &testEnvironment{clusterMap: placementtest.CreateMap(t, testWidth, testWidth)}
 	environment.id, environment.content = videotest.GenerateVideo(1, 0, sizeBytes)
 	network := peer.NewNetwork(t.Context(), environment.clusterMap.Groups[0].Slots[0].Node, environment, environment)
-	codec, logger := erasure.NewCodec(testWidth), slog.New(slog.DiscardHandler)
+	logger := slog.New(slog.DiscardHandler)
 	local, err := localstore.Open(localstore.Options{
-		Blobs: memorystore.New(memorystore.Options{}), Network: network, Codec: codec, Logger: logger, OnDeletion: func([]videoid.ID) {},
+		Blobs: memorystore.New(memorystore.Options{}), Network: network, Logger: logger, OnDeletion: func([]videoid.ID) {},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	options := Options{Network: network, Local: local, Reader: environment, Resolver: environment, Codec: codec, Logger: logger}
+	options := Options{Network: network, Local: local, Reader: environment, Resolver: environment, Logger: logger}
 	return NewReplicator(options), environment
 }
 

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -50,7 +49,6 @@ type Options struct {
 	Local      *localstore.Store
 	Reader     Reader
 	Resolver   Resolver
-	Codec      *erasure.Codec
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

@@ -125,7 +125,7 @@ func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRang
 // restoreOnFirstPrimary makes a region's second primary wait until the first has the video, so that it crosses
 // between regions once.
 func (replicator *Replicator) restoreOnFirstPrimary(ctx context.Context, view peer.View, id videoid.ID, source clustermap.NodeIndex) {
-	firstSlot := view.Region * view.Width
+	firstSlot := view.Region * view.GetWidth(id.GetGroup())
 	if !view.HoldsSlotIn(id.GetGroup(), clustermap.SlotSet(0).With(firstSlot+1)) {
 		return
 	}

@@ -32,7 +32,7 @@ type coldLibrary struct {
 // wipedSlots stopped and empty. It returns each library's IDs.
 func (cluster *cluster) storeLibraries(wipedSlots []int, libraries ...coldLibrary) (idLists [][]videoid.ID) {
 	cluster.crashNodes(cluster.listNodes()...)
-	codec, allSlots := erasure.NewCodec(cluster.width), cluster.getMap().GetAllSlots()
+	codec, allSlots := erasure.NewCodec(cluster.width), cluster.getMap().GetAllSlots(0)
 	recordsBySlot, seed := map[int][]blobstore.Record{}, uint64(0)
 	for _, library := range libraries {
 		var ids []videoid.ID

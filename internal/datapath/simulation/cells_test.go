@@ -90,7 +90,7 @@ func TestRequestedRoundsAreSpreadOnlyInLargeCell(t *testing.T) {
 	t.Parallel()
 	for nodesPerRegion, expectsSpread := range map[int]bool{8: false, 32: true} {
 		simulateCell(t, nodesPerRegion, func(cluster *cluster) {
-			holders := cluster.getHolders(slices.Collect(cluster.getMap().GetAllSlots().All())...)
+			holders := cluster.getHolders(slices.Collect(cluster.getMap().GetAllSlots(0).All())...)
 			spare := cluster.getSpareNode(0)
 			isAnswer := func(current step) bool { return isResponse(current, wire.Summarize, current.process.node) }
 			answers := cluster.recordSteps(isAnswer, func() {

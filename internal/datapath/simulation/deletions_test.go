@@ -242,7 +242,7 @@ func TestRestoredNodeCountsAfterCatchingUp(t *testing.T) {
 func TestLeaseExpiresDuringSuspend(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, holder, current := cluster.createPromotedVideo(), cluster.getHolder(0), cluster.getMap()
-		running, verified := cluster.getProcess(holder), []wire.VerifiedFragments{{ID: subject.id, Slots: current.GetAllSlots()}}
+		running, verified := cluster.getProcess(holder), []wire.VerifiedFragments{{ID: subject.id, Slots: current.GetAllSlots(0)}}
 		local := running.dataPath.Local
 		lease := local.IssueLease()
 		running.suspendedTime.Add(int64(time.Hour))

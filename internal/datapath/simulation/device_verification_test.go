@@ -43,7 +43,7 @@ func (cluster *cluster) uploadWithoutIntactReplica() *video {
 	// The damage exceeds the fault budget. isDeleteRequested suspends the durability invariant for subject.
 	cluster.withLock(func() { subject.isDeleteRequested = true })
 	manifest, _ := videoid.ComputeManifest(subject.content)
-	for slot := range cluster.getMap().GetPrimarySlots().All() {
+	for slot := range cluster.getMap().GetPrimarySlots(0).All() {
 		record := blobstore.Record{Key: localstore.GetReplicaKey(subject.id)}
 		record.Payload = slices.Concat(subject.content, []byte(manifest))
 		if slot == 0 {

@@ -43,7 +43,7 @@ func TestBurstRequestsExtraShardsOnlyForLateHolder(t *testing.T) {
 			}
 			reads.Wait()
 			resume()
-			fragmentBytes := sizeBytes / cluster.getProcess(cluster.getHolder(0)).dataPath.Network.GetView().GetDataFragmentCount()
+			fragmentBytes := sizeBytes / cluster.getProcess(cluster.getHolder(0)).dataPath.Network.GetView().GetDataFragmentCount(0)
 			if extraBytes := int(cluster.sumCounter("coralreel_extra_shard_bytes_total")); (extraBytes > 0) != hasLateHolder || extraBytes > fragmentBytes {
 				t.Errorf("hasLateHolder=%t extraBytes=%d fragmentBytes=%d", hasLateHolder, extraBytes, fragmentBytes)
 			}

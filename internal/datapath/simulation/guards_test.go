@@ -83,7 +83,7 @@ func TestHolderThatLostItsCommitMarkerKeepsReplica(t *testing.T) {
 		cluster.corruptRecords(target, subject, markerRecord)
 		time.Sleep(2 * scrubInterval)
 		current := cluster.getMap()
-		running.dataPath.Local.ReleaseReplicas(running.dataPath.Local.IssueLease(), []wire.VerifiedFragments{{ID: subject.id, Slots: current.GetAllSlots()}}, current.Epoch)
+		running.dataPath.Local.ReleaseReplicas(running.dataPath.Local.IssueLease(), []wire.VerifiedFragments{{ID: subject.id, Slots: current.GetAllSlots(0)}}, current.Epoch)
 		cluster.requireRecords(target, subject, replicaRecord|1<<0)
 		cluster.finishScenario()
 	})

@@ -73,7 +73,7 @@ func TestDrainEndsWhileDemotionIsPaused(t *testing.T) {
 		if slots := cluster.listMovingSlots(); len(slots) > 0 {
 			t.Errorf("movingSlots=%v, expected none", slots)
 		}
-		for slot := range cluster.getMap().GetPrimarySlots().All() {
+		for slot := range cluster.getMap().GetPrimarySlots(0).All() {
 			cluster.requireRecords(cluster.getHolder(slot), subject, replicaRecord|markerRecord|1<<slot)
 		}
 	})

@@ -43,7 +43,7 @@ func TestStatusCountsUnreadableVideos(t *testing.T) {
 			cluster.fail(promoted, "pin: %v", err)
 		}
 		running, clusterMap := cluster.getProcess(gateway), cluster.getMap()
-		dataCount, totalCount := clusterMap.GetDataFragmentCount(), clusterMap.GetAllSlots().Count()
+		dataCount, totalCount := clusterMap.GetDataFragmentCount(0), clusterMap.GetAllSlots(0).Count()
 		var stopped []*node
 		for slot := totalCount - 1; slot >= dataCount-1; slot-- { // The slots before it keep their fragments.
 			stopped = append(stopped, cluster.getHolder(slot))

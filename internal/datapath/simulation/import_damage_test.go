@@ -25,7 +25,7 @@ func TestImportRestoresLatentDamageInBothTiers(t *testing.T) {
 			}
 			// The damage exceeds the fault budget. isDeleteRequested suspends the durability invariant for subject.
 			cluster.withLock(func() { subject.isDeleteRequested = true })
-			for slot := range cluster.getMap().GetAllSlots().All() {
+			for slot := range cluster.getMap().GetAllSlots(0).All() {
 				cluster.corruptRecords(cluster.getHolder(slot), subject, replicaRecord|fragmentRecords)
 			}
 			err := cluster.importVideo(gateway, subject)

@@ -14,14 +14,14 @@ func TestVideoWithLatentDamageInEveryFragmentIsNotConfirmed(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		cold, gateway := cluster.createColdVideoOfSize(3*videoid.ChunkBytes), cluster.getSpareNode(0)
 		invertLastChunk := func() {
-			for slot := range cluster.getMap().GetAllSlots().All() {
+			for slot := range cluster.getMap().GetAllSlots(0).All() {
 				local := cluster.getLocalStore(slot)
 				payload, err := local.ReadFragment(cold.id, slot)
 				cluster.requireSuccess(err)
-				offset, _ := local.Codec.GetShardRange(cold.id, 2, 1)
+				offset, _ := local.Network.GetCodec(0).GetShardRange(cold.id, 2, 1)
 				payload[offset] ^= 0xff
 				cluster.requireSuccess(local.Blobs.Put([]blobstore.Record{{
-					Key: localstore.GetFragmentKey(cold.id, slot), Profile: uint32(local.Codec.GetProfile()), Payload: payload,
+					Key: localstore.GetFragmentKey(cold.id, slot), Profile: uint32(local.Network.GetCodec(0).GetProfile()), Payload: payload,
 				}})[0])
 			}
 		}

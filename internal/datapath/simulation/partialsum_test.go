@@ -59,7 +59,7 @@ func TestRepairDoesNotSpreadWrongFragment(t *testing.T) {
 			cluster.requireSuccess(err)
 			payload = bytes.Clone(payload)
 			payload[len(payload)/2]++
-			record := blobstore.Record{Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Codec.GetProfile()), Payload: payload}
+			record := blobstore.Record{Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Network.GetCodec(0).GetProfile()), Payload: payload}
 			cluster.requireSuccess(local.Blobs.Put([]blobstore.Record{record})[0])
 		})
 	})

@@ -41,9 +41,9 @@ func (cluster *cluster) getLocalStore(slot int) *localstore.Store {
 // requireStartShards compares each start shard with the first shard of its source fragment.
 func (cluster *cluster) requireStartShards(subject *video) {
 	cluster.t.Helper()
-	for slot := range cluster.getMap().GetAllSlots().All() {
+	for slot := range cluster.getMap().GetAllSlots(0).All() {
 		local := cluster.getLocalStore(slot)
-		if source, exists := local.Codec.FindStartShard(subject.id, slot); exists {
+		if source, exists := local.Network.GetCodec(0).FindStartShard(subject.id, slot); exists {
 			part := wire.ShardRange{Range: wire.ChunkRange{ID: subject.id, Count: 1}, Fragment: source}
 			expected, _, err := cluster.getLocalStore(source).ReadShards(part, false)
 			cluster.requireSuccess(err)
@@ -61,8 +61,8 @@ func (cluster *cluster) overwriteStartShard(slot int, subject *video, startShard
 	payload, err := local.ReadFragment(subject.id, slot)
 	cluster.requireSuccess(err)
 	cluster.requireSuccess(local.Blobs.Put([]blobstore.Record{{
-		Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Codec.GetProfile()),
-		Payload: payload, Trailer: local.Codec.GetTrailerParts(subject.id, slot, startShard),
+		Key: localstore.GetFragmentKey(subject.id, slot), Profile: uint32(local.Network.GetCodec(0).GetProfile()),
+		Payload: payload, Trailer: local.Network.GetCodec(0).GetTrailerParts(subject.id, slot, startShard),
 	}})[0])
 }
 
@@ -70,7 +70,7 @@ func TestColdStartStaysLocalWithAnyHolderStalled(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
 		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
-		for slot := range cluster.getMap().GetAllSlots().All() {
+		for slot := range cluster.getMap().GetAllSlots(0).All() {
 			stalled := cluster.getHolder(slot)
 			cluster.delaySteps(time.Minute, func(current step) bool { return isRequest(current, wire.ReadShards, stalled) })
 			cluster.requireLocalStart(slot/cluster.width, cold)
@@ -115,7 +115,7 @@ func TestFragmentsOfOldReleaseGainStartShards(t *testing.T) {
 		cold, deleted := cluster.createColdVideoOfSize(startShardVideoBytes), cluster.createColdVideoOfSize(startShardVideoBytes)
 		failing := cluster.getHolder(13)
 		cluster.failSteps(func(current step) bool { return isRequest(current, wire.ReadShards, failing) })
-		for slot := range cluster.getMap().GetAllSlots().All() {
+		for slot := range cluster.getMap().GetAllSlots(0).All() {
 			cluster.overwriteStartShard(slot, cold, nil)
 			cluster.overwriteStartShard(slot, deleted, nil)
 		}

@@ -21,7 +21,7 @@ type destination struct {
 
 // selectDestination chooses among the responsive candidates that are not avoided, without the stalled ones if the others suffice.
 func selectDestination(view peer.View, group uint32, isAvoided func(clustermap.NodeIndex) bool) destination {
-	candidates := view.GetCandidateSlots()
+	candidates := view.GetCandidateSlots(group)
 	for slot := range candidates.All() {
 		if isAvoided(view.GetNode(group, slot)) {
 			candidates = candidates.Without(slot)
@@ -40,7 +40,7 @@ func (chosen destination) checkUsable() error {
 		return fmt.Errorf("%w: maxPendingAborts=%d refused uploads are not deleted yet", wire.ErrOverloaded, maxPendingAborts)
 	}
 	var failures peer.Failures
-	failures.AddUnresponsive(chosen.view, chosen.group, chosen.view.GetCandidateSlots())
+	failures.AddUnresponsive(chosen.view, chosen.group, chosen.view.GetCandidateSlots(chosen.group))
 	return failures.WrapError(chosen.view.Map, ErrNotDurable)
 }
 
@@ -56,10 +56,10 @@ func (chosen destination) isDurable(slots clustermap.SlotSet) bool {
 // gets its grace period after the latest large request that one of its pending targets has been receiving.
 func (chosen destination) extendGracePeriod(progress *stepProgress) {
 	view := chosen.view
-	for slot := range (progress.getLateSlots() &^ view.GetRegionSlots(view.Region)).All() {
+	for slot := range (progress.getLateSlots() &^ view.GetRegionSlots(chosen.group, view.Region)).All() {
 		idleDuration := view.GetSendIdleDuration(chosen.getNode(slot))
 		linkDuration := time.Since(progress.startedAt) - idleDuration
-		if linkDuration > 0 && progress.acknowledged&view.GetRegionSlots(slot/view.Width) == 0 {
+		if linkDuration > 0 && progress.acknowledged&view.GetRegionSlots(chosen.group, view.GetSlotRegion(chosen.group, slot)) == 0 {
 			if lateAt := time.Now().Add(max(peer.LagTimeout, linkDuration) - idleDuration); lateAt.After(progress.lateAt) {
 				progress.lateAt = lateAt
 			}

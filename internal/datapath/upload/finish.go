@@ -28,7 +28,7 @@ type completion struct {
 
 func newCompletion(chosen destination, request wire.WriteReplicaRequest, calls *callSet) *completion {
 	// A slot has at most one call outstanding, so a callback never blocks.
-	outcomes := make(chan outcome, chosen.view.GetCandidateSlots().Count())
+	outcomes := make(chan outcome, chosen.view.GetCandidateSlots(chosen.group).Count())
 	return &completion{
 		step:     &step{destination: chosen, request: request, calls: calls, handleOutcome: func(received outcome) { outcomes <- received }},
 		outcomes: outcomes, progress: newReplicaProgress(chosen.view.Map, chosen.group, chosen.targets),
@@ -65,7 +65,7 @@ func (transfer *transfer) makeDurable(ctx context.Context, request wire.WriteRep
 			completion.watchPendingSlots()
 		}()
 	} else {
-		completion.calls.cancelSlots(transfer.view.GetCandidateSlots())
+		completion.calls.cancelSlots(transfer.view.GetCandidateSlots(transfer.group))
 	}
 	return err
 }
@@ -84,7 +84,7 @@ func (completion *completion) awaitDurability(ctx context.Context, network *peer
 				return ctx.Err()
 			}
 			completion.followMap(network.GetView())
-			responsive := completion.view.GetResponsiveSlots(completion.group, completion.view.GetCandidateSlots())
+			responsive := completion.view.GetResponsiveSlots(completion.group, completion.view.GetCandidateSlots(completion.group))
 			completion.extendGracePeriod(&completion.progress.stepProgress)
 			completion.startReplacements(responsive)
 			if !completion.progress.canSucceed(responsive) || completion.hasOnlyUnreadyHolders() {
@@ -168,7 +168,7 @@ func (step *step) restoreReplica(slot int, source clustermap.NodeIndex) {
 
 func (completion *completion) describeRefusal() error {
 	view := completion.view
-	completion.failures.AddUnresponsive(view, completion.group, view.GetCandidateSlots()&^completion.progress.acknowledged)
+	completion.failures.AddUnresponsive(view, completion.group, view.GetCandidateSlots(completion.group)&^completion.progress.acknowledged)
 	return completion.failures.WrapError(view.Map, ErrNotDurable)
 }
 

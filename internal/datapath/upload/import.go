@@ -70,12 +70,12 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 // fails later: the candidates without one are too few to make replicas durable.
 func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) error {
 	group, options := id.GetGroup(), peer.Options{Timeout: inspectionTimeout}
-	locations := peer.InspectRecords(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots()), false, options)[0]
+	locations := peer.InspectRecords(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots(id.GetGroup())), false, options)[0]
 	switch {
 	case locations.IsDeleted:
 		return videoid.ErrDeleted
-	case view.AreReplicasDurable(group, locations.Replicas&view.GetCandidateSlots()),
-		view.AreReplicasDurable(group, locations.CommitMarkers&view.GetCandidateSlots()) && view.IsStripeDurable(group, locations.Fragments):
+	case view.AreReplicasDurable(group, locations.Replicas&view.GetCandidateSlots(group)),
+		view.AreReplicasDurable(group, locations.CommitMarkers&view.GetCandidateSlots(group)) && view.IsStripeDurable(group, locations.Fragments):
 		return ErrAlreadyStored
 	}
 	return nil

@@ -24,7 +24,7 @@ const (
 func chooseTargets(clusterMap *clustermap.Map, group uint32, usable clustermap.SlotSet) clustermap.SlotSet {
 	var targets clustermap.SlotSet
 	for slot := range usable.All() {
-		if (targets & clusterMap.GetRegionSlots(slot/clusterMap.Width)).Count() < clustermap.PrimaryCount {
+		if (targets & clusterMap.GetRegionSlots(group, clusterMap.GetSlotRegion(group, slot))).Count() < clustermap.PrimaryCount {
 			targets = targets.With(slot)
 		}
 	}
@@ -45,10 +45,10 @@ type route struct {
 // planRoutes addresses each target of ownRegion directly, and each other region through one forwarder.
 // The preferred targets rotate as forwarders by chunkIndex, because one connection carries only one
 // congestion window per round trip.
-func planRoutes(clusterMap *clustermap.Map, ownRegion int, targets, preferred clustermap.SlotSet, chunkIndex int) []route {
+func planRoutes(clusterMap *clustermap.Map, group uint32, ownRegion int, targets, preferred clustermap.SlotSet, chunkIndex int) []route {
 	routes := make([]route, 0, targets.Count())
 	for region := range clustermap.RegionCount {
-		regional := targets & clusterMap.GetRegionSlots(region)
+		regional := targets & clusterMap.GetRegionSlots(group, region)
 		if region == ownRegion || regional == 0 {
 			for slot := range regional.All() {
 				routes = append(routes, route{slot: slot})
@@ -143,7 +143,7 @@ func (progress *replicaProgress) isDurable(slots clustermap.SlotSet) bool {
 
 // getIdleSlots returns the candidates that lack the video, are not pending, and had fewer attempts than attemptLimit.
 func (progress *replicaProgress) getIdleSlots(attemptLimit uint8) (idle clustermap.SlotSet) {
-	for slot := range (progress.clusterMap.GetCandidateSlots() &^ progress.acknowledged &^ progress.pending).All() {
+	for slot := range (progress.clusterMap.GetCandidateSlots(progress.group) &^ progress.acknowledged &^ progress.pending).All() {
 		if progress.attemptCounts[slot] < attemptLimit {
 			idle = idle.With(slot)
 		}
@@ -154,7 +154,7 @@ func (progress *replicaProgress) getIdleSlots(attemptLimit uint8) (idle clusterm
 // isOverdue reports whether refusalDeadline has passed, and slots are all in one region.
 func (progress *replicaProgress) isOverdue(slots clustermap.SlotSet) bool {
 	for region := range clustermap.RegionCount {
-		if slots&^progress.clusterMap.GetRegionSlots(region) == 0 {
+		if slots&^progress.clusterMap.GetRegionSlots(progress.group, region) == 0 {
 			return time.Since(progress.startedAt) >= refusalDeadline
 		}
 	}
@@ -186,7 +186,7 @@ func (progress *replicaProgress) chooseReplacements(responsive, slow clustermap.
 	late := progress.getLateSlots()
 	var lateRegions clustermap.SlotSet
 	for region := range clustermap.RegionCount {
-		slots := progress.clusterMap.GetRegionSlots(region)
+		slots := progress.clusterMap.GetRegionSlots(progress.group, region)
 		if slots&progress.acknowledged == 0 && (slots&late != 0 || (slots&slow).Count() >= clustermap.PrimaryCount) {
 			lateRegions |= slots
 		}

@@ -49,7 +49,7 @@ func TestPlanRoutes(t *testing.T) {
 		"silent remote region": {0b000_011_000, 0, 1, []route{{4, 1 << 3}}},
 	}
 	for name, testCase := range testCases {
-		actual := planRoutes(clusterMap, 0, testCase.targets, testCase.responsive, testCase.chunkIndex)
+		actual := planRoutes(clusterMap, 0, 0, testCase.targets, testCase.responsive, testCase.chunkIndex)
 		if !slices.Equal(actual, testCase.expected) {
 			t.Errorf("%s: actual=%v, expected=%v", name, actual, testCase.expected)
 		}

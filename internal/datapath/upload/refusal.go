@@ -56,7 +56,7 @@ func (transfer *transfer) checkCandidates(ctx context.Context) error {
 func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Failures, isDurable bool) {
 	view, failures, requests := transfer.view, transfer.getFailures(), map[clustermap.NodeIndex]*wire.PingRequest{}
 	var expected, answered clustermap.SlotSet
-	for slot := range view.GetCandidateSlots().All() {
+	for slot := range view.GetCandidateSlots(transfer.group).All() {
 		node := transfer.getNode(slot)
 		if _, hasFailed := failures[node]; !hasFailed || view.IsResponsive(node) {
 			requests[node], expected = &wire.PingRequest{ChecksDisks: true}, expected.With(slot)
@@ -77,7 +77,7 @@ func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Fai
 			break
 		}
 	}
-	failures.AddUnresponsive(view, transfer.group, view.GetCandidateSlots()&^answered)
+	failures.AddUnresponsive(view, transfer.group, view.GetCandidateSlots(transfer.group)&^answered)
 	return failures, transfer.isDurable(answered)
 }
 
@@ -87,7 +87,7 @@ func confirmRefusal(view peer.View, id videoid.ID, deadline time.Time) bool {
 	// abortUpload has already waited abortWaitTimeout, and a second such wait could exceed the 5 s of a refusal.
 	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(deadline), abortWaitTimeout/2))
 	defer cancel()
-	confirmed, expected := clustermap.SlotSet(0), view.GetCandidateSlots()
+	confirmed, expected := clustermap.SlotSet(0), view.GetCandidateSlots(id.GetGroup())
 	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, []videoid.ID{id}, peer.Options{Timeout: minWriteTimeout}) {
 		if status == wire.StatusOK || status == wire.StatusDiskFull {
 			confirmed = confirmed.With(target.Slot)

@@ -198,7 +198,7 @@ func (transfer *transfer) releasePredecessor() {
 func (transfer *transfer) fetchStagedChunk(ctx context.Context, slots clustermap.SlotSet, index int) []byte {
 	view, request := transfer.view, &wire.ReadStagedChunkRequest{UploadKey: transfer.key, ChunkIndex: index}
 	healthy := view.GetResponsiveSlots(transfer.group, slots) &^ view.GetStalledSlots(transfer.group, slots)
-	local, options := view.GetRegionSlots(view.Region), peer.Options{Class: rpc.ClassBulk, Timeout: minWriteTimeout}
+	local, options := view.GetRegionSlots(transfer.group, view.Region), peer.Options{Class: rpc.ClassBulk, Timeout: minWriteTimeout}
 	for _, selected := range []clustermap.SlotSet{healthy & local, healthy &^ local, slots &^ healthy} {
 		for slot := range selected.All() {
 			response, err := peer.Call(ctx, view, transfer.getNode(slot), wire.ReadStagedChunk, request, options)

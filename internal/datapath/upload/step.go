@@ -45,7 +45,7 @@ type step struct {
 func (step *step) sendToRegions(slots clustermap.SlotSet) []route {
 	view := step.view
 	preferred := view.GetResponsiveSlots(step.group, slots) &^ view.GetStalledSlots(step.group, slots)
-	routes := planRoutes(view.Map, view.Region, slots, preferred, step.request.ChunkIndex)
+	routes := planRoutes(view.Map, step.group, view.Region, slots, preferred, step.request.ChunkIndex)
 	for _, planned := range routes {
 		if planned.forwarded == 0 {
 			step.sendToSlot(planned.slot)

@@ -143,7 +143,7 @@ func (transfer *transfer) streamChunks(ctx context.Context) error {
 
 // getWritableSlotsLocked returns the candidates that have not refused the upload permanently.
 func (transfer *transfer) getWritableSlotsLocked() clustermap.SlotSet {
-	writable := transfer.view.GetCandidateSlots()
+	writable := transfer.view.GetCandidateSlots(transfer.group)
 	for slot := range writable.All() {
 		if isPermanent(transfer.failures[transfer.getNode(slot)]) {
 			writable = writable.Without(slot)
@@ -325,7 +325,7 @@ func (transfer *transfer) skipLateTargetsLocked() {
 		return
 	}
 	view, group := transfer.view, transfer.group
-	unused := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^transfer.targets)
+	unused := view.GetResponsiveSlots(group, view.GetCandidateSlots(group)&^transfer.targets)
 	usable := transfer.active | unused&^view.GetStalledSlots(group, unused)
 	for _, skipped := range []clustermap.SlotSet{late, lateAfterQuorum} {
 		if transfer.isDurable(usable &^ skipped &^ transfer.skipped) {

@@ -20,7 +20,7 @@ type stripeModel struct {
 }
 
 func newStripeModel(width int) stripeModel {
-	return stripeModel{width, (&clustermap.Map{Width: width}).GetDataFragmentCount(), erasure.NewCodec(width)}
+	return stripeModel{width, clustermap.CountDataFragments(width), erasure.NewCodec(width)}
 }
 
 // computeStoredBytes returns the bytes of a video's fragment records and commit markers. It omits the indexes.

@@ -43,6 +43,11 @@ func GetStatuses(_ clustermap.NodeIndex, response *wire.StatusList) []wire.Statu
 	return response.Statuses
 }
 
+// SelectByGroup returns a Batch.GetSlots that selects getSlots of the group of each of ids.
+func SelectByGroup(ids []videoid.ID, getSlots func(group uint32) clustermap.SlotSet) func(int) clustermap.SlotSet {
+	return func(index int) clustermap.SlotSet { return getSlots(ids[index].GetGroup()) }
+}
+
 // SelectEach returns the GetSlots that selects the same slots for every video.
 func SelectEach(slots clustermap.SlotSet) func(int) clustermap.SlotSet {
 	return func(int) clustermap.SlotSet { return slots }
@@ -64,7 +69,7 @@ func WriteFlags(ctx context.Context, view View, method wire.Method[wire.IDList, 
 	ids []videoid.ID, options Options,
 ) iter.Seq2[Target, wire.Status] {
 	return Batch[wire.IDList, wire.StatusList, wire.Status]{
-		Method: method, IDs: ids, GetSlots: SelectEach(view.GetCandidateSlots()), BuildRequest: BuildIDList, GetResults: GetStatuses,
+		Method: method, IDs: ids, GetSlots: SelectByGroup(ids, view.GetCandidateSlots), BuildRequest: BuildIDList, GetResults: GetStatuses,
 	}.Scatter(ctx, view, options)
 }
 

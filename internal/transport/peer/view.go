@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -38,6 +39,7 @@ type Network struct {
 	directory rpc.Directory
 	handlers  [256]handler // Written only before the node serves.
 	links     [clustermap.RegionCount]linkState
+	codecs    erasure.Codecs
 
 	peersMutex sync.Mutex                                  // Serializes the writers of peers.
 	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.
@@ -112,6 +114,16 @@ func (view View) addPeer(node clustermap.NodeIndex) *peerState {
 // HasGroup reports whether the map has the group. An ID can name a group of a newer map.
 func (view View) HasGroup(group uint32) bool { return int(group) < len(view.Groups) }
 
+// GetCodec returns the codec for the stripes of group, whose width is that of Map.GetWidth.
+func (view View) GetCodec(group uint32) *erasure.Codec {
+	return view.network.codecs.GetCodec(view.GetWidth(group))
+}
+
+// GetCodec is View.GetCodec of the current map.
+func (network *Network) GetCodec(group uint32) *erasure.Codec {
+	return network.codecs.GetCodec(network.maps.GetMap().GetWidth(group))
+}
+
 // IsUnchangedSince reports whether the group's slots have the same nodes as at epoch.
 func (view View) IsUnchangedSince(group uint32, epoch clustermap.Epoch) bool {
 	return view.HasGroup(group) && view.Groups[group].Version <= epoch
@@ -136,7 +148,7 @@ func (view View) GetCrossRegionRoundTrip(group uint32) time.Duration {
 	var roundTrip time.Duration
 	for region := range clustermap.RegionCount {
 		if region != view.Region {
-			roundTrip = max(roundTrip, view.GetRoundTrip(view.GetNode(group, region*view.Width)))
+			roundTrip = max(roundTrip, view.GetRoundTrip(view.GetNode(group, region*view.GetWidth(group))))
 		}
 	}
 	return roundTrip
@@ -162,19 +174,19 @@ func (view View) GetResponsiveSlots(group uint32, slots clustermap.SlotSet) clus
 }
 
 // GetRegionCandidates returns the replica candidate slots of a region.
-func (view View) GetRegionCandidates(region int) clustermap.SlotSet {
-	return view.GetCandidateSlots() & view.GetRegionSlots(region)
+func (view View) GetRegionCandidates(group uint32, region int) clustermap.SlotSet {
+	return view.GetCandidateSlots(group) & view.GetRegionSlots(group, region)
 }
 
 // GetOwnerSlot returns the slot of the region's first responsive candidate, or no slot.
 func (view View) GetOwnerSlot(group uint32, region int) clustermap.SlotSet {
-	return view.SelectSlots(group, view.GetRegionCandidates(region), health.Suspect, 1)
+	return view.SelectSlots(group, view.GetRegionCandidates(group, region), health.Suspect, 1)
 }
 
 // GetActingPrimaries returns the slots of the region's first two responsive candidates, which
 // track its heat and hold its replicas.
 func (view View) GetActingPrimaries(group uint32, region int) clustermap.SlotSet {
-	return view.SelectSlots(group, view.GetRegionCandidates(region), health.Suspect, clustermap.PrimaryCount)
+	return view.SelectSlots(group, view.GetRegionCandidates(group, region), health.Suspect, clustermap.PrimaryCount)
 }
 
 // IsActingPrimary reports whether replicas of the group belong on this node at present.

@@ -244,7 +244,7 @@ type Fragment struct {
 
 // PutFragmentsRequest stores fragments on the node that holds their slots.
 type PutFragmentsRequest struct {
-	Profile   uint32
+	Profile   uint32 // Of the first fragment. The others differ only by the width of their groups.
 	Fragments []Fragment
 }
 

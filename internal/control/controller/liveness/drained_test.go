@@ -29,7 +29,7 @@ func TestDrainedMachinesAreNoMassFailure(t *testing.T) {
 				}
 				current.Groups[0].Slots = append(current.Groups[0].Slots, slot)
 			}
-			current.Width = drainingCount
+			current.UploadWidth = drainingCount
 			s := newSimulation(current, time.Minute)
 			s.run(2*time.Minute, listRange(0, drainingCount+testCase.failedCount)...)
 			if actualState := current.Nodes[drainingCount].State; actualState != testCase.expectedState {

@@ -182,9 +182,9 @@ func IsMoveEndValid(current *clustermap.Map, reporter clustermap.NodeIndex, end 
 	isPreviousLost := previousState == clustermap.StateDown || previousState == clustermap.StateRemoved
 	receiverState := current.Nodes[slot.Node].State
 	isAbandoned := previousState == clustermap.StateDown && receiverState == clustermap.StateDown || isPreviousLost && receiverState == clustermap.StateDraining
-	if isAbandoned && current.GetCandidateSlots().Has(end.Slot) {
+	if isAbandoned && current.GetCandidateSlots(end.Group).Has(end.Slot) {
 		if reporterSlot, isHolder := current.FindSlot(end.Group, reporter); isHolder {
-			return current.GetCandidateSlots().Has(reporterSlot)
+			return current.GetCandidateSlots(end.Group).Has(reporterSlot)
 		}
 	}
 	return reporter == slot.Previous || (reporter == slot.Node && isPreviousLost)

@@ -27,7 +27,7 @@ func listGuards() []guard {
 		},
 		{
 			"a commit needs a durable stripe", "internal/datapath/tiering/demotion/encode.go",
-			"coordinator.failVideo(video, view.GetAllSlots(), wire.ErrStripeNotDurable)", "_, _ = video, view",
+			"coordinator.failVideo(video, view.GetAllSlots(video.id.GetGroup()), wire.ErrStripeNotDurable)", "_, _ = video, view",
 			"TestIncompleteStripeIsNotCommitted",
 		},
 		{
@@ -42,7 +42,7 @@ func listGuards() []guard {
 		},
 		{
 			"a release needs a durable stripe", "internal/datapath/localstore/drop.go",
-			"case !view.IsStripeDurable(group, verified.Slots&view.GetAllSlots()):", "case false:",
+			"case !view.IsStripeDurable(group, verified.Slots&view.GetAllSlots(group)):", "case false:",
 			"TestReplicasStayWhileStripeIsCorrupt",
 		},
 		{
@@ -107,7 +107,7 @@ func listGuards() []guard {
 		},
 		{
 			"a fragment holder drops a tombstone only when every candidate has it", "internal/datapath/repair/tombstones.go",
-			"stored[index] == view.GetCandidateSlots()", "stored[index] != 0",
+			"stored[index] == view.GetCandidateSlots(group)", "stored[index] != 0",
 			"TestFragmentHolderKeepsTombstoneUntilEveryCandidateHasIt",
 		},
 		{

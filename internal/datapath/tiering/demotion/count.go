@@ -59,9 +59,10 @@ type slotVote struct {
 
 // selectCountingSlot returns the slot whose holder counts the demotion of video, or no slot.
 func selectCountingSlot(view peer.View, video *demotion) clustermap.SlotSet {
+	group := video.id.GetGroup()
 	releasedSlots, isCounted := findConcurrentReleases(video.votes)
-	wasReplicated := hasRegionalPair(view, video.replicas|releasedSlots, video.markers)
-	if isCounted || !wasReplicated || hasRegionalPair(view, video.replicas&video.neededSlots, video.markers) {
+	wasReplicated := hasRegionalPair(view, group, video.replicas|releasedSlots, video.markers)
+	if isCounted || !wasReplicated || hasRegionalPair(view, group, video.replicas&video.neededSlots, video.markers) {
 		return 0
 	}
 	dueSlots := video.replicas &^ video.neededSlots
@@ -88,9 +89,9 @@ func findConcurrentReleases(votes []slotVote) (slots clustermap.SlotSet, isCount
 
 // hasRegionalPair reports whether a region has two replicas, or one and a candidate that did not answer.
 // Any other replica is left over from a demotion that its holder missed, and that was counted then.
-func hasRegionalPair(view peer.View, replicas, answered clustermap.SlotSet) bool {
+func hasRegionalPair(view peer.View, group uint32, replicas, answered clustermap.SlotSet) bool {
 	for region := range clustermap.RegionCount {
-		candidates := view.GetRegionCandidates(region)
+		candidates := view.GetRegionCandidates(group, region)
 		if regional := replicas & candidates; regional != 0 && (regional|candidates&^answered).Count() >= clustermap.PrimaryCount {
 			return true
 		}

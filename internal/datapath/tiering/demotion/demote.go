@@ -87,13 +87,13 @@ func (demoter *Demoter) demoteBatch(ctx context.Context, videos []*demotion, isF
 }
 
 func canHoldStripe(view peer.View, group uint32) bool {
-	return view.HasGroup(group) && view.IsStripeDurable(group, view.GetResponsiveSlots(group, view.GetAllSlots()))
+	return view.HasGroup(group) && view.IsStripeDurable(group, view.GetResponsiveSlots(group, view.GetAllSlots(group)))
 }
 
 func describeUnreachableHolders(view peer.View, group uint32) error {
 	var failures peer.Failures
 	if view.HasGroup(group) {
-		failures.AddUnresponsive(view, group, view.GetAllSlots())
+		failures.AddUnresponsive(view, group, view.GetAllSlots(group))
 	}
 	return failures.WrapError(view.Map, ErrHoldersUnreachable)
 }
@@ -146,7 +146,8 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 	batch := peer.Batch[wire.IDList, wire.CommitResponse, wire.Vote]{
 		Method: wire.Commit, IDs: listIDs(videos), BuildRequest: peer.BuildIDList,
 		GetSlots: func(index int) clustermap.SlotSet {
-			return view.GetResponsiveSlots(videos[index].id.GetGroup(), view.GetCandidateSlots())
+			group := videos[index].id.GetGroup()
+			return view.GetResponsiveSlots(group, view.GetCandidateSlots(group))
 		},
 		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {
 			return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged) && !coordinator.needsPendingAnswer(videos[index], pending)
@@ -166,12 +167,13 @@ func (coordinator *coordinator) commitStripes(ctx context.Context, videos []*dem
 			video.replicas = video.replicas.With(target.Slot)
 		}
 		if vote.KeepsReplica && !coordinator.isForced {
-			video.neededSlots |= view.GetRegionSlots(target.Slot / view.Width)
+			group := video.id.GetGroup()
+			video.neededSlots |= view.GetRegionSlots(group, view.GetSlotRegion(group, target.Slot))
 		}
 	}
 	for _, video := range videos {
 		if !view.AreReplicasDurable(video.id.GetGroup(), video.markers) {
-			coordinator.failVideo(video, view.GetCandidateSlots(), ErrMarkerNotDurable)
+			coordinator.failVideo(video, view.GetCandidateSlots(video.id.GetGroup()), ErrMarkerNotDurable)
 		} else if coordinator.isForced && video.awaitRecord == nil && slices.ContainsFunc(video.votes, func(vote slotVote) bool { return vote.IsPinned }) {
 			video.err = ErrPinned
 		}

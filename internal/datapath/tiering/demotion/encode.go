@@ -20,7 +20,7 @@ func (coordinator *coordinator) encodeStripes(ctx context.Context, videos []*dem
 	view := coordinator.view
 	coordinator.runEncoders(ctx, videos, hasOnePendingAtMost, func(target peer.Target) clustermap.SlotSet {
 		group := videos[target.Index].id.GetGroup()
-		others := view.GetResponsiveSlots(group, view.GetAllSlots()&^view.GetRegionSlots(target.Slot/view.Width))
+		others := view.GetResponsiveSlots(group, view.GetAllSlots(group)&^view.GetRegionSlots(group, view.GetSlotRegion(group, target.Slot)))
 		return others &^ view.GetStalledSlots(group, others)
 	})
 	videos = coordinator.listUnencoded(videos)
@@ -28,7 +28,7 @@ func (coordinator *coordinator) encodeStripes(ctx context.Context, videos []*dem
 		func(index int, _, _ clustermap.SlotSet) bool { return coordinator.isEncoded(videos[index]) },
 		func(target peer.Target) clustermap.SlotSet { return videos[target.Index].encoding.Stored })
 	for _, video := range coordinator.listUnencoded(videos) {
-		coordinator.failVideo(video, view.GetAllSlots(), wire.ErrStripeNotDurable)
+		coordinator.failVideo(video, view.GetAllSlots(video.id.GetGroup()), wire.ErrStripeNotDurable)
 	}
 }
 
@@ -51,8 +51,8 @@ func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demot
 		ExtraGracePeriod: peer.LagTimeout, // An encoder may itself wait that long for a fragment holder.
 		GetSlots: func(index int) clustermap.SlotSet {
 			group := videos[index].id.GetGroup()
-			usable := view.GetResponsiveSlots(group, view.GetCandidateSlots()&^videos[index].excludedEncoders)
-			return chooseEncoders(view.Map, usable, view.GetStalledSlots(group, usable))
+			usable := view.GetResponsiveSlots(group, view.GetCandidateSlots(group)&^videos[index].excludedEncoders)
+			return chooseEncoders(view.Map, group, usable, view.GetStalledSlots(group, usable))
 		},
 		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, targets []peer.Target) *wire.EncodeRequest {
 			request := &wire.EncodeRequest{IDs: ids, Assumed: make([]clustermap.SlotSet, len(targets))}
@@ -69,9 +69,9 @@ func (coordinator *coordinator) runEncoders(ctx context.Context, videos []*demot
 }
 
 // chooseEncoders returns the first usable slot of each region, and a stalled one only if it has no other.
-func chooseEncoders(clusterMap *clustermap.Map, usable, stalled clustermap.SlotSet) (encoders clustermap.SlotSet) {
+func chooseEncoders(clusterMap *clustermap.Map, group uint32, usable, stalled clustermap.SlotSet) (encoders clustermap.SlotSet) {
 	for region := range clustermap.RegionCount {
-		slots := usable & clusterMap.GetRegionSlots(region)
+		slots := usable & clusterMap.GetRegionSlots(group, region)
 		slots = cmp.Or(slots&^stalled, slots)
 		encoders |= slots & -slots
 	}
@@ -93,7 +93,8 @@ func (coordinator *coordinator) mergeEncoding(video *demotion, slot int, encodin
 	default:
 		*total = wire.Encoding{Status: wire.StatusOK, Fingerprint: encoding.Fingerprint, Stored: total.Stored | encoding.Stored}
 		if !slices.ContainsFunc(encoding.Failures, func(failure wire.NodeStatus) bool { return failure.Status == wire.StatusStalled }) {
-			video.excludedEncoders |= view.GetRegionSlots(slot / view.Width)
+			group := video.id.GetGroup()
+			video.excludedEncoders |= view.GetRegionSlots(group, view.GetSlotRegion(group, slot))
 		}
 		for _, failure := range encoding.Failures {
 			if _, isHolder := view.FindSlot(video.id.GetGroup(), failure.Node); isHolder {

@@ -14,7 +14,7 @@ func TestChooseEncoders(t *testing.T) {
 		"second round":      {0b000_110_000, 0, 0b000_010_000},
 	}
 	for name, testCase := range testCases {
-		if actual := chooseEncoders(&clustermap.Map{Width: 3}, testCase.usable, testCase.lagging); actual != testCase.expected {
+		if actual := chooseEncoders(&clustermap.Map{UploadWidth: 3}, 0, testCase.usable, testCase.lagging); actual != testCase.expected {
 			t.Errorf("%s: actual=%09b, expected=%09b", name, actual, testCase.expected)
 		}
 	}

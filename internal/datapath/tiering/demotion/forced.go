@@ -210,7 +210,7 @@ func (demoter *Demoter) repeatWritesAfterRelease(ids []videoid.ID, outcomes []pi
 func (demoter *Demoter) checkRequest(request *forcedRequest) error {
 	view, group := demoter.Network.GetView(), request.id.GetGroup()
 	// A node that is only unresponsive may answer again before the last attempt.
-	if view.HasGroup(group) && view.IsStripeDurable(group, view.SelectSlots(group, view.GetAllSlots(), health.Unresponsive, view.GetAllSlots().Count())) {
+	if view.HasGroup(group) && view.IsStripeDurable(group, view.SelectSlots(group, view.GetAllSlots(group), health.Unresponsive, view.GetAllSlots(group).Count())) {
 		return request.checkCallers()
 	}
 	return describeUnreachableHolders(view, group)
@@ -261,8 +261,9 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	isSufficient := func(index int, acknowledged, _ clustermap.SlotSet) bool {
 		return view.AreReplicasDurable(videos[index].id.GetGroup(), acknowledged)
 	}
-	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, listIDs(videos),
-		peer.SelectEach(view.GetCandidateSlots()), isSufficient, false, replicate.GetBulkOptions())
+	ids := listIDs(videos)
+	locationsByVideo := peer.InspectRecordsUntilSufficient(demoter.ctx, view, ids,
+		peer.SelectByGroup(ids, view.GetCandidateSlots), isSufficient, false, replicate.GetBulkOptions())
 	for index, video := range videos {
 		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
 		// The inspection skips a stalled candidate, which may have a replica and is usually only busy.
@@ -316,7 +317,7 @@ func waitForBusyCandidates(ctx context.Context, view peer.View, videos []*demoti
 	defer cancel()
 	for _, video := range videos {
 		if group := video.id.GetGroup(); view.HasGroup(group) {
-			for slot := range view.GetCandidateSlots().All() {
+			for slot := range view.GetCandidateSlots(group).All() {
 				for isBusy(view, view.GetNode(group, slot)) && wait.Sleep(ctx, pollInterval) {
 				}
 			}

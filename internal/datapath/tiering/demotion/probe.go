@@ -13,7 +13,7 @@ func probeStalledCandidates(view peer.View, videos []*demotion) {
 	idByNode := map[clustermap.NodeIndex]videoid.ID{}
 	for _, video := range videos {
 		group := video.id.GetGroup()
-		for slot := range view.GetStalledSlots(group, view.GetResponsiveSlots(group, view.GetCandidateSlots())).All() {
+		for slot := range view.GetStalledSlots(group, view.GetResponsiveSlots(group, view.GetCandidateSlots(group))).All() {
 			idByNode[view.GetNode(group, slot)] = video.id
 		}
 	}

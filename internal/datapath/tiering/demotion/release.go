@@ -65,7 +65,7 @@ func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*d
 			for slot := range (locationsByVideo[index].Answered &^ locationsByVideo[index].Fragments).All() {
 				coordinator.recordStatus(video, slot, wire.StatusMissing)
 			}
-			coordinator.failVideo(video, view.GetAllSlots(), wire.ErrStripeNotDurable)
+			coordinator.failVideo(video, view.GetAllSlots(video.id.GetGroup()), wire.ErrStripeNotDurable)
 		} else if len(video.failures) > 0 {
 			coordinator.failVideo(video, 0, ErrReplicasRemain)
 		}
@@ -90,7 +90,8 @@ func (coordinator *coordinator) verifyStripes(ctx context.Context, ids []videoid
 		return view.IsStripeDurable(ids[index].GetGroup(), verified[index]|acknowledged)
 	}
 	getHolders := func(index int) clustermap.SlotSet {
-		return view.GetResponsiveSlots(ids[index].GetGroup(), view.GetAllSlots())
+		group := ids[index].GetGroup()
+		return view.GetResponsiveSlots(group, view.GetAllSlots(group))
 	}
 	locationsByVideo := peer.InspectRecordsUntilSufficient(ctx, view, ids, getHolders, isSufficient, true, replicate.GetBulkOptions())
 	skipped := make([]clustermap.SlotSet, len(ids))

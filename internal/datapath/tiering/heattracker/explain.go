@@ -31,7 +31,7 @@ func (tracker *Tracker) Explain(ctx context.Context, id videoid.ID) []RegionExpl
 	view := tracker.Network.GetView()
 	explanations := []RegionExplanation{}
 	for region := 0; region < clustermap.RegionCount && view.HasGroup(id.GetGroup()); region++ {
-		for slot := range view.GetResponsiveSlots(id.GetGroup(), view.GetRegionCandidates(region)).All() {
+		for slot := range view.GetResponsiveSlots(id.GetGroup(), view.GetRegionCandidates(id.GetGroup(), region)).All() {
 			if explanation, err := fetchExplanation(ctx, view, view.GetNode(id.GetGroup(), slot), id); err == nil {
 				explanations = append(explanations, explanation)
 				break

@@ -20,7 +20,7 @@ type pullSource struct {
 
 // isCandidate reports whether node is the current or the previous holder of a candidate slot.
 func isCandidate(view peer.View, group uint32, node clustermap.NodeIndex) bool {
-	return view.HasGroup(group) && slices.Contains(view.GetHolders(group, view.GetCandidateSlots()), node)
+	return view.HasGroup(group) && slices.Contains(view.GetHolders(group, view.GetCandidateSlots(group)), node)
 }
 
 // GetDigest returns the digest of a group's records, for wire.Summary.
@@ -42,7 +42,7 @@ func (store *Store) getBucketDigestsLocked(group uint32) (digests [videoid.Bucke
 // if either is no candidate. It does not wait for the save: a full disk must not keep a group from being served,
 // and the pull is repeated after a restart.
 func (store *Store) PullRecords(ctx context.Context, view peer.View, group uint32, node clustermap.NodeIndex, digest wire.Digest) error {
-	if digest.Count == 0 || !view.HoldsSlotIn(group, view.GetCandidateSlots()) || !isCandidate(view, group, node) {
+	if digest.Count == 0 || !view.HoldsSlotIn(group, view.GetCandidateSlots(group)) || !isCandidate(view, group, node) {
 		return nil
 	}
 	source := pullSource{group, node}

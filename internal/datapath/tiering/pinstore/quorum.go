@@ -135,7 +135,7 @@ func (store *Store) readRecords(
 
 // isReadQuorum reports whether slots include one of every set of candidates that satisfies the durability rule.
 func isReadQuorum(clusterMap *clustermap.Map, group uint32, slots clustermap.SlotSet) bool {
-	return clusterMap.IsWithinFaultBudget(group, clusterMap.GetCandidateSlots()&^slots)
+	return clusterMap.IsWithinFaultBudget(group, clusterMap.GetCandidateSlots(group)&^slots)
 }
 
 func (store *Store) writeRecords(ctx context.Context, ids []videoid.ID, outcomes []Outcome, errs []error) {
@@ -184,10 +184,10 @@ func (step quorumStep[Request, Response, Result]) runAttempt(ctx context.Context
 		}
 		// A candidate that is unresponsive is usually only busy, so it is called if the others do not suffice.
 		group := batch.IDs[index].GetGroup()
-		if responsiveSlots := view.GetResponsiveSlots(group, view.GetCandidateSlots()); step.isQuorum(view.Map, group, responsiveSlots) {
+		if responsiveSlots := view.GetResponsiveSlots(group, view.GetCandidateSlots(group)); step.isQuorum(view.Map, group, responsiveSlots) {
 			return responsiveSlots
 		}
-		return view.GetCandidateSlots()
+		return view.GetCandidateSlots(group)
 	}
 	batch.IsSufficient = func(index int, acknowledgedSlots, _ clustermap.SlotSet) bool {
 		group := batch.IDs[index].GetGroup()

@@ -45,7 +45,7 @@ func (store *Store) PushBeforeFinalization(view peer.View) {
 	}
 	groupsByNode := map[clustermap.NodeIndex][]uint32{}
 	for _, group := range view.GetNodeGroups(view.Self) {
-		for slot := range view.GetResponsiveSlots(group, view.GetRegionCandidates(store.region)).All() {
+		for slot := range view.GetResponsiveSlots(group, view.GetRegionCandidates(group, store.region)).All() {
 			node := view.GetNode(group, slot)
 			groupsByNode[node] = append(groupsByNode[node], group)
 		}

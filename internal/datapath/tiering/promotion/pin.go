@@ -75,7 +75,7 @@ func (promoter *Promoter) createReplicas(ctx context.Context, ids []videoid.ID, 
 	options := replicate.GetBulkOptions()
 	options.WaitsUntilDown = true // Every answer is needed, and the promotion itself can make a node unresponsive.
 	for target, status := range batch.Scatter(ctx, view, options) {
-		if outcome := &outcomes[target.Index][target.Slot/view.Width]; status == wire.StatusOK {
+		if outcome := &outcomes[target.Index][view.GetSlotRegion(ids[target.Index].GetGroup(), target.Slot)]; status == wire.StatusOK {
 			outcome.replicaCount++
 		} else {
 			outcome.err = status.GetError()

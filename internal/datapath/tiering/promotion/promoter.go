@@ -134,5 +134,5 @@ func (promoter *Promoter) promoteVideo(id videoid.ID) {
 // not down, because those are usually only busy.
 func selectPrimaries(view peer.View, group uint32, region int) clustermap.SlotSet {
 	slots := view.GetActingPrimaries(group, region)
-	return slots | view.SelectSlots(group, view.GetRegionCandidates(region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
+	return slots | view.SelectSlots(group, view.GetRegionCandidates(group, region)&^slots, health.Unresponsive, clustermap.PrimaryCount-slots.Count())
 }

@@ -19,7 +19,7 @@ func (promoter *Promoter) restorePinnedReplicas() {
 	view := promoter.Network.GetView()
 	now := time.Now()
 	for _, group := range view.GetNodeGroups(view.Self) {
-		if !view.HoldsSlotIn(group, view.GetPrimarySlots()) || !promoter.Local.Groups.IsReady(group) {
+		if !view.HoldsSlotIn(group, view.GetPrimarySlots(group)) || !promoter.Local.Groups.IsReady(group) {
 			continue
 		}
 		if keys := promoter.Pins.SelectKeys(group, func(entry pin.Entry) bool { return entry.IsActive(now) }); len(keys) > 0 {
