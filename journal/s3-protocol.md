@@ -33,6 +33,14 @@ An independent test against real processes found more. Each was answered with a 
 
 It also found that a redirect replaced an object's `private, no-store` with a node's `public, max-age=3600`. Such objects are no longer redirected.
 
+Those remedies were lists of what to refuse, and each review found more: `PUT` ignored `?versionId` and `Content-Digest`, and `DELETE /b/k?annotation`,
+a subresource newer than the list, deleted the object. Each operation now lists the query parameters and conditions that it applies, and a change refuses all others.
+The check is in the backend's methods, because only there is the library's routing known. That removed our copy of its routes. A test sets each input field of the SDK
+to an invalid value, and fails if the request succeeds, so a new field fails it too.
+
+A body that ended within its first 8 KiB got `500`, from an error handler for which the library has no option. The gateway now takes the library's router by reflection,
+and runs its HTTP server itself. The alternative was a fork for one accessor.
+
 Of the library's 705 integration tests of the supported operations, 567 pass. `internal/s3/protocol/testdata/expected-failures.txt` has the reason for each other one.
 Most need tags, object lock, the library's own user management, or keys that are file paths.
 

@@ -142,19 +142,21 @@ func (p *gatewayProcess) serveListeners(ctx context.Context, server *protocol.Se
 		WriteTimeout: metricsTimeout,
 	}
 	defer metricsServer.Close()
+	listener, err := net.Listen("tcp", p.settings.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer listener.Close()
+	p.logger.Info("gateway is serving", "address", listener.Addr())
 	failures := make(chan error, 2)
-	go func() {
-		failures <- fmt.Errorf("listen_address: %w", server.Serve(p.settings.ListenAddress, func(address net.Addr) {
-			p.logger.Info("gateway is serving", "address", address)
-			go func() { failures <- fmt.Errorf("metrics_listen_address: %w", metricsServer.ListenAndServe()) }()
-		}))
-	}()
+	go func() { failures <- fmt.Errorf("listen_address: %w", server.Serve(listener)) }()
+	go func() { failures <- fmt.Errorf("metrics_listen_address: %w", metricsServer.ListenAndServe()) }()
 	for {
 		select {
 		case err := <-failures:
 			return err
 		case <-ctx.Done():
-			if err := server.Shutdown(); err != nil {
+			if err := server.Shutdown(10 * time.Second); err != nil {
 				p.logger.Warn("aborted the requests still in progress", "error", err)
 			}
 			return nil

@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/xml"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -21,7 +23,10 @@ func (b *objectBackend) findBucket(name string) (*index.Bucket, error) {
 }
 
 // submitAsRoot refuses every other key, even one to which a policy grants s3:*.
-func (b *objectBackend) submitAsRoot(ctx context.Context, request index.Request) error {
+func (b *objectBackend) submitAsRoot(ctx context.Context, change *operation, request index.Request) error {
+	if err := change.validateRequest(ctx); err != nil {
+		return err
+	}
 	if getAccessKey(ctx) != b.RootAccessKey {
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
@@ -31,12 +36,14 @@ func (b *objectBackend) submitAsRoot(ctx context.Context, request index.Request)
 
 func (b *objectBackend) updateBucket(
 	ctx context.Context,
+	change *operation,
 	name string,
 	field index.BucketFields,
 	values index.BucketSettings,
 ) error {
 	return b.submitAsRoot(
 		ctx,
+		change,
 		index.Request{UpdateBucket: &index.UpdateBucket{Name: name, Fields: field, Settings: values}},
 	)
 }
@@ -48,12 +55,18 @@ func (b *objectBackend) CreateBucket(ctx context.Context, input *s3.CreateBucket
 	if len(input.CreateBucketConfiguration.Tags) > 0 {
 		return newNotImplementedError("Tagging")
 	}
+	var configuration struct{ Location, Bucket *struct{} }
+	_ = xml.Unmarshal(getRequest(ctx).Request.Body(), &configuration) // The library has refused malformed XML.
+	if configuration.Location != nil || configuration.Bucket != nil {
+		return newNotImplementedError("A directory bucket")
+	}
 	values := index.BucketSettings{ReadKeys: access.RotateReadKeys(nil)}
-	return b.submitAsRoot(ctx, index.Request{CreateBucket: &index.CreateBucket{Name: *input.Bucket, Settings: values}})
+	request := &index.CreateBucket{Name: *input.Bucket, Settings: values}
+	return b.submitAsRoot(ctx, &createBucket, index.Request{CreateBucket: request})
 }
 
 func (b *objectBackend) DeleteBucket(ctx context.Context, name string) error {
-	return b.submitAsRoot(ctx, index.Request{DeleteBucket: &index.DeleteBucket{Name: name}})
+	return b.submitAsRoot(ctx, &deleteBucket, index.Request{DeleteBucket: &index.DeleteBucket{Name: name}})
 }
 
 func (b *objectBackend) HeadBucket(_ context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
@@ -91,20 +104,30 @@ func (b *objectBackend) ListBuckets(
 }
 
 // GetBucketAcl precedes every operation on a bucket. An empty ACL makes the root key its owner, and grants nothing.
-func (b *objectBackend) GetBucketAcl(_ context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
+func (b *objectBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
 	_, err := b.findBucket(*input.Bucket)
-	return nil, err
+	return nil, cmp.Or(err, b.validateExpectedOwner(getRequest(ctx)))
+}
+
+// validateExpectedOwner also reads the query, which the library does not.
+func (b *objectBackend) validateExpectedOwner(request *fasthttp.RequestCtx) error {
+	const name = "x-amz-expected-bucket-owner"
+	owner := cmp.Or(findQueryOption(request, name), string(request.Request.Header.Peek(name)))
+	if owner != "" && owner != b.RootAccessKey {
+		return s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	return nil
 }
 
 func (b *objectBackend) PutBucketPolicy(ctx context.Context, name string, policy []byte) error {
 	if feature := access.FindUnsupportedFeature(policy); feature != "" {
 		return newNotImplementedError(feature)
 	}
-	return b.updateBucket(ctx, name, index.FieldPolicy, index.BucketSettings{Policy: policy})
+	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{Policy: policy})
 }
 
 func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) error {
-	return b.updateBucket(ctx, name, index.FieldPolicy, index.BucketSettings{})
+	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{})
 }
 
 // GetBucketPolicy also precedes the authorization of each request, for which the library parses the result anew.
@@ -163,7 +186,7 @@ func (b *objectBackend) NormalizeObjectKey(_, keyOrPattern string) string {
 }
 
 func (b *objectBackend) PutBucketCors(ctx context.Context, name string, rules []byte) error {
-	return b.updateBucket(ctx, name, index.FieldCORS, index.BucketSettings{CORS: rules})
+	return b.updateBucket(ctx, &changeCORS, name, index.FieldCORS, index.BucketSettings{CORS: rules})
 }
 
 func (b *objectBackend) DeleteBucketCors(ctx context.Context, name string) error {

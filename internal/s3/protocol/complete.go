@@ -24,6 +24,9 @@ import (
 func (b *objectBackend) CompleteMultipartUpload(ctx context.Context, input *s3.CompleteMultipartUploadInput) (
 	output s3response.CompleteMultipartUploadResult, versionID string, err error,
 ) {
+	if err := completeUpload.validateRequest(ctx); err != nil {
+		return output, "", err
+	}
 	request, err := parseCompletion(input)
 	if err != nil {
 		return output, "", err

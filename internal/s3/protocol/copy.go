@@ -50,6 +50,9 @@ func (b *objectBackend) findCopySource(
 func (b *objectBackend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (
 	output s3response.CopyObjectOutput, err error,
 ) {
+	if err := copyObject.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	options, optionsErr := parseWriteOptions(ctx, *input.Key, input.Metadata)
 	condition, conditionErr := parseWriteCondition(input.IfMatch, input.IfNoneMatch)
 	if err := cmp.Or(optionsErr, conditionErr); err != nil {
@@ -138,6 +141,9 @@ func (b *objectBackend) deriveCopy(
 func (b *objectBackend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (
 	output s3response.CopyPartResult, err error,
 ) {
+	if err := uploadPartCopy.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	upload, err := b.findActiveUpload(ctx, name)
 	if err != nil {

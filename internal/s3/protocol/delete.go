@@ -15,7 +15,10 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-func (b *objectBackend) DeleteObject(_ context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+func (b *objectBackend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (*s3.DeleteObjectOutput, error) {
+	if err := deleteObject.validateRequest(ctx); err != nil {
+		return nil, err
+	}
 	keyErrors, err := b.deleteKeys(*input.Bucket, []types.ObjectIdentifier{{
 		Key: input.Key, VersionId: input.VersionId,
 		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
@@ -24,9 +27,12 @@ func (b *objectBackend) DeleteObject(_ context.Context, input *s3.DeleteObjectIn
 }
 
 func (b *objectBackend) DeleteObjects(
-	_ context.Context,
+	ctx context.Context,
 	input *s3.DeleteObjectsInput,
 ) (output s3response.DeleteResult, err error) {
+	if err := deleteObjects.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	keyErrors, err := b.deleteKeys(*input.Bucket, input.Delete.Objects)
 	if err != nil {
 		return output, err

@@ -44,6 +44,7 @@ type fixture struct {
 	cluster  *clienttest.Cluster
 	names    *index.Index
 	registry *prometheus.Registry
+	server   *Server
 	address  string
 	root     *s3.Client
 }
@@ -87,16 +88,15 @@ func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
 	})
 	f.requireSuccess(err)
 	server.idleTimeout = idleTimeout
-	addresses := make(chan net.Addr)
-	failures := make(chan error, 1)
-	go func() { failures <- server.Serve("127.0.0.1:0", func(address net.Addr) { addresses <- address }) }()
-	select {
-	case address := <-addresses:
-		f.address = address.String()
-	case err := <-failures:
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = server.Shutdown() })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	f.requireSuccess(err)
+	f.address = listener.Addr().String()
+	f.server = server
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() {
+		_ = listener.Close()
+		_ = server.Shutdown(10 * time.Second)
+	})
 	f.root = f.newClient("root", rootSecret)
 	return f
 }

@@ -114,6 +114,9 @@ func (b *objectBackend) openSelection(read objectRead, selected *selection) (*ex
 
 // GetObject also serves HeadObject, for which it opens no body.
 func (b *objectBackend) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	if err := getObject.validateRequest(ctx); err != nil {
+		return nil, err
+	}
 	if err := validateReadOptions(input.VersionId, input.SSECustomerAlgorithm); err != nil {
 		return nil, err
 	}
@@ -136,6 +139,9 @@ func (b *objectBackend) GetObject(ctx context.Context, input *s3.GetObjectInput)
 	}
 	if selected.Object == nil {
 		return nil, b.convertError(err)
+	}
+	if strings.EqualFold(findQueryOption(request, "x-amz-checksum-mode"), string(types.ChecksumModeEnabled)) {
+		input.ChecksumMode = types.ChecksumModeEnabled
 	}
 	output := describeSelection(selected, input) // A 304 has these headers too.
 	if body != nil {
@@ -208,9 +214,12 @@ func (b *objectBackend) HeadObject(ctx context.Context, input *s3.HeadObjectInpu
 	return output, err
 }
 
-func (b *objectBackend) GetObjectAttributes(_ context.Context, input *s3.GetObjectAttributesInput) (
+func (b *objectBackend) GetObjectAttributes(ctx context.Context, input *s3.GetObjectAttributesInput) (
 	output s3response.GetObjectAttributesResponse, err error,
 ) {
+	if err := getObjectAttributes.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	if err := validateReadOptions(input.VersionId, input.SSECustomerAlgorithm); err != nil {
 		return output, err
 	}
@@ -262,7 +271,10 @@ func describeObjectParts(object *index.Object, input *s3.GetObjectAttributesInpu
 }
 
 // GetObjectTagging returns no tags. The AWS CLI asks for them before a multipart copy.
-func (b *objectBackend) GetObjectTagging(_ context.Context, bucket, key, versionID string) (map[string]string, error) {
+func (b *objectBackend) GetObjectTagging(ctx context.Context, bucket, key, versionID string) (map[string]string, error) {
+	if err := getObjectTagging.validateRequest(ctx); err != nil {
+		return nil, err
+	}
 	_, err := b.Index.Lookup(indexContext, bucket, key)
 	return map[string]string{}, cmp.Or(validateVersionID(versionID), b.convertError(err))
 }

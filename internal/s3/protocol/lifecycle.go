@@ -76,6 +76,9 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 	if getAccessKey(c.RequestCtx()) != s.root.Access {
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
+	if err := s.backend.validateExpectedOwner(c.RequestCtx()); err != nil {
+		return err
+	}
 	switch c.Method() {
 	case http.MethodGet:
 		return s.sendLifecycle(c, bucketName)
@@ -86,13 +89,15 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 		}
 		return s.backend.updateBucket(
 			c.RequestCtx(),
+			&accessLifecycle,
 			bucketName,
 			index.FieldLifecycle,
 			index.BucketSettings{Lifecycle: rules},
 		)
 	case http.MethodDelete:
 		c.Status(http.StatusNoContent)
-		return s.backend.updateBucket(c.RequestCtx(), bucketName, index.FieldLifecycle, index.BucketSettings{})
+		return s.backend.updateBucket(c.RequestCtx(), &accessLifecycle, bucketName, index.FieldLifecycle,
+			index.BucketSettings{})
 	default:
 		return s3err.GetAPIError(s3err.ErrMethodNotAllowed)
 	}

@@ -22,11 +22,19 @@ func buildListQuery(prefix, delimiter, after *string, limit *int32) index.ListQu
 	}
 }
 
-// ListObjects also serves the other two forms of a listing.
-func (b *objectBackend) ListObjects(
-	_ context.Context,
-	input *s3.ListObjectsInput,
-) (s3response.ListObjectsResult, error) {
+func (b *objectBackend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (
+	s3response.ListObjectsResult, error,
+) {
+	return b.listPage(ctx, &listObjects, input)
+}
+
+// listPage serves the three forms of a listing.
+func (b *objectBackend) listPage(ctx context.Context, form *operation, input *s3.ListObjectsInput) (
+	s3response.ListObjectsResult, error,
+) {
+	if err := form.validateRequest(ctx); err != nil {
+		return s3response.ListObjectsResult{}, err
+	}
 	query := buildListQuery(input.Prefix, input.Delimiter, input.Marker, input.MaxKeys)
 	page, err := b.Index.List(indexContext, *input.Bucket, query)
 	output := s3response.ListObjectsResult{
@@ -73,7 +81,7 @@ func (b *objectBackend) ListObjectsV2(
 			"continuation-token is not the NextContinuationToken of a page.",
 		)
 	}
-	page, err := b.ListObjects(ctx, &s3.ListObjectsInput{
+	page, err := b.listPage(ctx, &listObjectsV2, &s3.ListObjectsInput{
 		Bucket: input.Bucket, Prefix: input.Prefix, Delimiter: input.Delimiter, MaxKeys: input.MaxKeys,
 		Marker: new(max(string(lastKey), startAfter)),
 	})
@@ -97,7 +105,10 @@ func (b *objectBackend) ListObjectsV2(
 func (b *objectBackend) ListObjectVersions(ctx context.Context, input *s3.ListObjectVersionsInput) (
 	s3response.ListVersionsResult, error,
 ) {
-	page, err := b.ListObjects(ctx, &s3.ListObjectsInput{
+	if err := validateVersionID(aws.ToString(input.VersionIdMarker)); err != nil {
+		return s3response.ListVersionsResult{}, err
+	}
+	page, err := b.listPage(ctx, &listObjectVersions, &s3.ListObjectsInput{
 		Bucket:    input.Bucket,
 		Prefix:    input.Prefix,
 		Delimiter: input.Delimiter,

@@ -46,17 +46,19 @@ type timeoutConnection struct {
 	shouldLinger    atomic.Bool
 }
 
-// setLinger prepares the connection of request, whose response is complete, for being closed.
-func setLinger(request *fasthttp.RequestCtx) {
+func getConnection(request *fasthttp.RequestCtx) *timeoutConnection {
 	connection := request.Conn()
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
+	return connection.(*timeoutConnection)
+}
+
+// setLinger prepares the connection of request, whose response is complete, for being closed.
+func setLinger(request *fasthttp.RequestCtx) {
 	declaredBytes := request.Request.Header.ContentLength()
 	isLarge := declaredBytes > drainedBytes || declaredBytes == -1 // The latter is a chunked body.
-	connection.(*timeoutConnection).shouldLinger.Store(
-		isLarge && request.Response.StatusCode() >= http.StatusBadRequest,
-	)
+	getConnection(request).shouldLinger.Store(isLarge && request.Response.StatusCode() >= http.StatusBadRequest)
 }
 
 // Close first discards the rest of a refused upload. Unread bytes would reset the connection, and a client that

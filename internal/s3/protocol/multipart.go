@@ -18,6 +18,9 @@ import (
 func (b *objectBackend) CreateMultipartUpload(ctx context.Context, input s3response.CreateMultipartUploadInput) (
 	s3response.InitiateMultipartUploadResult, error,
 ) {
+	if err := createUpload.validateRequest(ctx); err != nil {
+		return s3response.InitiateMultipartUploadResult{}, err
+	}
 	options, err := parseWriteOptions(ctx, *input.Key, input.Metadata)
 	if err != nil {
 		return s3response.InitiateMultipartUploadResult{}, err
@@ -54,6 +57,9 @@ func (b *objectBackend) findActiveUpload(ctx context.Context, name index.UploadN
 }
 
 func (b *objectBackend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {
+	if err := uploadPart.validateRequest(ctx); err != nil {
+		return nil, err
+	}
 	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	upload, err := b.findActiveUpload(ctx, name)
 	if err != nil {
@@ -101,6 +107,9 @@ func (b *objectBackend) storePart(name index.UploadName, upload *index.Upload, n
 }
 
 func (b *objectBackend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
+	if err := abortUpload.validateRequest(ctx); err != nil {
+		return err
+	}
 	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	if input.IfMatchInitiatedTime != nil {
 		upload, err := b.findActiveUpload(ctx, name)
@@ -127,6 +136,9 @@ func (b *objectBackend) ListParts(
 	ctx context.Context,
 	input *s3.ListPartsInput,
 ) (output s3response.ListPartsResult, err error) {
+	if err := listParts.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	name := index.UploadName{Bucket: *input.Bucket, Key: *input.Key, UploadID: *input.UploadId}
 	marker, markerErr := parsePartMarker(input.PartNumberMarker)
 	upload, err := b.findActiveUpload(ctx, name)
@@ -159,9 +171,12 @@ func (b *objectBackend) ListParts(
 	return output, b.convertError(err)
 }
 
-func (b *objectBackend) ListMultipartUploads(_ context.Context, input *s3.ListMultipartUploadsInput) (
+func (b *objectBackend) ListMultipartUploads(ctx context.Context, input *s3.ListMultipartUploadsInput) (
 	s3response.ListMultipartUploadsResult, error,
 ) {
+	if err := listUploads.validateRequest(ctx); err != nil {
+		return s3response.ListMultipartUploadsResult{}, err
+	}
 	query := buildListQuery(input.Prefix, input.Delimiter, input.KeyMarker, input.MaxUploads)
 	query.AfterUploadID = aws.ToString(input.UploadIdMarker)
 	page, err := b.Index.ListUploads(indexContext, *input.Bucket, query)

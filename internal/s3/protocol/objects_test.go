@@ -165,7 +165,7 @@ func (f *fixture) sendRawUpload(text string, shouldStall bool) reply {
 func TestTruncatedBodyStoresNothing(t *testing.T) {
 	f := startFixture(t)
 	f.allowAnonymousAccess()
-	for _, sizeBytes := range []int{9000, testExtentBytes, testExtentBytes + 3<<19} {
+	for _, sizeBytes := range []int{20, 9000, testExtentBytes, testExtentBytes + 3<<19} {
 		chunk := fmt.Sprintf("%x\r\n%s\r\n", sizeBytes, generateContent(sizeBytes))
 		for _, framing := range []string{
 			"Content-Length: 9000000",

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
@@ -36,9 +38,12 @@ var restrictedOptions = []struct {
 	{"acl", privateACLs},
 	{"tagging", nil},
 	{"x-amz-acl", privateACLs},
+	{"x-amz-bucket-namespace", []string{string(types.BucketNamespaceGlobal)}},
 	{"x-amz-bucket-object-lock-enabled", []string{"false"}},
+	{"x-amz-confirm-remove-self-bucket-access", []string{"false"}},
 	{"x-amz-copy-source-server-side-encryption*", nil},
 	{"x-amz-grant-*", nil},
+	{"x-amz-mfa", nil},
 	{"x-amz-object-lock-*", nil},
 	{"x-amz-object-ownership", []string{string(types.ObjectOwnershipBucketOwnerEnforced)}},
 	{"x-amz-rename-source", nil},
@@ -68,6 +73,16 @@ func listOptions(ctx context.Context, formFields map[string]string) iter.Seq2[st
 	}
 }
 
+// findQueryOption returns the value of a query parameter whose name has any letter case, or "".
+func findQueryOption(request *fasthttp.RequestCtx, name string) string {
+	for parameter, value := range request.QueryArgs().All() {
+		if bytes.EqualFold(parameter, []byte(name)) {
+			return string(value)
+		}
+	}
+	return ""
+}
+
 // writeOptions are the options of a write that the library does not pass on from every source.
 type writeOptions struct {
 	storageClass string
@@ -81,8 +96,6 @@ func parseWriteOptions(ctx context.Context, key string, metadata map[string]stri
 		switch {
 		case !isOptionAllowed(name, value):
 			return writeOptions{}, newNotImplementedError("This value of " + name)
-		case name == "x-amz-copy-source" && len(getRequest(ctx).Request.Header.Peek(name)) == 0:
-			return writeOptions{}, newNotImplementedError("x-amz-copy-source outside the header")
 		case name == storageClassOption && strings.EqualFold(value, coldStorageClass):
 			options.storageClass = coldStorageClass
 		case strings.HasPrefix(name, metadataPrefix):
@@ -128,8 +141,7 @@ func validateKey(key string) error {
 
 func isOptionAllowed(name, value string) bool {
 	for _, option := range restrictedOptions {
-		prefix, isPrefix := strings.CutSuffix(option.name, "*")
-		if name == option.name || isPrefix && strings.HasPrefix(name, prefix) {
+		if matchesName(option.name, name) {
 			isEqual := func(allowedValue string) bool { return strings.EqualFold(allowedValue, value) }
 			return value == "" || slices.ContainsFunc(option.allowedValues, isEqual)
 		}

@@ -1,18 +1,32 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"hash"
 	"io"
+	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/utils"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-// verifyPayload adds to body the digests that the library verifies only without a form or a presigned URL.
+// verifyPayload adds to body the digests that the library ignores, at least in a form or a presigned URL.
 func verifyPayload(ctx context.Context, body io.Reader) (io.Reader, error) {
 	request := getRequest(ctx)
+	for _, fieldName := range []string{"Content-Digest", "Repr-Digest"} {
+		var err error
+		body, err = verifyDigestField(&request.Request.Header, fieldName, body)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if fields := getFormFields(ctx); fields["content-md5"] != "" {
 		return utils.NewHashReader(body, fields["content-md5"], utils.HashTypeContentMD5)
 	}
@@ -35,6 +49,43 @@ func verifyPayload(ctx context.Context, body io.Reader) (io.Reader, error) {
 		return body, nil
 	}
 	return utils.NewHashReader(body, digest, utils.HashTypeSha256Hex)
+}
+
+// verifyDigestField adds to body the digests in a field of RFC 9530.
+func verifyDigestField(header *fasthttp.RequestHeader, fieldName string, body io.Reader) (io.Reader, error) {
+	if httpguts.HeaderValuesContainsToken([]string{string(header.Peek("Trailer"))}, fieldName) {
+		return nil, newNotImplementedError(fieldName + " in a trailer")
+	}
+	var values []string
+	for _, value := range header.PeekAll(fieldName) {
+		values = append(values, string(value))
+	}
+	digests, err := httputil.ParseDigests(fieldName, values)
+	if err != nil {
+		return nil, newError(http.StatusBadRequest, "InvalidDigest", "%v.", err)
+	}
+	for _, digest := range digests {
+		body = &digestReader{body, fieldName, digest, httputil.NewDigestHash(digest.Algorithm)}
+	}
+	return body, nil
+}
+
+// digestReader returns BadDigest instead of io.EOF unless body has the expected digest.
+type digestReader struct {
+	body      io.Reader
+	fieldName string
+	expected  httputil.Digest
+	hash      hash.Hash
+}
+
+func (r *digestReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.body.Read(buffer)
+	r.hash.Write(buffer[:byteCount])
+	if err == io.EOF && !bytes.Equal(r.hash.Sum(nil), r.expected.Value) {
+		err = newError(http.StatusBadRequest, "BadDigest",
+			"The body does not have the %s digest in %s.", r.expected.Algorithm, r.fieldName)
+	}
+	return byteCount, err
 }
 
 // validateContentRange refuses one chunk of a resumable upload, which would replace the whole object.

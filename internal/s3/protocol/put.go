@@ -90,6 +90,13 @@ func (b *objectBackend) storeBody(body io.Reader, declared index.Checksum, stora
 func (b *objectBackend) PutObject(ctx context.Context, input s3response.PutObjectInput) (
 	output s3response.PutObjectOutput, err error,
 ) {
+	form := &putObject
+	if getRequest(ctx).IsPost() {
+		form = &postObject
+	}
+	if err := form.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	options, optionsErr := parseWriteOptions(ctx, *input.Key, input.Metadata)
 	condition, conditionErr := parseWriteCondition(input.IfMatch, input.IfNoneMatch)
 	body, bodyErr := verifyPayload(ctx, newRequestBody(ctx, input.Body, input.ContentLength))

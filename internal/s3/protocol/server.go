@@ -8,17 +8,17 @@
 package protocol
 
 import (
-	"cmp"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/controllers"
@@ -54,14 +54,14 @@ type Options struct {
 
 // Server serves the S3 API on one address.
 type Server struct {
-	api      *s3api.S3ApiServer
+	http     *fasthttp.Server
 	backend  *objectBackend
 	accounts auth.IAMService
 	root     middlewares.RootUserConfig
 	metrics  *requestMetrics
-	// idleTimeout bounds each read from a connection.
+	// idleTimeout bounds each read from a connection, and the whole header of a request.
 	idleTimeout time.Duration
-	onListen    func(net.Addr)
+	isDraining  atomic.Bool
 }
 
 // NewServer returns a Server that is ready to Serve.
@@ -73,34 +73,20 @@ func NewServer(options Options) (*Server, error) {
 		metrics:     newRequestMetrics(options.Registerer),
 		idleTimeout: defaultIdleTimeout,
 	}
-	var err error
-	s.api, err = s3api.New(s.backend, s.root, Region, s.accounts, nil, nil, nil, s.metrics,
+	api, err := s3api.New(s.backend, s.root, Region, s.accounts, nil, nil, nil, s.metrics,
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
 		s3api.WithAllowAnyRegion(),
 		s3api.WithDisableACL(),
 		s3api.WithListBucketsScope(auth.ListBucketsScopeAccessible),
 		s3api.WithConcurrencyLimiter(options.MaxConnections, options.MaxConnections),
-		s3api.WithMiddleware("/", s.serveRequest),
-		s3api.WithOnListenAddrs(func(addresses []net.Addr) { s.onListen(addresses[0]) }),
-		s3api.WithWrapListener(func(listener net.Listener) net.Listener {
-			listener = timeoutListener{listener, s.idleTimeout}
-			if options.TLSConfig == nil {
-				return listener
-			}
-			return tls.NewListener(listener, options.TLSConfig)
-		}))
-	return s, err
+		s3api.WithMiddleware("/", s.serveRequest))
+	if err != nil {
+		return nil, err
+	}
+	s.configureHTTP(getApp(api))
+	return s, nil
 }
-
-// Serve listens on address, calls onListen, and serves until Shutdown.
-func (s *Server) Serve(address string, onListen func(net.Addr)) error {
-	s.onListen = onListen
-	return s.api.ServeMultiPort([]string{address})
-}
-
-// Shutdown closes the listener, and waits up to 10 s for the requests in progress.
-func (s *Server) Shutdown() error { return s.api.ShutDown() }
 
 // serveRequest wraps every request. The body of a download is sent after it returns.
 func (s *Server) serveRequest(c fiber.Ctx) error {
@@ -127,15 +113,9 @@ func (s *Server) routeRequest(c fiber.Ctx) error {
 	case strings.HasPrefix(path, access.ReadPathPrefix):
 		return s.runOperation(c, "SignedRead", func() error { return s.serveSignedRead(c, path) })
 	case path == HealthPath:
-		return s.runOperation(c, "Health", func() error { return s.backend.Index.CheckHealth(indexContext) })
+		return s.runOperation(c, "Health", s.checkHealth)
 	case bucketName != "" && key == "" && uri.QueryArgs().Has("lifecycle") && c.Method() != http.MethodOptions:
 		return s.runOperation(c, "BucketLifecycle", func() error { return s.serveLifecycle(c, bucketName) })
-	}
-	request := c.RequestCtx()
-	option := cmp.Or(findUnsupportedSubresource(request, key != ""), findUnsupportedCondition(request, key != ""))
-	if option != "" {
-		err := newNotImplementedError("This " + c.Method() + " with " + option)
-		return s.runOperation(c, unknownOperation, func() error { return err })
 	}
 	return c.Next()
 }

@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"reflect"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+)
+
+// getApp returns the router of api. The library has no option for the timeouts, buffers and error handler of its HTTP
+// server, and no accessor. If a release renames the field, NewServer panics in every test.
+func getApp(api *s3api.S3ApiServer) *fiber.App {
+	field := reflect.ValueOf(api).Elem().FieldByName("app")
+	return reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*fiber.App)
+}
+
+func (s *Server) configureHTTP(app *fiber.App) {
+	routeRequest := app.Handler()
+	s.http = app.Server()
+	s.http.CloseOnShutdown = true
+	s.http.Handler = func(request *fasthttp.RequestCtx) {
+		// ReadTimeout bounds the header and the body's first 8 KiB. The rest has only the idle timeout.
+		getConnection(request).hasReadDeadline.Store(false)
+		routeRequest(request)
+		if s.isDraining.Load() {
+			request.SetConnectionClose()
+		}
+	}
+	reportError := s.http.ErrorHandler
+	s.http.ErrorHandler = func(request *fasthttp.RequestCtx, err error) {
+		if timeout, isTimeout := errors.AsType[timeoutError](err); isTimeout && timeout.Timeout() {
+			writeError(request, errRequestTimeout)
+			return
+		}
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			writeError(request, s3err.GetAPIError(s3err.ErrIncompleteBody))
+			return
+		}
+		reportError(request, err)
+		if request.Response.StatusCode() == http.StatusInternalServerError {
+			writeError(request, s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest))
+		}
+	}
+}
+
+type timeoutError interface {
+	error
+	Timeout() bool
+}
+
+// writeError answers a request that could not be read.
+func writeError(request *fasthttp.RequestCtx, err error) {
+	s3Error, _ := errors.AsType[s3err.S3Error](err)
+	request.SetStatusCode(s3Error.StatusCode())
+	request.SetContentType(fiber.MIMEApplicationXML)
+	request.SetBody(s3Error.XMLBody(utils.NewS3RequestID(), utils.NewS3HostID()))
+}
+
+// Serve serves the connections of listener until Shutdown.
+func (s *Server) Serve(listener net.Listener) error {
+	s.http.ReadTimeout = s.idleTimeout
+	listener = timeoutListener{listener, s.idleTimeout}
+	if s.backend.TLSConfig != nil {
+		listener = tls.NewListener(listener, s.backend.TLSConfig)
+	}
+	return s.http.Serve(listener)
+}
+
+// StartDrain fails the health check, and closes each connection after its next response. Requests still succeed.
+func (s *Server) StartDrain() { s.isDraining.Store(true) }
+
+// Shutdown closes the listener, and waits for the requests in progress for at most timeout.
+func (s *Server) Shutdown(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return s.http.ShutdownWithContext(ctx)
+}
+
+func (s *Server) checkHealth() error {
+	if s.isDraining.Load() {
+		return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The gateway is shutting down.")
+	}
+	return s.backend.Index.CheckHealth(indexContext)
+}

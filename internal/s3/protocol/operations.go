@@ -1,0 +1,146 @@
+package protocol
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+)
+
+// operation lists what the gateway applies in one S3 operation. The library ignores everything else, even a
+// subresource: it takes DELETE /bucket/key?annotation for DeleteObject. So each method of objectBackend first calls
+// validateRequest, at which point the library has chosen the operation and reported S3's own errors.
+type operation struct {
+	// parameters are names in the query. Those that start with "x-amz-" are in lower case.
+	parameters namePatterns
+	// headers are those of guardedHeaders that the operation applies.
+	headers namePatterns
+	// isRead permits parameters that S3 does not define, which players and CDNs add. In a change, such a parameter
+	// could be a subresource that is newer than this list.
+	isRead bool
+}
+
+// namePatterns has names, and prefixes that end in "*".
+type namePatterns []string
+
+func (patterns namePatterns) containsName(name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return matchesName(pattern, name) })
+}
+
+func matchesName(pattern, name string) bool {
+	prefix, isPrefix := strings.CutSuffix(pattern, "*")
+	return name == pattern || isPrefix && strings.HasPrefix(name, prefix)
+}
+
+const (
+	checksumParameters = ` x-amz-checksum-crc* x-amz-checksum-md5 x-amz-checksum-sha* x-amz-checksum-xxhash*
+		x-amz-sdk-checksum-algorithm `
+	objectParameters = " x-amz-acl x-amz-meta-* x-amz-storage-class "
+	listParameters   = " delimiter encoding-type prefix x-amz-optional-object-attributes "
+	conditionHeaders = " if-match if-none-match "
+	digestHeaders    = " content-digest repr-digest "
+)
+
+var (
+	// An object has no policy, so S3 defines no other operation with that parameter.
+	getObject           = newRead("partNumber policy* response-* versionId x-amz-checksum-mode", "if-*")
+	getObjectAttributes = newRead("attributes versionId", "")
+	getObjectTagging    = newRead("tagging versionId", "")
+	listObjects         = newRead(listParameters+"list-type marker max-keys", "")
+	listObjectsV2       = newRead(listParameters+"continuation-token fetch-owner list-type max-keys start-after", "")
+	listObjectVersions  = newRead(listParameters+"key-marker max-keys version-id-marker versions", "")
+	listUploads         = newRead(listParameters+"key-marker max-uploads upload-id-marker uploads", "")
+	listParts           = newRead("encoding-type max-parts part-number-marker uploadId", "")
+
+	putObject      = newChange(objectParameters+checksumParameters, conditionHeaders+digestHeaders)
+	postObject     = newChange("", "")
+	copyObject     = newChange(objectParameters, conditionHeaders)
+	deleteObject   = newChange("versionId", "if-match")
+	deleteObjects  = newChange("delete", "")
+	createUpload   = newChange(objectParameters+"uploads", conditionHeaders) // Clients repeat them in the completion.
+	uploadPart     = newChange(objectParameters+checksumParameters+"partNumber uploadId", digestHeaders)
+	uploadPartCopy = newChange("partNumber uploadId", "")
+	completeUpload = newChange(checksumParameters+"uploadId", conditionHeaders)
+	abortUpload    = newChange("uploadId", "")
+
+	createBucket    = newChange("x-amz-acl", "")
+	deleteBucket    = newChange("", "")
+	changePolicy    = newChange("policy", "")
+	changeCORS      = newChange("cors", "")
+	accessLifecycle = newChange("lifecycle", "")
+)
+
+var (
+	// commonParameters apply to every operation. No bucket charges its requesters.
+	commonParameters = namePatterns(strings.Fields(`x-amz-algorithm x-amz-credential x-amz-date x-amz-expires
+		x-amz-signature x-amz-signedheaders x-amz-content-sha256 x-amz-expected-bucket-owner x-amz-request-payer
+		x-amz-security-token x-amz-te x-amz-user-agent`))
+	// subresources select another operation than the read that the library has chosen.
+	subresources = namePatterns(strings.Fields(`abac accelerate acl analytics annotation* attributes cors
+		default-storage-class delete encryption intelligent-tiering inventory legal-hold lifecycle location logging
+		metadataAnnotationTable metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics
+		notification object-lock ownershipControls part partNumber policy policyStatus publicAccessBlock renameObject
+		replication requestPayment restore retention select session tagging torrent uploadId uploads versionId
+		versioning versions website`))
+	// guardedHeaders are refused unless the operation lists them. restrictedOptions has those that none applies.
+	guardedHeaders = namePatterns(strings.Fields(conditionHeaders + digestHeaders + "if-unmodified-since digest"))
+)
+
+func newRead(parameters, headers string) operation {
+	// A complete response is always a correct answer to If-None-Match.
+	return operation{strings.Fields(parameters), strings.Fields(headers + " if-none-match"), true}
+}
+
+func newChange(parameters, headers string) operation {
+	return operation{strings.Fields(parameters), strings.Fields(headers), false}
+}
+
+// validateRequest returns NotImplemented if the request has a query parameter or a header that o would ignore.
+func (o *operation) validateRequest(ctx context.Context) error {
+	request := getRequest(ctx)
+	var buffer [64]byte
+	for name := range request.QueryArgs().All() {
+		if !o.allowsParameter(string(name), string(appendLowerCase(buffer[:0], name))) {
+			return newNotImplementedError("This " + string(request.Method()) + " with ?" + string(name))
+		}
+	}
+	return o.validateHeader(&request.Request.Header)
+}
+
+func (o *operation) allowsParameter(name, lowerName string) bool {
+	switch {
+	case strings.HasPrefix(lowerName, "x-amz-"):
+		return commonParameters.containsName(lowerName) || o.parameters.containsName(lowerName)
+	case strings.HasPrefix(lowerName, "x-") || name == "": // S3 reserves these names for access logs.
+		return true
+	default:
+		return o.parameters.containsName(name) || o.isRead && !subresources.containsName(name)
+	}
+}
+
+func (o *operation) validateHeader(header *fasthttp.RequestHeader) error {
+	var buffer [64]byte
+	for name, value := range header.All() {
+		lowerName := string(appendLowerCase(buffer[:0], name))
+		switch {
+		case len(value) > 0 && guardedHeaders.containsName(lowerName) && !o.headers.containsName(lowerName):
+			return newNotImplementedError("This " + string(header.Method()) + " with " + string(name))
+		case o.isRead:
+		case !isOptionAllowed(lowerName, string(value)), lowerName == "if-match" && string(value) == `""`:
+			return newNotImplementedError("This value of " + string(name))
+		}
+	}
+	return nil
+}
+
+// appendLowerCase converts only ASCII letters. Unlike bytes.ToLower, it need not allocate.
+func appendLowerCase(destination, name []byte) []byte {
+	for _, character := range name {
+		if 'A' <= character && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		destination = append(destination, character)
+	}
+	return destination
+}
