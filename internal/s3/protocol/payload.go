@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -81,7 +82,7 @@ type digestReader struct {
 func (r *digestReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.body.Read(buffer)
 	r.hash.Write(buffer[:byteCount])
-	if err == io.EOF && !bytes.Equal(r.hash.Sum(nil), r.expected.Value) {
+	if errors.Is(err, io.EOF) && !bytes.Equal(r.hash.Sum(nil), r.expected.Value) {
 		err = newError(http.StatusBadRequest, "BadDigest",
 			"The body does not have the %s digest in %s.", r.expected.Algorithm, r.fieldName)
 	}
