@@ -104,3 +104,28 @@ func (f *fixture) listAll(query ListQuery, expectedCount int) {
 	}
 	requireEqual(f.t, "elementCount", actualCount, expectedCount)
 }
+
+// BenchmarkCachedLookup reads keys of uneven popularity on all cores.
+func BenchmarkCachedLookup(b *testing.B) {
+	f := newFixture(b, createSQLitePath)
+	keys := make([]string, 10_000)
+	for keyIndex := range keys {
+		keys[keyIndex] = formatBenchmarkKey(keyIndex)
+	}
+	f.putObjects(keys)
+	distribution := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, uint64(len(keys)-1))
+	var requestedKeys []string
+	for _, key := range keys {
+		f.requireText(key, key)
+		requestedKeys = append(requestedKeys, keys[distribution.Uint64()])
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		for requestIndex := rand.IntN(len(keys)); iterations.Next(); requestIndex++ {
+			if _, err := f.Lookup(b.Context(), testBucket, requestedKeys[requestIndex%len(keys)]); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}

@@ -2,10 +2,7 @@ package index
 
 import (
 	"maps"
-	"math"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 const (
@@ -14,12 +11,10 @@ const (
 	// invalidationDelay exceeds cacheValidity by more than the rates of two clocks differ. That long after
 	// any process has seen a batch, every gateway has either processed it or stopped serving from memory.
 	invalidationDelay = 1100 * time.Millisecond
-	// cacheEntryOverheadBytes approximates the memory of a decoded object beyond the size of its row.
-	cacheEntryOverheadBytes = 768
 )
 
 // rowCache holds the objects that a gateway has read, and decides when a write may be acknowledged.
-// It performs no I/O, and is not safe for concurrent use.
+// It performs no I/O. Only objects.getObject is safe for concurrent use.
 //
 // Invariant: no batch up to applied has changed a cached object since it was read. Absence is never
 // cached, so the creation of a key invalidates nothing.
@@ -27,20 +22,13 @@ type rowCache struct {
 	databaseID int64
 	applied    position
 
-	objects   *simplelru.LRU[string, cachedObject]
-	sizeBytes int
-	maxBytes  int
+	objects *objectCache
 
 	// invalidatedAt has the time at which this process saw the invalidation of a row. For the batches
 	// before resetAt, it does not know the rows.
 	invalidatedAt map[string]time.Time
 	resetAt       time.Time
 	prunedAt      time.Time
-}
-
-type cachedObject struct {
-	object    *Object
-	sizeBytes int
 }
 
 // rowVersion is the state of the database from which a row was read.
@@ -50,12 +38,7 @@ type rowVersion struct {
 }
 
 func newRowCache(maxBytes int) *rowCache {
-	c := &rowCache{maxBytes: maxBytes, invalidatedAt: map[string]time.Time{}}
-	// NewLRU fails only for a size below 1.
-	c.objects, _ = simplelru.NewLRU(math.MaxInt, func(_ string, evicted cachedObject) {
-		c.sizeBytes -= evicted.sizeBytes
-	})
-	return c
+	return &rowCache{objects: newObjectCache(maxBytes), invalidatedAt: map[string]time.Time{}}
 }
 
 // isContinuedBy reports whether outcomes has exactly the batches from c.applied to the head.
@@ -73,14 +56,14 @@ func (c *rowCache) isContinuedBy(current head, outcomes []outcome) bool {
 // advanceToHead processes the result of a poll.
 func (c *rowCache) advanceToHead(current head, outcomes []outcome, now time.Time) {
 	if !c.isContinuedBy(current, outcomes) {
-		c.objects.Purge()
+		c.objects.removeAllObjects()
 		c.resetAt = now
 	}
 	c.databaseID = current.databaseID
 	c.applied = current.Applied
 	for _, next := range outcomes {
 		for _, rowKey := range next.InvalidatedKeys {
-			c.objects.Remove(rowKey)
+			c.objects.removeObject(rowKey)
 			c.invalidatedAt[rowKey] = now
 		}
 	}
@@ -97,21 +80,10 @@ func (c *rowCache) isCurrent(version rowVersion) bool {
 	return version.databaseID == c.databaseID && version.sequence >= c.applied.Sequence
 }
 
-func (c *rowCache) getObject(rowKey string) *Object {
-	entry, _ := c.objects.Get(rowKey)
-	return entry.object
-}
-
 // addObject caches the decoded objectRow, unless an invalidation may have overtaken its read.
 func (c *rowCache) addObject(objectRow row, object *Object, version rowVersion) {
-	if !c.isCurrent(version) || c.objects.Contains(objectRow.Key) {
-		return
-	}
-	entry := cachedObject{object, objectRow.getSizeBytes() + cacheEntryOverheadBytes}
-	c.objects.Add(objectRow.Key, entry)
-	c.sizeBytes += entry.sizeBytes
-	for c.sizeBytes > c.maxBytes {
-		c.objects.RemoveOldest()
+	if c.isCurrent(version) {
+		c.objects.addObject(objectRow, object)
 	}
 }
 

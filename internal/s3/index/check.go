@@ -209,9 +209,7 @@ func (c *consistencyCheck) describeExtent(rowKey, videoID string) MissingExtent 
 	} else {
 		extent.UploadID, _ = decodeTerminatedKey(rowKey)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if bucket := c.configuration.bucketsByID[getBucketID(rowKey)]; bucket != nil {
+	if bucket := c.validation.Load().bucketsByID[getBucketID(rowKey)]; bucket != nil {
 		extent.Bucket = bucket.Name
 	}
 	return extent

@@ -22,7 +22,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -95,15 +94,15 @@ type Index struct {
 	closed     <-chan struct{}
 	goroutines sync.WaitGroup
 
-	// mutex guards the remaining fields. Only pollHead changes head, election, configuration and validatedAt.
-	mutex         sync.Mutex
-	head          head
-	election      election
-	configuration *configuration
-	cache         *rowCache
-	// validatedAt is the start of the last successful poll.
-	validatedAt clock.Instant
-	waiters     map[uint64]chan<- response
+	// validation is replaced by each poll, after its evictions from the cache and before its responses.
+	validation atomic.Pointer[validation]
+
+	// mutex guards the remaining fields. Only pollHead changes head and election.
+	mutex    sync.Mutex
+	head     head
+	election election
+	cache    *rowCache
+	waiters  map[uint64]chan<- response
 }
 
 // Open connects to an initialized database, and verifies against the store that it is not an old copy.
@@ -138,7 +137,7 @@ func newIndex(opened storage, options Options) *Index {
 	options.CollectionDelay = cmp.Or(options.CollectionDelay, DefaultCollectionDelay)
 	options.DayDuration = cmp.Or(options.DayDuration, DefaultDayDuration)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	return &Index{
+	x := &Index{
 		storage:       opened,
 		options:       options,
 		metrics:       newMetrics(),
@@ -148,6 +147,8 @@ func newIndex(opened storage, options Options) *Index {
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 		waiters:       map[uint64]chan<- response{},
 	}
+	x.validation.Store(&validation{configuration: &configuration{}})
+	return x
 }
 
 func (x *Index) acquireResources() (err error) {

@@ -22,16 +22,13 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, er
 	if err != nil {
 		return nil, err
 	}
-	rowKey := encodeObjectKey(bucket.ID, key)
-	x.mutex.Lock()
-	object := x.cache.getObject(rowKey)
-	x.mutex.Unlock()
+	object := x.cache.objects.getObject(objectName{bucket.ID, key})
 	if object != nil {
 		x.metrics.cacheHits.Inc()
 		return object, nil
 	}
 
-	objectRow, version, err := x.readObjectRow(ctx, rowKey)
+	objectRow, version, err := x.readObjectRow(ctx, encodeObjectKey(bucket.ID, key))
 	if err != nil {
 		return nil, wrapUnavailable(err)
 	}

@@ -22,6 +22,15 @@ const (
 	maxCatchUpDuration = 2 * submitTimeout
 )
 
+// validation is the result of the last successful poll. It is immutable.
+type validation struct {
+	*configuration
+	// startedAt is the start of the poll. The cache and the configuration reflect every batch before it.
+	startedAt clock.Instant
+}
+
+func (v *validation) getAge() time.Duration { return clock.Clock{}.GetElapsed(v.startedAt) }
+
 // newFailureReporter returns a function that counts the errors of a background task, and logs some of them.
 func (x *Index) newFailureReporter(ctx context.Context, task string) func(error) {
 	failures := x.metrics.failures.WithLabelValues(task)
@@ -75,13 +84,10 @@ func (x *Index) getConfiguration(ctx context.Context) (*configuration, error) {
 	// The first poll may have started before this call, but the second cannot have.
 	const sufficientPollCount = 2
 	for pollCount := 0; ; pollCount++ {
-		x.mutex.Lock()
-		current := x.configuration
-		validatedAt := x.validatedAt
-		x.mutex.Unlock()
-		isValid := x.options.IsGateway && clock.Clock{}.GetElapsed(validatedAt) < cacheValidity
+		current := x.validation.Load()
+		isValid := x.options.IsGateway && current.getAge() < cacheValidity
 		if isValid || pollCount == sufficientPollCount {
-			return current, nil
+			return current.configuration, nil
 		}
 		if err := x.joinPoll(ctx); err != nil {
 			return nil, wrapUnavailable(err)
@@ -119,8 +125,7 @@ func (x *Index) pollHead(ctx context.Context) error {
 	defer x.mutex.Unlock()
 	x.cache.advanceToHead(current, outcomes, time.Now())
 	x.head = current
-	x.configuration = newConfiguration
-	x.validatedAt = startedAt
+	x.validation.Store(&validation{newConfiguration, startedAt})
 	x.metrics.sequence.Set(float64(current.Applied.Sequence))
 	for _, next := range outcomes {
 		for _, answer := range next.Responses {
@@ -169,7 +174,7 @@ func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outco
 			previous.Applied.Sequence)
 	}
 	// After a long interruption no request waits for an outcome, and reading them all could exceed readTimeout.
-	if (clock.Clock{}).GetElapsed(x.validatedAt) > maxCatchUpDuration {
+	if x.validation.Load().getAge() > maxCatchUpDuration {
 		return nil, nil
 	}
 	const statement = "SELECT outcome FROM s3_outcomes WHERE sequence > ? AND sequence <= ? ORDER BY sequence"
@@ -189,7 +194,6 @@ func (x *Index) readOutcomes(ctx context.Context, previous, current head) (outco
 // a batch, the database may be another one, so it first verifies the markers.
 func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes []outcome) (*configuration, error) {
 	x.mutex.Lock()
-	previousConfiguration := x.configuration
 	isContinued := x.cache.isContinuedBy(current, outcomes)
 	x.mutex.Unlock()
 	if !isContinued {
@@ -201,7 +205,7 @@ func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes
 		return slices.ContainsFunc(next.InvalidatedKeys, configurationRows.containsKey)
 	}
 	if isContinued && !slices.ContainsFunc(outcomes, changesConfiguration) {
-		return previousConfiguration, nil
+		return x.validation.Load().configuration, nil
 	}
 	return x.loadConfiguration(ctx, current.Applied.Sequence)
 }

@@ -25,12 +25,18 @@ func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
 }
 
 func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
-	cache := newRowCache(3*cacheEntryOverheadBytes + 100)
+	cache := newObjectCache(3*cacheEntryOverheadBytes + 100)
 	for keyIndex := range 10 {
-		cache.addObject(row{Key: fmt.Sprint(keyIndex)}, &Object{}, rowVersion{})
-		cache.getObject("0")
+		cache.addObject(row{Key: encodeObjectKey(1, fmt.Sprint(keyIndex))}, &Object{})
+		cache.getObject(objectName{1, "0"})
 	}
-	requireEqual(t, "keys", cache.objects.Keys(), []string{"8", "9", "0"})
+	var cachedIndexes []int
+	for keyIndex := range 10 {
+		if cache.getObject(objectName{1, fmt.Sprint(keyIndex)}) != nil {
+			cachedIndexes = append(cachedIndexes, keyIndex)
+		}
+	}
+	requireEqual(t, "cachedIndexes", cachedIndexes, []int{0, 8, 9})
 }
 
 func TestIdleWriterRepeatsLostCommit(t *testing.T) {

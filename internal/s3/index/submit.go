@@ -76,9 +76,9 @@ func (x *Index) getAcknowledgementDelay(request Request) time.Duration {
 	if x.gatewayLock != nil {
 		return 0 // The only cache is this one, and the poll that delivered the response has updated it.
 	}
+	var reads readSet
+	reads.addRequest(request, x.validation.Load().findBucketID)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	var reads readSet
-	reads.addRequest(request, x.configuration.findBucketID)
 	return time.Until(x.cache.getAcknowledgementTime(reads.rowKeys))
 }

@@ -38,12 +38,12 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index counts a cache's validity from the start of its poll", indexDirectory + "poll.go",
-			"x.validatedAt = startedAt", "x.validatedAt = clock.Clock{}.GetInstant()",
+			"newConfiguration, startedAt}", "newConfiguration, clock.Clock{}.GetInstant()}",
 			"TestSimulatedGatewayFaults",
 		},
 		{
 			"the S3 index caches no row that an invalidation has overtaken", indexDirectory + "cache.go",
-			"!c.isCurrent(version) ||", "",
+			"if c.isCurrent(version)", "if true",
 			"TestSimulatedGatewayFaults",
 		},
 		{
