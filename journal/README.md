@@ -319,6 +319,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)
 - [Pending aborts made a gateway refuse every upload](pending-aborts-blocked-gateway.md)
 - [Pins and heat were lost, and `demote` could leave a pin](lost-pins-and-heat.md)
+- [The replica of a late target outlived a demotion](late-replica-outlived-demotion.md)
 - [Reads outlived their clients](reads-outlived-their-clients.md)
 - [Reclamation fell behind writes](reclamation-fell-behind-writes.md)
 - [Releases came later than the idle timeout](release-after-idle-timeout.md)

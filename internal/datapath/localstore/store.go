@@ -60,6 +60,7 @@ type Store struct {
 
 	fragmentIndexes fragmentIndexTable
 	runningDrops    sync.Map // The lease of each drop in progress, by a pointer to its keys.
+	runningWrites   sync.Map // The ID of each WriteUnlessCommitted in progress, by a channel that its end closes.
 	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
 	lostAt   atomic.Pointer[time.Time]
 	hidden   hiddenSet

@@ -86,7 +86,13 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 		}
 		return span, err
 	}
-	if err := replicator.copyVideo(id, fetch); err != nil {
+	runWrite := func(write func() error) error {
+		if request.IsPromotion {
+			return write()
+		}
+		return replicator.Local.WriteUnlessCommitted(id, write)
+	}
+	if err := replicator.copyVideo(id, fetch, runWrite); err != nil {
 		return err
 	}
 	view := replicator.Network.GetView()
@@ -96,30 +102,33 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 	return nil
 }
 
-func (replicator *Replicator) copyVideo(id videoid.ID, fetch func(wire.ChunkRange) (localstore.Span, error)) error {
+// copyVideo passes the step that stores the replica to runWrite.
+func (replicator *Replicator) copyVideo(
+	id videoid.ID, fetch func(wire.ChunkRange) (localstore.Span, error), runWrite func(func() error) error,
+) error {
 	if id.GetChunkCount() == 1 {
 		span, err := fetch(wire.ChunkRange{ID: id, Count: 1})
 		if err != nil {
 			return err
 		}
 		defer span.Release()
-		return replicator.Local.PutReplica(id, span.Chunks[0])
+		return runWrite(func() error { return replicator.Local.PutReplica(id, span.Chunks[0]) })
 	}
 	replica, err := replicator.Local.StageReplica(true)
 	if err != nil {
 		return err
 	}
+	defer replica.Cancel()
 	for chunkRange := range wire.SplitVideo(id) {
 		span, err := fetch(chunkRange)
 		for position := 0; err == nil && position < len(span.Chunks); position++ {
 			err = replica.WriteChunk(chunkRange.First+position, span.Chunks[position])
 		}
 		if span.Release(); err != nil {
-			replica.Cancel()
 			return err
 		}
 	}
-	return replica.Seal(id)
+	return runWrite(func() error { return replica.Seal(id) })
 }
 
 // restoreOnFirstPrimary makes a region's second primary wait until the first has the video, so that it crosses

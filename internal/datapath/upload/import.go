@@ -32,7 +32,8 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 	if !view.HasGroup(group) {
 		return fmt.Errorf("%w: group=%d groupCount=%d", ErrUnknownGroup, group, len(view.Groups))
 	}
-	if err := checkAbsent(ctx, view, id); err != nil {
+	isCommitted, err := checkAbsent(ctx, view, id)
+	if err != nil {
 		return err
 	}
 	selectTargets := func(_ context.Context, avoided peer.Failures) destination {
@@ -55,9 +56,10 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 		return id, nil
 	}
 	// The transfer has a key of its own, which keeps the staged chunks of concurrent imports of an ID apart.
-	err := uploader.runTransfers(ctx, chosen, source, selectTargets, func(current *transfer) error {
+	err = uploader.runTransfers(ctx, chosen, source, selectTargets, func(current *transfer) error {
 		// Nothing may remove a sealed replica, so full or failed disks must refuse the body before any target seals it.
 		current.mustStage = true
+		current.isCommitted = isCommitted
 		return current.storeVideo(ctx, verifyBody)
 	})
 	if errors.Is(err, errEmptyBody) {
@@ -68,15 +70,15 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 
 // checkAbsent fails for a video that is deleted or durable. If it misses a tombstone, the import
 // fails later: the candidates without one are too few to make replicas durable.
-func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) error {
+func checkAbsent(ctx context.Context, view peer.View, id videoid.ID) (isCommitted bool, err error) {
 	group, options := id.GetGroup(), peer.Options{Timeout: inspectionTimeout}
 	locations := peer.InspectRecords(ctx, view, []videoid.ID{id}, peer.SelectEach(view.GetAllSlots(id.GetGroup())), false, options)[0]
 	switch {
 	case locations.IsDeleted:
-		return videoid.ErrDeleted
+		return false, videoid.ErrDeleted
 	case view.AreReplicasDurable(group, locations.Replicas&view.GetCandidateSlots(group)),
 		view.AreReplicasDurable(group, locations.CommitMarkers&view.GetCandidateSlots(group)) && view.IsStripeDurable(group, locations.Fragments):
-		return ErrAlreadyStored
+		return false, ErrAlreadyStored
 	}
-	return nil
+	return locations.CommitMarkers != 0, nil
 }

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -56,6 +57,9 @@ func (target *target) handleWriteReplica(
 	request.Retain()
 	err := target.local.RunUnlessStalled(func() error {
 		defer request.Release()
+		if request.IsNewVideo && storesReplica(request) {
+			return target.storeNewVideo(request)
+		}
 		return target.performStep(request)
 	})
 	if err == nil && storesReplica(request) {
@@ -79,6 +83,14 @@ func (target *target) checkVersion(request *wire.WriteReplicaRequest, epoch clus
 		return target.local.CheckVersion(request.ID, epoch)
 	}
 	return nil
+}
+
+func (target *target) storeNewVideo(request *wire.WriteReplicaRequest) error {
+	err := target.local.WriteUnlessCommitted(request.ID, func() error { return target.performStep(request) })
+	if request.Step == wire.WriteStepSeal && errors.Is(err, wire.ErrCommitted) {
+		target.local.CancelUpload(request.UploadKey)
+	}
+	return err
 }
 
 func (target *target) performStep(request *wire.WriteReplicaRequest) error {

@@ -42,6 +42,7 @@ type transfer struct {
 
 	// Only the request's goroutine uses these.
 	mustStage   bool // Even a body of less than a chunk is staged before it is sealed.
+	isCommitted bool // An import stores a committed video again, because its stripe is not durable.
 	draw        restartDrawer
 	drawnAt     time.Time
 	successor   destination
@@ -108,6 +109,7 @@ func (transfer *transfer) storeVideo(ctx context.Context, getID func() (videoid.
 	if request.ID, err = getID(); err != nil {
 		return err
 	}
+	request.IsNewVideo = !transfer.isCommitted
 	return transfer.makeDurable(ctx, request)
 }
 

@@ -176,6 +176,8 @@ type WriteReplicaRequest struct {
 	ChunkIndex int
 	Data       []byte                 `msg:",zerocopy,limit=536870912"`
 	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
+	// IsNewVideo has a target refuse the replica if a demotion has overtaken it. Release 0.4.0 ignores it.
+	IsNewVideo bool
 
 	Owner *buffer.Buffer `msg:"-"`
 }

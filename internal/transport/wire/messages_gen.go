@@ -4684,8 +4684,8 @@ func (z *Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, (z.UploadKey)[:])
 	o = msgp.AppendBytes(o, (z.ID)[:])
@@ -4695,6 +4695,7 @@ func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Forward {
 		o = msgp.AppendInt32(o, int32(z.Forward[za0003]))
 	}
+	o = msgp.AppendBool(o, z.IsNewVideo)
 	return
 }
 
@@ -4791,6 +4792,14 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsNewVideo, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNewVideo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4805,7 +4814,7 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReplicaRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size))
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.BoolSize
 	return
 }
 

@@ -103,7 +103,7 @@ func (response *ReadShardsResponse) Release() {
 
 // AppendTo implements PayloadMessage.
 func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 6)
+	appendArrayHeader(vector, 7)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(request.Step))
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.UploadKey[:])
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.ID[:])
@@ -113,6 +113,7 @@ func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
 	for _, node := range request.Forward {
 		vector.Fields = msgp.AppendInt32(vector.Fields, int32(node))
 	}
+	vector.Fields = msgp.AppendBool(vector.Fields, request.IsNewVideo)
 }
 
 // SetOwner implements PayloadMessage.

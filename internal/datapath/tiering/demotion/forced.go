@@ -267,7 +267,7 @@ func (demoter *Demoter) selectRetries(videos []*demotion, attemptCount int) (ret
 	for index, video := range videos {
 		locations, isLastAttempt := locationsByVideo[index], attemptCount == maxForcedAttempts || demoter.ctx.Err() != nil
 		// The inspection skips a stalled candidate, which may have a replica and is usually only busy.
-		isCandidateBusy := attemptCount > 0 && !isLastAttempt && hasBusyCandidate(view, locations)
+		isCandidateBusy := attemptCount > 0 && !isLastAttempt && (hasBusyCandidate(view, locations) || video.hasSkippedBusyCandidate(view))
 		if locations.Replicas &^= video.diskStalled; isLastAttempt {
 			locations.Replicas &^= video.stalled
 		}
@@ -329,6 +329,17 @@ func waitForBusyCandidates(ctx context.Context, view peer.View, videos []*demoti
 func hasBusyCandidate(view peer.View, locations peer.RecordLocations) bool {
 	for node, status := range locations.Failures {
 		if status == wire.StatusStalled && view.GetStallDuration(node) < stalledDuration {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSkippedBusyCandidate is hasBusyCandidate for the last commit and release. Such a candidate may still be writing its replica.
+func (video *demotion) hasSkippedBusyCandidate(view peer.View) bool {
+	group := video.id.GetGroup()
+	for slot := range (video.stalled & view.GetCandidateSlots(group)).All() {
+		if view.GetStallDuration(view.GetNode(group, slot)) < stalledDuration {
 			return true
 		}
 	}

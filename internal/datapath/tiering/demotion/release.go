@@ -147,6 +147,7 @@ func (demoter *Demoter) releaseUnlessStalled(
 ) ([]wire.Status, error) {
 	var statuses []wire.Status
 	err := demoter.Local.RunUnlessStalled(func() (err error) {
+		demoter.Local.AwaitRunningWrites(ids)
 		statuses, err = demoter.releaseUnpinned(ctx, ids, request, epoch)
 		return err
 	})
