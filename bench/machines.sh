@@ -38,6 +38,13 @@ fetch_url() { curl --silent --fail --retry 300 --retry-delay 1 --retry-all-error
 print_topology() {
 	local servers
 	echo "plaintext = true"
+	# The standard mix has a stripe.width of at most 9, although init gives a large fleet more.
+	local width=$(($1 < 9 ? $1 : 9))
+	for region in $(list_regions); do
+		mapfile -t servers < <(list_hosts server "$region")
+		width=$((${#servers[@]} < width ? ${#servers[@]} : width))
+	done
+	printf "[settings]\nstripe.width = %d\n" "$width"
 	for region in $(list_regions); do
 		mapfile -t servers < <(list_hosts server "$region")
 		printf "[[regions]]\nname = '%s'\ncontrollers = [{ host='%s' }]\nnodes = [\n" "$region" "${servers[0]}"

@@ -550,6 +550,7 @@ paths:
               type: object
               properties:
                 add: {type: array, items: {$ref: "#/components/schemas/NewNode"}}
+                cell: {type: integer, minimum: 0, description: The existing cell that the added nodes join}
                 drain: &names {type: array, items: {type: string}}
                 remove: *names
                 rebuild_region: {type: string}
@@ -558,6 +559,10 @@ paths:
                 grow: {type: boolean}
                 min_group_count: {type: integer, minimum: 0, maximum: 65536, description: "Adds groups that take no uploads, as an import does"}
                 is_demotion_paused: {type: boolean}
+                settings:
+                  type: object
+                  description: Cannot be combined with another change
+                  properties: {stripe.width: {type: integer, minimum: 3, maximum: 21}}
                 set_urls: &nodeURLs
                   type: array
                   items: {type: object, required: [name], properties: {name: {type: string}, url: {type: string}, admin_url: {type: string}}}
@@ -732,6 +737,7 @@ components:
         hot_replica_bytes: *count
         fragments: *count
         fragment_bytes: *count
+        striped_video_bytes: *count
         unready_groups: *count
         repair_queue_records: *count
         repaired_records: *count
@@ -781,6 +787,7 @@ components:
         links: {type: array, items: {type: object, properties: {regions: *names, state: {type: string, enum: [connected, cut, unknown]}}}}
         blocked_groups: {type: integer, description: Groups that cannot serve until enough candidates confirm their tombstones}
         unassessed_groups: {type: integer, description: "Groups with too few reachable candidates to count their videos, or with records that could not be compared"}
+        recommended_stripe_width: *count
         storage_ratio: {type: number, description: "Bytes allocated to records, unreclaimed ones included, per byte of video. It leaves out the index"}
         totals: {$ref: "#/components/schemas/Report"}
         control_plane: {$ref: "#/components/schemas/ControlPlane"}
@@ -893,6 +900,7 @@ components:
         epoch: *count
         regions: *names
         stripe_width: *count
+        group_widths: {type: array, items: *count}
         format_version: *count
         group_count: *count
         cell_count: *count
@@ -915,6 +923,9 @@ components:
         deferred_move_count: *count
         added_group_count: *count
         moved_share: {type: number}
+        changed_settings:
+          type: array
+          items: {type: object, properties: {key: {type: string}, old_value: {type: string}, new_value: {type: string}, effects: *names}}
         changed_urls: *nodeURLs
         nodes:
           type: array

@@ -31,7 +31,7 @@ That command fails if the map has changed in between. --yes does both steps.`
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.AddCommand(
 		flags.newShowCommand(), flags.newAddCommand(), flags.newRebuildRegionCommand(), flags.newRecoverCommand(), flags.newSetURLsCommand(),
-		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(),
+		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(), flags.newSetCommand(),
 		flags.newChangeCommand(&cobra.Command{
 			Use: "drain NODE...", Short: "Move all slots off nodes, which serve until they are empty", Args: cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster drain east-3\n  coralreel cluster drain east-3 --apply --epoch 17",
@@ -84,9 +84,15 @@ func (flags *clusterFlags) newAddCommand() *cobra.Command {
 		Example: "  coralreel cluster add topology.toml\n  coralreel cluster add topology.toml --grow --yes",
 	}
 	command.Flags().BoolVar(&shouldGrow, "grow", false, "also add placement groups; implied if a cell is full")
+	cell := command.Flags().Int("cell", 0, "add all the nodes to the existing cell `N`, as for a wider stripe")
 	return flags.newChangeCommand(command, func(arguments []string) (protocol.ChangeRequest, error) {
 		nodes, err := flags.findNewNodes(command, arguments[0])
-		return protocol.ChangeRequest{Add: nodes, Grow: shouldGrow}, err
+		request := protocol.ChangeRequest{Add: nodes, Grow: shouldGrow}
+		if command.Flags().Changed("cell") {
+			request.Cell = cell
+			flags.minFormatVersion = clustermap.FormatVersion2
+		}
+		return request, err
 	})
 }
 

@@ -68,6 +68,7 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		fmt.Fprintf(&text, "  Demotion becomes %s. No data moves.\n", formatDemotion(*isPaused))
 		return text.String()
 	}
+	printChangedSettings(&text, plan.ChangedSettings)
 	fmt.Fprintf(&text, "  %d slots move now and %d later: about %.1f%% of the stored data.\n", plan.MoveCount, plan.DeferredMoveCount,
 		100*plan.MovedShare)
 	if plan.AddedGroupCount > 0 {

@@ -54,6 +54,9 @@ func printOverview(output io.Writer, overview membership.Overview, status member
 	fmt.Fprintf(output, "Stripe width: %d. Groups: %d. Cells: %d. Moves in progress: %d. Demotion: %s. Format version: %d.\n",
 		overview.StripeWidth, overview.GroupCount, overview.CellCount, overview.MoveCount, formatDemotion(overview.IsDemotionPaused),
 		overview.FormatVersion)
+	if len(overview.GroupWidths) > 1 {
+		fmt.Fprintf(output, "Older videos keep their widths: %v.\n", overview.GroupWidths[:len(overview.GroupWidths)-1])
+	}
 	if !status.HasQuorum {
 		fmt.Fprintln(output, "The controllers have no working quorum: membership changes wait; reads, uploads and deletes do not.")
 	}

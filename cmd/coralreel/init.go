@@ -34,6 +34,7 @@ with its configuration, credentials and bootstrap map. Nothing is ever overwritt
 
 Both HTTP listeners get TLS under the cluster's CA, unless the topology supplies certificates
 or says plaintext = true. stripe.width defaults to the machines of the smallest region, up to 9.
+A larger fleet gets up to 12, with one spare machine.
 
 With --add, write the directories of the nodes that were appended to the topology of a
 running cluster. Those that its map lacks are added to the map, and slots start to move to them.
@@ -132,7 +133,7 @@ func printIssuedProcesses(output io.Writer, issued []provision.IssuedProcess) {
 
 func printStripeLayout(output io.Writer, layout provision.StripeLayout) {
 	fmt.Fprintf(output, "stripe.width = %d: the storage ratio of cold videos is %.2f bytes per byte, "+
-		"plus start shards and headers. It cannot change later.\n",
+		"plus start shards and headers. 'coralreel cluster set' can raise the width for later uploads.\n",
 		layout.Width, layout.StorageRatio)
 	if layout.SpareMachineCount == 0 {
 		fmt.Fprintln(output, "A region has no spare machine, so a dead one there is repaired only once you replace it or add a node.")

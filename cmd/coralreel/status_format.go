@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/admin"
 	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 )
 
 // maxListedRowCount bounds the cells, and the nodes of one version, in the summary.
@@ -34,6 +35,10 @@ func formatStatus(current admin.Status) string {
 		formatInteger(current.HotVideos), formatInteger(current.CommittedVideos), formatInteger(current.DeletedVideos))
 	fmt.Fprintf(table, "Storage\t%s without the index, %.2f bytes per byte of video\n",
 		formatSize(current.Totals.FastBytes+current.Totals.CapacityBytes), current.StorageRatio)
+	if width := current.RecommendedStripeWidth; width > current.StripeWidth {
+		fmt.Fprintf(table, "Stripe width\t%d; 'coralreel cluster set stripe.width=%d' would save %.0f%% of new stripes' bytes\n",
+			current.StripeWidth, width, 100-100*clustermap.ComputeCodeRatio(width)/clustermap.ComputeCodeRatio(current.StripeWidth))
+	}
 	printProgress(table, current.Totals, current.IsDemotionPaused)
 	fmt.Fprintf(table, "Slot moves\t%s in progress; %s records handed off\n", formatInteger(current.MovingSlots),
 		formatInteger(current.Totals.HandedOffRecords))

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"slices"
 
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -60,5 +63,15 @@ func checkStripeWidth(configuration config.Config) error {
 	if err != nil {
 		return err
 	}
-	return configuration.Stripe.CheckWidth(bootstrapMap.UploadWidth)
+	err = configuration.Stripe.CheckWidth(bootstrapMap.ListWidths())
+	// The width may have been raised since the bootstrap map was written.
+	hasMatchingMap := func(directory string) bool {
+		storedMap, err := readMap(filepath.Join(directory, mapDirectoryName, mapstore.FileName))
+		return err == nil && configuration.Stripe.CheckWidth(storedMap.ListWidths()) == nil
+	}
+	directories := slices.Concat(configuration.Storage.FastDirectories, configuration.Storage.CapacityDirectories)
+	if err != nil && slices.ContainsFunc(directories, hasMatchingMap) {
+		return nil
+	}
+	return err
 }

@@ -38,6 +38,8 @@ type Report struct {
 	HotReplicaBytes int64 `json:"hot_replica_bytes"` // Of videos without a committed stripe.
 	Fragments       int64 `json:"fragments"`
 	FragmentBytes   int64 `json:"fragment_bytes"`
+	// StripedVideoBytes is the estimated share of their videos' bytes that the fragments stand for.
+	StripedVideoBytes int64 `json:"striped_video_bytes"`
 
 	UnreadyGroups        int64 `json:"unready_groups"`
 	RepairQueue          int64 `json:"repair_queue_records"`
@@ -110,6 +112,7 @@ func (report *Report) add(other Report) {
 	report.HotReplicaBytes += other.HotReplicaBytes
 	report.Fragments += other.Fragments
 	report.FragmentBytes += other.FragmentBytes
+	report.StripedVideoBytes += other.StripedVideoBytes
 	otherFields := other.getMetricFields()
 	for name, field := range report.getMetricFields() {
 		*field += *otherFields[name]
@@ -188,7 +191,8 @@ func describeNode(node *datapath.Node, metrics prometheus.Gatherer) (nodeReport,
 		CapacityBytes: usage.Capacity.AllocatedBytes, CapacityLimitBytes: usage.Capacity.LimitBytes,
 		FailedVolumes: int64(usage.Fast.FailedVolumeCount + usage.Capacity.FailedVolumeCount),
 		Replicas:      usage.ReplicaCount, ReplicaBytes: usage.ReplicaBytes, Fragments: usage.FragmentCount, FragmentBytes: usage.FragmentBytes,
-		HottestVideos: node.Heat.ListHottestVideos(hottestVideoCount), Disks: convertDisks(node.Local.Blobs.ListDisks()),
+		StripedVideoBytes: node.Heat.EstimateStripedVideoBytes(usage),
+		HottestVideos:     node.Heat.ListHottestVideos(hottestVideoCount), Disks: convertDisks(node.Local.Blobs.ListDisks()),
 	}
 	for _, group := range node.Local.ListReplicaGroups() {
 		node.Local.VisitReplicas(group, func(replica localstore.Replica) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
@@ -52,11 +53,14 @@ type Cluster struct {
 	Totals Report `json:"totals"`
 	// StorageRatio is the bytes allocated to records per byte of video, with the latter derived from
 	// the records. It leaves out the index.
-	StorageRatio float64  `json:"storage_ratio"`
-	Regions      []Region `json:"regions"`
-	Cells        []Cell   `json:"cells"`
-	Nodes        []Node   `json:"nodes"`
-	Links        []Link   `json:"links,omitempty"`
+	StorageRatio float64 `json:"storage_ratio"`
+	// RecommendedStripeWidth exceeds StripeWidth if the machines suit a wider stripe.
+	RecommendedStripeWidth int `json:"recommended_stripe_width"`
+
+	Regions []Region `json:"regions"`
+	Cells   []Cell   `json:"cells"`
+	Nodes   []Node   `json:"nodes"`
+	Links   []Link   `json:"links,omitempty"`
 	// ControlPlane is not set by Collect, which asks only nodes.
 	ControlPlane membership.ControllerStatus `json:"control_plane"`
 }
@@ -124,11 +128,8 @@ func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
 	cluster.addNodes(view.Map, members, reports, isMachineCritical)
 	cluster.markUnrestartableNodes()
 	cluster.Cells = summarizeCells(view.Map, members, reports)
-	videoBytes := float64(cluster.Totals.FragmentBytes)*float64(view.GetDataFragmentCount(0))/float64(view.GetAllSlots(0).Count()) +
-		float64(cluster.Totals.HotReplicaBytes)/float64(view.GetPrimarySlots(0).Count())
-	if videoBytes > 0 {
-		cluster.StorageRatio = float64(cluster.Totals.FastBytes+cluster.Totals.CapacityBytes) / videoBytes
-	}
+	cluster.StorageRatio = computeStorageRatio(view.Map, cluster.Totals)
+	cluster.RecommendedStripeWidth = placement.RecommendWidth(view.Map)
 	cluster.IsFaultBudgetWhole = cluster.hasWholeFaultBudget()
 	return cluster
 }

@@ -47,7 +47,7 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 		return nil, err
 	}
 	current := c.store.GetMap()
-	if err := configuration.Stripe.CheckWidth(current.UploadWidth); err != nil {
+	if err := configuration.Stripe.CheckWidth(current.ListWidths()); err != nil {
 		return nil, err
 	}
 	index, ok := protocol.FindController(current, configuration.Name)

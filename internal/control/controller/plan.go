@@ -21,15 +21,19 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
 	switch {
+	case request.Cell != nil && (len(change.Add) == 0 || change.RebuildRegion != ""):
+		return nil, protocol.ChangePlan{}, errors.New("cell needs add, and cannot be combined with rebuild_region")
+	case request.HasSettings() && (hasOtherChanges || len(request.SetURLs) > 0):
+		return nil, protocol.ChangePlan{}, errors.New("settings cannot be combined with another change")
 	case len(request.SetURLs) > 0 && hasOtherChanges:
 		return nil, protocol.ChangePlan{}, errors.New("set_urls cannot be combined with another change")
 	case len(request.SetURLs) > 0:
 		return planURLChange(current, request.SetURLs)
-	case !hasOtherChanges:
-		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, set_urls or is_demotion_paused")
+	case !hasOtherChanges && !request.HasSettings():
+		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, set_urls, settings or is_demotion_paused")
 	}
 	next, plan := current, placement.Plan{}
-	if changesPlacement {
+	if changesPlacement || change.UploadWidth != nil {
 		if plan, err = placement.PlanChange(current, change); err != nil {
 			return nil, protocol.ChangePlan{}, err
 		}
@@ -47,6 +51,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 // convertChange normalizes the spaces and the letter case of the names in request.
 func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
 	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow, MinGroupCount: request.MinGroupCount}
+	change.Cell, change.UploadWidth = request.Cell, request.Settings.StripeWidth
 	nodeNames := listNodeNames(current)
 	for _, name := range request.Drain {
 		change.Drain = append(change.Drain, matchName(name, nodeNames))
@@ -90,8 +95,12 @@ func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.
 	summary := protocol.ChangePlan{
 		Epoch: current.Epoch, NextEpoch: next.Epoch, Nodes: []protocol.NodeChange{},
 		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount,
+		ChangedSettings: listSettingChanges(current, next),
 	}
-	slotCount := len(current.Groups) * clustermap.RegionCount * current.UploadWidth
+	slotCount := 0
+	for _, group := range current.Groups {
+		slotCount += len(group.Slots)
+	}
 	summary.MovedShare = float64(summary.MoveCount+summary.DeferredMoveCount) / float64(slotCount)
 	changes := make([]protocol.NodeChange, len(next.Nodes))
 	for _, move := range plan.Moves {

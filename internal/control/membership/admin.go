@@ -124,6 +124,12 @@ func writeJSON(w http.ResponseWriter, value any) {
 }
 
 func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest) (protocol.ChangePlan, error) {
+	// A controller of release 0.4.0 would ignore these fields.
+	if (request.HasSettings() || request.Cell != nil) && !a.GetMap().AllowsFormat(clustermap.FormatVersion2) {
+		if err := a.fetchControllersMap(ctx).RequireFormat(clustermap.FormatVersion2); err != nil {
+			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
+		}
+	}
 	return a.callController(ctx, protocol.MethodChange, request)
 }
 

@@ -11,7 +11,8 @@ type Overview struct {
 	Epoch            clustermap.Epoch         `json:"epoch"`
 	FormatVersion    clustermap.FormatVersion `json:"format_version"`
 	Regions          []string                 `json:"regions"`
-	StripeWidth      int                      `json:"stripe_width"`
+	StripeWidth      int                      `json:"stripe_width"` // of new uploads
+	GroupWidths      []int                    `json:"group_widths"` // distinct, in ascending order
 	GroupCount       int                      `json:"group_count"`
 	CellCount        int                      `json:"cell_count"`
 	MoveCount        int                      `json:"move_count"` // moves in progress
@@ -34,7 +35,7 @@ func DescribeMap(current *clustermap.Map) Overview {
 	overview := Overview{
 		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.UploadWidth,
 		GroupCount: len(current.Groups), CellCount: current.GetCellCount(), IsDemotionPaused: current.IsDemotionPaused,
-		FormatVersion: current.FormatVersion,
+		FormatVersion: current.FormatVersion, GroupWidths: current.ListWidths(),
 	}
 	for _, node := range current.Nodes {
 		overview.Nodes = append(overview.Nodes, NodeOverview{

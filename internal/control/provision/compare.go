@@ -43,7 +43,7 @@ func (p *plan) checkWidthAndNodes(clusterMap *clustermap.Map) error {
 	var errs []error
 	if _, hasWidth := p.shared["stripe.width"]; hasWidth {
 		stripe := config.Stripe{Width: p.cluster.Width, IsWidthSet: true}
-		errs = append(errs, stripe.CheckWidth(clusterMap.UploadWidth))
+		errs = append(errs, stripe.CheckWidth(clusterMap.ListWidths()))
 	}
 	for _, node := range p.cluster.Nodes {
 		index, isFound := clusterMap.FindNode(node.Name)

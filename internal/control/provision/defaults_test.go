@@ -22,7 +22,9 @@ func TestDefaultStripeWidthFitsTheSmallestRegion(t *testing.T) {
 		{[3]int{3, 3, 3}, nil, StripeLayout{3, 3, 0}},
 		{[3]int{12, 6, 12}, nil, StripeLayout{6, 2, 0}},
 		{[3]int{9, 9, 9}, nil, StripeLayout{9, 1.8, 0}},
-		{[3]int{12, 12, 12}, nil, StripeLayout{9, 1.8, 3}},
+		{[3]int{10, 10, 10}, nil, StripeLayout{9, 1.8, 1}},
+		{[3]int{12, 12, 12}, nil, StripeLayout{11, 33.0 / 19, 1}},
+		{[3]int{16, 16, 16}, nil, StripeLayout{12, 36.0 / 21, 4}},
 		{[3]int{12, 12, 12}, map[string]any{"stripe.width": 4}, StripeLayout{4, 2.4, 8}},
 	} {
 		topology, err := parseTopology(t, ExampleTopology)

@@ -68,7 +68,7 @@ func buildPlan(topology Topology) (*plan, error) {
 	}
 	result.cluster.Width = sharedConfig.Stripe.Width
 	if _, hasWidth := shared["stripe.width"]; !hasWidth {
-		result.cluster.Width = chooseStripeWidth(result.cluster)
+		result.cluster.Width = placement.ChooseWidth(countMachinesOfSmallestRegion(result.cluster))
 	}
 	return result, nil
 }

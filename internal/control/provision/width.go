@@ -3,7 +3,6 @@ package provision
 import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // StripeLayout describes the stripe width of a new cluster and its consequences.
@@ -13,12 +12,6 @@ type StripeLayout struct {
 	StorageRatio float64 `json:"storage_ratio"`
 	// SpareMachineCount is the number of machines beyond Width in the smallest region.
 	SpareMachineCount int `json:"spare_machines"`
-}
-
-// chooseStripeWidth returns the widest stripe, which stores the fewest bytes, that fits every region
-// and does not exceed the default. If none fits, it returns the minimum, for which CreateMap names the cause.
-func chooseStripeWidth(cluster placement.ClusterSpec) int {
-	return max(clustermap.MinWidth, min(countMachinesOfSmallestRegion(cluster), config.Default().Stripe.Width))
 }
 
 func countMachinesOfSmallestRegion(cluster placement.ClusterSpec) int {
@@ -38,7 +31,7 @@ func countMachinesOfSmallestRegion(cluster placement.ClusterSpec) int {
 func describeStripeLayout(cluster placement.ClusterSpec, clusterMap *clustermap.Map) StripeLayout {
 	return StripeLayout{
 		Width:             clusterMap.UploadWidth,
-		StorageRatio:      float64(clustermap.RegionCount*clusterMap.UploadWidth) / float64(clustermap.CountDataFragments(clusterMap.UploadWidth)),
+		StorageRatio:      clustermap.ComputeCodeRatio(clusterMap.UploadWidth),
 		SpareMachineCount: countMachinesOfSmallestRegion(cluster) - clusterMap.UploadWidth,
 	}
 }

@@ -4,6 +4,7 @@
 // Invariants, all checked by Map.Validate:
 //   - A group has the same number of slots in each region: its width, which never changes.
 //     Slot i holds fragment i, and the first CandidateCount slots of a region are its replica candidates.
+//   - Only groups of UploadWidth take uploads, and no group is wider. Narrower ones need FormatVersion2.
 //   - The current and previous holders of a group are on distinct machines, in
 //     the slot's region and in the group's cell.
 //   - A machine belongs to one region. Its nodes may belong to different cells.

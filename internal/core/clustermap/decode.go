@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,15 +52,14 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 		return nil, d.err
 	}
 	if baseEpoch != base.Epoch || expectedChecksum != actualChecksum ||
-		(magic == magicDelta && (m.ClusterID != base.ClusterID || m.UploadWidth != base.UploadWidth)) {
+		(magic == magicDelta && m.ClusterID != base.ClusterID) {
 		return nil, fmt.Errorf("%w: its base has clusterID=%q epoch=%d checksum=%08x, this map has clusterID=%q epoch=%d checksum=%08x",
 			ErrBaseMismatch, m.ClusterID, baseEpoch, expectedChecksum, base.ClusterID, base.Epoch, actualChecksum)
 	}
-	slotCount := RegionCount * m.UploadWidth
 	m.Machines = readList(d, base.Machines, func(machine *string) { *machine = d.readString() })
 	m.Nodes = readList(d, base.Nodes, d.readNode)
 	m.Controllers = readList(d, base.Controllers, d.readController)
-	m.Groups = readList(d, base.Groups, func(group *Group) { d.readGroup(group, slotCount) })
+	m.Groups = readList(d, base.Groups, d.readGroup)
 	if len(d.data) > 0 {
 		d.setError("trailing bytes")
 	}
@@ -175,14 +175,15 @@ func (d *decoder) readController(controller *Controller) {
 	}
 }
 
-func (d *decoder) readGroup(group *Group, slotCount int) {
+func (d *decoder) readGroup(group *Group) {
 	group.Cell = d.readInt(math.MaxInt32)
 	group.UploadWeight = uint32(d.readUint(math.MaxUint32))
 	group.Created = Epoch(d.readUint(math.MaxUint64))
 	group.Version = Epoch(d.readUint(math.MaxUint64))
-	changed := SlotSet(d.readUint(1<<slotCount - 1))
-	if len(group.Slots) == 0 && changed.Count() != slotCount {
-		d.setError("new group lacks slots")
+	changed := SlotSet(d.readUint(1<<(RegionCount*MaxWidth) - 1))
+	slotCount := cmp.Or(len(group.Slots), changed.Count()) // A new group lists all its slots.
+	if changed>>slotCount != 0 {
+		d.setError("new group lacks slots, or a group's width changes")
 	}
 	if changed == 0 || d.err != nil {
 		return

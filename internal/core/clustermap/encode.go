@@ -15,14 +15,15 @@ import (
 //	             that it cannot follow. Versions 1 and 2 have the same layout
 //	base epoch   0 in a full map
 //	base         only in a delta: the checksum of the base's full encoding
-//	header       cluster ID, epoch, width, 3 region names, demotion paused (0 or 1)
+//	header       cluster ID, epoch, upload width, 3 region names, demotion paused (0 or 1)
 //	machines     list of: name
 //	nodes        list of: name, region, machine, cell, weight,
 //	             state | ResumesDraining<<2, address, external address, URL, admin URL
 //	controllers  list of: name, region, address, external address, peer URL
 //	groups       list of: cell, upload weight, created, version, SlotSet of the
 //	             slots that differ from the base, and for each of those
-//	             node<<1 | isMoving, then the previous node if isMoving
+//	             node<<1 | isMoving, then the previous node if isMoving.
+//	             A new group lists all its slots, which gives its width
 //	checksum     4 bytes, little endian: CRC-32C of all preceding bytes
 //
 // A list is its length, then each element that differs from the base or extends
@@ -44,7 +45,7 @@ func computeChecksum(data []byte) uint32 {
 func (m *Map) Encode() []byte { return encodeMap(magicFull, &Map{}, m) }
 
 // EncodeDelta returns what from.ApplyDelta needs to produce to. Both must be
-// valid maps of one cluster.
+// valid maps of one generation of one cluster.
 func EncodeDelta(from, to *Map) []byte { return encodeMap(magicDelta, from, to) }
 
 // computeContentChecksum distinguishes maps of equal epoch whose histories have diverged.

@@ -31,6 +31,15 @@ var ErrUnsupportedFormat = errors.New("the cluster was upgraded beyond this rele
 // AllowsFormat reports whether the formats and protocols of version may be used, because every member supports them.
 func (m *Map) AllowsFormat(version FormatVersion) bool { return m.FormatVersion >= version }
 
+// RequireFormat is AllowsFormat for an operator's request, with an error that names the remedy.
+func (m *Map) RequireFormat(version FormatVersion) error {
+	if !m.AllowsFormat(version) {
+		return fmt.Errorf("the change needs format version %d, but the cluster has %d: "+
+			"finalize the upgrade with `coralreel cluster upgrade --yes` first", version, m.FormatVersion)
+	}
+	return nil
+}
+
 // Validate returns an error unless this release supports version.
 func (version FormatVersion) Validate() error {
 	switch {

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"iter"
 	"math/bits"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/durability"
 )
@@ -51,6 +52,23 @@ func (m *Map) GetDataFragmentCount(group uint32) int { return CountDataFragments
 // CountDataFragments returns k for a stripe of width fragments per region.
 // It leaves one machine of slack after the loss of a region plus two machines.
 func CountDataFragments(width int) int { return 2*width - 3 }
+
+// ComputeCodeRatio returns the coded bytes per video byte of a stripe of width, without start shards and headers.
+func ComputeCodeRatio(width int) float64 {
+	return float64(RegionCount*width) / float64(CountDataFragments(width))
+}
+
+// ListWidths returns the distinct widths of the groups in ascending order.
+func (m *Map) ListWidths() []int {
+	var widths []int
+	for index := range m.Groups {
+		if width := m.Groups[index].GetWidth(); !slices.Contains(widths, width) {
+			widths = append(widths, width)
+		}
+	}
+	slices.Sort(widths)
+	return widths
+}
 
 // GetRegionSlots returns the slots of group in region.
 func (m *Map) GetRegionSlots(group uint32, region int) SlotSet {

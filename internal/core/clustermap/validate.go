@@ -100,14 +100,19 @@ func (m *Map) validateGroups() error {
 }
 
 func (m *Map) validateGroup(group *Group, lastGroupByMachine []*Group) error {
-	if len(group.Slots) != RegionCount*m.UploadWidth {
-		return fmt.Errorf("slotCount=%d, expected %d", len(group.Slots), RegionCount*m.UploadWidth)
+	width, minWidth := group.GetWidth(), m.UploadWidth
+	if group.UploadWeight == 0 && m.AllowsFormat(FormatVersion2) {
+		minWidth = MinWidth
+	}
+	if len(group.Slots) != RegionCount*width || width < minWidth || width > m.UploadWidth {
+		return fmt.Errorf("slotCount=%d, expected %d times a width in [%d, %d]",
+			len(group.Slots), RegionCount, minWidth, m.UploadWidth)
 	}
 	if group.Created > group.Version || group.Version > m.Epoch {
 		return fmt.Errorf("created=%d, version=%d and epoch=%d are not in ascending order", group.Created, group.Version, m.Epoch)
 	}
 	for region := range RegionCount {
-		for index := region * m.UploadWidth; index < (region+1)*m.UploadWidth; index++ {
+		for index := region * width; index < (region+1)*width; index++ {
 			slot := group.Slots[index]
 			err := m.validateHolder(group, region, slot.Node, lastGroupByMachine)
 			if err == nil && slot.Previous != NoNode {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -152,6 +153,17 @@ func joinCells(current, next *clustermap.Map, added regionNodes, rebuiltRegion i
 	return hasFullCell
 }
 
+// joinCell assigns all added nodes to one existing cell.
+func joinCell(current, next *clustermap.Map, cell int) error {
+	if cell < 0 || cell >= current.GetCellCount() {
+		return fmt.Errorf("cell=%d is outside [0, %d)", cell, current.GetCellCount())
+	}
+	for index := len(current.Nodes); index < len(next.Nodes); index++ {
+		next.Nodes[index].Cell = cell
+	}
+	return nil
+}
+
 // matchRemovedNodes returns the former nodes of a rebuilt region, parallel to added, which is in descending order of weight.
 // It returns none if that pairing would give a cell a lighter node or fewer machines.
 func matchRemovedNodes(current, next *clustermap.Map, region int, added []clustermap.NodeIndex) (removed []clustermap.NodeIndex) {
@@ -250,7 +262,7 @@ func addGroups(m *clustermap.Map, uploadWeight uint32) {
 	missingCounts := computeGroupCounts(m)
 	hasGroups := make([]bool, len(missingCounts))
 	for _, group := range m.Groups {
-		if !isImported(group) {
+		if takesUploads(group) {
 			missingCounts[group.Cell]--
 		}
 		hasGroups[group.Cell] = true
@@ -269,7 +281,7 @@ func addGroups(m *clustermap.Map, uploadWeight uint32) {
 	}
 	if len(m.Groups) > oldGroupCount {
 		for index := range oldGroupCount {
-			if !isImported(m.Groups[index]) {
+			if takesUploads(m.Groups[index]) {
 				m.Groups[index].UploadWeight = baseUploadWeight
 			}
 		}
@@ -310,13 +322,19 @@ func computeGroupCounts(m *clustermap.Map) []int {
 
 // hasActiveMachines reports whether cell has machineCount active machines in every region.
 func hasActiveMachines(m *clustermap.Map, cell, machineCount int) bool {
+	machineCounts := countActiveMachines(m, cell)
+	return slices.Min(machineCounts[:]) >= machineCount
+}
+
+func countActiveMachines(m *clustermap.Map, cell int) (machineCounts [clustermap.RegionCount]int) {
 	var activeNodes regionNodes
 	for index, node := range m.Nodes {
 		if node.Cell == cell && node.State == clustermap.StateActive {
 			activeNodes[node.Region] = append(activeNodes[node.Region], clustermap.NodeIndex(index))
 		}
 	}
-	return !slices.ContainsFunc(activeNodes[:], func(nodes []clustermap.NodeIndex) bool {
-		return countMachines(m, nodes) < machineCount
-	})
+	for region, nodes := range activeNodes {
+		machineCounts[region] = countMachines(m, nodes)
+	}
+	return machineCounts
 }

@@ -7,13 +7,13 @@ import (
 )
 
 // fillGroups assigns every slot of groups, which are new or have lost all their
-// holders. The pool must have at least Width machines.
+// holders. The pool must have at least width machines.
 func (p *pool) fillGroups(groups []uint32) {
 	if len(groups) == 0 {
 		return
 	}
 	p.computeQuotas(len(groups))
-	holders := make([]*member, 0, p.m.UploadWidth)
+	holders := make([]*member, 0, p.width)
 	for index, group := range groups {
 		holders = p.sampleHolders(holders[:0], len(groups)-index)
 		p.orderHolders(holders)
@@ -50,7 +50,7 @@ func (p *pool) computeQuotas(groupCount int) {
 	if p.spreadsNewGroups {
 		getDemand = func(m *member) float64 { return m.target }
 	}
-	machineQuotas := apportionCount(p.sumByMachine(getDemand), groupCount*p.m.UploadWidth, groupCount)
+	machineQuotas := apportionCount(p.sumByMachine(getDemand), groupCount*p.width, groupCount)
 	for machine, members := range p.machines {
 		demands := make([]float64, len(members))
 		for index, member := range members {
@@ -62,11 +62,11 @@ func (p *pool) computeQuotas(groupCount int) {
 	}
 }
 
-// sampleHolders draws Width members by systematic sampling: it concatenates the
+// sampleHolders draws width members by systematic sampling: it concatenates the
 // quotas as intervals, in a random order of machines, and takes a member at
 // every multiple of groupCount after a random offset.
 //
-// Invariant: the quotas sum to Width*groupCount, and those of one machine to at
+// Invariant: the quotas sum to width*groupCount, and those of one machine to at
 // most groupCount. So no machine is drawn twice, and a machine that is needed in
 // every remaining group is always drawn, which preserves the invariant. Every
 // quota is met exactly, with no backtracking.

@@ -134,7 +134,7 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 	if before.Previous != clustermap.NoNode {
 		source = before.Previous
 	}
-	hasDownReceiver := slot%next.UploadWidth < clustermap.CandidateCount && source != before.Node && next.Nodes[before.Node].State == clustermap.StateDown
+	hasDownReceiver := slot%newGroup.GetWidth() < clustermap.CandidateCount && source != before.Node && next.Nodes[before.Node].State == clustermap.StateDown
 	if hasDownReceiver && next.Nodes[source].State == clustermap.StateRemoved {
 		source = before.Node
 	}
@@ -150,7 +150,7 @@ func checkMove(t testingT, next *clustermap.Map, oldGroup, newGroup clustermap.G
 	case isVoluntary && before.Previous != clustermap.NoNode:
 		t.Fatalf("slot %+v started a second move: %+v", before, after)
 	}
-	if position := slot % next.UploadWidth; isVoluntary && position < clustermap.CandidateCount {
+	if position := slot % newGroup.GetWidth(); isVoluntary && position < clustermap.CandidateCount {
 		others := slices.Clone(newGroup.Slots[slot-position:][:clustermap.CandidateCount])
 		if hasMove(slices.Delete(others, position, position+1)) {
 			t.Fatalf("slot=%d started a voluntary move beside another candidate's: %+v", slot, newGroup.Slots)

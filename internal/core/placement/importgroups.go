@@ -11,10 +11,10 @@ import (
 // MaxImportedGroupCount bounds Change.MinGroupCount. A cluster of 16,000 nodes has fewer groups.
 const MaxImportedGroupCount = 1 << 16
 
-// isImported reports whether a group exists only for the IDs of another cluster. It takes no uploads, and
-// does not count toward its cell's share of groups, so that an import changes neither where new videos go
+// takesUploads is false for a group of an earlier width, and for one that exists only for the IDs of another cluster.
+// It does not count toward its cell's share of groups, so that an import changes neither where new videos go
 // nor how the cluster grows.
-func isImported(group clustermap.Group) bool { return group.UploadWeight == 0 }
+func takesUploads(group clustermap.Group) bool { return group.UploadWeight > 0 }
 
 // interleaveCells renumbers the groups of a new map, which have no holders yet, so that every prefix is divided among the
 // cells in proportion to their capacity. The IDs of a smaller cluster name only such a prefix.

@@ -29,10 +29,16 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	hasDepartures := len(change.Drain) > 0 || len(change.Remove) > 0 || rebuiltRegion != noRegion
 	// Slots never move between cells, so nodes that a full cell excludes can only fill with new groups.
-	hasFullCell := !hasDepartures && needsNewCells(next, added, current.GetCellCount(), change.Grow)
-	if hasFullCell {
+	var hasFullCell bool
+	switch {
+	case change.Cell != nil:
+		if err := joinCell(current, next, *change.Cell); err != nil {
+			return noRegion, err
+		}
+	case !hasDepartures && needsNewCells(next, added, current.GetCellCount(), change.Grow):
+		hasFullCell = true
 		createCells(next, added, current.GetCellCount())
-	} else {
+	default:
 		hasFullCell = joinCells(current, next, added, rebuiltRegion)
 	}
 	if hasDepartures {
@@ -47,6 +53,11 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	if len(change.Remove) > 0 { // Silent nodes may return, so their own removal must stay within the budget too.
 		if err := checkRemovalIsSafe(current, next, nil); err != nil {
+			return noRegion, err
+		}
+	}
+	if change.UploadWidth != nil {
+		if err := raiseUploadWidth(next, *change.UploadWidth); err != nil {
 			return noRegion, err
 		}
 	}
@@ -128,7 +139,7 @@ func isDraining(node clustermap.Node) bool {
 
 // checkSpareMachines verifies that every slot of a draining or removed node can
 // move later. A slot never moves within a machine, so the node's cell needs
-// Width other machines in that region.
+// as many other machines in that region as the slot's group is wide.
 func checkSpareMachines(m *clustermap.Map) error {
 	stayingMachines := make([][clustermap.RegionCount][]int, countCells(m))
 	for _, node := range m.Nodes {
@@ -136,7 +147,7 @@ func checkSpareMachines(m *clustermap.Map) error {
 			*machines = append(*machines, node.Machine)
 		}
 	}
-	for _, group := range m.Groups {
+	for _, group := range slices.Backward(m.Groups) { // The error names the widest.
 		for _, slot := range group.Slots {
 			for _, holder := range [...]clustermap.NodeIndex{slot.Node, slot.Previous} {
 				// A draining previous holder gets the slot back if the receiver goes down.
@@ -154,10 +165,10 @@ func checkSpareMachines(m *clustermap.Map) error {
 						machineCount--
 					}
 				}
-				if machineCount < m.UploadWidth {
+				if width := group.GetWidth(); machineCount < width {
 					return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
 						"but stripe width %d needs %d: add %d more to that cell first",
-						node.Name, node.Cell, machineCount, m.Regions[node.Region], m.UploadWidth, m.UploadWidth, m.UploadWidth-machineCount)
+						node.Name, node.Cell, machineCount, m.Regions[node.Region], width, width, width-machineCount)
 				}
 			}
 		}

@@ -43,6 +43,8 @@ type ClusterSpec struct {
 // Change is a membership change. A node may appear in one list only.
 type Change struct {
 	Add []NodeSpec
+	// Cell, if set, is the existing cell that the nodes of Add join.
+	Cell *int
 	// Drain moves the slots of serving nodes away. Remove is final, and leaves
 	// any remaining slots to repair. MarkUp cancels the drain of a serving
 	// node; one that was marked down while draining goes on draining.
@@ -54,6 +56,8 @@ type Change struct {
 	Grow bool
 	// MinGroupCount adds groups that take no uploads, for the imported IDs of a larger cluster.
 	MinGroupCount int
+	// UploadWidth, if set, is the width of all later uploads. It adds their groups.
+	UploadWidth *int
 	// FreeBytes is the free capacity of the nodes that have reported it. A node that is far fuller than the others of its
 	// region and cell receives a slot only if no other can.
 	FreeBytes map[clustermap.NodeIndex]int64
@@ -178,6 +182,11 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 		pool.spreadsNewGroups = pool.needsOldMembersForNewGroups(len(current.Nodes))
 		pool.fillGroups(pool.unassignedGroups)
 		plan.DeferredMoveCount += pool.rebalanceSlots()
+	}
+	if next.UploadWidth != current.UploadWidth {
+		if err := checkNewGroupsAreUsable(next, len(current.Groups), change.IsSilent); err != nil {
+			return Plan{}, err
+		}
 	}
 	plan.recordDifferences(current)
 	return plan, next.Validate()

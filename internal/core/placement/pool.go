@@ -37,11 +37,13 @@ func (m *member) countSlots(position, delta int) {
 	m.roleCounts[getRole(position)] += delta
 }
 
-// pool is one region of one cell: the unit within which slots are assigned.
-// Pools are independent of each other.
+// pool is the groups of one width in one region of one cell: the unit within which slots are assigned.
+// Pools are independent of each other. Slots of different widths hold very different amounts of data,
+// so a node gets its share of each.
 type pool struct {
 	m      *clustermap.Map
 	region int
+	width  int
 	random *rand.Rand
 
 	members      []*member
@@ -56,12 +58,21 @@ type pool struct {
 	isNodeFull func(clustermap.NodeIndex) bool
 }
 
-func buildPools(m *clustermap.Map) []*pool {
+func buildPools(m *clustermap.Map) (pools []*pool) {
+	for _, width := range m.ListWidths() {
+		pools = append(pools, buildPoolsOfWidth(m, width)...)
+	}
+	return pools
+}
+
+func buildPoolsOfWidth(m *clustermap.Map, width int) []*pool {
 	pools := make([]*pool, countCells(m)*clustermap.RegionCount)
 	memberByNode := make([]*member, len(m.Nodes))
 	for index := range pools {
 		random := rand.New(rand.NewPCG(uint64(m.Epoch), uint64(index)))
-		pools[index] = &pool{m: m, region: index % clustermap.RegionCount, random: random, memberByNode: memberByNode}
+		pools[index] = &pool{
+			m: m, region: index % clustermap.RegionCount, width: width, random: random, memberByNode: memberByNode,
+		}
 	}
 	for index, node := range m.Nodes {
 		if node.State == clustermap.StateActive {
@@ -69,6 +80,9 @@ func buildPools(m *clustermap.Map) []*pool {
 		}
 	}
 	for index, group := range m.Groups {
+		if group.GetWidth() != width {
+			continue
+		}
 		for region := range clustermap.RegionCount {
 			pools[group.Cell*clustermap.RegionCount+region].addGroup(uint32(index))
 		}
@@ -110,7 +124,7 @@ func (p *pool) addGroup(group uint32) {
 // of each group, however heavy it is.
 func (p *pool) computeTargets() {
 	machineWeights := p.sumByMachine(func(m *member) float64 { return m.weight })
-	shares := computeShares(machineWeights, float64(len(p.groups)*p.m.UploadWidth), float64(len(p.groups)))
+	shares := computeShares(machineWeights, float64(len(p.groups)*p.width), float64(len(p.groups)))
 	for machine, members := range p.machines {
 		for _, member := range members {
 			member.target = shares[machine] * member.weight / machineWeights[machine]
@@ -146,18 +160,18 @@ func (p *pool) sumByMachine(getValue func(*member) float64) []float64 {
 
 // getSlots returns the pool's slots of group, indexed by position.
 func (p *pool) getSlots(group uint32) []clustermap.Slot {
-	return p.m.Groups[group].Slots[p.region*p.m.UploadWidth:][:p.m.UploadWidth]
+	return p.m.Groups[group].GetSlotsInRegion(p.region)
 }
 
 func (p *pool) countRolePositions(role int) int {
 	if role == fragmentRole {
-		return p.m.UploadWidth - clustermap.CandidateCount
+		return p.width - clustermap.CandidateCount
 	}
 	return 1
 }
 
 func (p *pool) getRoleDeficit(m *member, role int) float64 {
-	return m.target*float64(p.countRolePositions(role))/float64(p.m.UploadWidth) - float64(m.roleCounts[role])
+	return m.target*float64(p.countRolePositions(role))/float64(p.width) - float64(m.roleCounts[role])
 }
 
 // assignSlot makes receiver the current holder. The node that has the data

@@ -32,14 +32,14 @@ func measureGroupSpace(current *clustermap.Map, freeBytes map[clustermap.NodeInd
 	slotCounts := make([]int64, len(current.Nodes))
 	for _, group := range current.Groups {
 		for _, slot := range group.Slots {
-			if !isImported(group) {
+			if takesUploads(group) {
 				slotCounts[slot.Node]++
 			}
 		}
 	}
 	groupBytes := map[int]int64{}
 	for index, group := range current.Groups {
-		if isImported(group) {
+		if !takesUploads(group) {
 			continue
 		}
 		groupBytes[index] = math.MaxInt64
@@ -56,7 +56,7 @@ func measureGroupSpace(current *clustermap.Map, freeBytes map[clustermap.NodeInd
 }
 
 // computeUploadWeights gives the groupsPerNode emptiest groups baseUploadWeight, so that new videos, which are the hot
-// ones, go to fewer only if the others are nearly full. A full group keeps weight 1, because 0 marks an imported group.
+// ones, go to fewer only if the others are nearly full. A full group keeps weight 1, because 0 is permanent.
 func computeUploadWeights(groupBytes map[int]int64) map[int]uint32 {
 	sorted := slices.Sorted(maps.Values(groupBytes))
 	weights := map[int]uint32{}

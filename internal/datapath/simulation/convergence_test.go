@@ -114,7 +114,7 @@ func (cluster *cluster) compareWithTargetLocked(subject *video) (deviation strin
 	for _, member := range cluster.nodes {
 		var required, optional recordSet
 		if slot, isHolder := cluster.currentMap.FindSlot(subject.id.GetGroup(), member.index); isHolder {
-			required, optional = getTargetRecords(allRecords, slot, slot%cluster.width)
+			required, optional = getTargetRecords(allRecords, slot, slot%cluster.currentMap.GetWidth(subject.id.GetGroup()))
 		}
 		actual := readRecords(member, subject)
 		if actual&^optional != required && cluster.currentMap.Nodes[member.index].State != clustermap.StateRemoved {

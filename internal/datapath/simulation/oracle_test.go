@@ -146,7 +146,8 @@ func (cluster *cluster) checkAllVideosLocked() {
 // checkVideoLocked checks the promises that hold at every instant.
 func (cluster *cluster) checkVideoLocked(subject *video) {
 	intact, machines := cluster.readLayoutLocked(subject)
-	hasStripe := func(records recordSet) bool { return records.countFragments() >= 2*cluster.width-3 }
+	width := cluster.currentMap.GetWidth(subject.id.GetGroup())
+	hasStripe := func(records recordSet) bool { return records.countFragments() >= 2*width-3 }
 	isReadable := func(records recordSet) bool { return records&replicaRecord != 0 || hasStripe(records) }
 	isNewlyCommitted := intact&markerRecord != 0 && !subject.isCommitted
 	subject.isCommitted = subject.isCommitted || isNewlyCommitted

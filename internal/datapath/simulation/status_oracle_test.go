@@ -97,13 +97,14 @@ func (cluster *cluster) checkVerdictLocked(actual *status.Cluster, slots []clust
 			}
 		}
 	}
+	width := len(slots) / clustermap.RegionCount
 	allRecords, hasTargetLayout := machines.mergeAll(), true
 	for slot, holders := range slots {
-		required, _ := getTargetRecords(allRecords|replicaRecord, slot, slot%cluster.width)
+		required, _ := getTargetRecords(allRecords|replicaRecord, slot, slot%width)
 		hasTargetLayout = hasTargetLayout && required&^recordsByNode[holders.Node] == 0
 	}
 	isReadable := func(records recordSet) bool {
-		return records&replicaRecord != 0 || records&markerRecord != 0 && records.countFragments() >= 2*cluster.width-3
+		return records&replicaRecord != 0 || records&markerRecord != 0 && records.countFragments() >= 2*width-3
 	}
 	switch {
 	case hasTargetLayout:

@@ -1,6 +1,9 @@
 package config
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // bindWidth returns the field of stripe.width.
 func (stripe *Stripe) bindWidth() field {
@@ -10,11 +13,12 @@ func (stripe *Stripe) bindWidth() field {
 	})
 }
 
-// CheckWidth fails if stripe.width is set to another value than mapWidth.
-func (stripe *Stripe) CheckWidth(mapWidth int) error {
-	if stripe.IsWidthSet && stripe.Width != mapWidth {
-		return fmt.Errorf("stripe.width=%d differs from the cluster's width of %d, which cannot change: "+
-			"correct or remove the setting", stripe.Width, mapWidth)
+// CheckWidth fails if stripe.width is set to a value that is not one of mapWidths, the widths of the cluster's groups.
+// So the value of a cluster's creation stays valid after the width is raised.
+func (stripe *Stripe) CheckWidth(mapWidths []int) error {
+	if stripe.IsWidthSet && !slices.Contains(mapWidths, stripe.Width) {
+		return fmt.Errorf("stripe.width=%d differs from the cluster map's widths=%v: remove the setting, "+
+			"which only `init` needs; `coralreel cluster set stripe.width=N` raises the width", stripe.Width, mapWidths)
 	}
 	return nil
 }

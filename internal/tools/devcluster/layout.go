@@ -53,7 +53,9 @@ func (l layout) getDataDirectories(p *process) []string {
 }
 
 func (m *manifest) buildTopology() provision.Topology {
-	topology := provision.Topology{IsPlaintext: true, Settings: m.Settings, Regions: make([]provision.Region, len(regionNames))}
+	// The default of `init` grows with the number of nodes, which would make measurements incomparable.
+	settings := config.Merge(config.Values{"stripe.width": int64(config.Default().Stripe.Width)}, m.Settings)
+	topology := provision.Topology{IsPlaintext: true, Settings: settings, Regions: make([]provision.Region, len(regionNames))}
 	for index, name := range regionNames {
 		region := &topology.Regions[index]
 		region.Name = name

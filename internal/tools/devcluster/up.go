@@ -191,7 +191,8 @@ func getStripeWidth(validSettings config.Values) int {
 func (c *Cluster) applySettings(ctx context.Context, m *manifest, settings config.Values) error {
 	merged := config.Merge(m.Settings, settings)
 	if storedWidth, newWidth := getStripeWidth(m.Settings), getStripeWidth(merged); newWidth != storedWidth {
-		return fmt.Errorf("stripe.width=%d differs from %d, which was fixed when the cluster in %q was created", newWidth, storedWidth, c.layout)
+		return fmt.Errorf("stripe.width=%d differs from %d, with which the cluster in %q was created: "+
+			"omit the setting, and raise the width with `coralreel cluster set`", newWidth, storedWidth, c.layout)
 	}
 	if maps.Equal(merged, m.Settings) {
 		return nil

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestDrainedMachinesAreNoMassFailure(t *testing.T) {
 				}
 				current.Groups[0].Slots = append(current.Groups[0].Slots, slot)
 			}
-			current.UploadWidth = drainingCount
+			current.Groups[0].Slots = slices.Repeat(current.Groups[0].Slots, clustermap.RegionCount)
 			s := newSimulation(current, time.Minute)
 			s.run(2*time.Minute, listRange(0, drainingCount+testCase.failedCount)...)
 			if actualState := current.Nodes[drainingCount].State; actualState != testCase.expectedState {

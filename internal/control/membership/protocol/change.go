@@ -30,8 +30,11 @@ type ChangeRequest struct {
 	Grow             bool      `json:"grow,omitempty"`
 	MinGroupCount    int       `json:"min_group_count,omitempty"`
 	IsDemotionPaused *bool     `json:"is_demotion_paused,omitempty"`
-	// SetURLs cannot be combined with another change.
-	SetURLs []NodeURLs `json:"set_urls,omitempty"`
+	// Cell is the existing cell that the nodes of Add join. By default the planner chooses.
+	Cell *int `json:"cell,omitempty"`
+	// Neither SetURLs nor Settings can be combined with another change.
+	SetURLs  []NodeURLs `json:"set_urls,omitempty"`
+	Settings Settings   `json:"settings,omitzero"`
 
 	// AcceptDataLoss skips the proof that every video is readable without the removed nodes. The controllers' own checks remain.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
@@ -58,6 +61,9 @@ func (request ChangeRequest) HasRemovals() bool {
 	return len(request.Remove) > 0 || request.RebuildRegion != ""
 }
 
+// HasSettings reports whether the request sets a setting.
+func (request ChangeRequest) HasSettings() bool { return request.Settings != Settings{} }
+
 // ChangePlan summarizes the effect of a ChangeRequest.
 type ChangePlan struct {
 	Epoch     clustermap.Epoch `json:"epoch"`      // of the map on which the plan is based
@@ -72,7 +78,8 @@ type ChangePlan struct {
 	MovedShare float64      `json:"moved_share"`
 	Nodes      []NodeChange `json:"nodes"`
 	// ChangedURLs are the new URLs of the nodes that SetURLs changes.
-	ChangedURLs []NodeURLs `json:"changed_urls,omitempty"`
+	ChangedURLs     []NodeURLs      `json:"changed_urls,omitempty"`
+	ChangedSettings []SettingChange `json:"changed_settings,omitempty"`
 }
 
 // NodeChange is the effect of a plan on one node.

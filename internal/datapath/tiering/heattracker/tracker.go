@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/heat"
@@ -47,6 +48,7 @@ type Options struct {
 type Tracker struct {
 	Options
 	snapshotInterval time.Duration
+	stripeSample     atomic.Pointer[stripeSample]
 
 	mutex           sync.Mutex
 	engine          *policy.Engine
@@ -93,6 +95,9 @@ func (tracker *Tracker) GetEvaluationInterval() time.Duration {
 
 // Run reports the fast tier's fill to the policy and saves snapshots, until ctx ends.
 func (tracker *Tracker) Run(ctx context.Context) {
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	sampling.Go(func() { wait.RunOnTicks(ctx, sampleInterval, tracker.updateStripeSample) })
 	wait.RunOnTicks(ctx, tracker.GetEvaluationInterval(), func() { tracker.runMaintenance(tracker.Local.Blobs.GetUsage()) })
 	tracker.saveSnapshot()
 }
