@@ -82,6 +82,6 @@ func (tracker *Tracker) sampleGroup(view peer.View, group uint32, entryCount int
 			}
 		}
 	}
-	scale := storedCount / max(sampledCount, 1) / float64(view.GetAllSlots(group).Count())
-	return scale * videoBytes, scale * payloadBytes
+	scale := storedCount / max(sampledCount, 1)
+	return scale * videoBytes / float64(view.GetAllSlots(group).Count()), scale * payloadBytes
 }
