@@ -322,6 +322,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [The replica of a late target outlived a demotion](late-replica-outlived-demotion.md)
 - [Reads outlived their clients](reads-outlived-their-clients.md)
 - [Reclamation fell behind writes](reclamation-fell-behind-writes.md)
+- [Refused uploads counted as deleted videos](abort-markers.md)
 - [Releases came later than the idle timeout](release-after-idle-timeout.md)
 - [Revalidations filled the links, and trusted another node's cache](revalidation-filled-link.md)
 - [Rotation skipped a process directory that is a symbolic link](rotation-skipped-symbolic-links.md)

@@ -30,7 +30,7 @@ func formatStatus(current admin.Status) string {
 	if current.UnassessedGroups > 0 {
 		qualifier = "at least "
 	}
-	fmt.Fprintf(table, "Videos\t%s%s: %s hot, %s cold or promoted; %s deleted or aborted\n",
+	fmt.Fprintf(table, "Videos\t%s%s: %s hot, %s cold or promoted; %s deleted\n",
 		qualifier, formatInteger(current.Videos),
 		formatInteger(current.HotVideos), formatInteger(current.CommittedVideos), formatInteger(current.DeletedVideos))
 	fmt.Fprintf(table, "Storage\t%s without the index, %.2f bytes per byte of video\n",

@@ -80,7 +80,7 @@ func (group *groupHolders) markFaults(reports nodeReports) (health groupHealth) 
 		if member.summary == nil || member.isPrevious || !candidates.Has(member.slot) {
 			continue
 		}
-		health.deletedCount = max(health.deletedCount, int(member.summary.Tombstones.Count))
+		health.deletedCount = max(health.deletedCount, int(member.summary.Tombstones.Count)-2*int(member.summary.AbortMarkerCount))
 		// Until it has caught up, only its failed volume may know the videos of the slot.
 		if member.summary.IsSynced && (member.summary.HasAllVolumes || !member.summary.LacksVideos) || report.FailedVolumes == 0 {
 			health.silentCandidates = health.silentCandidates.Without(member.slot)

@@ -31,6 +31,9 @@ func (local *Store) SummarizeGroup(group uint32, now time.Time) wire.Summary {
 		Pins:          local.GetPinDigest(group),
 		HasRecentLoss: now.Sub(*local.lostAt.Load()) < InFlightWindow,
 	}
+	if summary.Tombstones.Count > 0 {
+		summary.AbortMarkerCount = local.Blobs.CountAbortMarkers(group)
+	}
 	summary.FragmentIndexes, _ = local.getFragmentIndexes(group)
 	local.VisitReplicas(group, func(replica Replica) { addReplica(&summary, replica, now) })
 	return summary

@@ -156,6 +156,8 @@ func (cluster *cluster) checkStatus(gateway *node) {
 	for _, subject := range cluster.videos {
 		records := cluster.mergeRecordsLocked(subject)
 		switch {
+		case records&tombstoneRecord != 0 && subject.id.IsAbortMarker():
+			deletedCount--
 		case records&tombstoneRecord != 0:
 			deletedCount++
 		case records&markerRecord != 0:

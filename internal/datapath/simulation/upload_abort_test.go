@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/upload"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -128,11 +127,14 @@ func TestRefusedUploadIsNoDeletedVideo(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		cluster.refuseUpload(cluster.getSpareNode(0))
 		cluster.requireSuccess(cluster.checkNoVideoIsListed())
-		var violation error
-		if deletedCount := cluster.collectStatus(cluster.getSpareNode(0)).DeletedVideos; deletedCount > 0 {
-			violation = fmt.Errorf("deletedCount=%d, although no client has deleted a video", deletedCount)
+		gateway := cluster.getSpareNode(0)
+		if deletedCount := cluster.collectStatus(gateway).DeletedVideos; deletedCount != 0 {
+			t.Errorf("deletedCount=%d, although no client has deleted a video", deletedCount)
 		}
-		knownbug.ExpectFailure(cluster.t, violation)
+		cluster.requireSuccess(cluster.deleteVideo(gateway, cluster.storeNewVideo(gateway, smallVideoBytes, false)))
+		if deletedCount := cluster.collectStatus(gateway).DeletedVideos; deletedCount != 1 {
+			t.Errorf("deletedCount=%d after one delete", deletedCount)
+		}
 	})
 }
 

@@ -32,6 +32,7 @@ const (
 type abortQueue struct {
 	network                   *peer.Network
 	store                     blobstore.Store
+	signer                    *videoid.Signer
 	retryTrigger, saveTrigger wait.Trigger
 
 	mutex               sync.Mutex
@@ -39,10 +40,10 @@ type abortQueue struct {
 	pendingCountByGroup map[uint32]int
 }
 
-func openAbortQueue(network *peer.Network, store blobstore.Store) (*abortQueue, error) {
+func openAbortQueue(network *peer.Network, store blobstore.Store, signer *videoid.Signer) (*abortQueue, error) {
 	queue := &abortQueue{
 		network: network, store: store, retryTrigger: wait.NewTrigger(), saveTrigger: wait.NewTrigger(), pending: map[videoid.ID]struct{}{},
-		pendingCountByGroup: map[uint32]int{},
+		pendingCountByGroup: map[uint32]int{}, signer: signer,
 	}
 	value, err := store.GetValue(abortsValueName)
 	if err != nil {
@@ -89,7 +90,16 @@ func (queue *abortQueue) hasBacklog(group uint32) bool {
 // storeTombstones returns those of ids whose tombstones are durable.
 func (queue *abortQueue) storeTombstones(ctx context.Context, ids []videoid.ID) (deletedIDs []videoid.ID) {
 	view, stored := queue.network.GetView(), make([]clustermap.SlotSet, len(ids))
-	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, ids, peer.Options{Timeout: minWriteTimeout}) {
+	writtenIDs := slices.Clone(ids)
+	if view.AllowsFormat(clustermap.FormatVersion2) {
+		for _, id := range ids {
+			writtenIDs = append(writtenIDs, queue.signer.IssueAbortMarker(id))
+		}
+	}
+	for target, status := range peer.WriteFlags(ctx, view, wire.PutTombstones, writtenIDs, peer.Options{Timeout: minWriteTimeout}) {
+		if target.Index >= len(ids) { // A marker travels in its video's request, and repair completes it.
+			continue
+		}
 		id, slots := ids[target.Index], &stored[target.Index]
 		if status != wire.StatusOK || view.AreReplicasDurable(id.GetGroup(), *slots) {
 			continue

@@ -56,7 +56,7 @@ type Uploader struct {
 
 // NewUploader returns an Uploader, and registers its handlers.
 func NewUploader(options Options) (*Uploader, error) {
-	aborts, err := openAbortQueue(options.Network, options.Local.Blobs)
+	aborts, err := openAbortQueue(options.Network, options.Local.Blobs, options.Signer)
 	if err != nil {
 		return nil, err
 	}

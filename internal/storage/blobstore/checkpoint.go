@@ -15,6 +15,7 @@ import (
 //
 //	'c'                 summary, field by field, then the IDs of index.suspects
 //	'd' group(4) kind   per non-empty bucket: bucket(1) count(4) sum(8)
+//	'e' group(4)        count(4) of abort markers, unless it is 0
 //	'r' ID              blob number(4) of the video's replica
 //	's' segment(4)      segmentUsage, field by field
 //	'v' ID              locations.appendEncoded
@@ -23,6 +24,7 @@ import (
 const (
 	prefixSummary = 'c'
 	prefixDigests = 'd'
+	prefixAborts  = 'e'
 	prefixReplica = 'r'
 	prefixSegment = 's'
 	prefixEntry   = 'v'
@@ -110,6 +112,13 @@ func (checkpoint *checkpoint) addGroup(number uint32, group *groupState) {
 		if digests != nil {
 			checkpoint.metadata[string(append(encodeNumberKey(prefixDigests, number), byte(kind)))] = encodeDigests(digests)
 		}
+	}
+	var abortMarkerCount []byte // nil deletes the key.
+	if group.abortMarkerCount > 0 {
+		abortMarkerCount = binary.LittleEndian.AppendUint32(nil, group.abortMarkerCount)
+	}
+	if group.digests[KindTombstone] != nil {
+		checkpoint.metadata[string(encodeNumberKey(prefixAborts, number))] = abortMarkerCount
 	}
 	checkpoint.changes[number] = group.changes
 }
@@ -232,6 +241,8 @@ func (index *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
 			digests[encoded[0]%BucketCount] = Digest{Count: binary.LittleEndian.Uint32(encoded[1:]), Sum: binary.LittleEndian.Uint64(encoded[5:])}
 		}
 		index.getOrAddGroup(binary.BigEndian.Uint32(key)).digests[key[4]] = digests
+	case prefix == prefixAborts && len(key) == 4 && len(value) == 4:
+		index.getOrAddGroup(binary.BigEndian.Uint32(key)).abortMarkerCount = binary.LittleEndian.Uint32(value)
 	case prefix == prefixReplica && len(key) == videoid.EncodedBytes && len(value) == 4:
 		index.replicas[videoid.ID(key)] = binary.LittleEndian.Uint32(value)
 	case prefix == prefixSegment && len(key) == 4:

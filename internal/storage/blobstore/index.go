@@ -75,6 +75,8 @@ type groupState struct {
 	digests  [KindCount]*[BucketCount]Digest // nil for a kind that the group never had
 	changes  []change                        // newer than the database, oldest first; elements are never modified
 	locators *locatorTable                   // nil while the index is resident, and until it is loaded
+
+	abortMarkerCount uint32
 }
 
 type change struct {

@@ -61,6 +61,9 @@ func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
 	}
 	group := index.getOrAddGroup(id.GetGroup())
 	group.updateDigests(id, old, updated)
+	if id.IsAbortMarker() {
+		group.updateAbortMarkerCount(old, updated)
+	}
 	group.version = index.version
 	group.changes = append(group.changes, change{id: *id, previous: old, entry: updated})
 	index.storeEntry(id, updated)

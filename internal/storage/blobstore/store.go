@@ -189,6 +189,8 @@ type Inventory interface {
 // Store holds the records of one node. All methods are safe for concurrent use.
 type Store interface {
 	Inventory
+	// CountAbortMarkers returns the number of a group's tombstones for which videoid.ID.IsAbortMarker holds, without I/O.
+	CountAbortMarkers(group uint32) uint32
 	// Put returns one error per record, nil only once the record is fsynced. It is idempotent, and a
 	// different payload replaces the old one. A tombstone removes the video's other records, and
 	// later Puts of them return ErrDeleted. Put does not retain the payloads.

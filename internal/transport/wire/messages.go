@@ -378,6 +378,8 @@ type Summary struct {
 	IsVerified      bool
 	HasFailedVolume bool   // HasAllVolumes then relies on a repair, as LacksVideos does.
 	Pins            Digest // Of the pin records. Release 0.4.0 omits it.
+	// AbortMarkerCount is the number of aborted uploads, each of which has two of the Tombstones.
+	AbortMarkerCount uint32
 }
 
 // SummarizeRequest asks for summaries.

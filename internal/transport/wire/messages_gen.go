@@ -4161,8 +4161,8 @@ func (z *SummarizeResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBool(o, z.IsSynced)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4193,6 +4193,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.Pins.Count)
 	o = msgp.AppendUint64(o, z.Pins.Sum)
+	o = msgp.AppendUint32(o, z.AbortMarkerCount)
 	return
 }
 
@@ -4459,6 +4460,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AbortMarkerCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbortMarkerCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4473,7 +4482,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size
+	s = 3 + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

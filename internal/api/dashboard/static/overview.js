@@ -122,7 +122,7 @@ function renderStorage(status) {
       ["Videos", formatCount(status.videos)],
       ["Hot", formatCount(status.hot_videos)],
       ["Cold or promoted", formatCount(status.committed_videos)],
-      ["Deleted or aborted", formatCount(status.deleted_videos)],
+      ["Deleted", formatCount(status.deleted_videos)],
       ...listCellFacts(status),
     ]),
   );

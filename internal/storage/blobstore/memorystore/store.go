@@ -417,6 +417,18 @@ func (store *Store) GetDigests(group uint32, kind blobstore.Kind) (digests [blob
 	return digests
 }
 
+// CountAbortMarkers implements blobstore.Store.
+func (store *Store) CountAbortMarkers(group uint32) (markerCount uint32) {
+	store.mutex.RLock()
+	defer store.mutex.RUnlock()
+	for id, records := range store.groups[group] {
+		if isDeleted(records) && id.IsAbortMarker() {
+			markerCount++
+		}
+	}
+	return markerCount
+}
+
 // VerifyAll implements blobstore.Store.
 func (store *Store) VerifyAll(keys []blobstore.Key) []error {
 	errs := make([]error, len(keys))
