@@ -1,18 +1,19 @@
 // Package journal defines the videos in which the S3 index stores its changes, and selects the ones
 // that a rebuild replays. It performs no I/O.
 //
-// A journal video of format version 1 has these fields. Integers are big-endian.
+// A journal video of format version 2 has these fields. Integers are big-endian.
 //
 //	bytes  field
 //	4      magic "CRNJ"
 //	2      format version
 //	32     random salt
 //	65+16  header, encrypted with nonce 0
-//	n+16   payload, encrypted with nonce 1
+//	n+16   payload, compressed with Zstandard and encrypted with nonce 1
 //
 // Both ciphertexts use AES-256-GCM, with the first 38 bytes as additional data. The key is
 // HKDF-SHA256 of names.key and the salt, so it encrypts only this video. The header has the fields
 // of Header in their order: 1 byte for Kind, 8 for each integer and 16 for each BatchID.
+// An empty payload has no Zstandard frame. Version 1 differs only in that no payload is compressed.
 package journal
 
 import (
@@ -21,11 +22,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 const (
 	magic         = "CRNJ"
-	formatVersion = 1
+	formatVersion = 2
 	saltOffset    = len(magic) + 2
 	preambleBytes = saltOffset + 32
 	headerBytes   = 65
@@ -33,6 +36,8 @@ const (
 
 	// PrefixBytes is the length of the prefix of a video that DecodeHeader needs.
 	PrefixBytes = preambleBytes + headerBytes + tagBytes
+	// MarkerBytes is the length of a marker. Every other journal video is longer.
+	MarkerBytes = PrefixBytes + tagBytes
 )
 
 var (
@@ -87,6 +92,7 @@ func (k *Key) Encode(header Header, payload []byte) []byte {
 	rand.Read(preamble[saltOffset:])
 	plainHeader := requireValue(binary.Append(nil, binary.BigEndian, header))
 
+	payload = compressPayload(payload)
 	videoCipher := k.deriveVideoCipher(preamble[saltOffset:])
 	video := make([]byte, 0, PrefixBytes+len(payload)+tagBytes)
 	video = append(video, preamble...)
@@ -99,7 +105,7 @@ func (k *Key) DecodeHeader(video []byte) (Header, error) {
 	if len(video) < PrefixBytes || !bytes.HasPrefix(video, []byte(magic)) {
 		return Header{}, fmt.Errorf("decode journal header: sizeBytes=%d: %w", len(video), ErrForeign)
 	}
-	if version := binary.BigEndian.Uint16(video[len(magic):]); version != formatVersion {
+	if version := getVersion(video); version < 1 || version > formatVersion {
 		return Header{}, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrUnknownVersion, version, formatVersion)
 	}
 	plainHeader, err := k.decryptField(video, headerNonce, video[preambleBytes:PrefixBytes])
@@ -118,7 +124,27 @@ func (k *Key) Decode(video []byte) (Header, []byte, error) {
 		return Header{}, nil, err
 	}
 	payload, err := k.decryptField(video, payloadNonce, video[PrefixBytes:])
+	if err == nil && getVersion(video) > 1 {
+		payload, err = decompressPayload(payload)
+	}
 	return header, payload, err
+}
+
+func getVersion(video []byte) uint16 { return binary.BigEndian.Uint16(video[len(magic):]) }
+
+func compressPayload(payload []byte) []byte {
+	if len(payload) == 0 {
+		return nil
+	}
+	encoder := requireValue(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(128<<10), zstd.WithLowerEncoderMem(true)))
+	return encoder.EncodeAll(payload, nil)
+}
+
+func decompressPayload(compressed []byte) ([]byte, error) {
+	decoder := requireValue(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
+	defer decoder.Close()
+	return decoder.DecodeAll(compressed, nil)
 }
 
 func (k *Key) decryptField(video, nonce, ciphertext []byte) ([]byte, error) {
