@@ -16,8 +16,9 @@ import (
 )
 
 func newBucketCommand(flags *globalFlags) *cobra.Command {
-	command := commandline.NewGroupCommand("bucket", "Show a bucket's usage, and manage its signed read URLs",
-		newUsageCommand(flags), newReadKeyCommand(flags), newSignCommand(flags), newRedirectCommand(flags))
+	command := commandline.NewGroupCommand("bucket", "Show a bucket's usage, and configure its reads",
+		newUsageCommand(flags), newReadKeyCommand(flags), newSignCommand(flags), newRedirectCommand(flags),
+		newStaleCommand(flags))
 	command.Example = "  coralreel-s3 bucket usage"
 	return command
 }
@@ -152,4 +153,29 @@ func newRedirectCommand(flags *globalFlags) *cobra.Command {
 			return err
 		},
 	)
+}
+
+func newStaleCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "stale BUCKET DURATION|off",
+		Short: "Keep serving a bucket for DURATION while the primary database is unreachable",
+		Long: `Keep serving a bucket for DURATION while the primary database is unreachable.
+
+Use it only if the bucket's keys are never overwritten: a gateway that is cut off from the primary can miss an
+overwrite, a delete, or a change of the policy or the read key for that long.`,
+		Example: "  coralreel-s3 bucket stale videos 10m\n  coralreel-s3 bucket stale videos off",
+		Args:    cobra.ExactArgs(2),
+	}
+	return flags.setIndexAction(command, func(command *cobra.Command, arguments []string, names *index.Index) error {
+		update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldStaleSeconds}
+		if text := strings.ToLower(strings.TrimSpace(arguments[1])); text != "off" {
+			duration, err := time.ParseDuration(text)
+			if err != nil || duration < 0 || duration > 24*time.Hour {
+				return commandline.NewUsageError("duration=%q is neither off nor a duration up to 24h, such as 10m", text)
+			}
+			update.Settings.StaleSeconds = int64(duration / time.Second)
+		}
+		_, err := names.Submit(command.Context(), index.Request{UpdateBucket: update})
+		return err
+	})
 }

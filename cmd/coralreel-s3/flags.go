@@ -77,13 +77,17 @@ func (flags *globalFlags) buildIndexOptions(command *cobra.Command, loaded *sett
 	}, err
 }
 
-// runWithIndex opens the index for the duration of action. It works beside running gateways.
-func (flags *globalFlags) runWithIndex(command *cobra.Command, action func(*index.Index) error) error {
+func (flags *globalFlags) loadIndexOptions(command *cobra.Command) (index.Options, error) {
 	loaded, err := flags.loadSettings()
 	if err != nil {
-		return err
+		return index.Options{}, err
 	}
-	options, err := flags.buildIndexOptions(command, loaded)
+	return flags.buildIndexOptions(command, loaded)
+}
+
+// runWithIndex opens the index for the duration of action. It works beside running gateways.
+func (flags *globalFlags) runWithIndex(command *cobra.Command, action func(*index.Index) error) error {
+	options, err := flags.loadIndexOptions(command)
 	if err != nil {
 		return err
 	}

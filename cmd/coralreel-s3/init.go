@@ -17,6 +17,7 @@ func newIndexCommands(flags *globalFlags) []*cobra.Command {
 	return []*cobra.Command{
 		newInitCommand(flags),
 		newRebuildCommand(flags),
+		newReplaceMarkersCommand(flags),
 		newFsckCommand(flags),
 		newCheckpointCommand(flags),
 		newCollectionCommand(flags),

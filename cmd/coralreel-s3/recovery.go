@@ -26,14 +26,12 @@ Stop every gateway first. The command only reads the store, and you can repeat i
 	flags.requireAdminToken(command)
 	var rebuildOptions index.RebuildOptions
 	command.Flags().BoolVar(&rebuildOptions.ShouldReplace, "replace", false, "also replace an index that is not outdated")
+	command.Flags().BoolVar(&rebuildOptions.SkipsUnreadableMarkers, "skip-unreadable-markers", false,
+		"continue although the cluster has lost a marker")
 	command.Flags().TimeVar(&rebuildOptions.Until, "until", time.Time{}, []string{time.RFC3339},
 		"discard the changes after this RFC 3339 `TIME`, such as the start of an export")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		loaded, err := flags.loadSettings()
-		if err != nil {
-			return err
-		}
-		options, err := flags.buildIndexOptions(command, loaded)
+		options, err := flags.loadIndexOptions(command)
 		if err != nil {
 			return err
 		}
@@ -47,6 +45,31 @@ Stop every gateway first. The command only reads the store, and you can repeat i
 		fmt.Fprintf(command.OutOrStdout(), "Rebuilt the index up to batch %d of %s.\nObjects: %d\nPages: %d\nSegments: %d\n",
 			report.Sequence, report.LastBatchAt.Format(time.RFC3339), report.ObjectCount, report.PageCount, report.SegmentCount)
 		return nil
+	}
+	return command
+}
+
+func newReplaceMarkersCommand(flags *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace-markers",
+		Short: "Unblock the index after the cluster has lost one of its markers",
+		Long: `Unblock the index after the cluster has lost one of its markers.
+
+It lists the cluster to verify that the database is not outdated, and changes nothing if both markers are readable.`,
+		Example: "  CORALREEL_TOKEN=ADMIN_TOKEN coralreel-s3 replace-markers --config s3.toml",
+		Args:    cobra.NoArgs,
+	}
+	flags.requireAdminToken(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options, err := flags.loadIndexOptions(command)
+		if err != nil {
+			return err
+		}
+		replacedCount, err := index.ReplaceMarkers(command.Context(), options)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Replaced markers: %d\n", replacedCount)
+		}
+		return err
 	}
 	return command
 }

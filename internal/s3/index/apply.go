@@ -103,10 +103,10 @@ func applyChanges(ctx context.Context, q sqldb.Querier, changes changeSet, previ
 	if err != nil {
 		return err
 	}
-	if err := sqldb.QueryKeys(ctx, q, "DELETE FROM s3_rows WHERE row_key IN (%s)", deletedKeys, nil); err != nil {
+	if err := sqldb.QueryKeys(ctx, q, "DELETE FROM s3_rows WHERE row_key %s", deletedKeys, nil); err != nil {
 		return err
 	}
-	const upsertRows = `INSERT INTO s3_rows VALUES %s
+	const upsertRows = `INSERT INTO s3_rows %s
 		ON CONFLICT (row_key) DO UPDATE SET summary = excluded.summary, content = excluded.content`
 	if err := sqldb.InsertTuples(ctx, q, upsertRows, 3, rowValues); err != nil {
 		return err
@@ -120,7 +120,7 @@ func applyCounterDeltas(ctx context.Context, q sqldb.Querier, deltas counterDelt
 	for _, videoID := range slices.Sorted(maps.Keys(deltas.referenceCounts)) {
 		videoValues = append(videoValues, encodeVideoID(videoID), deltas.referenceCounts[videoID], nowMillis)
 	}
-	const upsertVideos = `INSERT INTO s3_videos VALUES %s ON CONFLICT (video_id) DO UPDATE SET
+	const upsertVideos = `INSERT INTO s3_videos %s ON CONFLICT (video_id) DO UPDATE SET
 		reference_count = s3_videos.reference_count + excluded.reference_count, changed_at = excluded.changed_at`
 	if err := sqldb.InsertTuples(ctx, q, upsertVideos, 3, videoValues); err != nil {
 		return err
@@ -129,7 +129,7 @@ func applyCounterDeltas(ctx context.Context, q sqldb.Querier, deltas counterDelt
 		usageValues = append(usageValues,
 			bucketID, usage.ObjectCount, usage.ObjectBytes, usage.PartCount, usage.PartBytes)
 	}
-	const upsertUsage = `INSERT INTO s3_usage VALUES %s ON CONFLICT (bucket_id) DO UPDATE SET
+	const upsertUsage = `INSERT INTO s3_usage %s ON CONFLICT (bucket_id) DO UPDATE SET
 		object_count = s3_usage.object_count + excluded.object_count,
 		object_bytes = s3_usage.object_bytes + excluded.object_bytes,
 		part_count = s3_usage.part_count + excluded.part_count,

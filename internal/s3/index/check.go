@@ -161,7 +161,7 @@ func (c *consistencyCheck) checkRows(ctx context.Context) error {
 			}
 		}
 		c.report.ExtentCount += int64(len(videoIDs))
-		const selectCounted = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id IN (%s)"
+		const selectCounted = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
 		countedIDs, err := queryVideoIDs(ctx, c.database, selectCounted, videoIDs)
 		if err != nil {
 			return err

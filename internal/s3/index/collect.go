@@ -60,7 +60,7 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount in
 	}
 	deletedIDs := slices.Collect(maps.Keys(garbageIDs))
 	x.metrics.collectedVideos.Add(float64(len(deletedIDs)))
-	const deleteRows = "DELETE FROM s3_videos WHERE video_id IN (%s)"
+	const deleteRows = "DELETE FROM s3_videos WHERE video_id %s"
 	if _, err := queryVideoIDs(ctx, x.database, deleteRows, deletedIDs); err != nil {
 		return 0, err
 	}

@@ -1,11 +1,12 @@
 package index
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/s3/journal"
 )
@@ -20,11 +21,8 @@ type configuration struct {
 // loadConfiguration fails unless the result reflects the batch minSequence.
 func (s *storage) loadConfiguration(ctx context.Context, minSequence int64) (*configuration, error) {
 	rows, sequence, err := readRangeAndSequence(ctx, s.database, scanSummariesStatement, configurationRows, math.MaxInt32)
-	if err != nil {
+	if err := cmp.Or(err, checkSequence(sequence, minSequence)); err != nil {
 		return nil, err
-	}
-	if sequence < minSequence {
-		return nil, fmt.Errorf("load buckets and access keys: sequence=%d minSequence=%d", sequence, minSequence)
 	}
 	loaded := &configuration{
 		buckets:     map[string]*Bucket{},
@@ -105,6 +103,12 @@ func encryptSecrets(request Request, key *journal.Key) Request {
 
 // GetBucket returns a bucket from memory, or ErrNoSuchBucket.
 func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
+	last := x.validation.Load()
+	if bucket := last.buckets[name]; bucket != nil && x.options.IsGateway {
+		if last.getAge() < max(cacheValidity, time.Duration(bucket.StaleSeconds)*time.Second) {
+			return bucket, nil
+		}
+	}
 	current, err := x.getConfiguration(ctx)
 	if err != nil {
 		return nil, err

@@ -40,6 +40,7 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"RebuildFencesPausedWriter": testRebuildFencesPausedWriter,
 	"OriginalFencesRebuild":     testOriginalFencesRebuild,
 	"UnjournaledRowIsHidden":    testUnjournaledRowIsHidden,
+	"UnreadableMarker":          testUnreadableMarker,
 	"Orphans":                   testOrphans,
 	"DamageIsReported":          testDamageIsReported,
 	"UnregisteredCheckpoint":    testUnregisteredCheckpoint,

@@ -40,6 +40,9 @@ func (e *evaluation) updateBucket(request *UpdateBucket) error {
 	if request.Fields&FieldRedirectURL != 0 {
 		bucket.RedirectURL = request.Settings.RedirectURL
 	}
+	if request.Fields&FieldStaleSeconds != 0 {
+		bucket.StaleSeconds = request.Settings.StaleSeconds
+	}
 	e.writeBucket(&bucket)
 	return nil
 }

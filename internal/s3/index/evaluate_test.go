@@ -48,7 +48,7 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 	defer database.Close()
 	_, err = database.Execute(ctx, "PRAGMA synchronous = OFF")
 	requireSuccess(t, err)
-	requireSuccess(t, replaceSchema(ctx, database, sqldb.SQLite, opened.key))
+	requireSuccess(t, replaceSchema(ctx, database, opened.key))
 	requireSuccess(t, insertHead(ctx, database, headState{}))
 
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), videos: indextest.NewStore(), uploadNames: []UploadName{{}}}
@@ -81,7 +81,7 @@ func TestBatchesMatchWholeTables(t *testing.T) {
 		}
 		whole = recountRows(t, database)
 	}
-	trackedIDs, err := queryVideoIDs(ctx, database, "SELECT video_id FROM s3_videos WHERE video_id IN (%s)", submittedVideoIDs)
+	trackedIDs, err := queryVideoIDs(ctx, database, "SELECT video_id FROM s3_videos WHERE video_id %s", submittedVideoIDs)
 	requireSuccess(t, err)
 	requireEqual(t, "trackedVideoCount", len(trackedIDs), len(submittedVideoIDs))
 }

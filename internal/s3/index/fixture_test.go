@@ -247,7 +247,7 @@ func restoreTables(t testing.TB, database sqldb.Database, dump tableDump) {
 			if _, err := q.Execute(ctx, "DELETE FROM "+name); err != nil {
 				return err
 			}
-			if err := sqldb.InsertTuples(ctx, q, "INSERT INTO "+name+" VALUES %s", columnCounts[name], values); err != nil {
+			if err := sqldb.InsertTuples(ctx, q, "INSERT INTO "+name+" %s", columnCounts[name], values); err != nil {
 				return err
 			}
 		}

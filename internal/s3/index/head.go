@@ -10,6 +10,8 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
+var errUnreadableMarker = errors.New("a marker is unreadable")
+
 // head is the only row of s3_head.
 type head struct {
 	headState
@@ -60,6 +62,8 @@ func (s *storage) verifyMarkers(ctx context.Context, markerIDs []string) error {
 		err := s.store.Stat(ctx, markerID)
 		if errors.Is(err, client.ErrDeleted) {
 			err = s.markStaleIf(ctx, func(current head) bool { return current.hasMarker(markerID) })
+		} else if err != nil {
+			err = fmt.Errorf("%w (if the cluster has lost it, run `coralreel-s3 replace-markers`): %w", errUnreadableMarker, err)
 		}
 		if err != nil {
 			return fmt.Errorf("verify the database's marker in the store: %w", err)
@@ -68,12 +72,18 @@ func (s *storage) verifyMarkers(ctx context.Context, markerIDs []string) error {
 	return nil
 }
 
-// markStaleIf makes every gateway refuse the database if isStale holds for its current head.
+// markStaleIf makes every gateway refuse the database if isStale holds for its current head. The transaction
+// keeps both statements on one server during a failover.
 func (s *storage) markStaleIf(ctx context.Context, isStale func(head) bool) error {
-	current, err := readHead(ctx, s.database)
-	if err != nil || !isStale(current) {
+	var staleErr error
+	err := s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		current, err := readHead(ctx, q)
+		if err != nil || !isStale(current) {
+			return err
+		}
+		staleErr = ErrStaleDatabase
+		_, err = q.Execute(ctx, "UPDATE s3_head SET is_stale = TRUE WHERE database_id = ?", current.databaseID)
 		return err
-	}
-	_, err = s.database.Execute(ctx, "UPDATE s3_head SET is_stale = TRUE WHERE database_id = ?", current.databaseID)
-	return errors.Join(ErrStaleDatabase, err)
+	})
+	return errors.Join(staleErr, err)
 }

@@ -86,7 +86,11 @@ type Index struct {
 	queue         requestQueue
 	writerTrigger wait.Trigger
 	pollTrigger   wait.Trigger
-	polls         singleflight.Group
+	// pollTimeouts fires when the primary leaves a poll unanswered.
+	pollTimeouts wait.Trigger
+	polls        singleflight.Group
+	// reconnection belongs to the running poll.
+	reconnection reconnection
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 
@@ -143,6 +147,7 @@ func newIndex(opened storage, options Options) *Index {
 		metrics:       newMetrics(),
 		writerTrigger: wait.NewTrigger(),
 		pollTrigger:   wait.NewTrigger(),
+		pollTimeouts:  wait.NewTrigger(),
 		election:      election{processID: generateID()},
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 		waiters:       map[uint64]chan<- response{},
@@ -190,10 +195,10 @@ func (x *Index) releaseResources() error {
 }
 
 func (x *Index) startLoops(ctx context.Context) error {
-	if _, err := readVerifiedHead(ctx, x.database, x.database.GetEngine(), x.key); err != nil {
+	if _, err := readVerifiedHead(ctx, x.database, x.key); err != nil {
 		return err
 	}
-	if err := x.pollHead(ctx); err != nil {
+	if err := x.pollHead(ctx); err != nil && !errors.Is(err, errPendingBatch) {
 		return err
 	}
 	if err := x.metrics.registerAll(x.options.Registerer); err != nil {

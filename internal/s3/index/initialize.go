@@ -35,9 +35,8 @@ func Initialize(ctx context.Context, options Options) error {
 }
 
 func (s *storage) initializeDatabase(ctx context.Context) error {
-	engine := s.database.GetEngine()
 	requireNoIndex := func(q sqldb.Querier) error {
-		switch _, err := readVerifiedHead(ctx, q, engine, s.key); {
+		switch _, err := readVerifiedHead(ctx, q, s.key); {
 		case err == nil:
 			return ErrInitialized
 		case errors.Is(err, ErrNotInitialized):
@@ -61,7 +60,7 @@ func (s *storage) initializeDatabase(ctx context.Context) error {
 		if err := requireNoIndex(q); err != nil {
 			return err
 		}
-		if err := replaceSchema(ctx, q, engine, s.key); err != nil {
+		if err := replaceSchema(ctx, q, s.key); err != nil {
 			return err
 		}
 		return insertHead(ctx, q, headState{IndexID: generateID()})

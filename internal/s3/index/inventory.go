@@ -18,6 +18,8 @@ type journalInventory struct {
 	videos []journal.Video
 	// foreignCount counts the videos of the journal's media type that names.key does not authenticate.
 	foreignCount int
+	// markerErr is the error of one of the markers that are unreadable, and therefore not in videos.
+	markerErr error
 }
 
 // readInventory lists the store, and reads the header of each journal video. It passes every video to visit.
@@ -34,7 +36,10 @@ func (s *storage) readInventory(ctx context.Context, visit func(client.Video) er
 			inventory.videos = append(inventory.videos, video)
 		case errors.Is(err, journal.ErrForeign):
 			inventory.foreignCount++
-		case !errors.Is(err, client.ErrDeleted):
+		case errors.Is(err, client.ErrDeleted):
+		case listed.SizeBytes == int64(journal.MarkerBytes) && errors.Is(err, client.ErrUnavailable):
+			inventory.markerErr = fmt.Errorf("%w: id=%s: %w", errUnreadableMarker, listed.ID, err)
+		default:
 			return fmt.Errorf("read journal video: id=%s: %w", listed.ID, err)
 		}
 		return nil

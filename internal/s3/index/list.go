@@ -1,11 +1,27 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
+
+// skipScanStatement is scanSummariesStatement for PostgreSQL, but after a key that has the delimiter $5 after its
+// first $4 bytes, it skips the keys with the same common prefix, except those that continue with 0xFF.
+// A page of common prefixes then takes one round trip instead of one for each.
+const skipScanStatement = `WITH RECURSIVE scan AS (
+		(SELECT row_key, summary FROM s3_rows WHERE row_key >= $1 AND row_key < $2 ORDER BY row_key LIMIT 1)
+		UNION ALL
+		SELECT successor.* FROM scan,
+			LATERAL (SELECT position($5::BYTEA IN substr(scan.row_key, $4::INT + 1)) AS position) AS delimiter,
+			LATERAL (SELECT row_key, summary FROM s3_rows WHERE row_key < $2 AND row_key > greatest(scan.row_key,
+				substr(scan.row_key, 1, $4 + nullif(delimiter.position, 0) - 1) || $5 || decode('ff', 'hex'))
+				ORDER BY row_key LIMIT 1) AS successor
+	)
+	SELECT sequence, coalesce(row_key, ''), summary, NULL::BYTEA
+	FROM s3_head LEFT JOIN (SELECT * FROM scan LIMIT $3) AS page ON TRUE ORDER BY row_key`
 
 // ListQuery selects a page of a listing.
 type ListQuery struct {
@@ -43,10 +59,11 @@ func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (P
 		return Page[Summary]{}, err
 	}
 	scanner := listScanner[Summary]{
-		query:        query,
-		encodePrefix: func(prefix string) string { return encodeObjectKey(bucket.ID, prefix) },
-		decodeKey:    func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
-		decodeValue:  func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
+		query:          query,
+		allowsSkipScan: x.readPool.GetEngine() == sqldb.PostgreSQL,
+		encodePrefix:   func(prefix string) string { return encodeObjectKey(bucket.ID, prefix) },
+		decodeKey:      func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
+		decodeValue:    func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
 	}
 	return scanner.readNearestPage(ctx, x, encodeObjectKey(bucket.ID, query.After))
 }
@@ -77,7 +94,13 @@ type listScanner[T any] struct {
 	encodePrefix func(prefix string) string
 	decodeKey    func(rowKey string) (key, uploadID string)
 	decodeValue  func(encoded []byte, value *T) error
+	// allowsSkipScan requires that a row's key ends with the unescaped object key.
+	allowsSkipScan bool
 
+	// minSequence is that of the last batch that the page must reflect.
+	minSequence int64
+	// usesSkipScan is set once most rows of a scan were in common prefixes. Each row of a skip scan costs more.
+	usesSkipScan bool
 	// remainingKeys starts after the last entry, or after all rows of the last common prefix.
 	remainingKeys keyRange
 	page          Page[T]
@@ -86,6 +109,7 @@ type listScanner[T any] struct {
 // readNearestPage uses the standby for a listing with a delimiter, which can take one statement for each
 // common prefix, and so too many round trips to a primary in another region.
 func (s *listScanner[T]) readNearestPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
+	s.minSequence = x.validation.Load().sequence
 	if s.query.Delimiter != "" && x.standby != nil && x.standby.hasReached(ctx, x.readPool) {
 		if page, err := new(*s).readPage(ctx, x.standby.database, afterRowKey); err == nil {
 			return page, nil
@@ -118,7 +142,12 @@ func (s *listScanner[T]) readPage(ctx context.Context, q sqldb.Querier, afterRow
 			return Page[T]{Entries: s.page.Entries, CommonPrefixes: s.page.CommonPrefixes}, nil
 		}
 		// Rows within a common prefix are read in vain, so the next scan is sized by the yield of this one.
-		rowLimit = 4 * max(1, s.getElementCount()-previousCount)
+		addedCount := s.getElementCount() - previousCount
+		rowLimit = 4 * max(1, addedCount)
+		s.usesSkipScan = s.usesSkipScan || s.allowsSkipScan && 3*addedCount < rowCount
+		if s.usesSkipScan {
+			rowLimit = scanPageRowCount + 1
+		}
 	}
 }
 
@@ -129,8 +158,14 @@ func (s *listScanner[T]) getElementCount() int {
 func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit int) (rowCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	rows, err := readRange(ctx, q, scanSummariesStatement, s.remainingKeys, rowLimit)
-	if err != nil {
+	statement := scanSummariesStatement
+	var arguments []any
+	if s.usesSkipScan {
+		statement = skipScanStatement
+		arguments = []any{len(s.encodePrefix(s.query.Prefix)), []byte(s.query.Delimiter)}
+	}
+	rows, sequence, err := readRangeAndSequence(ctx, q, statement, s.remainingKeys, rowLimit, arguments...)
+	if err := cmp.Or(err, checkSequence(sequence, s.minSequence)); err != nil {
 		return 0, wrapUnavailable(err)
 	}
 	for _, scannedRow := range rows {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -16,7 +17,7 @@ const (
 )
 
 // Lookup returns an object, ErrNoSuchBucket or ErrNoSuchKey. It reflects every write that any gateway
-// acknowledged before the call.
+// acknowledged before the call, unless the bucket has StaleSeconds and this gateway cannot poll.
 func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, error) {
 	bucket, err := x.GetBucket(ctx, bucketName)
 	if err != nil {
@@ -60,7 +61,9 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 		}
 	}
 	x.metrics.primaryLookups.Inc()
-	return readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
+	minSequence := x.validation.Load().sequence
+	objectRow, version, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
+	return objectRow, version, cmp.Or(err, checkSequence(version.sequence, minSequence))
 }
 
 // readVersionedRow reads a row and the head in one statement, and so from one snapshot.

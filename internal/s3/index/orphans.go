@@ -41,7 +41,7 @@ func (c *consistencyCheck) addOrphanCandidate(ctx context.Context, videoID strin
 }
 
 func (c *consistencyCheck) resolveOrphanCandidates(ctx context.Context) error {
-	const condition = " WHERE video_id IN (%s)"
+	const condition = " WHERE video_id %s"
 	journalIDs, err := queryVideoIDs(ctx, c.database, "SELECT video_id FROM s3_journal"+condition, c.orphanCandidates)
 	if err != nil {
 		return err

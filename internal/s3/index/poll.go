@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -25,6 +27,7 @@ const (
 // validation is the result of the last successful poll. It is immutable.
 type validation struct {
 	*configuration
+	sequence int64
 	// startedAt is the start of the poll. The cache and the configuration reflect every batch before it.
 	startedAt clock.Instant
 }
@@ -46,7 +49,9 @@ func (x *Index) newFailureReporter(ctx context.Context, task string) func(error)
 func (x *Index) runPollLoop(ctx context.Context) {
 	reportFailure := x.newFailureReporter(ctx, "poll")
 	for x.pollTrigger.Wait(ctx, x.getPollPeriod()) {
-		reportFailure(x.joinPoll(ctx))
+		if err := x.joinPoll(ctx); !errors.Is(err, errPendingBatch) {
+			reportFailure(err)
+		}
 	}
 }
 
@@ -68,7 +73,11 @@ func (x *Index) joinPoll(ctx context.Context) error {
 	results := x.polls.DoChan("", func() (any, error) {
 		pollContext, cancel := context.WithTimeout(context.Background(), readTimeout)
 		defer cancel()
-		return nil, x.pollHead(pollContext)
+		err := x.pollHead(pollContext)
+		if pollContext.Err() != nil {
+			x.pollTimeouts.Fire()
+		}
+		return nil, err
 	})
 	select {
 	case result := <-results:
@@ -89,7 +98,11 @@ func (x *Index) getConfiguration(ctx context.Context) (*configuration, error) {
 		if isValid || pollCount == sufficientPollCount {
 			return current.configuration, nil
 		}
-		if err := x.joinPoll(ctx); err != nil {
+		err := x.joinPoll(ctx)
+		for errors.Is(err, errPendingBatch) && wait.Sleep(ctx, busyPollPeriod) {
+			err = x.joinPoll(ctx)
+		}
+		if err != nil {
 			return nil, wrapUnavailable(err)
 		}
 	}
@@ -112,6 +125,9 @@ func (x *Index) pollHead(ctx context.Context) error {
 	x.election.observeLease(current.lease, roundTrip, time.Now())
 	x.mutex.Unlock()
 
+	if err := x.verifyReconnection(ctx, current); err != nil {
+		return err
+	}
 	outcomes, err := x.readOutcomes(ctx, previous, current)
 	if err != nil {
 		return err
@@ -125,7 +141,7 @@ func (x *Index) pollHead(ctx context.Context) error {
 	defer x.mutex.Unlock()
 	x.cache.advanceToHead(current, outcomes, time.Now())
 	x.head = current
-	x.validation.Store(&validation{newConfiguration, startedAt})
+	x.validation.Store(&validation{newConfiguration, current.Applied.Sequence, startedAt})
 	x.metrics.sequence.Set(float64(current.Applied.Sequence))
 	for _, next := range outcomes {
 		for _, answer := range next.Responses {

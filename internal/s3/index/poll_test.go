@@ -9,9 +9,7 @@ import (
 func TestInterruptedGatewaySkipsOutcomes(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
-		// Without its loops, this gateway polls only when it reads.
-		interrupted := &fixture{newIndex(f.storage, f.options), t, f.videos, nil}
-		interrupted.readPool = f.readPool
+		interrupted := f.openReader(f.database)
 		f.putObject("key", "first")
 		interrupted.requireText("key", "first")
 		f.putObject("key", "second")
@@ -42,14 +40,7 @@ func TestCacheEvictsLeastRecentlyUsedObject(t *testing.T) {
 func TestIdleWriterRepeatsLostCommit(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
-		backups := make(chan tableDump, 2)
-		f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
-			backups <- dumpTables(t, f.database)
-			return upload()
-		})
-		f.putObject("key", "text")
-		f.videos.setUploadHook(nil)
-		restoreTables(t, f.database, <-backups)
+		restoreTables(t, f.database, f.putWithBackup("key", "text"))
 		time.Sleep(leaseDuration)
 		f.requireText("key", "text")
 	})

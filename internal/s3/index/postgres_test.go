@@ -73,9 +73,8 @@ func TestStandbyAnswersReads(t *testing.T) {
 	}
 	testsupport.WaitUntil(t, time.Minute, "the standby answers", func() bool { return countPrimaryQueries() == 1 })
 	standby.KillServer()
-	if queryCount := countPrimaryQueries(); queryCount < 10 {
-		t.Errorf("the primary has answered only queryCount=%d", queryCount)
-	}
+	// These are the lookup, the sequence, a first scan, and one skip scan for all other common prefixes.
+	requireEqual(t, "queryCount", countPrimaryQueries(), 4)
 }
 
 func BenchmarkPostgreSQL(b *testing.B) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// A rebuild downloads journal videos up to either limit, and applies them in one transaction.
-	replayGroupBytes      = 16 << 20
+	replayGroupBytes      = 4 << 20
 	replayGroupVideoCount = 1024
 )
 
@@ -24,6 +24,8 @@ const (
 type RebuildOptions struct {
 	// ShouldReplace allows a rebuild over an index that is not known to be stale.
 	ShouldReplace bool
+	// SkipsUnreadableMarkers allows a rebuild although the store has lost a marker. No name depends on one.
+	SkipsUnreadableMarkers bool
 	// Until, if set, discards the batches after that time. The journal in an export needs it, because it
 	// has only some of the segments that were written during the export.
 	Until time.Time
@@ -61,6 +63,9 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 	if err != nil {
 		return RebuildReport{}, err
 	}
+	if inventory.markerErr != nil && !options.SkipsUnreadableMarkers {
+		return RebuildReport{}, fmt.Errorf("%w: if the cluster has lost it, pass --skip-unreadable-markers", inventory.markerErr)
+	}
 	if len(inventory.videos) == 0 && inventory.foreignCount > 0 {
 		return RebuildReport{}, ErrWrongKey
 	}
@@ -69,7 +74,7 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 		return RebuildReport{}, err
 	}
 	err = s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
-		return replaceSchema(ctx, q, s.database.GetEngine(), s.key)
+		return replaceSchema(ctx, q, s.key)
 	})
 	if err != nil {
 		return RebuildReport{}, err
@@ -95,7 +100,7 @@ func (s *storage) rebuildDatabase(ctx context.Context, options RebuildOptions) (
 }
 
 func (s *storage) requireReplaceable(ctx context.Context) error {
-	current, err := readVerifiedHead(ctx, s.database, s.database.GetEngine(), s.key)
+	current, err := readVerifiedHead(ctx, s.database, s.key)
 	if err == nil && !current.isStale {
 		err = s.verifyMarkers(ctx, current.listMarkerIDs())
 		if err == nil {
@@ -140,7 +145,7 @@ func (s *storage) replayVideos(ctx context.Context, replay journal.Replay) (last
 	for _, segment := range replay.Segments {
 		videoIDs = append(videoIDs, segment.ID)
 	}
-	for len(videoIDs) > 0 {
+	for remainingPageCount := len(replay.Checkpoint.PageIDs); len(videoIDs) > 0; {
 		group, err := s.downloadGroup(ctx, videoIDs)
 		if err != nil {
 			return changeSet{}, err
@@ -148,8 +153,12 @@ func (s *storage) replayVideos(ctx context.Context, replay journal.Replay) (last
 		videoIDs = videoIDs[len(group):]
 		lastChanges = group[len(group)-1]
 		err = s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
-			for _, changes := range group {
-				if err := applyChanges(ctx, q, changes, map[string]row{}); err != nil {
+			for videoIndex, changes := range group {
+				previousRows := map[string]row{}
+				if videoIndex < remainingPageCount {
+					previousRows = listAbsentRows(changes)
+				}
+				if err := applyChanges(ctx, q, changes, previousRows); err != nil {
 					return err
 				}
 			}
@@ -158,8 +167,18 @@ func (s *storage) replayVideos(ctx context.Context, replay journal.Replay) (last
 		if err != nil {
 			return changeSet{}, err
 		}
+		remainingPageCount -= len(group)
 	}
 	return lastChanges, nil
+}
+
+// listAbsentRows returns the previous state of a page's rows. Pages are disjoint, and are applied to empty tables.
+func listAbsentRows(page changeSet) map[string]row {
+	rows := make(map[string]row, len(page.Rows))
+	for _, pageRow := range page.Rows {
+		rows[pageRow.Key] = row{Key: pageRow.Key}
+	}
+	return rows
 }
 
 // downloadGroup returns the payloads of a prefix of videoIDs.

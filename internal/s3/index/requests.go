@@ -145,6 +145,7 @@ const (
 	FieldLifecycle
 	FieldReadKeys
 	FieldRedirectURL
+	FieldStaleSeconds
 )
 
 // UpdateBucket copies the selected Fields from Settings.

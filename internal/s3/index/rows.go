@@ -97,7 +97,7 @@ type Bucket struct {
 	BucketSettings `msg:"s"`
 }
 
-// BucketSettings is the configuration of a bucket. The index interprets only Lifecycle.
+// BucketSettings is the configuration of a bucket. The index interprets only Lifecycle and StaleSeconds.
 type BucketSettings struct {
 	Policy    []byte          `msg:"p,omitempty"`
 	CORS      []byte          `msg:"c,omitempty"`
@@ -105,6 +105,8 @@ type BucketSettings struct {
 	// ReadKeys sign read URLs. They are encrypted in the database.
 	ReadKeys    [][]byte `msg:"k,omitempty"`
 	RedirectURL string   `msg:"r,omitempty"`
+	// StaleSeconds is how long after its last poll a gateway serves the bucket from memory and from its standby.
+	StaleSeconds int64 `msg:"t,omitempty"`
 }
 
 // LifecycleRule applies to the keys that start with Prefix. A day count of 0 disables that action.

@@ -187,8 +187,8 @@ func (z *Bucket) Msgsize() (s int) {
 func (z *BucketSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Policy == nil {
 		zb0001Len--
@@ -209,6 +209,10 @@ func (z *BucketSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RedirectURL == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.StaleSeconds == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -249,6 +253,11 @@ func (z *BucketSettings) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendString(o, z.RedirectURL)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendInt64(o, z.StaleSeconds)
 		}
 	}
 	return
@@ -328,6 +337,12 @@ func (z *BucketSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RedirectURL")
 				return
 			}
+		case "t":
+			z.StaleSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StaleSeconds")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -350,7 +365,7 @@ func (z *BucketSettings) Msgsize() (s int) {
 	for za0002 := range z.ReadKeys {
 		s += msgp.BytesPrefixSize + len(z.ReadKeys[za0002])
 	}
-	s += 2 + msgp.StringPrefixSize + len(z.RedirectURL)
+	s += 2 + msgp.StringPrefixSize + len(z.RedirectURL) + 2 + msgp.Int64Size
 	return
 }
 

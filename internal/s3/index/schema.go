@@ -34,7 +34,7 @@ var tableDefinitions = []struct{ name, modifier, columns string }{
 var sqliteDialect = strings.NewReplacer("BYTEA", "BLOB", "UNLOGGED", "")
 
 // replaceSchema replaces the index's tables with empty ones. Until insertHead, they are not an index.
-func replaceSchema(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, key *journal.Key) error {
+func replaceSchema(ctx context.Context, q sqldb.Querier, key *journal.Key) error {
 	var statements []string
 	for _, table := range tableDefinitions {
 		statements = append(statements,
@@ -45,7 +45,7 @@ func replaceSchema(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, ke
 		"CREATE INDEX s3_request_order ON s3_requests (forwarded_at)",
 		"CREATE INDEX s3_garbage ON s3_videos (changed_at) WHERE reference_count = 0")
 	for _, statement := range statements {
-		if engine == sqldb.SQLite {
+		if q.GetEngine() == sqldb.SQLite {
 			statement = sqliteDialect.Replace(statement)
 		}
 		if _, err := q.Execute(ctx, statement); err != nil {
@@ -57,9 +57,9 @@ func replaceSchema(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, ke
 }
 
 // readVerifiedHead returns the head, after it has checked the schema's version and names.key.
-func readVerifiedHead(ctx context.Context, q sqldb.Querier, engine sqldb.Engine, key *journal.Key) (head, error) {
+func readVerifiedHead(ctx context.Context, q sqldb.Querier, key *journal.Key) (head, error) {
 	statement := "SELECT to_regclass('s3_schema') IS NOT NULL"
-	if engine == sqldb.SQLite {
+	if q.GetEngine() == sqldb.SQLite {
 		statement = "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 's3_schema'"
 	}
 	var hasSchema bool

@@ -82,7 +82,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 		return &databaseServer{Database: opened.database}
 	}
 	s.standby = openServer(buildOptions(createSQLitePath(t), s.videos))
-	requireSuccess(t, replaceSchema(t.Context(), s.standby, sqldb.SQLite, s.key))
+	requireSuccess(t, replaceSchema(t.Context(), s.standby, s.key))
 	s.primary = openServer(s.options)
 	s.states = map[int64]appliedState{}
 	s.acknowledgedSequences = map[string]int64{}

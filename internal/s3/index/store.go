@@ -103,5 +103,5 @@ func registerJournalVideos(ctx context.Context, q sqldb.Querier, videos ...journ
 		}
 		values = append(values, encodeVideoID(video.ID), int64(video.Kind), sequence, video.SizeBytes, video.UnixMillis)
 	}
-	return sqldb.InsertTuples(ctx, q, "INSERT INTO s3_journal VALUES %s ON CONFLICT DO NOTHING", 5, values)
+	return sqldb.InsertTuples(ctx, q, "INSERT INTO s3_journal %s ON CONFLICT DO NOTHING", 5, values)
 }

@@ -28,10 +28,11 @@ func readRange(ctx context.Context, q sqldb.Querier, statement string, keys keyR
 
 // readRangeAndSequence also returns the sequence of the last batch that the rows reflect.
 func readRangeAndSequence(
-	ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int,
+	ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int, furtherArguments ...any,
 ) (rows []row, sequence int64, err error) {
 	hasHead := false
-	err = q.Query(ctx, statement, []any{[]byte(keys.start), []byte(keys.end), limit}, func(scan sqldb.ScanFunc) error {
+	arguments := append([]any{[]byte(keys.start), []byte(keys.end), limit}, furtherArguments...)
+	err = q.Query(ctx, statement, arguments, func(scan sqldb.ScanFunc) error {
 		hasHead = true
 		var scanned row
 		err := scan(&sequence, &scanned.Key, &scanned.Summary, &scanned.Content)
@@ -44,6 +45,15 @@ func readRangeAndSequence(
 		err = ErrNotInitialized
 	}
 	return rows, sequence, err
+}
+
+// checkSequence returns an error if a result at sequence lacks the batch minSequence.
+func checkSequence(sequence, minSequence int64) error {
+	if sequence < minSequence {
+		return fmt.Errorf("the database lacks a batch that this process has seen: sequence=%d minSequence=%d",
+			sequence, minSequence)
+	}
+	return nil
 }
 
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.
@@ -69,7 +79,7 @@ func loadRows(ctx context.Context, q sqldb.Querier, rowKeys []string, rows map[s
 			arguments = append(arguments, []byte(rowKey))
 		}
 	}
-	const statement = "SELECT row_key, summary, content FROM s3_rows WHERE row_key IN (%s)"
+	const statement = "SELECT row_key, summary, content FROM s3_rows WHERE row_key %s"
 	return sqldb.QueryKeys(ctx, q, statement, arguments, func(scan sqldb.ScanFunc) error {
 		var scanned row
 		err := scan(&scanned.Key, &scanned.Summary, &scanned.Content)

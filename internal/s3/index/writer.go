@@ -87,16 +87,29 @@ func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 	defer w.metrics.isWriter.Set(0)
 
 	termContext, endTerm := context.WithCancelCause(ctx)
-	var renewal sync.WaitGroup
-	renewal.Go(func() { endTerm(w.renewLeaseRepeatedly(termContext)) })
+	var monitors sync.WaitGroup
+	monitors.Go(func() { endTerm(w.renewLeaseRepeatedly(termContext)) })
+	monitors.Go(func() { endTerm(w.awaitPollTimeout(termContext)) })
 	endTerm(w.commitBatches(termContext))
-	renewal.Wait()
+	monitors.Wait()
 
 	err = w.resignLease(ctx)
 	if cause := context.Cause(termContext); !errors.Is(cause, context.Canceled) {
 		return cause
 	}
 	return err
+}
+
+// awaitPollTimeout ends a term whose statements wait for a silent primary. They have batchTimeout, and until it
+// passed, this process's requests would not reach a promoted standby.
+func (w *writer) awaitPollTimeout(ctx context.Context) error {
+	w.pollTimeouts.Clear()
+	select {
+	case <-w.pollTimeouts:
+		return errors.New("a poll of the database has timed out")
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected bool, err error) {

@@ -1,20 +1,12 @@
 package sqldb
 
 import (
-	"cmp"
-	"database/sql"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
-
-	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/stdlib"
-	_ "modernc.org/sqlite" // Registers the driver "sqlite".
 )
 
 // Engine is a database implementation.
@@ -26,12 +18,7 @@ const (
 	PostgreSQL Engine = "PostgreSQL"
 )
 
-const (
-	maxConnectionCount    = 16
-	defaultConnectTimeout = 2 * time.Second
-	// After a failover, each idle connection to a silent primary would cost one statement its whole timeout.
-	maxConnectionIdleTime = 5 * time.Second
-)
+const maxConnectionCount = 16
 
 // DetectEngine returns PostgreSQL if location is a URL, and SQLite if it is a path.
 func DetectEngine(location string) Engine {
@@ -49,13 +36,11 @@ func Open(location string) (Database, error) {
 	if engine == PostgreSQL {
 		openEngine = openPostgreSQL
 	}
-	connections, err := openEngine(location)
+	database, err := openEngine(location)
 	if err != nil {
 		return nil, fmt.Errorf("open database: engine=%s: %w", engine, err)
 	}
-	connections.SetMaxOpenConns(maxConnectionCount)
-	connections.SetMaxIdleConns(maxConnectionCount)
-	return pool{querier{connections, engine}, connections}, nil
+	return database, nil
 }
 
 // OpenOrCreate is Open, but first creates an absent SQLite file that only its owner can read.
@@ -78,48 +63,4 @@ func createFile(path string) error {
 		return err
 	}
 	return file.Close()
-}
-
-func openSQLite(path string) (*sql.DB, error) {
-	absolutePath, err := filepath.Abs(path)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := os.Stat(absolutePath); err != nil {
-		return nil, err
-	}
-	parameters := url.Values{
-		"mode":    {"rw"},
-		"_txlock": {"immediate"},
-		"_pragma": {"busy_timeout(5000)", "journal_mode(WAL)", "synchronous(FULL)", "journal_size_limit(67108864)"},
-	}
-	address := url.URL{Scheme: "file", Path: absolutePath, RawQuery: parameters.Encode()}
-	return sql.Open("sqlite", address.String())
-}
-
-func openPostgreSQL(address string) (*sql.DB, error) {
-	scheme, _, _ := strings.Cut(address, "://")
-	if scheme != "postgres" && scheme != "postgresql" {
-		return nil, fmt.Errorf("scheme=%q: expected a postgres:// URL, or the path of a SQLite file", scheme)
-	}
-	config, err := pgx.ParseConfig(address)
-	if err != nil {
-		return nil, err
-	}
-	// Without a timeout, a silent host would keep the later hosts of the URL from being tried.
-	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, defaultConnectTimeout)
-	// The timeouts make the server release the locks of a client that is paused or cut off.
-	defaults := map[string]string{
-		"application_name":                    "coralreel-s3",
-		"idle_in_transaction_session_timeout": "3s",
-		"tcp_user_timeout":                    "5s",
-	}
-	for name, value := range defaults {
-		if config.RuntimeParams[name] == "" {
-			config.RuntimeParams[name] = value
-		}
-	}
-	connections := stdlib.OpenDB(*config)
-	connections.SetConnMaxIdleTime(maxConnectionIdleTime)
-	return connections, nil
 }

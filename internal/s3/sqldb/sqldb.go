@@ -5,7 +5,6 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -19,6 +18,7 @@ type Querier interface {
 	Execute(ctx context.Context, statement string, arguments ...any) (int64, error)
 	// Query calls visit for each row of the result.
 	Query(ctx context.Context, statement string, arguments []any, visit func(ScanFunc) error) error
+	GetEngine() Engine
 }
 
 // Database is a connection pool.
@@ -26,7 +26,6 @@ type Database interface {
 	Querier
 	// RunTransaction commits if body returns nil. After an error of the commit, the outcome is unknown.
 	RunTransaction(ctx context.Context, body func(Querier) error) error
-	GetEngine() Engine
 	Close() error
 }
 
@@ -64,6 +63,8 @@ func (q querier) Query(ctx context.Context, statement string, arguments []any, v
 	return wrapError(statement, rows.Err())
 }
 
+func (q querier) GetEngine() Engine { return q.engine }
+
 func wrapError(statement string, err error) error {
 	if err == nil {
 		return nil
@@ -91,6 +92,12 @@ type pool struct {
 	connections *sql.DB
 }
 
+func newPool(connections *sql.DB, engine Engine, connectionCount int) pool {
+	connections.SetMaxOpenConns(connectionCount)
+	connections.SetMaxIdleConns(connectionCount)
+	return pool{querier{connections, engine}, connections}
+}
+
 func (p pool) RunTransaction(ctx context.Context, body func(Querier) error) error {
 	transaction, err := p.connections.BeginTx(ctx, nil)
 	if err != nil {
@@ -103,8 +110,6 @@ func (p pool) RunTransaction(ctx context.Context, body func(Querier) error) erro
 	return wrapError("COMMIT", transaction.Commit())
 }
 
-func (p pool) GetEngine() Engine { return p.engine }
-
 func (p pool) Close() error { return p.connections.Close() }
 
 // QueryRow scans a result of at most one row, and reports whether it had one.
@@ -115,35 +120,4 @@ func QueryRow(ctx context.Context, q Querier, statement string, arguments []any,
 		return scan(destinations...)
 	})
 	return isFound, err
-}
-
-// maxTupleCount limits the tuples of one statement.
-const maxTupleCount = 128
-
-// InsertTuples executes statement, whose %s stands for a VALUES list, until all of values are inserted.
-// Each tuple has columnCount consecutive values.
-func InsertTuples(ctx context.Context, q Querier, statement string, columnCount int, values []any) error {
-	tuple := "(" + joinCopies("?", columnCount) + ")"
-	for chunk := range slices.Chunk(values, maxTupleCount*columnCount) {
-		tuples := joinCopies(tuple, len(chunk)/columnCount)
-		if _, err := q.Execute(ctx, fmt.Sprintf(statement, tuples), chunk...); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// QueryKeys executes statement, whose %s stands for the elements of an IN list, until all keys are covered.
-// For a statement that returns no rows, visit may be nil.
-func QueryKeys(ctx context.Context, q Querier, statement string, keys []any, visit func(ScanFunc) error) error {
-	for chunk := range slices.Chunk(keys, maxTupleCount) {
-		if err := q.Query(ctx, fmt.Sprintf(statement, joinCopies("?", len(chunk))), chunk, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func joinCopies(text string, count int) string {
-	return text + strings.Repeat(","+text, count-1)
 }

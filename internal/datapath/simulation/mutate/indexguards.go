@@ -38,7 +38,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index counts a cache's validity from the start of its poll", indexDirectory + "poll.go",
-			"newConfiguration, startedAt}", "newConfiguration, clock.Clock{}.GetInstant()}",
+			"Sequence, startedAt}", "Sequence, clock.Clock{}.GetInstant()}",
 			"TestSimulatedGatewayFaults",
 		},
 		{
@@ -60,6 +60,16 @@ func listIndexGuards() []guard {
 			"the S3 index reads no absence from a standby", indexDirectory + "lookup.go",
 			"isCurrent && objectRow.isPresent()", "isCurrent",
 			"TestSimulatedGatewayFaults",
+		},
+		{
+			"the S3 index verifies its markers after a reconnection", indexDirectory + "reconnection.go",
+			"x.verifyMarkers(ctx, current.listMarkerIDs())", "ctx.Err()",
+			"TestFailoverDetectsUnseenLostBatch",
+		},
+		{
+			"the S3 index waits for the pending batch after a reconnection", indexDirectory + "reconnection.go",
+			"return errPendingBatch", "return nil",
+			"TestFailoverAwaitsPendingBatch",
 		},
 		{
 			"the S3 index applies only a durable batch", indexDirectory + "commit.go",

@@ -1,0 +1,204 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
+)
+
+// openReader returns a gateway without its loops, which polls only when it reads.
+func (f *fixture) openReader(database sqldb.Database) *fixture {
+	reader := &fixture{newIndex(storage{database, f.videos, f.key}, f.options), f.t, f.videos, nil}
+	reader.readPool = database
+	return reader
+}
+
+func (f *fixture) openDatabase() sqldb.Database {
+	database, err := sqldb.Open(f.options.Database)
+	requireSuccess(f.t, err)
+	f.t.Cleanup(func() { requireSuccess(f.t, database.Close()) })
+	return database
+}
+
+// putWithBackup returns the tables as they were while the batch of the write was pending.
+func (f *fixture) putWithBackup(key, text string) tableDump {
+	backups := make(chan tableDump, 2)
+	f.videos.setUploadHook(func(upload func() (string, error)) (string, error) {
+		backups <- dumpTables(f.t, f.database)
+		return upload()
+	})
+	defer f.videos.setUploadHook(nil)
+	f.putObject(key, text)
+	return <-backups
+}
+
+// failOver lets write return a backup, which replaces the primary while the acknowledging gateway stops.
+// It returns a gateway that has seen nothing of that write.
+func (f *fixture) failOver(write func() tableDump) *fixture {
+	reader := f.openReader(f.openDatabase())
+	reader.requireText("key", "")
+	backup := write()
+	requireSuccess(f.t, f.Close())
+	restoreTables(f.t, reader.database, backup)
+	time.Sleep(cacheValidity)
+	return reader
+}
+
+func TestFailoverDetectsUnseenLostBatch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		reader := f.failOver(func() tableDump {
+			defer f.putObject("key", "text")
+			return dumpTables(t, f.database)
+		})
+		_, err := reader.Lookup(t.Context(), testBucket, "key")
+		requireError(t, err, ErrStaleDatabase)
+	})
+}
+
+func TestFailoverAwaitsPendingBatch(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		reader := f.failOver(func() tableDump { return f.putWithBackup("key", "text") })
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			time.Sleep(leaseDuration)
+			f.openProcess(f.options)
+		})
+		reader.requireText("key", "text")
+	})
+}
+
+func TestFailoverResumesReadsWithoutWriter(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("earlier", "text")
+		reader := f.failOver(func() tableDump { return f.putWithBackup("key", "text") })
+		startedAt := time.Now()
+		reader.requireText("earlier", "text")
+		time.Sleep(cacheValidity)
+		reader.requireText("earlier", "text")
+		requireEqual(t, "duration", time.Since(startedAt), pendingBatchTimeout+cacheValidity)
+	})
+}
+
+func TestFailoverIsDetectedBeforeThePoll(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		backup := dumpTables(t, f.database)
+		f.putObject("key", "text")
+		restoreTables(t, f.database, backup)
+		_, err := f.Lookup(t.Context(), testBucket, "key")
+		requireError(t, err, ErrUnavailable)
+		_, err = f.List(t.Context(), testBucket, ListQuery{Limit: 1})
+		requireError(t, err, ErrUnavailable)
+	})
+}
+
+// silentDatabase never answers a query that starts while isSilent is set.
+type silentDatabase struct {
+	sqldb.Database
+	isSilent atomic.Bool
+}
+
+func (d *silentDatabase) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
+	if d.isSilent.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return d.Database.Query(ctx, statement, arguments, visit)
+}
+
+func TestFailoverFromSilentPrimaryEndsTerm(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		requireSuccess(t, f.Close())
+		database := &silentDatabase{Database: f.openDatabase()}
+		f = f.openReader(database)
+		requireSuccess(t, f.startLoops(t.Context()))
+		defer f.Close()
+		f.putObject("key", "text")
+		database.isSilent.Store(true)
+		time.Sleep(time.Second)
+		database.isSilent.Store(false)
+		time.Sleep(readTimeout)
+		f.putObject("other", "text")
+	})
+}
+
+func TestFailoverServesStaleBucketFromMemory(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.submitRequest(Request{CreateBucket: &CreateBucket{Name: "strict"}}, nil)
+		update := &UpdateBucket{Name: testBucket, Fields: FieldStaleSeconds, Settings: BucketSettings{StaleSeconds: 60}}
+		f.submitRequest(Request{UpdateBucket: update}, nil)
+		f.putObjects([]string{"cached", "uncached"})
+		database := &silentDatabase{Database: f.database}
+		reader := f.openReader(database)
+		reader.requireText("cached", "cached")
+		database.isSilent.Store(true)
+		expiry := time.After(time.Minute)
+
+		time.Sleep(30 * time.Second)
+		reader.requireText("cached", "cached")
+		reader.standby = &standby{database: f.database}
+		reader.requireText("uncached", "uncached")
+		_, err := reader.Lookup(t.Context(), testBucket, "absent")
+		requireError(t, err, ErrUnavailable)
+		_, err = reader.GetBucket(t.Context(), "strict")
+		requireError(t, err, ErrUnavailable)
+		<-expiry
+		_, err = reader.Lookup(t.Context(), testBucket, "cached")
+		requireError(t, err, ErrUnavailable)
+	})
+}
+
+// damagedStore cannot read one video.
+type damagedStore struct {
+	Store
+	unreadableID string
+}
+
+func (s damagedStore) ReadPrefix(ctx context.Context, videoID string, maxBytes int64) ([]byte, error) {
+	if videoID == s.unreadableID {
+		return nil, client.ErrUnavailable
+	}
+	return s.Store.ReadPrefix(ctx, videoID, maxBytes)
+}
+
+func (s damagedStore) Stat(ctx context.Context, videoID string) error {
+	_, err := s.ReadPrefix(ctx, videoID, 0)
+	return err
+}
+
+func testUnreadableMarker(t testing.TB, f *fixture) {
+	outdatedOptions, _ := f.rebuildCopy()
+	outdatedOptions.Store = damagedStore{f.videos, f.getHead().MarkerIDs[0]}
+	f.putObject("key", "text")
+	_, err := ReplaceMarkers(t.Context(), outdatedOptions)
+	requireError(t, err, ErrStaleDatabase)
+
+	requireSuccess(t, f.Close())
+	options := buildOptions(f.options.Database, damagedStore{f.videos, f.getHead().MarkerIDs[0]})
+	_, err = Open(t.Context(), options)
+	requireError(t, err, errUnreadableMarker)
+	rebuiltOptions := buildOptions(f.createDatabase(t), options.Store)
+	_, err = Rebuild(t.Context(), rebuiltOptions, RebuildOptions{})
+	requireError(t, err, errUnreadableMarker)
+	_, rebuildErr := Rebuild(t.Context(), rebuiltOptions, RebuildOptions{SkipsUnreadableMarkers: true})
+	replacedCount, err := ReplaceMarkers(t.Context(), options)
+	requireSuccess(t, errors.Join(rebuildErr, err))
+	requireEqual(t, "replacedCount", replacedCount, 1)
+
+	f = f.openProcess(options)
+	f.putObject("other", "text")
+	f.requireText("key", "text")
+	f.requireEqualRebuild()
+}

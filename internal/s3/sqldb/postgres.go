@@ -1,0 +1,111 @@
+package sqldb
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/stdlib"
+)
+
+const (
+	defaultConnectTimeout = 2 * time.Second
+	// After a failover, each idle connection to a silent primary would cost one statement its whole timeout.
+	// They are therefore closed before the first such timeout ends.
+	maxConnectionIdleTime = 3 * time.Second
+)
+
+// sessionDefaults apply unless the URL has a parameter of the same name.
+var sessionDefaults = map[string]string{
+	"application_name": "coralreel-s3",
+	// The timeouts make the server release the locks of a client that is paused or cut off.
+	"idle_in_transaction_session_timeout": "3s",
+	"tcp_user_timeout":                    "5s",
+	// Every statement has an index. These settings make the planner use it whatever the statistics say, which
+	// lag behind a rebuild or a migration, and then one plan serves all parameters.
+	"enable_seqscan":    "off",
+	"enable_bitmapscan": "off",
+	"plan_cache_mode":   "force_generic_plan",
+	// The cost that the planner adds to the scan of a table with one row would otherwise cause a compilation.
+	"jit": "off",
+}
+
+func openPostgreSQL(address string) (Database, error) {
+	scheme, _, _ := strings.Cut(address, "://")
+	if scheme != "postgres" && scheme != "postgresql" {
+		return nil, fmt.Errorf("scheme=%q: expected a postgres:// URL, or the path of a SQLite file", scheme)
+	}
+	config, err := pgx.ParseConfig(address)
+	if err != nil {
+		return nil, err
+	}
+	// Without a timeout, a silent host would keep the later hosts of the URL from being tried.
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, defaultConnectTimeout)
+	for name, value := range sessionDefaults {
+		config.RuntimeParams[name] = cmp.Or(config.RuntimeParams[name], value)
+	}
+	connector := &failoverConnector{}
+	for _, hostConfig := range splitByHost(config) {
+		connector.hosts = append(connector.hosts, stdlib.GetConnector(*hostConfig))
+	}
+	connections := sql.OpenDB(connector)
+	connections.SetConnMaxIdleTime(maxConnectionIdleTime)
+	return newPool(connections, PostgreSQL, maxConnectionCount), nil
+}
+
+// splitByHost returns a configuration for each host of config. The fallbacks of one differ only in their use of TLS.
+func splitByHost(config *pgx.ConnConfig) []*pgx.ConnConfig {
+	current := config.Copy()
+	current.Fallbacks = nil
+	configs := []*pgx.ConnConfig{current}
+	for _, fallback := range config.Fallbacks {
+		if fallback.Host == current.Host && fallback.Port == current.Port {
+			current.Fallbacks = append(current.Fallbacks, fallback)
+			continue
+		}
+		current = config.Copy()
+		current.Host = fallback.Host
+		current.Port = fallback.Port
+		current.TLSConfig = fallback.TLSConfig
+		current.Fallbacks = nil
+		configs = append(configs, current)
+	}
+	return configs
+}
+
+// failoverConnector starts with the host that last accepted a connection. The driver always starts with the
+// first host of the URL, so while a former primary is silent, every new connection would wait for its timeout.
+type failoverConnector struct {
+	hosts          []driver.Connector
+	firstHostIndex atomic.Int64
+}
+
+func (c *failoverConnector) Connect(ctx context.Context) (driver.Conn, error) {
+	var errs []error
+	hostIndex := c.firstHostIndex.Load()
+	for range c.hosts {
+		connection, err := c.hosts[hostIndex].Connect(ctx)
+		if err == nil {
+			c.firstHostIndex.Store(hostIndex)
+			return connection, nil
+		}
+		errs = append(errs, err)
+		if ctx.Err() != nil {
+			break
+		}
+		// The timeouts of several silent hosts can outlast ctx, and the next call then continues after them.
+		nextHostIndex := (hostIndex + 1) % int64(len(c.hosts))
+		c.firstHostIndex.CompareAndSwap(hostIndex, nextHostIndex)
+		hostIndex = nextHostIndex
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (c *failoverConnector) Driver() driver.Driver { return c.hosts[0].Driver() }
