@@ -26,6 +26,7 @@ type benchmark struct {
 	bucket          string
 	keys            aws.Credentials
 	readKey         string
+	keySuffix       string
 	connectionCount int
 	duration        time.Duration
 	processIDs      string
@@ -35,14 +36,15 @@ type benchmark struct {
 }
 
 var workloads = map[string]func(*benchmark, context.Context, *measurement) error{
-	"create":     (*benchmark).createBucket,
-	"put":        (*benchmark).putObjects,
-	"multipart":  (*benchmark).uploadInParts,
-	"get":        (*benchmark).getPresigned,
-	"get-header": (*benchmark).getWithSignedHeader,
-	"get-read":   (*benchmark).getWithReadPath,
-	"list":       (*benchmark).listObjects,
-	"delete":     (*benchmark).deleteObjects,
+	"create":        (*benchmark).createBucket,
+	"put":           (*benchmark).putObjects,
+	"multipart":     (*benchmark).uploadInParts,
+	"get":           (*benchmark).getPresigned,
+	"get-header":    (*benchmark).getWithSignedHeader,
+	"get-read":      (*benchmark).getWithReadPath,
+	"list":          (*benchmark).listObjects,
+	"list-prefixes": (*benchmark).listPrefixes,
+	"delete":        (*benchmark).deleteObjects,
 }
 
 func main() {
@@ -52,6 +54,7 @@ func main() {
 	flag.StringVar(&b.endpoint, "endpoint", "", "`URL` of the server (required)")
 	flag.StringVar(&b.bucket, "bucket", "benchmark", "`NAME` of a bucket that has no other objects")
 	flag.StringVar(&b.readKey, "read-key", "", "for get-read, the `KEY` that coralreel-s3 bucket read-key prints")
+	flag.StringVar(&b.keySuffix, "key-suffix", "", "for writes among the objects of an earlier run, `TEXT` after each key")
 	flag.StringVar(&b.processIDs, "pids", "", "`LIST` of the processes whose CPU time counts, with their descendants'")
 	flag.IntVar(&b.connectionCount, "connections", 32, "concurrent requests")
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "of each get workload, after a warm-up of half as long")
@@ -59,7 +62,8 @@ func main() {
 	size := flag.String("size", "small", "small (2 to 60 KB, mean 8.3), real (the same in MB), or a size such as 1GiB")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "Usage: AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... s3 -endpoint URL [FLAGS] WORKLOAD...\n"+
-			"Workloads: create, put, multipart, get (presigned), get-header, get-read (follows redirects), list, delete")
+			"Workloads: create, put, multipart, get (presigned), get-header, get-read (follows redirects), "+
+			"list, list-prefixes, delete")
 		flag.PrintDefaults()
 	}
 	flag.Parse()

@@ -33,7 +33,7 @@ func (b *benchmark) uploadObjects(
 	return b.runTasks(ctx, b.library.objectCount, func(ctx context.Context, index int) error {
 		content := b.library.getContent(index)
 		defer m.recordOperation(time.Now(), 1, len(content))
-		return uploadObject(ctx, formatKey(index), content)
+		return uploadObject(ctx, formatKey(index)+b.keySuffix, content)
 	})
 }
 
@@ -121,13 +121,13 @@ func (b *benchmark) listObjects(ctx context.Context, m *measurement) error {
 	return nil
 }
 
-// deleteObjects deletes in batches, and then expects an empty bucket.
+// deleteObjects deletes in batches. Without keySuffix, it then expects an empty bucket.
 func (b *benchmark) deleteObjects(ctx context.Context, m *measurement) error {
 	batchCount := (b.library.objectCount + deletionBatchSize - 1) / deletionBatchSize
 	err := b.runTasks(ctx, batchCount, func(ctx context.Context, batchIndex int) error {
 		var batch types.Delete
 		for index := batchIndex; index < b.library.objectCount; index += batchCount {
-			batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: new(formatKey(index))})
+			batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: new(formatKey(index) + b.keySuffix)})
 		}
 		defer m.recordOperation(time.Now(), len(batch.Objects), 0)
 		output, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &b.bucket, Delete: &batch})
@@ -136,7 +136,7 @@ func (b *benchmark) deleteObjects(ctx context.Context, m *measurement) error {
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || b.keySuffix != "" {
 		return err
 	}
 	page, err := b.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &b.bucket, MaxKeys: new(int32(1))})
