@@ -36,6 +36,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/cache"
@@ -50,6 +51,7 @@ type Options struct {
 	Store          blobstore.Store
 	Maps           peer.MapSource
 	Caller         rpc.Directory
+	Loops          *eventloop.Group
 	Signer         *videoid.Signer
 	ReportMoveEnds func(ends []placement.MoveEnd)
 	Clock          clock.Clock
@@ -98,6 +100,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		return nil, fmt.Errorf("node name=%q is not in the cluster map", options.Name)
 	}
 	network := peer.NewNetwork(ctx, self, options.Maps, options.Caller)
+	network.SetLoops(options.Loops)
 	node := &Node{Network: network, ctx: ctx, failures: failurelog.New(options.Logger, options.Registerer)}
 	tracker := freshness.NewTracker()
 	node.feed = deletion.NewFeed(deletion.Options{

@@ -20,6 +20,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
@@ -75,6 +76,9 @@ func startLoopbackCluster(t testing.TB) *loopbackCluster {
 		testsupport.RequireSuccess(t, authority.IssueCredentials(member.Name, nodeDirectory))
 		credentials, err := secrets.LoadCredentials(nodeDirectory)
 		testsupport.RequireSuccess(t, err)
+		loops, err := eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1, HasSockets: true})
+		testsupport.RequireSuccess(t, err)
+		t.Cleanup(loops.Close)
 		var node *Node
 		transport := rpc.NewTransport(rpc.Options{
 			Credentials: credentials, Resolve: func(name string) (rpc.Route, bool) { return routes[name], true },
@@ -89,7 +93,7 @@ func startLoopbackCluster(t testing.TB) *loopbackCluster {
 			Name: member.Name, Store: createStore(t, nodeDirectory), Maps: cluster, Signer: videotest.NewSigner(),
 			Caller:         distantCaller{transport, cluster.clusterMap.Regions[member.Region]},
 			ReportMoveEnds: func([]placement.MoveEnd) {}, GetSchedulingDelay: func() time.Duration { return 0 },
-			HalfLife: time.Hour, RepairBytesPerSecond: 1 << 30, ScrubInterval: 1000 * time.Hour,
+			Loops: loops, HalfLife: time.Hour, RepairBytesPerSecond: 1 << 30, ScrubInterval: 1000 * time.Hour,
 			Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
 		})
 		testsupport.RequireSuccess(t, err)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +22,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/scheduling"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -49,6 +51,7 @@ type process struct {
 	credentials   *secrets.Credentials
 	signer        *videoid.Signer
 	agent         *membership.Agent
+	loops         *eventloop.Group
 	transport     *rpc.Transport
 	hangups       chan os.Signal
 	// gatewayMetrics is the part of metrics that status.RequestWindow samples.
@@ -101,6 +104,11 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}); err != nil {
 		return err
 	}
+	process.loops, err = eventloop.NewGroup(eventloop.Options{MaxLoopCount: runtime.GOMAXPROCS(0), HasSockets: true})
+	if err != nil {
+		return err
+	}
+	defer process.loops.Close()
 	process.transport = rpc.NewTransport(rpc.Options{
 		Credentials: process.credentials, SourceAddress: configuration.Network.SourceAddress,
 		Resolve: process.agent.Resolve, GetEpoch: func() uint64 { return uint64(process.agent.GetMap().Epoch) },
@@ -123,8 +131,8 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
 		ReportMoveEnds: process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
-		GetSchedulingDelay: process.scheduling.GetDelay,
-		Logger:             process.logger, Registerer: process.metrics,
+		GetSchedulingDelay: process.scheduling.GetDelay, Loops: process.loops,
+		Logger: process.logger, Registerer: process.metrics,
 	})
 	if err != nil {
 		return err

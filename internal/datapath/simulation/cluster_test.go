@@ -23,6 +23,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
@@ -309,7 +310,11 @@ func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Stor
 
 func (process *process) open(disk *memorystore.Store) {
 	cluster, metrics := process.cluster, prometheus.NewRegistry()
+	loops, err := eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1 + int(process.index)%3})
+	cluster.requireSuccess(err)
+	context.AfterFunc(process.ctx, loops.Close)
 	dataPath, err := datapath.Open(process.ctx, datapath.Options{
+		Loops:              loops,
 		GetSchedulingDelay: func() time.Duration { return cluster.schedulingDelay },
 		Name:               process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -22,6 +23,9 @@ type Options struct {
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
+	// LingerInterval, from View.GetLingerInterval, lets StartOnLoop hold a request for up to that long, so that it shares
+	// a write with others. Timeout starts afterwards.
+	LingerInterval time.Duration
 }
 
 // Start calls a method on node, which may be this node, and passes the outcome to done exactly
@@ -31,31 +35,47 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 	request *Request, options Options, done func(*Response, error),
 ) (cancel func()) {
 	if node == view.Self {
-		return startLocally(view, method, request, options, done)
+		return startLocally(nil, view, method, request, options, done)
 	}
-	network, name := view.network, view.Nodes[node].Name
-	return view.getPeer(node).Send(rpc.Request{
-		Method: uint8(method), Class: options.Class, Epoch: uint64(view.Epoch),
-		Timeout: options.Timeout, HandlerTime: options.HandlerTime, Message: request,
-	}, func(response rpc.Response) {
-		if response.Err != nil {
-			if errors.Is(response.Err, rpc.ErrTimeout) {
-				view.RecordStatus(node, wire.StatusStalled)
-			}
-			done(nil, fmt.Errorf("call node=%s: %w", name, response.Err))
+	call := view.newRequest(uint8(method), options)
+	call.Message = request
+	return view.getPeer(node).Send(call, func(response rpc.Response) {
+		if err := view.recordOutcome(node, response); err != nil {
+			done(nil, err)
 			return
-		}
-		view.recordEpoch(name, clustermap.Epoch(response.Epoch))
-		if epoch := clustermap.Epoch(response.Epoch); epoch > network.maps.GetMap().Epoch {
-			// A failure is harmless: the next response triggers another attempt.
-			go func() { _ = network.maps.CatchUp(network.ctx, name, epoch) }()
 		}
 		done(decodeMessage[Response](response.Body, response.Owner))
 	})
 }
 
+func (view View) newRequest(method uint8, options Options) rpc.Request {
+	return rpc.Request{
+		Method: method, Class: options.Class, Epoch: uint64(view.Epoch),
+		Timeout: options.Timeout, HandlerTime: options.HandlerTime,
+	}
+}
+
+// recordOutcome takes what response shows about node and its map, and returns the error of the call.
+func (view View) recordOutcome(node clustermap.NodeIndex, response rpc.Response) error {
+	network, name := view.network, view.Nodes[node].Name
+	if response.Err != nil {
+		if errors.Is(response.Err, rpc.ErrTimeout) {
+			view.RecordStatus(node, wire.StatusStalled)
+		}
+		return fmt.Errorf("call node=%s: %w", name, response.Err)
+	}
+	epoch := clustermap.Epoch(response.Epoch)
+	view.recordEpoch(name, epoch)
+	if epoch > network.maps.GetMap().Epoch {
+		// A failure is harmless: the next response triggers another attempt.
+		go func() { _ = network.maps.CatchUp(network.ctx, name, epoch) }()
+	}
+	return nil
+}
+
 // startLocally runs the handler without encoding, under the same timeout and cancellation as a remote one.
-func startLocally[Request, Response any](view View, method wire.Method[Request, Response],
+// loop is the caller's, or nil.
+func startLocally[Request, Response any](loop *eventloop.Loop, view View, method wire.Method[Request, Response],
 	request *Request, options Options, done func(*Response, error),
 ) (cancel func()) {
 	origin := Origin{Name: view.Nodes[view.Self].Name, Epoch: view.Epoch, Class: options.Class, Cancellation: &rpc.Cancellation{}}
@@ -78,13 +98,18 @@ func startLocally[Request, Response any](view View, method wire.Method[Request, 
 			origin.Cancel()
 		})
 	}
-	function := view.network.handlers[method].function.(func(context.Context, Origin, *Request) (*Response, error))
-	view.network.Workers.Go(func() {
+	respond := func(response *Response, err error) {
 		if timer != nil {
-			defer timer.Stop()
+			timer.Stop()
 		}
-		end(function(view.network.ctx, origin, request))
-	})
+		end(response, err)
+	}
+	if onLoop, isOnLoop := view.network.handlers[method].onLoop.(*loopHandler[Request, Response]); isOnLoop {
+		onLoop.postRequest(loop, origin, request, respond)
+	} else {
+		function := getFunction(view.network, method)
+		view.network.Workers.Go(func() { respond(function(view.network.ctx, origin, request)) })
+	}
 	return func() {
 		end(nil, context.Canceled)
 		origin.Cancel()
@@ -111,15 +136,23 @@ func Call[Request, Response any](ctx context.Context, view View, node clustermap
 
 // decodeMessage takes over the reference to owner, which holds body.
 func decodeMessage[Message any](body []byte, owner *buffer.Buffer) (*Message, error) {
-	defer owner.Release()
 	message := new(Message)
-	if _, err := any(message).(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
-		return nil, fmt.Errorf("decode message: type=%T: %w", message, err)
-	}
-	if payloads, hasPayloads := any(message).(wire.PayloadMessage); hasPayloads {
-		payloads.SetOwner(owner)
+	if err := decodeInto(message, body, owner); err != nil {
+		return nil, err
 	}
 	return message, nil
+}
+
+// decodeInto is decodeMessage for a message that has its zero value.
+func decodeInto(message any, body []byte, owner *buffer.Buffer) error {
+	defer owner.Release()
+	if _, err := message.(msgp.Unmarshaler).UnmarshalMsg(body); err != nil {
+		return fmt.Errorf("decode message: type=%T: %w", message, err)
+	}
+	if payloads, hasPayloads := message.(wire.PayloadMessage); hasPayloads {
+		payloads.SetOwner(owner)
+	}
+	return nil
 }
 
 func releasePayloads(message any) {

@@ -17,11 +17,19 @@ type Origin struct {
 	*rpc.Cancellation
 }
 
+func getOrigin(request rpc.Incoming) Origin {
+	return Origin{
+		Name: request.Peer, Epoch: clustermap.Epoch(request.Epoch), Class: request.Class, Cancellation: request.Cancellation,
+	}
+}
+
 // handler serves one method: from another node through serve, and from this node through function.
 type handler struct {
 	serve            func(ctx context.Context, origin Origin, incoming rpc.Incoming) (response any, err error)
 	function         any
 	isMapIndependent bool
+	// onLoop, if set, is a *loopHandler. It gets every request, and may pass it to function.
+	onLoop requestDispatcher
 }
 
 // Handle registers the function that serves a method.
@@ -35,7 +43,14 @@ func Handle[Request, Response any](network *Network, method wire.Method[Request,
 		}
 		return function(ctx, origin, request)
 	}
-	network.handlers[method] = handler{function: function, serve: serve}
+	network.handlers[method].function = function
+	network.handlers[method].serve = serve
+}
+
+// getFunction returns what Handle has registered for method.
+func getFunction[Request, Response any](network *Network, method wire.Method[Request, Response],
+) func(context.Context, Origin, *Request) (*Response, error) {
+	return network.handlers[method].function.(func(context.Context, Origin, *Request) (*Response, error))
 }
 
 // HandleWithAnyMap is Handle for a method that must be served even if this node cannot install the caller's map.
@@ -49,6 +64,9 @@ func HandleWithAnyMap[Request, Response any](network *Network, method wire.Metho
 // HandleRPC is the rpc.Handler of the registered methods. It encodes into request.Response, and returns no bytes.
 func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]byte, error) {
 	serve := network.handlers[request.Method].serve
+	if network.handlers[request.Method].onLoop != nil {
+		serve = network.serveThroughLoop
+	}
 	if serve == nil {
 		return nil, fmt.Errorf("unknown method=%d", request.Method)
 	}
@@ -58,7 +76,7 @@ func (network *Network) HandleRPC(ctx context.Context, request rpc.Incoming) ([]
 			return nil, fmt.Errorf("fetch the caller's map: epoch=%d: %w", epoch, err)
 		}
 	}
-	response, err := serve(ctx, Origin{Name: request.Peer, Epoch: epoch, Class: request.Class, Cancellation: request.Cancellation}, request)
+	response, err := serve(ctx, getOrigin(request), request)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -33,13 +34,15 @@ type Network struct {
 	// Workers runs the short tasks of requests.
 	Workers workers.Pool
 
-	ctx       context.Context
-	self      clustermap.NodeIndex
-	maps      MapSource
-	directory rpc.Directory
-	handlers  [256]handler // Written only before the node serves.
-	links     [clustermap.RegionCount]linkState
-	codecs    erasure.Codecs
+	ctx          context.Context
+	self         clustermap.NodeIndex
+	maps         MapSource
+	directory    rpc.Directory
+	handlers     [256]handler // Written only before the node serves.
+	links        [clustermap.RegionCount]linkState
+	loops        *eventloop.Group
+	lingerQueues []lingerQueue // By loop index.
+	codecs       erasure.Codecs
 
 	peersMutex sync.Mutex                                  // Serializes the writers of peers.
 	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.

@@ -14,29 +14,36 @@ const methodCancel = 255
 type Cancellation struct {
 	isCanceled atomic.Bool
 	mutex      sync.Mutex
-	endContext context.CancelFunc
+	onCancel   func()
 }
 
-// Cancel ends the context of WatchCancel, even if that is called later.
+// Cancel runs the callback of SetCallback and ends the context of WatchCancel, even if those are called later.
 func (cancellation *Cancellation) Cancel() {
 	cancellation.mutex.Lock()
 	defer cancellation.mutex.Unlock()
-	if cancellation.isCanceled.Store(true); cancellation.endContext != nil {
-		cancellation.endContext()
+	wasCanceled := cancellation.isCanceled.Swap(true)
+	if !wasCanceled && cancellation.onCancel != nil {
+		cancellation.onCancel()
 	}
 }
 
 // IsCanceled reports whether Cancel has been called.
 func (cancellation *Cancellation) IsCanceled() bool { return cancellation.isCanceled.Load() }
 
+// SetCallback makes Cancel run onCancel, which must not block, instead of any earlier callback.
+func (cancellation *Cancellation) SetCallback(onCancel func()) {
+	cancellation.mutex.Lock()
+	defer cancellation.mutex.Unlock()
+	cancellation.onCancel = onCancel
+	if cancellation.IsCanceled() {
+		onCancel()
+	}
+}
+
 // WatchCancel returns a context that also ends with the call. A handler calls it at most once, and calls stop before it returns.
 func (cancellation *Cancellation) WatchCancel(ctx context.Context) (watched context.Context, stop func()) {
 	watched, cancel := context.WithCancel(ctx)
-	cancellation.mutex.Lock()
-	defer cancellation.mutex.Unlock()
-	if cancellation.endContext = cancel; cancellation.IsCanceled() {
-		cancel()
-	}
+	cancellation.SetCallback(cancel)
 	return watched, cancel
 }
 

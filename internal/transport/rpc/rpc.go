@@ -24,6 +24,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
@@ -78,6 +79,8 @@ type Request struct {
 	Body []byte
 	// Message, if set, takes the place of Body. It is encoded before Send returns.
 	Message any
+	// Loop is the loop that calls Send, or nil. The requests of one turn share one write per connection.
+	Loop *eventloop.Loop
 }
 
 // Encode appends the bytes of the request.
@@ -108,6 +111,8 @@ type Response struct {
 	// Epoch is the responder's map epoch. It is also set with a *RemoteError.
 	Epoch uint64
 	Err   error
+	// Loop is the loop that runs the callback. It is nil on any other goroutine, and inside Send and cancel.
+	Loop *eventloop.Loop
 }
 
 // Incoming is a request as its Handler sees it.
@@ -129,6 +134,17 @@ type Incoming struct {
 // Handler answers a request. It may block, and ctx ends only at shutdown. The returned bytes must
 // not be modified afterwards. The text of an error reaches the caller as a *RemoteError.
 type Handler func(ctx context.Context, request Incoming) ([]byte, error)
+
+// Responder ends a request that a Dispatcher has taken.
+type Responder interface {
+	// SendResponse must be called once, on loop, also after a cancellation. Unless err is set, it takes over message,
+	// which EncodeMessage must accept, and the references of its payloads.
+	SendResponse(loop *eventloop.Loop, message any, err error)
+}
+
+// Dispatcher sees each request first, on a loop, and must not block. Incoming.Response is nil. If it returns false,
+// the Handler answers the request on a worker.
+type Dispatcher func(loop *eventloop.Loop, request Incoming, responder Responder) (isTaken bool)
 
 // RemoteError is an error that the peer returned.
 type RemoteError struct{ Message string }

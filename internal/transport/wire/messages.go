@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
@@ -15,6 +16,7 @@ import (
 //msgp:replace videoid.Digest with:[32]byte
 //msgp:replace clustermap.SlotSet with:uint64
 //msgp:replace clustermap.NodeIndex with:int32
+//msgp:replace readtrace.Trace with:encodedTrace
 //msgp:replace Status with:uint8
 //msgp:replace Freshness with:uint8
 //msgp:vartuple Empty PingRequest PingResponse IDList StatusList Document ChunkRange ReadChunksRequest ReadChunksResponse
@@ -104,6 +106,11 @@ type ReadChunksRequest struct {
 
 	// WaitTime is how long the sender has waited for the nodes that it asked before the receiver.
 	WaitTime time.Duration
+	// MayResolve lets a candidate without a replica rebuild the range, if it is the resolver.
+	MayResolve bool
+	// RemainingTime is how much longer the sender waits for the response, or 0 if that is unknown.
+	RemainingTime time.Duration
+	WantsTrace    bool
 }
 
 // ReadChunksResponse carries the chunks and the manifest that verifies them.
@@ -114,10 +121,12 @@ type ReadChunksResponse struct {
 	// Target is the node to ask next: the parent with StatusRedirect, and the resolver with HasResolver.
 	Target              clustermap.NodeIndex
 	HasResolver         bool
-	RepeatedEnd         int       // With HasResolver: the chunks before this index were requested recently.
-	IsStripeUnreachable bool      // With HasResolver: fewer holders respond than a rebuild needs.
-	IsPopular           bool      // With HasResolver: the region reads the video so often that no read of it may be shed.
-	Freshness           Freshness // With StatusOK.
+	RepeatedEnd         int              // With HasResolver: the chunks before this index were requested recently.
+	IsStripeUnreachable bool             // With HasResolver: fewer holders respond than a rebuild needs.
+	IsPopular           bool             // With HasResolver: the region reads the video so often that no read of it may be shed.
+	Freshness           Freshness        // With StatusOK.
+	IsRebuilt           bool             // With StatusOK: the chunks were decoded from shards.
+	Trace               *readtrace.Trace // Nil unless the request has WantsTrace.
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
 }
@@ -131,8 +140,10 @@ type ShardRange struct {
 
 // ReadShardsRequest asks a holder for parts of its fragments.
 type ReadShardsRequest struct {
-	Ranges     []ShardRange
-	IsPrefetch bool // The client's range ends inside the first chunk.
+	Ranges        []ShardRange
+	IsPrefetch    bool          // The client's range ends inside the first chunk.
+	RemainingTime time.Duration // As in ReadChunksRequest.
+	WantsTrace    bool
 }
 
 // ShardResult carries the shards of one ShardRange.
@@ -145,7 +156,10 @@ type ShardResult struct {
 }
 
 // ReadShardsResponse answers a ReadShardsRequest.
-type ReadShardsResponse struct{ Results []ShardResult }
+type ReadShardsResponse struct {
+	Results []ShardResult
+	Trace   *readtrace.Trace // Nil unless the request has WantsTrace.
+}
 
 // BadShardReport tells a holder what one of its shards must hash to.
 type BadShardReport struct {

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -2813,8 +2814,8 @@ func (z *PutFragmentsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -2829,6 +2830,9 @@ func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsHot)
 	o = msgp.AppendBool(o, z.IsHedge)
 	o = msgp.AppendDuration(o, z.WaitTime)
+	o = msgp.AppendBool(o, z.MayResolve)
+	o = msgp.AppendDuration(o, z.RemainingTime)
+	o = msgp.AppendBool(o, z.WantsTrace)
 	return
 }
 
@@ -2929,6 +2933,30 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayResolve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayResolve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RemainingTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemainingTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WantsTrace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WantsTrace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2943,15 +2971,15 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
+	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
@@ -2964,6 +2992,16 @@ func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsStripeUnreachable)
 	o = msgp.AppendBool(o, z.IsPopular)
 	o = msgp.AppendUint8(o, uint8(z.Freshness))
+	o = msgp.AppendBool(o, z.IsRebuilt)
+	if z.Trace == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*encodedTrace)(z.Trace).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trace")
+			return
+		}
+	}
 	return
 }
 
@@ -3099,6 +3137,33 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRebuilt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRebuilt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trace = nil
+		} else {
+			if z.Trace == nil {
+				z.Trace = new(readtrace.Trace)
+			}
+			bts, err = (*encodedTrace)(z.Trace).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trace")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3117,7 +3182,12 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += msgp.BytesPrefixSize + len(z.Chunks[za0001])
 	}
-	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	if z.Trace == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*encodedTrace)(z.Trace).Msgsize()
+	}
 	return
 }
 
@@ -3152,8 +3222,8 @@ func (z ReadMode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -3166,6 +3236,8 @@ func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.Ranges[za0001].Fragment)
 	}
 	o = msgp.AppendBool(o, z.IsPrefetch)
+	o = msgp.AppendDuration(o, z.RemainingTime)
+	o = msgp.AppendBool(o, z.WantsTrace)
 	return
 }
 
@@ -3237,6 +3309,22 @@ func (z *ReadShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemainingTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemainingTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WantsTrace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WantsTrace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3255,20 +3343,29 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += 1 + z.Ranges[za0001].Range.Msgsize() + msgp.IntSize
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Results", za0001)
+			return
+		}
+	}
+	if z.Trace == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*encodedTrace)(z.Trace).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trace")
 			return
 		}
 	}
@@ -3309,6 +3406,25 @@ func (z *ReadShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Trace = nil
+		} else {
+			if z.Trace == nil {
+				z.Trace = new(readtrace.Trace)
+			}
+			bts, err = (*encodedTrace)(z.Trace).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trace")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3326,6 +3442,11 @@ func (z *ReadShardsResponse) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
+	}
+	if z.Trace == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*encodedTrace)(z.Trace).Msgsize()
 	}
 	return
 }

@@ -41,7 +41,7 @@ func appendArrayHeader(vector *buffer.Vector, elementCount int) {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 9)
+	appendArrayHeader(vector, 11)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Status))
 	vector.Fields = msgp.AppendBytes(vector.Fields, response.Manifest)
 	appendArrayHeader(vector, len(response.Chunks))
@@ -58,6 +58,8 @@ func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsStripeUnreachable)
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsPopular)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Freshness))
+	vector.Fields = msgp.AppendBool(vector.Fields, response.IsRebuilt)
+	vector.Fields = appendTrace(vector.Fields, response.Trace)
 }
 
 // SetOwner implements PayloadMessage.
@@ -77,7 +79,7 @@ func (response *ReadChunksResponse) Release() {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 1)
+	appendArrayHeader(vector, 2)
 	appendArrayHeader(vector, len(response.Results))
 	for _, result := range response.Results {
 		appendArrayHeader(vector, 3)
@@ -85,6 +87,7 @@ func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
 		appendPayload(vector, result.Shards, result.Owner)
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Freshness))
 	}
+	vector.Fields = appendTrace(vector.Fields, response.Trace)
 }
 
 // SetOwner implements PayloadMessage.

@@ -16,9 +16,14 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 	switch {
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
-			if value.Type().Field(index).Tag.Get("msg") != "-" {
+			if field := value.Type().Field(index); field.IsExported() && field.Tag.Get("msg") != "-" {
 				fillRandomly(value.Field(index), random)
 			}
+		}
+	case value.Kind() == reflect.Pointer:
+		if random.IntN(2) == 0 {
+			value.Set(reflect.New(value.Type().Elem()))
+			fillRandomly(value.Elem(), random)
 		}
 	case value.Kind() == reflect.Slice:
 		length := random.IntN(4)

@@ -1,0 +1,132 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/transport/rpc"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// SetLoops must precede StartOnLoop, and the first request to a handler of HandleOnLoop.
+func (network *Network) SetLoops(loops *eventloop.Group) {
+	network.loops = loops
+	network.lingerQueues = make([]lingerQueue, loops.GetMaxLoopCount())
+}
+
+// GetLoops returns the node's event loops.
+func (network *Network) GetLoops() *eventloop.Group { return network.loops }
+
+// ReplyReceiver is the owner of a Pending.
+type ReplyReceiver interface {
+	// HandleReply runs once per call, on the loop that started it, and never inside StartOnLoop or CancelCall.
+	HandleReply(loop *eventloop.Loop, tag int)
+}
+
+// Pending is one call from a loop. Its owner embeds it, sets Tag and Receiver, and may reuse it from HandleReply on.
+// It must not be copied after its first use.
+type Pending[Response any] struct {
+	// Response is valid if Err is nil. The receiver releases its payloads.
+	Response Response
+	Err      error
+	Tag      int
+	Receiver ReplyReceiver
+
+	view       View
+	node       clustermap.NodeIndex
+	request    rpc.Request // The next call reuses the capacity of its Body.
+	onResponse func(rpc.Response)
+	cancel     func() // Nil while the request lingers, and after the call has ended.
+	isCanceled bool
+}
+
+// StartOnLoop is Start for code on loop. request has no payloads, and is not read after the return.
+func StartOnLoop[Request, Response any](loop *eventloop.Loop, view View, node clustermap.NodeIndex,
+	method wire.Method[Request, Response], request *Request, options Options, pending *Pending[Response],
+) {
+	body, err := any(request).(msgp.Marshaler).MarshalMsg(pending.request.Body[:0])
+	if err != nil {
+		panic(fmt.Sprintf("encode message: type=%T: %v", request, err))
+	}
+	*pending = Pending[Response]{
+		Tag: pending.Tag, Receiver: pending.Receiver, onResponse: pending.onResponse,
+		view: view, node: node, request: view.newRequest(uint8(method), options),
+	}
+	pending.request.Body = body
+	pending.request.Loop = loop
+	switch {
+	case node == view.Self:
+		// The handler can outlast the call, so it gets a copy.
+		copied, err := decodeMessage[Request](body, nil)
+		if err != nil {
+			pending.handleLocalResponse(nil, err)
+			return
+		}
+		pending.cancel = startLocally(loop, view, method, copied, options, pending.handleLocalResponse)
+	case options.LingerInterval > 0:
+		view.network.lingerQueues[loop.GetIndex()].addCall(loop, pending, options.LingerInterval)
+	default:
+		pending.sendRequest()
+	}
+}
+
+// CancelCall ends the call with context.Canceled, unless it has another outcome already. HandleReply still runs.
+func (pending *Pending[Response]) CancelCall(*eventloop.Loop) {
+	pending.isCanceled = true
+	if pending.cancel != nil {
+		pending.cancel()
+	}
+}
+
+func (pending *Pending[Response]) sendRequest() {
+	if pending.isCanceled {
+		pending.handleResponse(rpc.Response{Err: context.Canceled})
+		return
+	}
+	if pending.onResponse == nil {
+		pending.onResponse = pending.handleResponse
+	}
+	pending.cancel = pending.view.getPeer(pending.node).Send(pending.request, pending.onResponse)
+}
+
+// handleResponse runs on any goroutine.
+func (pending *Pending[Response]) handleResponse(response rpc.Response) {
+	if response.Loop != pending.request.Loop {
+		pending.postResponse(response)
+		return
+	}
+	pending.decodeResponse(response)
+}
+
+func (pending *Pending[Response]) postResponse(response rpc.Response) {
+	pending.request.Loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) { pending.decodeResponse(response) }))
+}
+
+func (pending *Pending[Response]) decodeResponse(response rpc.Response) {
+	err := pending.view.recordOutcome(pending.node, response)
+	if err == nil {
+		err = decodeInto(&pending.Response, response.Body, response.Owner)
+	}
+	pending.finishCall(err)
+}
+
+// handleLocalResponse runs on any goroutine.
+func (pending *Pending[Response]) handleLocalResponse(response *Response, err error) {
+	pending.request.Loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) {
+		if err == nil {
+			pending.Response = *response
+		}
+		pending.finishCall(err)
+	}))
+}
+
+func (pending *Pending[Response]) finishCall(err error) {
+	pending.Err = err
+	pending.cancel = nil
+	pending.view = View{} // An idle Pending must not retain an old map.
+	pending.Receiver.HandleReply(pending.request.Loop, pending.Tag)
+}
