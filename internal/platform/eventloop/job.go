@@ -77,14 +77,14 @@ func (loop *Loop) StartJob(job Job, kind JobKind) {
 	}
 }
 
-// RunSized is StartJob with JobBytes, except that up to MaxInlineBytes both methods of job run before it returns.
+// RunSized is StartJob with JobBytes, except that up to MaxInlineBytes job.RunOffLoop runs before it returns.
 func (loop *Loop) RunSized(job Job, sizeBytes int) {
 	if sizeBytes > MaxInlineBytes {
 		loop.StartJob(job, JobBytes)
 		return
 	}
 	job.RunOffLoop()
-	job.RunOnLoop(loop)
+	loop.Post(job)
 }
 
 func (loop *Loop) newRunningJob() *runningJob {
