@@ -9,6 +9,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
@@ -18,6 +19,7 @@ func (feed *Feed) runMonitor(ctx context.Context) {
 	var remotePeers []clustermap.NodeIndex
 	var peerEpoch clustermap.Epoch
 	wasCatchingUp := false
+	mayBeFlapping := false
 	previous := feed.Clock.GetInstant()
 	for timeout := time.Duration(0); feed.monitorTrigger.Wait(ctx, timeout); {
 		feed.Clock.WaitUntilResumed()
@@ -33,11 +35,12 @@ func (feed *Feed) runMonitor(ctx context.Context) {
 			peerEpoch = view.Epoch
 			remotePeers = listRemotePeers(view)
 		}
-		isolatedDuration := measureIsolation(view, remotePeers)
+		isolatedDuration := measureIsolation(view, remotePeers, mayBeFlapping)
 		var lateAt time.Time
 		feed.Freshness.UpdateState(func(state *freshness.State) {
 			state.Advance(time.Now(), isolatedDuration)
 			lateAt = state.GetLateTime()
+			mayBeFlapping = !lateAt.IsZero() && state.WasRecentlyIsolated(time.Now())
 		})
 		if !wasCatchingUp && !lateAt.IsZero() {
 			feed.pullTrigger.Fire()
@@ -48,7 +51,10 @@ func (feed *Feed) runMonitor(ctx context.Context) {
 		if untilLate := time.Until(lateAt); untilLate > 0 {
 			timeout = min(timeout, untilLate)
 		}
-		if isolatedDuration > 0 && isolatedDuration <= freshness.IsolationDelay {
+		if mayBeFlapping && isolatedDuration <= freshness.IsolationDelay {
+			timeout = min(timeout, lookupRetryDelay)
+		}
+		if isolatedDuration > 0 && isolatedDuration < freshness.IsolationDelay {
 			timeout = min(timeout, freshness.IsolationDelay-isolatedDuration+time.Millisecond)
 		}
 	}
@@ -65,14 +71,17 @@ func listRemotePeers(view peer.View) []clustermap.NodeIndex {
 }
 
 // measureIsolation returns the isolatedDuration of freshness.State.Advance. A full link can delay every ping, but it
-// still delivers bytes.
-func measureIsolation(view peer.View, remotePeers []clustermap.NodeIndex) time.Duration {
-	if reachesOtherRegion(view, remotePeers) {
-		return 0
-	}
+// still delivers bytes. With mayBeFlapping this node is catching up, so it expects bytes without a ping of every peer.
+func measureIsolation(view peer.View, remotePeers []clustermap.NodeIndex, mayBeFlapping bool) time.Duration {
 	silenceDuration := time.Duration(math.MaxInt64)
 	for _, node := range remotePeers {
 		silenceDuration = min(silenceDuration, view.GetSilenceDuration(node))
 	}
-	return silenceDuration
+	if !reachesOtherRegion(view, remotePeers) {
+		return silenceDuration
+	}
+	if mayBeFlapping && silenceDuration > health.UnresponsiveTimeout {
+		return min(silenceDuration, freshness.IsolationDelay) // Only pings may extend the flapping.
+	}
+	return 0
 }

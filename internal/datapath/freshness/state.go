@@ -29,6 +29,9 @@ const (
 	// BehindDelay by more than the interval between pulls, so a gateway knows of its isolation before the holders of
 	// its region mark their responses stale.
 	IsolationDelay = 1500 * time.Millisecond
+	// flapDuration is the time after an isolation in which a short silence resumes it. With the second between two
+	// calls of Advance, it is below the 5 s for which a node that has reconnected may serve a deleted video.
+	flapDuration = 3500 * time.Millisecond
 	// BehindDelay is the longest pause or isolation that leaves a node up to date.
 	BehindDelay = 3 * time.Second
 	// LateDelay is how long a connected node may be behind before its reads need lookups.
@@ -42,6 +45,7 @@ type State struct {
 	generation cache.Generation
 	observedAt time.Time // The latest instant at which the process is known to have run.
 	isolatedAt time.Time // When the current isolation was detected, or zero.
+	silentAt   time.Time // The latest instant at which the other regions had been silent for IsolationDelay.
 	behindAt   time.Time // The latest instant at which the node may have missed deletions. Zero unless it is behind.
 	lateAt     time.Time // When the node becomes late. Zero unless it has been behind and connected.
 	// roundGenerations has, by group, the generation in which its latest complete tombstone round began.
@@ -58,7 +62,10 @@ func NewState(now time.Time) *State {
 // region last answered if none of them answers pings, and otherwise zero.
 func (state *State) Advance(now time.Time, isolatedDuration time.Duration) {
 	state.detectPause(now)
-	if isolatedDuration <= IsolationDelay {
+	if isolatedDuration > IsolationDelay {
+		state.silentAt = now
+	}
+	if isolatedDuration == 0 || !state.WasRecentlyIsolated(now) {
 		state.isolatedAt = time.Time{}
 	} else if !state.IsIsolated() {
 		state.isolatedAt = now
@@ -133,6 +140,12 @@ func (state *State) IsBehind(now time.Time) bool {
 
 // IsIsolated reports whether a lookup that is sent now has ScopeRegion.
 func (state *State) IsIsolated() bool { return !state.isolatedAt.IsZero() }
+
+// WasRecentlyIsolated reports whether an isolation would begin without IsolationDelay. The region may not have caught
+// up since its last one, so on a flapping link every read of a stale replica would wait that long.
+func (state *State) WasRecentlyIsolated(now time.Time) bool {
+	return now.Sub(state.silentAt) < flapDuration
+}
 
 // IsLate reports whether every read needs a lookup within LookupValidity.
 func (state *State) IsLate() bool {

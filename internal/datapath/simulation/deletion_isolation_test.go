@@ -54,3 +54,32 @@ func TestUnansweredRegionalLookupExpiresDuringIsolation(t *testing.T) {
 		})
 	}
 }
+
+// The link returns too briefly for the region to catch up, so its holders still mark their responses stale.
+func TestReadsDoNotWaitForIsolationDelayOnFlappingLink(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.cacheBytes = 0
+	runSimulation(t, settings, func(cluster *cluster) {
+		const maxLatency = 750 * time.Millisecond
+		subject := cluster.createHotVideo()
+		time.Sleep(deletionDelay)
+		heal := cluster.isolateRegion(0)
+		time.Sleep(deletionDelay)
+		cluster.delaySteps(2*time.Second, func(current step) bool { return isRequest(current, wire.PullDeletions) })
+		heal()
+		tracker := cluster.getProcess(cluster.getSpareNode(0)).dataPath.Freshness
+		for tracker.IsIsolated() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		defer cluster.isolateRegion(0)()
+		for range 20 {
+			startedAt := time.Now()
+			err := cluster.readFirstChunk(cluster.getSpareNode(0), subject)
+			if latency := time.Since(startedAt); err != nil || latency > maxLatency {
+				t.Errorf("latency=%v maxLatency=%v err=%v", latency, maxLatency, err)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+}
