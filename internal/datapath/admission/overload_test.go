@@ -14,15 +14,15 @@ func TestWindowQueuesBurstAndShedsFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const activeCount, queuedCount = 32, 64
 		operation := Operation{Priority: wire.PriorityNew, SizeBytes: initialLimitBytes/activeCount - messageCostBytes}
-		window, finish, outcomes := NewWindow(), make(chan struct{}), make(chan error, activeCount+queuedCount)
+		gate, finish, outcomes := NewGate(), make(chan struct{}), make(chan error, activeCount+queuedCount)
 		// A failed operation leaves the limit as it is.
 		fetch := func() error { <-finish; return wire.ErrFailed }
 		for range cap(outcomes) {
-			go func() { outcomes <- window.Run(t.Context(), operation, fetch) }()
+			go func() { outcomes <- runCold(t.Context(), gate, operation, fetch) }()
 		}
 		synctest.Wait()
 		startedAt := time.Now()
-		if err := window.Run(t.Context(), operation, fetch); !errors.Is(err, wire.ErrOverloaded) || time.Since(startedAt) != 0 || len(outcomes) != 0 {
+		if err := runCold(t.Context(), gate, operation, fetch); !errors.Is(err, wire.ErrOverloaded) || time.Since(startedAt) != 0 || len(outcomes) != 0 {
 			t.Errorf("with a full queue: err=%v waitTime=%v finishedCount=%d", err, time.Since(startedAt), len(outcomes))
 		}
 		finish <- struct{}{}
@@ -76,13 +76,13 @@ func TestSlowEndOfBurstDoesNotCollapseTheLimit(t *testing.T) {
 
 func TestCongestedWindowRefusesBehindStandingQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window, finish := &Window{limit: byteLimit{bytes: 1}, usedAt: time.Now()}, make(chan struct{})
+		gate, finish := newLimitedGate(1), make(chan struct{})
 		defer close(finish)
 		outcomes := make(chan error, 4*minQueueLength)
 		startReads := func(count int) {
 			for range count {
 				go func() {
-					outcomes <- window.Run(t.Context(), Operation{Priority: wire.PriorityNew}, func() error { <-finish; return nil })
+					outcomes <- runCold(t.Context(), gate, Operation{Priority: wire.PriorityNew}, func() error { <-finish; return nil })
 				}()
 			}
 			synctest.Wait()
@@ -100,10 +100,10 @@ func TestCongestedWindowRefusesBehindStandingQueue(t *testing.T) {
 func TestEarlierTimeoutsShedNoRead(t *testing.T) {
 	for priority, idleTime := range map[wire.Priority]time.Duration{wire.PriorityBackground: 0, wire.PriorityStarted: 2 * idleTimeout} {
 		synctest.Test(t, func(t *testing.T) {
-			window := NewWindow()
+			gate := NewGate()
 			runOperation := func(priority wire.Priority, latency time.Duration, err error) error {
 				operation := Operation{Priority: priority, SizeBytes: 256 << 10, TargetLatency: testTarget}
-				return window.Run(t.Context(), operation, func() error { time.Sleep(latency); return err })
+				return runCold(t.Context(), gate, operation, func() error { time.Sleep(latency); return err })
 			}
 			for range 8 {
 				_ = runOperation(priority, 30*time.Second, wire.ErrFailed)
@@ -126,15 +126,15 @@ func TestEarlierTimeoutsShedNoRead(t *testing.T) {
 
 func TestFewStalledOperationsShedNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window, finish := &Window{limit: byteLimit{bytes: 1}, usedAt: time.Now()}, make(chan struct{})
+		gate, finish := newLimitedGate(1), make(chan struct{})
 		defer close(finish)
 		for range minOperationCount - 1 {
 			go func() {
-				_ = window.Run(t.Context(), Operation{Priority: wire.PriorityStarted}, func() error { <-finish; return nil })
+				_ = runCold(t.Context(), gate, Operation{Priority: wire.PriorityStarted}, func() error { <-finish; return nil })
 			}()
 		}
 		time.Sleep(2 * maxQueueDelay)
-		if err := window.Run(t.Context(), Operation{FollowingBytes: 1}, func() error { return nil }); err != nil {
+		if err := runCold(t.Context(), gate, Operation{FollowingBytes: 1}, func() error { return nil }); err != nil {
 			t.Error(err)
 		}
 	})

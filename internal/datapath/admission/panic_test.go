@@ -3,11 +3,11 @@ package admission
 import "testing"
 
 func TestOperationThatPanicsLeavesTheWindow(t *testing.T) {
-	window := NewWindow()
+	gate := NewGate()
 	defer func() {
-		if cause := recover(); cause == nil || !window.HasRoom(0) {
-			t.Errorf("cause=%v hasRoom=%t", cause, window.HasRoom(0))
+		if cause := recover(); cause == nil || !gate.HasRoom(ClassNewCold, 0) {
+			t.Errorf("cause=%v hasRoom=%t", cause, gate.HasRoom(ClassNewCold, 0))
 		}
 	}()
-	_ = window.Run(t.Context(), Operation{SizeBytes: maxLimitBytes}, func() error { panic("injected") })
+	_ = runCold(t.Context(), gate, Operation{SizeBytes: maxLimitBytes}, func() error { panic("injected") })
 }

@@ -33,7 +33,7 @@ func (link *fakeLink) fetch(operation Operation) error {
 }
 
 // runLoad keeps 100 operations of each priority outstanding for duration, and returns the refusals.
-func runLoad(ctx context.Context, window *Window, link *fakeLink, duration time.Duration) (refusalCounts [wire.PriorityCount]int) {
+func runLoad(ctx context.Context, gate *Gate, link *fakeLink, duration time.Duration) (refusalCounts [wire.PriorityCount]int) {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	link.maxLatency, link.deliveredBytes = 0, [wire.PriorityCount]int64{}
@@ -42,7 +42,7 @@ func runLoad(ctx context.Context, window *Window, link *fakeLink, duration time.
 		operation := Operation{Priority: wire.Priority(index % wire.PriorityCount), SizeBytes: 1 << 20, TargetLatency: testTarget}
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				if errors.Is(window.Run(ctx, operation, func() error { return link.fetch(operation) }), wire.ErrOverloaded) {
+				if errors.Is(runCold(ctx, gate, operation, func() error { return link.fetch(operation) }), wire.ErrOverloaded) {
 					link.mutex.Lock()
 					refusalCounts[operation.Priority]++
 					link.mutex.Unlock()
@@ -58,10 +58,10 @@ func runLoad(ctx context.Context, window *Window, link *fakeLink, duration time.
 func TestWindowFillsTheLinkAndSharesItByWeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration = time.Minute
-		window, link := NewWindow(), &fakeLink{}
+		gate, link := NewGate(), &fakeLink{}
 		for _, link.bytesPerSecond = range []int64{100 << 20, 8 << 20, 50 << 20} {
-			runLoad(t.Context(), window, link, 10*time.Second)
-			refusalCounts := runLoad(t.Context(), window, link, duration)
+			runLoad(t.Context(), gate, link, 10*time.Second)
+			refusalCounts := runLoad(t.Context(), gate, link, duration)
 			started, fresh, background := link.deliveredBytes[wire.PriorityStarted], link.deliveredBytes[wire.PriorityNew], link.deliveredBytes[wire.PriorityBackground]
 			if capacity := link.bytesPerSecond * int64(duration/time.Second); started+fresh+background < capacity*9/10 {
 				t.Errorf("capacity=%d deliveredBytes=%v", capacity, link.deliveredBytes)
@@ -76,23 +76,23 @@ func TestWindowFillsTheLinkAndSharesItByWeight(t *testing.T) {
 				t.Errorf("bytesPerSecond=%d: maxLatency=%v", link.bytesPerSecond, link.maxLatency)
 			}
 		}
-		if classes := &window.classes; window.getClientBytesLocked() != 0 || classes[wire.PriorityNew].queuedBytes != 0 || classes[wire.PriorityStarted].queue.Len() != 0 {
-			t.Errorf("the idle window has clientBytes=%d", window.getClientBytesLocked())
+		if classes := &gate.coldWindow.classes; gate.coldWindow.getClientBytes() != 0 || classes[wire.PriorityNew].queue.costBytes != 0 || classes[wire.PriorityStarted].queue.length != 0 {
+			t.Errorf("the idle window has clientBytes=%d", gate.coldWindow.getClientBytes())
 		}
 	})
 }
 
 func TestStalledBackgroundWorkDoesNotHoldUpClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window, release := NewWindow(), make(chan struct{})
+		gate, release := NewGate(), make(chan struct{})
 		defer close(release)
 		for range 3 {
 			go func() {
-				_ = window.Run(t.Context(), Operation{Priority: wire.PriorityBackground, SizeBytes: maxLimitBytes}, func() error { <-release; return nil })
+				_ = runCold(t.Context(), gate, Operation{Priority: wire.PriorityBackground, SizeBytes: maxLimitBytes}, func() error { <-release; return nil })
 			}()
 		}
 		synctest.Wait()
-		if err := window.Run(t.Context(), Operation{Priority: wire.PriorityNew, SizeBytes: 1}, func() error { return nil }); err != nil {
+		if err := runCold(t.Context(), gate, Operation{Priority: wire.PriorityNew, SizeBytes: 1}, func() error { return nil }); err != nil {
 			t.Error(err)
 		}
 	})
@@ -124,10 +124,10 @@ func TestLocalOperationQueuesOnlyUnderCongestion(t *testing.T) {
 		"a flood has begun":          {initialLimitBytes, maxLimitBytes, wire.ErrOverloaded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			window := &Window{limit: byteLimit{bytes: testCase.limitBytes}}
-			window.classes[wire.PriorityStarted] = priorityClass{activeBytes: testCase.activeBytes, activeCount: minOperationCount}
+			gate := newLimitedGate(testCase.limitBytes)
+			gate.coldWindow.classes[wire.PriorityStarted] = priorityClass{activeBytes: testCase.activeBytes, activeCount: minOperationCount}
 			operation := Operation{Priority: wire.PriorityNew, SizeBytes: 1, IsLocal: true}
-			if err := window.Run(t.Context(), operation, func() error { return nil }); !errors.Is(err, testCase.expectedErr) {
+			if err := runCold(t.Context(), gate, operation, func() error { return nil }); !errors.Is(err, testCase.expectedErr) {
 				t.Errorf("%s: err=%v", name, err)
 			}
 		})

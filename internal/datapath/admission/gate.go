@@ -1,0 +1,188 @@
+// Package admission decides which work a node starts, so that overload queues or refuses it before it has cost
+// anything, instead of slowing hot reads and timing out half done.
+//
+// The decisions are state machines without I/O, which take the time as an argument. Gate adds the lock, the clock
+// and the delivery of decisions.
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+// Gate is the admission controller of one node. It is safe for concurrent use, and only RunOperation blocks.
+type Gate struct {
+	retries health.HedgeBudget
+
+	mutex sync.Mutex
+	// Popular videos have their own window, so that they wait for no cold one.
+	coldWindow, hotWindow window
+	isTimerSet            bool // For the expiry of a queued ticket.
+}
+
+// NewGate returns a Gate with no work in progress.
+func NewGate() *Gate { return &Gate{coldWindow: newWindow(), hotWindow: newWindow()} }
+
+// AdmitRequest reports whether to start work of class that has waited queueTime for a core. It takes no lock, and
+// precedes every lookup and call. A client does not wait for longer than maxQueueDelay.
+func (gate *Gate) AdmitRequest(class Class, queueTime time.Duration) bool {
+	return class == ClassControl || queueTime < maxQueueDelay
+}
+
+// ReserveBytes asks for the bytes of ticket.Operation. If it returns false, ticket.Task runs later, also after an
+// immediate refusal, for which ticket.Err is wire.ErrOverloaded.
+func (gate *Gate) ReserveBytes(ticket *Ticket) (isGranted bool) {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	ticket.Err = nil
+	return gate.addTicketLocked(ticket, time.Now())
+}
+
+// RaiseClass moves a waiting ticket to class, if that has a higher priority. It ignores any other ticket.
+func (gate *Gate) RaiseClass(ticket *Ticket, class Class) {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	if ticket.state != ticketQueued || class >= ticket.Class {
+		return
+	}
+	ticket.window.setState(ticket, ticketIdle)
+	ticket.Class = class
+	ticket.Operation.Priority = wire.PriorityStarted
+	if class == ClassNewCold {
+		ticket.Operation.Priority = wire.PriorityNew
+	} else {
+		ticket.Operation.FollowingBytes = 0
+	}
+	isGranted := gate.addTicketLocked(ticket, time.Now())
+	if isGranted {
+		deliverDecision(ticket, nil)
+	}
+}
+
+// ReleaseBytes ends the operation of a granted ticket, which took latency since its grant and ended with err. For a
+// waiting ticket it ends the wait, and Task still runs, with context.Canceled. It ignores any other ticket.
+func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error) {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	switch ticket.state {
+	case ticketQueued:
+		ticket.window.setState(ticket, ticketIdle)
+		deliverDecision(ticket, context.Canceled)
+	case ticketGranted:
+		now := time.Now()
+		ticket.window.recordLatency(ticket.Operation, latency, err, now)
+		ticket.window.setState(ticket, ticketIdle)
+		deliverDecisions(ticket.window, now)
+	}
+}
+
+// RunOperation is ReserveBytes and ReleaseBytes for a goroutine. It calls fetch once operation is granted, or returns
+// wire.ErrOverloaded or the error of ctx.
+func (gate *Gate) RunOperation(ctx context.Context, class Class, operation Operation, fetch func() error) (err error) {
+	ticket := &Ticket{Class: class, Operation: operation, decided: make(chan struct{})}
+	if isGranted := gate.ReserveBytes(ticket); !isGranted {
+		select {
+		case <-ticket.decided:
+		case <-ctx.Done():
+			gate.ReleaseBytes(ticket, 0, ctx.Err())
+			return context.Cause(ctx)
+		}
+	}
+	if ticket.Err != nil {
+		return ticket.Err
+	}
+	startedAt := time.Now()
+	defer func() { gate.ReleaseBytes(ticket, time.Since(startedAt), err) }()
+	return fetch()
+}
+
+// HasRoom reports whether a client's operation would be granted at once, after others of precedingBytes.
+func (gate *Gate) HasRoom(class Class, precedingBytes int64) bool {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	window := gate.selectWindow(class)
+	return window.getClientBytes()+precedingBytes < window.limit.bytes
+}
+
+// IsCongested reports whether operations of class wait, or many recent ones were slow. A hedge would add to the cause.
+func (gate *Gate) IsCongested(class Class) bool {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	return gate.selectWindow(class).isCongested(time.Now())
+}
+
+// CountRequest counts a first attempt, which earns a fraction of a retry.
+func (gate *Gate) CountRequest() { gate.retries.AddRequest() }
+
+// TrySpendRetry reports whether the node's one budget allows a hedge or a retry, and if so counts it.
+func (gate *Gate) TrySpendRetry() bool { return gate.retries.TrySpend() }
+
+// RefundRetry returns the cost of a hedge that has beaten the late request, so one slow peer never exhausts the budget.
+func (gate *Gate) RefundRetry() { gate.retries.RefundHedge() }
+
+func (gate *Gate) selectWindow(class Class) *window {
+	if class <= ClassHot {
+		return &gate.hotWindow
+	}
+	return &gate.coldWindow
+}
+
+// addTicketLocked delivers a refusal, but leaves a grant to its caller.
+func (gate *Gate) addTicketLocked(ticket *Ticket, now time.Time) (isGranted bool) {
+	gate.selectWindow(ticket.Class).addTicket(ticket, now)
+	switch ticket.state {
+	case ticketGranted:
+		return true
+	case ticketQueued:
+		gate.setTimerLocked(now)
+	default:
+		deliverDecision(ticket, wire.ErrOverloaded)
+	}
+	return false
+}
+
+// setTimerLocked keeps one timer for the earliest expiry. All tickets have one timeout, so a later one never precedes it.
+func (gate *Gate) setTimerLocked(now time.Time) {
+	expiresAt, exists := gate.coldWindow.getExpiry()
+	if hotExpiresAt, hotExists := gate.hotWindow.getExpiry(); hotExists && (!exists || hotExpiresAt.Before(expiresAt)) {
+		expiresAt, exists = hotExpiresAt, true
+	}
+	if exists && !gate.isTimerSet {
+		gate.isTimerSet = true
+		time.AfterFunc(expiresAt.Sub(now), gate.expireTickets)
+	}
+}
+
+func (gate *Gate) expireTickets() {
+	gate.mutex.Lock()
+	defer gate.mutex.Unlock()
+	now := time.Now()
+	gate.isTimerSet = false
+	deliverDecisions(&gate.hotWindow, now)
+	deliverDecisions(&gate.coldWindow, now)
+	gate.setTimerLocked(now)
+}
+
+func deliverDecisions(window *window, now time.Time) {
+	for ticket := window.decideNextTicket(now); ticket != nil; ticket = window.decideNextTicket(now) {
+		if ticket.state == ticketGranted {
+			deliverDecision(ticket, nil)
+		} else {
+			deliverDecision(ticket, wire.ErrOverloaded)
+		}
+	}
+}
+
+// deliverDecision returns ticket to its owner, who may reuse it at once.
+func deliverDecision(ticket *Ticket, err error) {
+	ticket.Err = err
+	if ticket.decided != nil {
+		close(ticket.decided)
+		return
+	}
+	ticket.Loop.Post(ticket.Task)
+}

@@ -1,0 +1,74 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/transport/wire"
+)
+
+func runCold(ctx context.Context, gate *Gate, operation Operation, fetch func() error) error {
+	return gate.RunOperation(ctx, GetClass(operation.Priority, false), operation, fetch)
+}
+
+// newLimitedGate returns a Gate whose limit for cold videos has just fallen to limitBytes.
+func newLimitedGate(limitBytes int64) *Gate {
+	gate := NewGate()
+	gate.coldWindow.limit.bytes = limitBytes
+	gate.coldWindow.usedAt = time.Now()
+	return gate
+}
+
+func TestWaitingTicketCompletesExactlyOnce(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		endWait     func(gate *Gate, active, waiting *Ticket)
+		expectedErr error
+	}{
+		"granted": {func(gate *Gate, active, _ *Ticket) { gate.ReleaseBytes(active, 0, nil) }, nil},
+		"raised":  {func(gate *Gate, _, waiting *Ticket) { gate.RaiseClass(waiting, ClassHot) }, nil},
+		"expired": {func(*Gate, *Ticket, *Ticket) { time.Sleep(maxQueueDelay) }, wire.ErrOverloaded},
+		"canceled twice": {func(gate *Gate, _, waiting *Ticket) {
+			gate.ReleaseBytes(waiting, 0, nil)
+			gate.ReleaseBytes(waiting, 0, nil)
+		}, context.Canceled},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			loops, err := eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer loops.Close()
+			gate := NewGate()
+			var active [minOperationCount]Ticket
+			active[minOperationCount-1].Operation.SizeBytes = maxLimitBytes
+			for index := range active {
+				active[index].Class = ClassNewCold
+				if !gate.ReserveBytes(&active[index]) {
+					t.Fatalf("index=%d was not granted", index)
+				}
+			}
+			runCount := 0
+			waiting := Ticket{Class: ClassNewCold, Loop: loops.SelectLoop(), Task: eventloop.TaskFunc(func(*eventloop.Loop) { runCount++ })}
+			if gate.ReserveBytes(&waiting) {
+				t.Fatal("a full window granted a ticket")
+			}
+			testCase.endWait(gate, &active[minOperationCount-1], &waiting)
+			synctest.Wait()
+			if runCount != 1 || !errors.Is(waiting.Err, testCase.expectedErr) {
+				t.Errorf("%s: runCount=%d err=%v expectedErr=%v", name, runCount, waiting.Err, testCase.expectedErr)
+			}
+			gate.ReleaseBytes(&waiting, 0, nil)
+			for index := range active {
+				gate.ReleaseBytes(&active[index], 0, nil)
+			}
+			time.Sleep(2 * maxQueueDelay)
+			if usedBytes := gate.coldWindow.getClientBytes() + gate.hotWindow.getClientBytes(); usedBytes != 0 || runCount != 1 {
+				t.Errorf("%s: after every release, usedBytes=%d runCount=%d", name, usedBytes, runCount)
+			}
+		})
+	}
+}
