@@ -167,8 +167,16 @@ groups:
         annotations:
           summary: Too few reachable nodes have free space to make every upload durable.
           first_step: "'coralreel status' names the full and the unreachable nodes."
+      - alert: CoralreelHotReadsSlow
+        # The promise for hot reads, which come from a cache or a replica.
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(coralreel_http_read_latency_seconds_bucket{source!="rebuild", source!="none"}[5m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 time to the first chunk of a hot read is {{ $value | humanizeDuration }} in {{ $labels.region }}.
+          first_step: "Look at the busiest node's CPU. The log line 'slow read' and a read with X-Request-Id name the wait."
       - alert: CoralreelReadsSlow
-        # The histogram mixes hot and cold reads, so it is held to the limit of cold ones.
+        # All reads together are held to the limit of cold ones.
         expr: histogram_quantile(0.99, sum by (region, le) (rate(coralreel_http_read_latency_seconds_bucket[5m]))) > 0.2
         for: 10m
         labels: { severity: warning }

@@ -110,8 +110,8 @@ tests:
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="2xx"}', values: 0+100x400 }
       - { series: 'coralreel_http_requests_total{region="east", kind="upload", status="5xx"}', values: 0+1x400 }
       - { series: 'coralreel_http_failed_requests_total{region="east", kind="upload", reason="overloaded"}', values: 0+1x400 }
-      - { series: 'coralreel_http_read_latency_seconds_bucket{region="east", le="0.5"}', values: 0+100x400 }
-      - { series: 'coralreel_http_read_latency_seconds_bucket{region="east", le="+Inf"}', values: 0+100x400 }
+      - { series: 'coralreel_http_read_latency_seconds_bucket{region="east", source="replica", le="0.5"}', values: 0+100x400 }
+      - { series: 'coralreel_http_read_latency_seconds_bucket{region="east", source="replica", le="+Inf"}', values: 0+100x400 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 400m
@@ -125,6 +125,7 @@ tests:
           - { labels: '{alertname="CoralreelDiskNearlyFull"}', value: 1 }
           - { labels: '{alertname="CoralreelDiskStalled"}', value: 1 }
           - { labels: '{alertname="CoralreelErasureOverdue"}', value: 1 }
+          - { labels: '{alertname="CoralreelHotReadsSlow"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeDown"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CoralreelNodeWithoutController"}', value: 1 }

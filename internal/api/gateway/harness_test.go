@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -208,7 +209,7 @@ func startFixture(t *testing.T, options Options) *fixture {
 	options.Backend, options.Signer, options.Registerer = started.backend, videotest.NewSigner(), started.registry
 	options.IsAdminToken = func(token string) bool { return token == "admin-token" }
 	options.IsUploadToken = func(token string) bool { return token == "upload-token" || token == "admin-token" }
-	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	started.server = NewServer(options)
 	serveErr := make(chan error)
 	go func() { serveErr <- started.server.Serve(listener) }()

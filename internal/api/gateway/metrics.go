@@ -36,7 +36,8 @@ type metrics struct {
 	cacheMisses   prometheus.Counter
 	abortedReads  prometheus.Counter
 	stalls        prometheus.Counter
-	readLatency   prometheus.Histogram
+
+	readLatency, responseDuration *latencyHistogram
 }
 
 func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server) *metrics {
@@ -51,11 +52,14 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 		cacheMisses:   newCounter("coralreel_cache_misses_total", "Reads that needed a chunk from a disk or from another node."),
 		abortedReads:  newCounter("coralreel_http_aborted_reads_total", "Reads that lacked a chunk after their header was sent."),
 		stalls:        newCounter("coralreel_http_stalls_total", "Reads suspended because the client accepted no bytes."),
-		readLatency: factory.NewHistogram(prometheus.HistogramOpts{
-			Name:    "coralreel_http_read_latency_seconds",
-			Help:    "Time from the request of a video until its first chunk is in memory or has failed.",
-			Buckets: []float64{0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2.5, 5},
-		}),
+		readLatency: newLatencyHistogram("coralreel_http_read_latency_seconds",
+			"Time from the arrival of a read until its first chunk is in memory or has failed, by source.",
+			0.1, 0.5, 1, 2.5, 5, 10, 20, 50, 100, 200, 500, 1000, 2500, 5000),
+		responseDuration: newLatencyHistogram("coralreel_http_response_duration_seconds",
+			"Time from the arrival of a read until its last byte is sent or it has failed, by source.", 50, 200, 1000, 10_000),
+	}
+	if registerer != nil {
+		registerer.MustRegister(created.readLatency, created.responseDuration)
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_http_connections", Help: "Open client connections."},
 		func() float64 { return float64(connections.GetConnectionCount()) })

@@ -96,11 +96,15 @@ func (read *videoRead) authenticateName() (err error) {
 
 // getCacheControl is called when the header is written, so that a slow first chunk does not extend a private URL.
 func (read *videoRead) getCacheControl() string {
-	if !read.request.IsPrivate {
-		return read.server.cacheControl
+	directives := read.server.cacheControl
+	if read.request.IsPrivate {
+		maxAge := max(0, min(time.Until(read.expiresAt), read.server.options.CacheMaxAge))
+		directives = fmt.Sprintf("public, max-age=%d, must-revalidate", maxAge/time.Second)
 	}
-	maxAge := max(0, min(time.Until(read.expiresAt), read.server.options.CacheMaxAge))
-	return fmt.Sprintf("public, max-age=%d, must-revalidate", maxAge/time.Second)
+	if read.hasRequestID() { // A shared cache would replay the ID and the timing to other viewers.
+		return "private" + strings.TrimPrefix(directives, "public")
+	}
+	return directives
 }
 
 // describeError keeps even the label of the video out of a private response.

@@ -152,5 +152,9 @@ func (server *Server) handleDelete(request *http.Request) (response, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
 	defer cancel()
-	return response{status: http.StatusNoContent}, server.options.Backend.Delete(ctx, id)
+	if err := server.options.Backend.Delete(ctx, id); err != nil {
+		return response{}, err
+	}
+	server.options.AccessLog.RecordAccess(http.MethodDelete, &id, 0, 0)
+	return response{status: http.StatusNoContent}, nil
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/coralreel/coralreel/internal/api/gateway/accesslog"
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readurl"
@@ -61,7 +62,9 @@ type Options struct {
 	// HasReplica reports, without I/O, whether this node has a replica of a video. It may be nil.
 	HasReplica func(id videoid.ID) bool
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
-	CheckRegions   func(ctx context.Context) error
+	CheckRegions func(ctx context.Context) error
+	// AccessLog may be nil.
+	AccessLog      *accesslog.Log
 	MaxUploadBytes int64 // default 256 MiB
 	CacheMaxAge    time.Duration
 	MaxConnections int                 // default 10,000
@@ -78,6 +81,7 @@ type Server struct {
 	metrics      *metrics
 	connections  *httpserver.Server
 	routeTable   routeTableCache
+	slowReads    slowReadLog
 	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
 	uploadAttempts sync.Map
 }
@@ -99,6 +103,7 @@ func NewServer(options Options) *Server {
 		options:      options,
 		cacheControl: fmt.Sprintf("public, max-age=%d, immutable", int64(options.CacheMaxAge.Seconds())),
 	}
+	server.slowReads.options = &server.options
 	server.connections = httpserver.New(httpserver.Options{
 		ReadPrefix:    videoPathPrefix,
 		PrivatePrefix: readurl.PathPrefix,
@@ -125,4 +130,7 @@ func (server *Server) Serve(listener net.Listener) error { return server.connect
 
 // Shutdown stops accepting connections and waits for the requests in progress. If ctx ends first, it
 // aborts them and returns the error of ctx. No Backend call is in progress once it returns.
-func (server *Server) Shutdown(ctx context.Context) error { return server.connections.Shutdown(ctx) }
+func (server *Server) Shutdown(ctx context.Context) error {
+	defer server.slowReads.close()
+	return server.connections.Shutdown(ctx)
+}

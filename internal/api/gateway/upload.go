@@ -41,6 +41,7 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 	} else if err != nil {
 		return response{}, err
 	}
+	server.options.AccessLog.RecordAccess(http.MethodPost, &id, 0, 0)
 	server.metrics.uploadedBytes.Add(float64(id.GetSizeBytes()))
 	result, err := newJSONResponse(http.StatusCreated, map[string]any{"id": id.String(), "size_bytes": id.GetSizeBytes()})
 	if err == nil {

@@ -218,7 +218,7 @@ func (report *Report) addMetrics(families []*dto.MetricFamily) {
 			case name == "coralreel_http_requests_total":
 				report.addRequests(metric)
 			case name == "coralreel_http_read_latency_seconds":
-				report.ReadLatency = convertHistogram(metric.GetHistogram())
+				report.ReadLatency.addSeries(metric.GetHistogram())
 			}
 		}
 	}
@@ -245,11 +245,16 @@ func (report *Report) addRequests(metric *dto.Metric) {
 	}
 }
 
-func convertHistogram(source *dto.Histogram) (histogram Histogram) {
-	for _, bucket := range source.GetBucket() {
-		histogram.BoundsSeconds = append(histogram.BoundsSeconds, bucket.GetUpperBound())
-		histogram.Counts = append(histogram.Counts, bucket.GetCumulativeCount())
+// addSeries adds one series of a metric. All its series have the same bounds.
+func (histogram *Histogram) addSeries(series *dto.Histogram) {
+	buckets := series.GetBucket()
+	if histogram.Counts == nil {
+		histogram.BoundsSeconds = make([]float64, len(buckets))
+		histogram.Counts = make([]uint64, len(buckets)+1)
 	}
-	histogram.Counts = append(histogram.Counts, source.GetSampleCount())
-	return histogram
+	for index, bucket := range buckets {
+		histogram.BoundsSeconds[index] = bucket.GetUpperBound()
+		histogram.Counts[index] += bucket.GetCumulativeCount()
+	}
+	histogram.Counts[len(buckets)] += series.GetSampleCount()
 }

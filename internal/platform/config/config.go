@@ -51,6 +51,8 @@ type HTTP struct {
 	TLSCertificateFile string
 	TLSKeyFile         string
 	DrainPeriod        time.Duration
+	AccessLogFile      string
+	AccessLogSampling  int // The log has one video in this many.
 }
 
 // Admin configures the admin listener.
@@ -109,7 +111,7 @@ type Log struct{ Level slog.Level }
 // Default returns the configuration that applies where no source sets a key.
 func Default() Config {
 	return Config{
-		HTTP:   HTTP{CacheMaxAge: time.Hour, MaxConnections: 10_000, DrainPeriod: 3 * time.Second},
+		HTTP:   HTTP{CacheMaxAge: time.Hour, MaxConnections: 10_000, DrainPeriod: 3 * time.Second, AccessLogSampling: 100},
 		Heat:   Heat{HalfLife: 2 * time.Hour},
 		Cache:  Cache{MemoryBytes: 256 << 20},
 		Repair: Repair{Delay: 15 * time.Minute, BytesPerSecond: 160 << 20},

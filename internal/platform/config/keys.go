@@ -28,6 +28,8 @@ func (c *Config) getFields() map[string]field {
 		"http.tls_certificate_file":         bindPath(&c.HTTP.TLSCertificateFile),
 		"http.tls_key_file":                 bindPath(&c.HTTP.TLSKeyFile),
 		"http.drain_period":                 bindField(&c.HTTP.DrainPeriod, newDurationParser(0)),
+		"http.access_log_file":              bindPath(&c.HTTP.AccessLogFile),
+		"http.access_log_sampling":          bindField(&c.HTTP.AccessLogSampling, newIntegerParser(1, math.MaxInt32)),
 		"admin.listen_address":              bindField(&c.Admin.ListenAddress, parseListenAddress),
 		"admin.tls_certificate_file":        bindPath(&c.Admin.TLSCertificateFile),
 		"admin.tls_key_file":                bindPath(&c.Admin.TLSKeyFile),

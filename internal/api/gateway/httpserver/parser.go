@@ -93,6 +93,10 @@ func applyField(name, value []byte, request *ReadRequest) bool {
 		return setOnce(&request.IfMatch, value)
 	case isFieldName(name, "if-none-match"):
 		return setOnce(&request.IfNoneMatch, value)
+	case isFieldName(name, "x-request-id"):
+		return setOnce(&request.RequestID, value)
+	case isFieldName(name, "traceparent"):
+		return setOnce(&request.TraceParent, value)
 	}
 	return !isFieldName(name, "content-length") && !isFieldName(name, "transfer-encoding") && !isFieldName(name, "expect")
 }

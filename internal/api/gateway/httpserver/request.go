@@ -18,7 +18,11 @@ type ReadRequest struct {
 	IfRange       string
 	IfMatch       string
 	IfNoneMatch   string
+	RequestID     string
+	TraceParent   string
 	ReceivedAt    time.Time
+	// QueueTime is for how long the request has waited for the process before ReceivedAt, or 0 if that is unknown.
+	QueueTime time.Duration
 }
 
 // convertReadRequest returns the ReadRequest for a request that net/http parsed, if it is one.
@@ -47,5 +51,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 		IfRange:       getField("If-Range"),
 		IfMatch:       getField("If-Match"),
 		IfNoneMatch:   getField("If-None-Match"),
+		RequestID:     getField("X-Request-Id"),
+		TraceParent:   getField("Traceparent"),
 	}, true
 }
