@@ -23,6 +23,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -80,6 +81,7 @@ type Options struct {
 // knowledge of failed endpoints are reused too.
 type Client struct {
 	options        Options
+	token          atomic.Pointer[string]
 	endpoints      *endpointSet
 	routes         videoRoutes
 	roundTrip      *roundTripEstimate // nil if Options.HedgeDelay was set
@@ -99,10 +101,6 @@ func New(options Options) (*Client, error) {
 	if options.RootCAs != nil && options.Transport != nil {
 		return nil, errors.New("create client: RootCAs has no effect on a supplied Transport: set only one of them")
 	}
-	options.Token = textinput.TrimText(options.Token)
-	if strings.ContainsFunc(options.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return nil, errors.New("create client: the token contains a space or a character that is not printable ASCII")
-	}
 	var roundTrip *roundTripEstimate
 	if options.HedgeDelay == 0 {
 		roundTrip = new(roundTripEstimate)
@@ -112,7 +110,7 @@ func New(options Options) (*Client, error) {
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 
 	c := &Client{options: options, roundTrip: roundTrip, chunkBuffers: sync.Pool{New: func() any { return new(chunkBuffer) }}}
-	if err := c.configureEndpoints(); err != nil {
+	if err := cmp.Or(c.SetToken(options.Token), c.configureEndpoints()); err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	if options.Transport == nil {
@@ -120,6 +118,16 @@ func New(options Options) (*Client, error) {
 		c.options.Transport = c.ownedTransport
 	}
 	return c, nil
+}
+
+// SetToken replaces Options.Token for later requests. After an error, the previous token stays in use.
+func (c *Client) SetToken(token string) error {
+	token = textinput.TrimText(token)
+	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return errors.New("the token contains a space or a character that is not printable ASCII")
+	}
+	c.token.Store(&token)
+	return nil
 }
 
 func (c *Client) configureEndpoints() (err error) {

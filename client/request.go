@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +26,8 @@ type request struct {
 	isHedged bool
 	// handlerTime extends the stall timeout until the response header.
 	handlerTime time.Duration
+	// document is a small body that each attempt sends.
+	document string
 	// body is nil except for an upload; bodyBytes is -1 if its size is unknown.
 	body      io.ReadCloser
 	bodyBytes int64
@@ -32,8 +35,8 @@ type request struct {
 
 func (c *Client) newAuthorizedHeader() http.Header {
 	header := make(http.Header)
-	if c.options.Token != "" {
-		header.Set("Authorization", "Bearer "+c.options.Token)
+	if token := *c.token.Load(); token != "" {
+		header.Set("Authorization", "Bearer "+token)
 	}
 	return header
 }
@@ -105,6 +108,10 @@ func (a *attempt) sendRequest(r request) error {
 	ctx := a.ctx
 	if r.body != nil {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: a.storeUploadConnection})
+	}
+	if r.document != "" {
+		r.body = io.NopCloser(strings.NewReader(r.document))
+		r.bodyBytes = int64(len(r.document))
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, a.endpoint.baseURL+r.path, r.body)
 	if err != nil {

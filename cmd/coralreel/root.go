@@ -19,8 +19,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.SetUsageTemplate(root.UsageTemplate() + commandline.ExitCodeHelp)
-	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newListCommand(), newExportCommand(),
-		newImportCommand())
+	addHelpSection(root, "Videos", newUploadCommand(), newDownloadCommand(), newDeleteCommand(), newListCommand(),
+		newReadURLCommand(), newExportCommand(), newImportCommand())
 	addHelpSection(root, "Operations", newStatusCommand(), newExplainCommand(), newPromoteCommand(), newDemoteCommand(), newClusterCommand(),
 		newRoutesCommand())
 	addHelpSection(root, "Deployment", newInitCommand(), newSecretsCommand(), newNodeCommand(), newControllerCommand())
