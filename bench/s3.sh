@@ -73,6 +73,12 @@ for size; do
 		run_both -connections 512 put
 		run_both -connections 64 get get-header list
 		run_coralreel -connections 64 -read-key "$("$binaries/coralreel-s3" bucket read-key small)" get-read
+		(
+			# Unlike the root key, this one is subject to the bucket's policy.
+			eval "$("$binaries/coralreel-s3" key create)"
+			"$binaries/coralreel-s3" key grant "$AWS_ACCESS_KEY_ID" small --prefix v/ --read --write --list >/dev/null
+			run_coralreel -connections 64 get | sed 's/ get / get-with-policy /'
+		)
 		run_both delete
 	else
 		object_count=${REAL_OBJECTS:-300}
@@ -86,5 +92,7 @@ for size; do
 		done
 		object_count=60
 		run_both -connections 16 multipart
+		object_count=2
+		run_both -connections 1 -size 256MiB put
 	fi
 done

@@ -33,8 +33,9 @@ func newServeCommand(flags *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "serve",
 		Short: "Run a gateway",
-		Long: `Run a gateway until SIGINT or SIGTERM, after which it gives its requests 10 s to end.
-SIGHUP reloads its TLS certificate and read-url.keys.`,
+		Long: `Run a gateway until SIGINT or SIGTERM. It then fails its health check for drain_period,
+and gives its requests shutdown_timeout to end. SIGHUP reloads its TLS certificate,
+gateway.tokens, read-url.keys and root.secret.`,
 		Example: "  coralreel-s3 serve --config s3.toml",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runGateway(command, flags) },
@@ -46,6 +47,7 @@ type gatewayProcess struct {
 	settings    *settings.Settings
 	logger      *slog.Logger
 	registry    *prometheus.Registry
+	storeClient *client.Client
 	hangups     chan os.Signal
 	certificate atomic.Pointer[tls.Certificate]
 	readURLKey  atomic.Pointer[string]
@@ -61,10 +63,11 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 		return err
 	}
 	p := &gatewayProcess{
-		settings: loaded,
-		logger:   options.Logger,
-		registry: prometheus.NewRegistry(),
-		hangups:  make(chan os.Signal, 1),
+		settings:    loaded,
+		logger:      options.Logger,
+		registry:    prometheus.NewRegistry(),
+		storeClient: options.Store.(index.ClientStore).Client,
+		hangups:     make(chan os.Signal, 1),
 	}
 	signal.Notify(p.hangups, syscall.SIGHUP)
 	defer signal.Stop(p.hangups)
@@ -82,7 +85,7 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 	if err != nil {
 		return err
 	}
-	server, err := p.newServer(names, options.Store.(index.ClientStore).Client)
+	server, err := p.newServer(names)
 	if err == nil {
 		err = p.serveListeners(command.Context(), server)
 	}
@@ -107,14 +110,34 @@ func (p *gatewayProcess) loadReloadableFiles() error {
 	return nil
 }
 
-func (p *gatewayProcess) newServer(names *index.Index, storeClient *client.Client) (*protocol.Server, error) {
+// reloadSecrets changes nothing unless it can read every file.
+func (p *gatewayProcess) reloadSecrets(server *protocol.Server) error {
+	token, tokenErr := p.settings.ReadSecret(secrets.GatewayTokensFile)
+	rootSecret, rootErr := p.settings.ReadSecret(settings.RootSecretFile)
+	if err := errors.Join(tokenErr, rootErr); err != nil {
+		return err
+	}
+	if err := p.loadReloadableFiles(); err != nil {
+		return err
+	}
+	return errors.Join(p.storeClient.SetToken(token), server.SetRootSecret(rootSecret))
+}
+
+func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error) {
 	rootSecret, err := p.settings.ReadSecret(settings.RootSecretFile)
 	if err != nil {
 		return nil, err
 	}
 	options := protocol.Options{
-		Index:          names,
-		Extents:        extents.NewStore(storeClient, p.settings.ExtentBytes, p.logger),
+		Index: names,
+		Extents: extents.NewStore(extents.Options{
+			Client:      p.storeClient,
+			ExtentBytes: p.settings.ExtentBytes,
+			SpoolBytes:  p.settings.SpoolBytes,
+			CacheBytes:  p.settings.VideoCacheBytes,
+			Logger:      p.logger,
+			Registerer:  p.registry,
+		}),
 		RootAccessKey:  p.settings.RootAccessKey,
 		RootSecret:     rootSecret,
 		MinPartBytes:   p.settings.MinPartBytes,
@@ -156,15 +179,17 @@ func (p *gatewayProcess) serveListeners(ctx context.Context, server *protocol.Se
 		case err := <-failures:
 			return err
 		case <-ctx.Done():
-			if err := server.Shutdown(10 * time.Second); err != nil {
+			server.StartDrain()
+			time.Sleep(p.settings.DrainPeriod.Duration)
+			if err := server.Shutdown(p.settings.ShutdownTimeout.Duration); err != nil {
 				p.logger.Warn("aborted the requests still in progress", "error", err)
 			}
 			return nil
 		case <-p.hangups:
-			if err := p.loadReloadableFiles(); err != nil {
+			if err := p.reloadSecrets(server); err != nil {
 				p.logger.Error("reload failed; the previous files stay in use", "error", err)
 			} else {
-				p.logger.Info("reloaded the certificate and the keys of read URLs")
+				p.logger.Info("reloaded the certificate and the secrets")
 			}
 		}
 	}

@@ -3,8 +3,8 @@ package access
 import (
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -71,42 +71,49 @@ func PrepareMatch(keyOrPattern string) string {
 	return strings.ReplaceAll(keyOrPattern, "*", "?")
 }
 
+// selectedStatement has arrays, which are the form that the library parses fastest.
 type selectedStatement struct {
-	Effect, Principal, Action, Resource json.RawMessage
-	Condition                           json.RawMessage `json:",omitempty"`
+	Effect    auth.BucketPolicyAccessType
+	Principal []string
+	Action    []auth.Action
+	Resource  []string
+	Condition json.RawMessage `json:",omitempty"`
 }
 
 // SelectStatements returns the policy that the library evaluates, with PrepareMatch, for an access key, or with "",
-// for an anonymous request. It lacks the statements that cannot apply.
-func SelectStatements(policy []byte, accessKeyID string) ([]byte, error) {
-	var document struct {
-		Version   string `json:",omitempty"`
-		Statement []selectedStatement
-	}
+// for an anonymous request. action is the only one that the request needs, or "" if that is unknown.
+// The result lacks the statements that cannot apply.
+func SelectStatements(policy []byte, accessKeyID string, action auth.Action) ([]byte, error) {
 	var parsed auth.BucketPolicy
-	if err := errors.Join(json.Unmarshal(policy, &document), json.Unmarshal(policy, &parsed)); err != nil {
+	if err := json.Unmarshal(policy, &parsed); err != nil {
 		return nil, fmt.Errorf("parse the stored policy: %w", err)
 	}
 	selection := []selectedStatement{}
-	for statementIndex, element := range parsed.Statement {
+	for _, element := range parsed.Statement {
 		_, namesKey := element.Principals[accessKeyID]
 		_, namesEveryone := element.Principals["*"]
-		if namesKey || namesEveryone {
-			selected := document.Statement[statementIndex]
-			selected.Resource = markPatterns(element.Resources)
-			selection = append(selection, selected)
+		if !namesKey && !namesEveryone || action != "" && !element.Actions.FindMatch(action) {
+			continue
 		}
+		selected := selectedStatement{
+			Effect:    element.Effect,
+			Principal: slices.Collect(maps.Keys(element.Principals)),
+			Action:    []auth.Action{action},
+			Resource:  markPatterns(element.Resources),
+			Condition: element.Condition,
+		}
+		if action == "" {
+			selected.Action = slices.Collect(maps.Keys(element.Actions))
+		}
+		selection = append(selection, selected)
 	}
-	document.Statement = selection
-	return json.Marshal(document)
+	return json.Marshal(map[string]any{"Version": parsed.Version, "Statement": selection})
 }
 
-func markPatterns(resources auth.Resources) json.RawMessage {
-	var markedResources []string
+func markPatterns(resources auth.Resources) (markedResources []string) {
 	for resource := range resources {
 		marked := strings.Replace(resource, "/", "/"+patternMarker, 1)
 		markedResources = append(markedResources, auth.ResourceArnPrefix+marked)
 	}
-	encoded, _ := json.Marshal(markedResources) // It cannot fail for strings.
-	return encoded
+	return markedResources
 }

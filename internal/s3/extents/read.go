@@ -1,8 +1,8 @@
 package extents
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -30,14 +30,8 @@ type Reader struct {
 	offset        int64
 	unopenedBytes int64
 
-	current openedExtent
-	next    chan openedExtent // nil unless the next extent is being opened
-}
-
-type openedExtent struct {
-	body        io.ReadCloser // nil if err is set
-	unreadBytes int64
-	err         error
+	current extentReader
+	next    chan extentReader // nil unless the next extent is being opened
 }
 
 // OpenRange returns once the first chunk of the range is verified. The range must be within extents.
@@ -58,92 +52,85 @@ func (s *Store) OpenRange(extents []index.Extent, offset, length int64) (*Reader
 	}
 	timer := time.AfterFunc(firstChunkTimeout, r.cancel)
 	defer timer.Stop()
-	if err := r.advanceExtent(); err != nil {
+	if err := r.fillBuffer(); err != nil {
 		_ = r.Close() // Close never fails.
 		return nil, err
 	}
 	return r, nil
 }
 
-// takeExtent removes the range's part within its first extent from the unopened range, and returns a function
-// that opens that part on any goroutine.
-func (r *Reader) takeExtent() func() openedExtent {
+// takeExtent removes the range's part within its first extent from the unopened range.
+func (r *Reader) takeExtent() extentReader {
 	for r.offset >= r.extents[0].SizeBytes {
 		r.offset -= r.extents[0].SizeBytes
 		r.extents = r.extents[1:]
 	}
-	extent := r.extents[0]
-	offset := r.offset
-	length := min(r.unopenedBytes, extent.SizeBytes-offset)
+	length := min(r.unopenedBytes, r.extents[0].SizeBytes-r.offset)
+	taken := extentReader{store: r.store, ctx: r.ctx, extent: r.extents[0], offset: r.offset, end: r.offset + length}
 	r.offset += length
 	r.unopenedBytes -= length
-	return func() openedExtent {
-		if extent.VideoID == "" {
-			return openedExtent{
-				body:        io.NopCloser(bytes.NewReader(extent.Inline[offset : offset+length])),
-				unreadBytes: length,
-			}
-		}
-		body, err := r.store.client.OpenRange(r.ctx, extent.VideoID, offset, length)
-		if err != nil {
-			return openedExtent{err: err}
-		}
-		return openedExtent{body: body, unreadBytes: length}
-	}
+	return taken
 }
 
-// advanceExtent gives current unread bytes, or returns the error that ends the stream.
-func (r *Reader) advanceExtent() error {
-	if r.current.unreadBytes > 0 || r.current.err != nil {
-		return r.current.err
+// fillBuffer gives current unread bytes, or returns the error that ends the stream.
+func (r *Reader) fillBuffer() error {
+	switch current := &r.current; {
+	case len(current.unread) > 0 || current.err != nil:
+		return current.err
+	case current.offset < current.end:
+		current.loadChunk()
+	default:
+		r.advanceExtent()
 	}
-	r.current.closeBody()
+	if r.current.err == nil && r.current.end-r.current.offset <= readAheadBytes && r.next == nil && r.unopenedBytes > 0 {
+		r.next = make(chan extentReader, 1)
+		go func(extent extentReader, next chan<- extentReader) {
+			extent.loadFirstChunk()
+			next <- extent
+		}(r.takeExtent(), r.next)
+	}
+	return r.current.err
+}
+
+func (r *Reader) advanceExtent() {
+	r.current.closeStream()
 	switch {
 	case r.next != nil:
 		r.current = <-r.next
 		r.next = nil
 	case r.unopenedBytes > 0:
-		r.current = r.takeExtent()()
+		r.current = r.takeExtent()
+		r.current.loadFirstChunk()
 	default:
-		r.current = openedExtent{err: io.EOF}
-	}
-	return r.current.err
-}
-
-// recordProgress counts bytes of the current extent as read, and opens the next extent once that is due.
-func (r *Reader) recordProgress(byteCount int) {
-	r.current.unreadBytes -= int64(byteCount)
-	if r.current.unreadBytes <= readAheadBytes && r.next == nil && r.unopenedBytes > 0 {
-		openExtent := r.takeExtent()
-		next := make(chan openedExtent, 1)
-		r.next = next
-		go func() { next <- openExtent() }()
+		r.current = extentReader{err: io.EOF}
 	}
 }
 
 // Read implements io.Reader.
 func (r *Reader) Read(buffer []byte) (int, error) {
-	if err := r.advanceExtent(); err != nil {
+	if err := r.fillBuffer(); err != nil {
 		return 0, err
 	}
-	byteCount, err := r.current.body.Read(buffer) // Neither kind of body returns io.EOF together with bytes.
-	r.recordProgress(byteCount)
-	return byteCount, err
+	byteCount := copy(buffer, r.current.unread)
+	r.current.unread = r.current.unread[byteCount:]
+	return byteCount, nil
 }
 
 // WriteTo implements io.WriterTo, which saves a copy of every byte.
 func (r *Reader) WriteTo(destination io.Writer) (totalBytes int64, err error) {
-	for r.current.unreadBytes > 0 || r.next != nil || r.unopenedBytes > 0 {
-		if err := r.advanceExtent(); err != nil {
+	for {
+		if err := r.fillBuffer(); errors.Is(err, io.EOF) {
+			return totalBytes, nil
+		} else if err != nil {
 			return totalBytes, err
 		}
-		byteCount, err := io.Copy(progressWriter{r, destination}, r.current.body)
-		totalBytes += byteCount
+		byteCount, err := destination.Write(r.current.unread)
+		r.current.unread = r.current.unread[byteCount:]
+		totalBytes += int64(byteCount)
 		if err != nil {
 			return totalBytes, err
 		}
 	}
-	return totalBytes, nil
 }
 
 // SupportsBodyWriteTo makes fasthttp use WriteTo.
@@ -151,11 +138,12 @@ func (r *Reader) SupportsBodyWriteTo() bool { return true }
 
 // Close stops the transfer. It is idempotent and always returns nil.
 func (r *Reader) Close() error {
-	r.current.closeBody()
-	r.current = openedExtent{err: io.ErrClosedPipe}
+	r.current.closeStream()
+	r.current = extentReader{err: io.ErrClosedPipe}
 	r.cancel()
 	if r.next != nil {
-		(<-r.next).closeBody()
+		next := <-r.next
+		next.closeStream()
 		r.next = nil
 	}
 	if r.isCounted {
@@ -163,20 +151,4 @@ func (r *Reader) Close() error {
 		r.isCounted = false
 	}
 	return nil
-}
-
-func (e openedExtent) closeBody() {
-	if e.body != nil {
-		_ = e.body.Close() // Neither kind of body fails to close.
-	}
-}
-
-type progressWriter struct {
-	reader      *Reader
-	destination io.Writer
-}
-
-func (w progressWriter) Write(chunk []byte) (int, error) {
-	w.reader.recordProgress(len(chunk))
-	return w.destination.Write(chunk)
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -31,24 +33,55 @@ var ErrBusy = errors.New("too many transfers are in progress")
 
 // Store reads and writes extents in a cluster. It is safe for concurrent use.
 type Store struct {
-	client      *client.Client
-	extentBytes int64
-	logger      *slog.Logger
-	uploads     *semaphore.Weighted
-	downloads   *semaphore.Weighted
-	buffers     sync.Pool // of *[bufferBytes]byte
+	client       *client.Client
+	extentBytes  int64
+	logger       *slog.Logger
+	uploads      *semaphore.Weighted
+	downloads    *semaphore.Weighted
+	buffers      sync.Pool // of *[bufferBytes]byte
+	spoolBudget  *semaphore.Weighted
+	cache        chunkCache
+	cachedBytes  prometheus.Counter
+	fetchedBytes prometheus.Counter
 }
 
-// NewStore returns a Store that writes extents of at most extentBytes, which is at least 1 MiB.
-func NewStore(storeClient *client.Client, extentBytes int64, logger *slog.Logger) *Store {
-	return &Store{
-		client:      storeClient,
-		extentBytes: extentBytes,
-		logger:      logger,
-		uploads:     semaphore.NewWeighted(maxUploadCount),
-		downloads:   semaphore.NewWeighted(maxDownloadCount),
-		buffers:     sync.Pool{New: func() any { return new([bufferBytes]byte) }},
+// Options configure a Store.
+type Options struct {
+	Client *client.Client
+	// ExtentBytes is the largest size of a new extent, and at least 1 MiB.
+	ExtentBytes int64
+	// CacheBytes is the memory for the chunks of popular videos. It may be 0.
+	CacheBytes int64
+	// SpoolBytes bounds the temporary files from which failed uploads are repeated. It may be 0.
+	SpoolBytes int64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// NewStore registers the metrics of the Store that it returns.
+func NewStore(options Options) *Store {
+	factory := promauto.With(options.Registerer)
+	readBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "coralreel_s3_chunk_bytes_total",
+		Help: "Bytes of the chunks that reads took from the gateway's cache, or from nodes.",
+	}, []string{"source"})
+	s := &Store{
+		client:       options.Client,
+		extentBytes:  options.ExtentBytes,
+		logger:       options.Logger,
+		uploads:      semaphore.NewWeighted(maxUploadCount),
+		downloads:    semaphore.NewWeighted(maxDownloadCount),
+		buffers:      sync.Pool{New: func() any { return new([bufferBytes]byte) }},
+		spoolBudget:  semaphore.NewWeighted(options.SpoolBytes),
+		cache:        chunkCache{capacityBytes: options.CacheBytes, chunks: map[chunkKey]cachedChunk{}},
+		cachedBytes:  readBytes.WithLabelValues("cache"),
+		fetchedBytes: readBytes.WithLabelValues("node"),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_s3_video_cache_bytes",
+		Help: "Bytes in the gateway's cache of chunks.",
+	}, s.cache.getUsedBytes)
+	return s
 }
 
 // DeleteVideos deletes extents that were never submitted to the index. After a failure, fsck finds them.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// bufferBytes is the size below which an extent is buffered, so that the client can repeat it on another node.
+	// bufferBytes is the size below which an extent is buffered in memory instead of streamed.
 	bufferBytes = 1 << 20
 	// pipelinedExtentCount lets an extent stream while its predecessors wait for their fsyncs or their demotion.
 	pipelinedExtentCount = 3
@@ -91,37 +92,61 @@ func (w *bodyWriter) writeExtent() error {
 	case bufferedBytes <= index.MaxInlineBytes && len(w.extents) == 0:
 		w.extents = append(w.extents, &index.Extent{SizeBytes: int64(bufferedBytes), Inline: bytes.Clone(buffered)})
 	default:
-		w.startUpload(bytes.NewReader(buffered))
+		w.startUpload(func() (client.Video, error) { return w.store.uploadVideo(bytes.NewReader(buffered)) })
 	}
 	return nil
 }
 
 // streamExtent uploads the full buffer, followed by the body up to the size of an extent.
 func (w *bodyWriter) streamExtent() error {
-	source, sink := io.Pipe()
-	stopWatching := context.AfterFunc(w.ctx, func() { source.CloseWithError(context.Cause(w.ctx)) })
+	pipe := newSpooledPipe(w.store.spoolBudget)
+	stopWatching := context.AfterFunc(w.ctx, func() { pipe.source.CloseWithError(context.Cause(w.ctx)) })
 	defer stopWatching()
-	w.startUpload(source)
-	_, err := sink.Write(w.buffer)
+	written := make(chan struct{})
+	defer close(written)
+	w.startUpload(func() (client.Video, error) {
+		video, err := w.store.uploadStream(pipe)
+		pipe.source.CloseWithError(err)
+		<-written
+		pipe.deleteCopy()
+		return video, err
+	})
+	_, err := pipe.Write(w.buffer)
 	for remainingBytes := w.store.extentBytes - bufferBytes; err == nil && remainingBytes > 0 && !w.isAtEOF; {
 		var byteCount int
 		byteCount, err = w.readBody(w.buffer[:min(remainingBytes, videoid.ChunkBytes)])
 		remainingBytes -= int64(byteCount)
 		if err == nil {
-			_, err = sink.Write(w.buffer[:byteCount])
+			_, err = pipe.Write(w.buffer[:byteCount])
 		}
 	}
-	sink.CloseWithError(err) // An error aborts the upload, so the node publishes nothing.
+	pipe.sink.CloseWithError(err) // An error aborts the upload, so the node publishes nothing.
 	return err
 }
 
-func (w *bodyWriter) startUpload(source io.Reader) {
+// uploadVideo cannot be canceled, because that could lose the ID of a video that is already durable.
+func (s *Store) uploadVideo(source io.Reader) (client.Video, error) {
+	return s.client.Upload(context.Background(), source, client.UploadOptions{ContentType: videoid.ContentTypeS3Extent})
+}
+
+// uploadStream repeats an upload that fails after its first byte. Before that, the client tries other nodes itself.
+func (s *Store) uploadStream(pipe *spooledPipe) (client.Video, error) {
+	video, err := s.uploadVideo(pipe)
+	if !errors.Is(err, client.ErrUnavailable) || !pipe.hasStarted.Load() {
+		return video, err
+	}
+	extent, copyErr := pipe.waitForCopy()
+	if copyErr != nil {
+		return video, fmt.Errorf("%w; repeat the upload: %w", err, copyErr)
+	}
+	return s.uploadVideo(extent)
+}
+
+func (w *bodyWriter) startUpload(uploadExtent func() (client.Video, error)) {
 	extent := &index.Extent{}
 	w.extents = append(w.extents, extent)
 	w.uploads.Go(func() error {
-		// Cancellation could lose the ID of a video that is already durable.
-		options := client.UploadOptions{ContentType: videoid.ContentTypeS3Extent}
-		video, err := w.store.client.Upload(context.Background(), source, options)
+		video, err := uploadExtent()
 		if err != nil {
 			return err
 		}

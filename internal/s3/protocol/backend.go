@@ -32,6 +32,7 @@ type objectBackend struct {
 type policySelector struct {
 	bucket    *index.Bucket
 	accessKey string
+	action    auth.Action
 }
 
 func newObjectBackend(options Options) *objectBackend {

@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -140,10 +141,11 @@ func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byt
 	if len(bucket.Policy) == 0 || isPolicyQuery(getRequest(ctx)) {
 		return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
 	}
-	key := policySelector{bucket, strings.Clone(getAccessKey(ctx))}
+	action, _ := ctx.Value(onlyActionKey{}).(auth.Action)
+	key := policySelector{bucket, strings.Clone(getAccessKey(ctx)), action}
 	policy, isCached := b.selectedPolicies.Get(key)
 	if !isCached {
-		policy, err = access.SelectStatements(bucket.Policy, key.accessKey)
+		policy, err = access.SelectStatements(bucket.Policy, key.accessKey, action)
 		if err != nil {
 			return nil, b.convertError(err)
 		}

@@ -76,11 +76,14 @@ func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
 	f.requireSuccess(err)
 	t.Cleanup(func() { f.requireSuccess(f.names.Close()) })
 	server, err := NewServer(Options{
-		Index:          f.names,
-		Extents:        extents.NewStore(storeClient, testExtentBytes, logger),
+		Index: f.names,
+		Extents: extents.NewStore(extents.Options{
+			Client: storeClient, ExtentBytes: testExtentBytes, CacheBytes: 64 << 20, SpoolBytes: 8 << 20,
+			Logger: logger, Registerer: f.registry,
+		}),
 		RootAccessKey:  "root",
 		RootSecret:     rootSecret,
-		MinPartBytes:   settings.DefaultMinPartBytes,
+		MinPartBytes:   settings.AmazonMinPartBytes,
 		MaxConnections: 1000,
 		GetReadURLKey:  func() string { return testReadURLKey },
 		Logger:         logger,

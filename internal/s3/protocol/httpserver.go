@@ -17,6 +17,9 @@ import (
 	"github.com/versity/versitygw/s3err"
 )
 
+// writeBufferBytes lets one system call send the header and the body of a small object.
+const writeBufferBytes = 32 << 10
+
 // getApp returns the router of api. The library has no option for the timeouts, buffers and error handler of its HTTP
 // server, and no accessor. If a release renames the field, NewServer panics in every test.
 func getApp(api *s3api.S3ApiServer) *fiber.App {
@@ -24,14 +27,14 @@ func getApp(api *s3api.S3ApiServer) *fiber.App {
 	return reflect.NewAt(field.Type().Elem(), field.UnsafePointer()).Interface().(*fiber.App)
 }
 
-func (s *Server) configureHTTP(app *fiber.App) {
-	routeRequest := app.Handler()
-	s.http = app.Server()
+func (s *Server) configureHTTP(server *fasthttp.Server) {
+	s.http = server
+	s.http.WriteBufferSize = writeBufferBytes
 	s.http.CloseOnShutdown = true
 	s.http.Handler = func(request *fasthttp.RequestCtx) {
 		// ReadTimeout bounds the header and the body's first 8 KiB. The rest has only the idle timeout.
 		getConnection(request).hasReadDeadline.Store(false)
-		routeRequest(request)
+		s.router.Load().serveRequest(request)
 		if s.isDraining.Load() {
 			request.SetConnectionClose()
 		}

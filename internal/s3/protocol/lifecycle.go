@@ -65,7 +65,7 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	for _, checkRequest := range []fiber.Handler{
-		middlewares.VerifyV4Signature(s.root, s.accounts, Region, false, true, false),
+		middlewares.VerifyV4Signature(s.router.Load().root, s.accounts, Region, false, true, false),
 		middlewares.ReadRequestBody(middlewares.AdminBodyLimit),
 		middlewares.VerifyChecksums(false, c.Method() == http.MethodPut, false),
 	} {
@@ -73,7 +73,7 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 			return err
 		}
 	}
-	if getAccessKey(c.RequestCtx()) != s.root.Access {
+	if getAccessKey(c.RequestCtx()) != s.backend.RootAccessKey {
 		return s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	if err := s.backend.validateExpectedOwner(c.RequestCtx()); err != nil {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"strconv"
 
@@ -50,8 +51,8 @@ func (b *objectBackend) findActiveUpload(ctx context.Context, name index.UploadN
 		return nil, err
 	}
 	upload, err := b.Index.GetUpload(indexContext, name)
-	if err == nil && upload.Completion != nil {
-		err = index.ErrNoSuchUpload
+	if errors.Is(err, index.ErrNoSuchUpload) || err == nil && upload.Completion != nil {
+		err = s3err.GetNoSuchUploadErr(name.UploadID)
 	}
 	return upload, b.convertError(err)
 }

@@ -290,9 +290,11 @@ func TestCopySharesExtents(t *testing.T) {
 
 func TestFailuresOfTheStore(t *testing.T) {
 	f := startFixture(t)
-	var extentCount atomic.Int32
+	var extentCount, failureCount atomic.Int32
+	failureCount.Store(4) // The stream, and the three attempts to repeat it.
 	f.cluster.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.Header.Get("Content-Type") == videoid.ContentTypeS3Extent && extentCount.Add(1) == 2 {
+		if request.Header.Get("Content-Type") == videoid.ContentTypeS3Extent && extentCount.Add(1) >= 2 &&
+			failureCount.Add(-1) >= 0 {
 			_, _ = io.CopyN(io.Discard, request.Body, 1000)
 			panic(http.ErrAbortHandler)
 		}
@@ -303,7 +305,7 @@ func TestFailuresOfTheStore(t *testing.T) {
 		t.Fatal("an upload succeeded without its second extent")
 	}
 	f.expectNothingStored()
-	extentCount.Store(1)
+	failureCount.Store(1)
 	f.putObject(newPut("buffered", content[:500_000])) // This one is repeated on the other node.
 
 	f.putObject(newPut("clip", content))

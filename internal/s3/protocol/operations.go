@@ -21,16 +21,28 @@ type operation struct {
 	isRead bool
 }
 
-// namePatterns has names, and prefixes that end in "*".
-type namePatterns []string
-
-func (patterns namePatterns) containsName(name string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool { return matchesName(pattern, name) })
+// namePatterns is a set of names and of prefixes.
+type namePatterns struct {
+	names    map[string]bool
+	prefixes []string
 }
 
-func matchesName(pattern, name string) bool {
-	prefix, isPrefix := strings.CutSuffix(pattern, "*")
-	return name == pattern || isPrefix && strings.HasPrefix(name, prefix)
+// parsePatterns splits text at white space. A prefix ends in "*".
+func parsePatterns(text string) namePatterns {
+	patterns := namePatterns{names: map[string]bool{}}
+	for pattern := range strings.FieldsSeq(text) {
+		if prefix, isPrefix := strings.CutSuffix(pattern, "*"); isPrefix {
+			patterns.prefixes = append(patterns.prefixes, prefix)
+		} else {
+			patterns.names[pattern] = true
+		}
+	}
+	return patterns
+}
+
+func (patterns namePatterns) containsName(name string) bool {
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+	return patterns.names[name] || slices.ContainsFunc(patterns.prefixes, isPrefix)
 }
 
 const (
@@ -73,27 +85,27 @@ var (
 
 var (
 	// commonParameters apply to every operation. No bucket charges its requesters.
-	commonParameters = namePatterns(strings.Fields(`x-amz-algorithm x-amz-credential x-amz-date x-amz-expires
+	commonParameters = parsePatterns(`x-amz-algorithm x-amz-credential x-amz-date x-amz-expires
 		x-amz-signature x-amz-signedheaders x-amz-content-sha256 x-amz-expected-bucket-owner x-amz-request-payer
-		x-amz-security-token x-amz-te x-amz-user-agent`))
+		x-amz-security-token x-amz-te x-amz-user-agent`)
 	// subresources select another operation than the read that the library has chosen.
-	subresources = namePatterns(strings.Fields(`abac accelerate acl analytics annotation* attributes cors
+	subresources = parsePatterns(`abac accelerate acl analytics annotation* attributes cors
 		default-storage-class delete encryption intelligent-tiering inventory legal-hold lifecycle location logging
 		metadataAnnotationTable metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics
 		notification object-lock ownershipControls part partNumber policy policyStatus publicAccessBlock renameObject
 		replication requestPayment restore retention select session tagging torrent uploadId uploads versionId
-		versioning versions website`))
+		versioning versions website`)
 	// guardedHeaders are refused unless the operation lists them. restrictedOptions has those that none applies.
-	guardedHeaders = namePatterns(strings.Fields(conditionHeaders + digestHeaders + "if-unmodified-since digest"))
+	guardedHeaders = parsePatterns(conditionHeaders + digestHeaders + "if-unmodified-since digest")
 )
 
 func newRead(parameters, headers string) operation {
 	// A complete response is always a correct answer to If-None-Match.
-	return operation{strings.Fields(parameters), strings.Fields(headers + " if-none-match"), true}
+	return operation{parsePatterns(parameters), parsePatterns(headers + " if-none-match"), true}
 }
 
 func newChange(parameters, headers string) operation {
-	return operation{strings.Fields(parameters), strings.Fields(headers), false}
+	return operation{parsePatterns(parameters), parsePatterns(headers), false}
 }
 
 // validateRequest returns NotImplemented if the request has a query parameter or a header that o would ignore.

@@ -193,3 +193,10 @@ func TestDenyAppliesToEveryFormOfARequest(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSuchUploadNamesTheUpload(t *testing.T) {
+	f := startFixture(t)
+	f.allowAnonymousAccess()
+	actual := f.sendRequest(http.MethodPut, "/videos/clip?partNumber=1&uploadId=absent", "")
+	f.expectReply(actual, http.StatusNotFound, "<UploadId>absent</UploadId>")
+}

@@ -141,7 +141,8 @@ func validateKey(key string) error {
 
 func isOptionAllowed(name, value string) bool {
 	for _, option := range restrictedOptions {
-		if matchesName(option.name, name) {
+		prefix, isPrefix := strings.CutSuffix(option.name, "*")
+		if name == option.name || isPrefix && strings.HasPrefix(name, prefix) {
 			isEqual := func(allowedValue string) bool { return strings.EqualFold(allowedValue, value) }
 			return value == "" || slices.ContainsFunc(option.allowedValues, isEqual)
 		}

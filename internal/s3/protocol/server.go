@@ -57,7 +57,7 @@ type Server struct {
 	http     *fasthttp.Server
 	backend  *objectBackend
 	accounts auth.IAMService
-	root     middlewares.RootUserConfig
+	router   atomic.Pointer[router]
 	metrics  *requestMetrics
 	// idleTimeout bounds each read from a connection, and the whole header of a request.
 	idleTimeout time.Duration
@@ -69,11 +69,33 @@ func NewServer(options Options) (*Server, error) {
 	s := &Server{
 		backend:     newObjectBackend(options),
 		accounts:    access.Accounts{Index: options.Index, RootAccessKey: options.RootAccessKey},
-		root:        middlewares.RootUserConfig{Access: options.RootAccessKey, Secret: options.RootSecret},
 		metrics:     newRequestMetrics(options.Registerer),
 		idleTimeout: defaultIdleTimeout,
 	}
-	api, err := s3api.New(s.backend, s.root, Region, s.accounts, nil, nil, nil, s.metrics,
+	app, err := s.replaceRouter(options.RootSecret)
+	if err != nil {
+		return nil, err
+	}
+	s.configureHTTP(app.Server())
+	return s, nil
+}
+
+// router is an instance of the library, whose root key cannot change.
+type router struct {
+	root         middlewares.RootUserConfig
+	serveRequest fasthttp.RequestHandler
+}
+
+// SetRootSecret applies to later requests, on every connection.
+func (s *Server) SetRootSecret(secret string) error {
+	_, err := s.replaceRouter(secret)
+	return err
+}
+
+func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
+	options := s.backend.Options
+	root := middlewares.RootUserConfig{Access: options.RootAccessKey, Secret: rootSecret}
+	api, err := s3api.New(s.backend, root, Region, s.accounts, nil, nil, nil, s.metrics,
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
 		s3api.WithAllowAnyRegion(),
@@ -84,8 +106,10 @@ func NewServer(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.configureHTTP(getApp(api))
-	return s, nil
+	app := getApp(api)
+	addGetObjectShortcut(app)
+	s.router.Store(&router{root, app.Handler()})
+	return app, nil
 }
 
 // serveRequest wraps every request. The body of a download is sent after it returns.

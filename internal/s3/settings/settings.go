@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// DefaultMinPartBytes is S3's limit, and the highest value of Settings.MinPartBytes.
-	DefaultMinPartBytes = 5 << 20
-	lowestMinPartBytes  = 1 << 20
+	// AmazonMinPartBytes is S3's limit, and the highest value of Settings.MinPartBytes.
+	AmazonMinPartBytes = 5 << 20
+	lowestMinPartBytes = 1 << 20
 )
 
 var accessKeyPattern = regexp.MustCompile(`^[\w.-]{3,128}$`)
@@ -52,9 +52,15 @@ type Settings struct {
 	// IsPlaintext permits a ListenAddress other than loopback without TLS.
 	IsPlaintext    bool `toml:"plaintext"`
 	MaxConnections int  `toml:"max_connections"`
+	// After SIGTERM, the health check fails for DrainPeriod. Requests then have ShutdownTimeout to end.
+	DrainPeriod     Duration `toml:"drain_period"`
+	ShutdownTimeout Duration `toml:"shutdown_timeout"`
 
 	MinPartBytes int64 `toml:"min_part_bytes"`
 	ExtentBytes  int64 `toml:"extent_bytes"`
+	// SpoolBytes and VideoCacheBytes may be 0.
+	SpoolBytes      int64 `toml:"spool_bytes"`
+	VideoCacheBytes int64 `toml:"video_cache_bytes"`
 	// Zero selects the default of package index.
 	CacheBytes      int      `toml:"cache_bytes"`
 	CollectionDelay Duration `toml:"collection_delay"`
@@ -70,8 +76,12 @@ func Load(path string) (*Settings, error) {
 		ListenAddress:        "127.0.0.1:7480",
 		MetricsListenAddress: "127.0.0.1:7481",
 		MaxConnections:       10_000,
-		MinPartBytes:         DefaultMinPartBytes,
+		MinPartBytes:         lowestMinPartBytes,
 		ExtentBytes:          64 << 20,
+		SpoolBytes:           2 << 30,
+		VideoCacheBytes:      256 << 20,
+		DrainPeriod:          Duration{3 * time.Second},
+		ShutdownTimeout:      Duration{20 * time.Second},
 	}
 	err := config.DecodeFile(path, s)
 	if err := cmp.Or(err, s.validateValues()); err != nil {
@@ -107,17 +117,19 @@ func (s *Settings) validateValues() error {
 			"root_access_key=%q must have 3 to 128 letters, digits, dots, hyphens or underscores",
 			s.RootAccessKey,
 		)
-	case s.MinPartBytes < lowestMinPartBytes || s.MinPartBytes > DefaultMinPartBytes:
+	case s.MinPartBytes < lowestMinPartBytes || s.MinPartBytes > AmazonMinPartBytes:
 		return fmt.Errorf(
 			"min_part_bytes=%d is outside %d to %d",
 			s.MinPartBytes,
 			lowestMinPartBytes,
-			DefaultMinPartBytes,
+			AmazonMinPartBytes,
 		)
 	case s.ExtentBytes < lowestMinPartBytes:
 		return fmt.Errorf("extent_bytes=%d is below %d", s.ExtentBytes, lowestMinPartBytes)
 	case s.MaxConnections < 1:
 		return fmt.Errorf("max_connections=%d is not positive", s.MaxConnections)
+	case s.VideoCacheBytes < 0 || s.SpoolBytes < 0:
+		return fmt.Errorf("video_cache_bytes=%d or spool_bytes=%d is negative", s.VideoCacheBytes, s.SpoolBytes)
 	case s.CacheBytes < 0:
 		return fmt.Errorf("cache_bytes=%d is negative", s.CacheBytes)
 	default:

@@ -98,6 +98,10 @@ func mergeS3Options(stored *s3Manifest, options S3Options) (*s3Manifest, error) 
 		"extent_bytes",
 		"max_connections",
 		"min_part_bytes",
+		"video_cache_bytes",
+		"spool_bytes",
+		"drain_period",
+		"shutdown_timeout",
 		"standby_database",
 	}
 	for _, setting := range options.Settings {
@@ -179,6 +183,7 @@ func (m *manifest) buildGatewayConfig(gateway *process) map[string]any {
 		"root_access_key":        s3RootAccessKey,
 		"listen_address":         gateway.getAddress(nodePublicOffset),
 		"metrics_listen_address": gateway.getAddress(nodeAdminOffset),
+		"drain_period":           "1ms", // A gateway must stop before its nodes do.
 	}
 	for key, text := range m.S3.Settings {
 		values[key] = text

@@ -1,0 +1,131 @@
+package extents
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/s3/index"
+)
+
+// mockNode is a transport without sockets, so that tests run on a simulated clock.
+type mockNode struct {
+	*testing.T
+	store     *Store
+	contents  map[string][]byte
+	readCount atomic.Int64
+}
+
+func runWithNode(t *testing.T, cacheBytes int64, runTest func(*mockNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &mockNode{T: t, contents: map[string][]byte{}}
+		storeClient, err := client.New(client.Options{Endpoints: []string{"http://node.invalid"}, Transport: node})
+		if err != nil {
+			t.Fatal(err)
+		}
+		node.store = NewStore(Options{Client: storeClient, CacheBytes: cacheBytes})
+		runTest(node)
+	})
+}
+
+func (n *mockNode) RoundTrip(request *http.Request) (*http.Response, error) {
+	id, isManifest := strings.CutSuffix(strings.TrimPrefix(request.URL.Path, "/v1/videos/"), "/manifest")
+	recorder := httptest.NewRecorder()
+	switch content := n.contents[id]; {
+	case content == nil:
+		recorder.WriteHeader(http.StatusGone)
+	case isManifest:
+		manifest, _ := videoid.ComputeManifest(content)
+		recorder.Body.Write(manifest)
+	default:
+		n.readCount.Add(1)
+		http.ServeContent(recorder, request, "", time.Time{}, bytes.NewReader(content))
+	}
+	return recorder.Result(), nil
+}
+
+func (n *mockNode) addExtent(sizeBytes int) index.Extent {
+	id, content := videotest.GenerateVideo(uint64(len(n.contents)), 0, sizeBytes)
+	n.contents[id.String()] = content
+	return index.Extent{VideoID: id.String(), SizeBytes: int64(sizeBytes)}
+}
+
+func (n *mockNode) checkRange(offset, length int64, extents ...index.Extent) {
+	var content []byte
+	for _, extent := range extents {
+		content = append(content, n.contents[extent.VideoID]...)
+	}
+	reader, err := n.store.OpenRange(extents, offset, length)
+	if err != nil {
+		n.Fatal(err)
+	}
+	defer reader.Close()
+	if actual, err := io.ReadAll(reader); err != nil || !bytes.Equal(actual, content[offset:][:length]) {
+		n.Fatalf("offset=%d length=%d: wrong content, err=%v", offset, length, err)
+	}
+}
+
+func TestRangesEqualTheContentInEveryStateOfTheCache(t *testing.T) {
+	const capacityBytes = 1 << 20
+	runWithNode(t, capacityBytes, func(n *mockNode) {
+		extents := []index.Extent{n.addExtent(700_000), n.addExtent(5000), n.addExtent(2 * videoid.ChunkBytes)}
+		const sizeBytes = 705_000 + 2*videoid.ChunkBytes
+		random := rand.New(rand.NewPCG(1, 2))
+		peakBytes := 0.0
+		for range 200 {
+			offset := random.Int64N(sizeBytes)
+			n.checkRange(offset, 1+random.Int64N(sizeBytes-offset), extents...)
+			peakBytes = max(peakBytes, n.store.cache.getUsedBytes())
+			time.Sleep(chunkLifetime / 30)
+		}
+		time.Sleep(chunkLifetime)
+		if finalBytes := n.store.cache.getUsedBytes(); peakBytes == 0 || peakBytes > capacityBytes || finalBytes != 0 {
+			n.Errorf("peakBytes=%.0f finalBytes=%.0f", peakBytes, finalBytes)
+		}
+	})
+}
+
+func TestRarelyReadVideosAreNotCached(t *testing.T) {
+	runWithNode(t, 64<<20, func(n *mockNode) {
+		extent := n.addExtent(1 << 20)
+		for range 3 {
+			time.Sleep(2 * chunkLifetime)
+			n.checkRange(0, extent.SizeBytes, extent)
+			n.checkRange(0, extent.SizeBytes, extent)
+		}
+		if usedBytes := n.store.cache.getUsedBytes(); usedBytes != 0 {
+			n.Errorf("usedBytes=%.0f", usedBytes)
+		}
+	})
+}
+
+func TestNodeSeesAPopularVideoOncePerLifetime(t *testing.T) {
+	runWithNode(t, 64<<20, func(n *mockNode) {
+		extent := n.addExtent(9000)
+		for range 100 {
+			n.checkRange(0, extent.SizeBytes, extent)
+			time.Sleep(chunkLifetime/10 + time.Millisecond)
+		}
+		const expectedCount = 2 + 10 // The first two reads precede the admission.
+		if readCount := n.readCount.Load(); readCount != expectedCount {
+			n.Errorf("readCount=%d expectedCount=%d", readCount, expectedCount)
+		}
+		delete(n.contents, extent.VideoID)
+		// As after a suspension of the machine, no timer has run.
+		n.store.cache.clock.GetWallOffset = func() time.Duration { return chunkLifetime }
+		if _, err := n.store.OpenRange([]index.Extent{extent}, 0, 1); !errors.Is(err, client.ErrDeleted) {
+			n.Errorf("err=%v after the deletion", err)
+		}
+	})
+}
