@@ -80,15 +80,20 @@ func startLoopbackCluster(t testing.TB) *loopbackCluster {
 		testsupport.RequireSuccess(t, err)
 		t.Cleanup(loops.Close)
 		var node *Node
-		transport := rpc.NewTransport(rpc.Options{
+		transport, err := rpc.NewTransport(rpc.Options{
+			Loops:       loops,
 			Credentials: credentials, Resolve: func(name string) (rpc.Route, bool) { return routes[name], true },
-			Handler: func(ctx context.Context, request rpc.Incoming) ([]byte, error) {
+			Dispatcher: func(loop *eventloop.Loop, request rpc.Incoming, responder rpc.Responder) bool {
 				if request.Method == uint8(wire.ReadChunks) || request.Method == uint8(wire.ReadShards) {
 					cluster.readCallCount.Add(1)
 				}
+				return node.Network.DispatchRPC(loop, request, responder)
+			},
+			Handler: func(ctx context.Context, request rpc.Incoming) ([]byte, error) {
 				return node.Network.HandleRPC(ctx, request)
 			},
 		})
+		testsupport.RequireSuccess(t, err)
 		node, err = Open(t.Context(), Options{
 			Name: member.Name, Store: createStore(t, nodeDirectory), Maps: cluster, Signer: videotest.NewSigner(),
 			Caller:         distantCaller{transport, cluster.clusterMap.Regions[member.Region]},

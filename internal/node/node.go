@@ -109,13 +109,17 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		return err
 	}
 	defer process.loops.Close()
-	process.transport = rpc.NewTransport(rpc.Options{
+	process.transport, err = rpc.NewTransport(rpc.Options{
+		Loops: process.loops, Dispatcher: process.dispatchRPC,
 		Credentials: process.credentials, SourceAddress: configuration.Network.SourceAddress,
 		Resolve: process.agent.Resolve, GetEpoch: func() uint64 { return uint64(process.agent.GetMap().Epoch) },
 		GetFormatVersion: func() clustermap.FormatVersion { return process.agent.GetMap().FormatVersion },
 		Handler:          process.handleRPC, OnRecovery: func(peer string) { process.dataPath.Load().HandleRecovery(peer) },
 		Logger: process.logger, Registerer: process.metrics,
 	})
+	if err != nil {
+		return err
+	}
 
 	// The data path outlives ctx, because requests are still served while the node drains.
 	dataPathCtx, stopDataPath := context.WithCancel(context.WithoutCancel(ctx))
@@ -153,6 +157,10 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	})
 	background.Go(func() { process.agent.Run(dataPathCtx, process.transport) })
 	return process.serveListeners(ctx, listeners)
+}
+
+func (process *process) dispatchRPC(loop *eventloop.Loop, request rpc.Incoming, responder rpc.Responder) bool {
+	return process.dataPath.Load().Network.DispatchRPC(loop, request, responder)
 }
 
 func (process *process) handleRPC(ctx context.Context, request rpc.Incoming) ([]byte, error) {

@@ -113,7 +113,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		_ = listener.Close()
 		return err
 	}
-	c.transport = rpc.NewTransport(rpc.Options{
+	c.transport, err = rpc.NewTransport(rpc.Options{
 		Credentials:   c.credentials,
 		SourceAddress: configuration.Network.SourceAddress,
 		Resolve: func(peer string) (rpc.Route, bool) {
@@ -124,6 +124,10 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		Handler:          c.handleRPC,
 		Logger:           logger,
 	})
+	if err != nil {
+		_ = listener.Close()
+		return err
+	}
 	logger.Info("controller started", "address", listener.Addr().String(), "epoch", c.store.GetMap().Epoch)
 
 	tasks, ctx := errgroup.WithContext(ctx)

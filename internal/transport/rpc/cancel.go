@@ -56,7 +56,7 @@ func (target *outbound) cancelCall(callID uint64) {
 	}
 	target.peer.mutex.Unlock()
 	if isOutstanding {
-		target.flush()
+		target.scheduleFlush(nil)
 		canceled.done(Response{Err: context.Canceled})
 	}
 }

@@ -98,7 +98,7 @@ func (peer *peer) openLocked(class Class, now instant) (*outbound, error) {
 		defer cancel()
 		established, roundTrip, err := peer.dial(ctx, route)
 		if err != nil {
-			opened.handleFailure(err)
+			opened.handleEnd(err)
 			return
 		}
 		peer.installSession(opened, established, roundTrip)
@@ -122,16 +122,14 @@ func (peer *peer) installSession(target *outbound, established *session, roundTr
 		target = newOutbound(peer, ClassInteractive, now)
 		peer.connections[ClassInteractive] = target
 	}
-	isInstalled := target != nil && peer.connections[target.class] == target
+	isInstalled := target != nil && peer.connections[target.class] == target && target.attachSession(established, target)
 	if isInstalled {
-		target.attachSession(established)
 		if target.class == ClassBulk {
 			established.socket.tuneForBulk()
 		}
 		peer.lowerRoundTripLocked(roundTrip)
 		// In TLS 1.3 the server checks the client last, so only the pong proves that calls will work.
 		target.enqueuePingLocked(now)
-		isInstalled = peer.transport.startGoroutine(target.run)
 	}
 	peer.mutex.Unlock()
 	if !isInstalled {

@@ -23,7 +23,7 @@ func deferPortSelection(raw syscall.RawConn) error {
 func (socket *socket) tuneForBulk() {
 	if socket.isCrossRegion.Load() {
 		// Without the kernel module tcp_bbr the call fails, which costs only speed.
-		_ = socket.raw.Control(func(descriptor uintptr) {
+		_ = socket.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		})
 	}

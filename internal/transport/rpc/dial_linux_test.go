@@ -20,7 +20,7 @@ func TestOnlyCrossRegionBulkSocketSelectsBBR(t *testing.T) {
 	subject, err := newSocket(raw.(*net.TCPConn), transport)
 	testsupport.RequireSuccess(t, err)
 	var descriptor int
-	testsupport.RequireSuccess(t, subject.raw.Control(func(value uintptr) { descriptor = int(value) }))
+	testsupport.RequireSuccess(t, subject.Control(func(value uintptr) { descriptor = int(value) }))
 	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
 		t.Skipf("the kernel has no BBR: %v", err)
 	}

@@ -223,3 +223,8 @@ func (decoder *decoder) releaseBudgets() {
 func (decoder *decoder) isReadingLargeMessage() bool {
 	return len(decoder.partials) > 0 || len(decoder.current.body) > maxSmallBytes
 }
+
+// isReadingMultipleFrames reports whether a message that spans frames has arrived in part.
+func (decoder *decoder) isReadingMultipleFrames() bool {
+	return len(decoder.partials) > 0 || decoder.current.messageBytes > maxPayloadBytes
+}

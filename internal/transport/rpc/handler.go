@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 // maxHandlerCount bounds the requests that a process handles at once.
@@ -12,7 +13,7 @@ const maxHandlerCount = 1 << 15
 
 var errOverloaded = fmt.Errorf("peer is overloaded: maxHandlerCount=%d", maxHandlerCount)
 
-// runningHandler is one request from its arrival until its handler returns.
+// runningHandler is one request from its arrival until its response.
 type runningHandler struct {
 	Cancellation
 	source    *inbound
@@ -20,12 +21,12 @@ type runningHandler struct {
 	startedAt instant
 }
 
-func (source *inbound) startHandler(request message) {
+func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
 	transport := source.transport
-	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addGoroutine() {
+	if transport.handlerCount.Add(1) > maxHandlerCount || !transport.addActivity() {
 		transport.handlerCount.Add(-1)
 		request.releaseBudget()
-		source.sendError(request.callID, errOverloaded)
+		source.sendError(loop, request.callID, errOverloaded)
 		return
 	}
 	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
@@ -33,22 +34,58 @@ func (source *inbound) startHandler(request message) {
 	source.handlerMutex.Lock()
 	source.handlers[request.callID] = handler
 	source.handlerMutex.Unlock()
-	source.unstartedCount.Add(1)
-	transport.workers.Go(handler.run)
+	switch {
+	case transport.options.Dispatcher == nil || len(request.body) > eventloop.MaxInlineBytes:
+		transport.workers.Go(handler.runHandler)
+	case loop == nil:
+		source.session.socket.GetLoop().Post(handler)
+	default:
+		handler.RunOnLoop(loop)
+	}
 }
 
-func (handler *runningHandler) run() {
+func (handler *runningHandler) getIncoming() Incoming {
+	request := &handler.request
+	return Incoming{
+		Peer: handler.source.peer.name, Method: request.method, Class: request.class, Epoch: request.epoch,
+		Body: request.body, Owner: request.owner, Cancellation: &handler.Cancellation,
+	}
+}
+
+// RunOnLoop offers the request to the Dispatcher.
+func (handler *runningHandler) RunOnLoop(loop *eventloop.Loop) {
+	transport := handler.source.transport
+	if !transport.options.Dispatcher(loop, handler.getIncoming(), handler) {
+		transport.workers.Go(handler.runHandler)
+	}
+}
+
+// SendResponse implements Responder.
+func (handler *runningHandler) SendResponse(loop *eventloop.Loop, message any, err error) {
+	response := handler.source.transport.buffers.getVector()
+	if err == nil {
+		EncodeMessage(response, message)
+		if payloads, hasPayloads := message.(interface{ Release() }); hasPayloads {
+			payloads.Release()
+		}
+	}
+	handler.finishRequest(loop, response, err)
+}
+
+func (handler *runningHandler) runHandler() {
+	transport, incoming := handler.source.transport, handler.getIncoming()
+	incoming.Response = transport.buffers.getVector()
+	body, err := transport.options.Handler(transport.handlerContext, incoming)
+	incoming.Response.AppendPayload(body, nil)
+	handler.finishRequest(nil, incoming.Response, err)
+}
+
+// finishRequest takes over response. loop is the caller's, or nil.
+func (handler *runningHandler) finishRequest(loop *eventloop.Loop, response *buffer.Vector, err error) {
 	source, request, transport := handler.source, &handler.request, handler.source.transport
-	defer transport.goroutines.Done()
+	defer transport.activities.Done()
 	defer transport.handlerCount.Add(-1)
-	source.unstartedCount.Add(-1)
-	response := transport.buffers.getVector()
-	body, err := transport.options.Handler(transport.handlerContext, Incoming{
-		Peer: source.peer.name, Method: request.method, Class: request.class, Epoch: request.epoch, Body: request.body,
-		Owner: request.owner, Response: response, Cancellation: &handler.Cancellation,
-	})
 	request.releaseBudget()
-	response.AppendPayload(body, nil)
 	source.handlerMutex.Lock()
 	delete(source.handlers, request.callID)
 	source.handlerMutex.Unlock()
@@ -58,12 +95,12 @@ func (handler *runningHandler) run() {
 	// At shutdown the caller sees a broken connection, not the handler's reaction.
 	isAwaited := !handler.IsCanceled() && transport.networkContext.Err() == nil
 	if isAwaited && err == nil {
-		err = source.sendResponse(frameResponse, request.callID, response)
+		err = source.sendResponse(loop, frameResponse, request.callID, response)
 	} else {
 		transport.buffers.putVector(response)
 	}
 	if isAwaited && err != nil {
-		source.sendError(request.callID, err)
+		source.sendError(loop, request.callID, err)
 	}
 }
 
@@ -87,16 +124,16 @@ func (source *inbound) cancelHandlers() {
 	}
 }
 
-func (source *inbound) sendResponse(kind frameType, callID uint64, body *buffer.Vector) error {
+func (source *inbound) sendResponse(loop *eventloop.Loop, kind frameType, callID uint64, body *buffer.Vector) error {
 	err := source.enqueueMessage(header{frameType: kind, callID: callID, epoch: source.transport.options.GetEpoch()}, body)
-	source.scheduleFlush(source.unstartedCount.Load() > 0)
+	source.scheduleFlush(loop)
 	return err
 }
 
-func (source *inbound) sendError(callID uint64, cause error) {
+func (source *inbound) sendError(loop *eventloop.Loop, callID uint64, cause error) {
 	body, text := source.transport.buffers.getVector(), cause.Error()
 	body.Fields = append(body.Fields, text[:min(len(text), maxSmallBytes)]...)
-	if err := source.sendResponse(frameError, callID, body); err != nil {
+	if err := source.sendResponse(loop, frameError, callID, body); err != nil {
 		_ = source.close(err) // the caller does not read its responses
 	}
 }

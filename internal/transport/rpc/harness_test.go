@@ -69,7 +69,8 @@ func (cluster *testCluster) startTransport(name string, options Options) *Transp
 	options.Credentials, options.Resolve = cluster.issueCredentials(name), cluster.resolvePeer
 	listener := listenOnLoopback(cluster.t)
 	cluster.routes.Store(name, Route{Address: listener.Addr().String()})
-	transport := NewTransport(options)
+	transport, err := NewTransport(options)
+	testsupport.RequireSuccess(cluster.t, err)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- transport.Serve(listener) }()
 	cluster.t.Cleanup(func() {

@@ -213,7 +213,7 @@ func (target *outbound) checkResponseTimeoutLocked(state *inspection) {
 	isOtherConnectionAlive := peer.lastReceivedAt > target.askedAt
 	switch {
 	case verdict <= peer.getHealth() && verdict != health.Down:
-	case target.session != nil && target.session.socket.hasUnreadInput():
+	case target.hasUnreadInput():
 		untilNextCheck = checkPeriod // the answer has arrived, and this process is the slow one
 	case verdict == health.Down && isOtherConnectionAlive:
 		state.failures = target.removeLocked(newPeerDownError(peer.name, errResponseTimeout), state.failures)

@@ -174,7 +174,7 @@ func TestUnreadAnswerIsNoResponseTimeout(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startTransport("server", Options{})
 	client := cluster.startTransport("client", Options{})
-	// The callback of a response runs on the reading goroutine, so blocking it starves that goroutine.
+	// The callback of a response runs on the connection's loop, so blocking it starves that loop.
 	results := make(chan (<-chan Response))
 	client.Send(Request{Peer: "server", Timeout: testTimeout}, func(Response) {
 		responses := sendAsynchronously(client, Request{Peer: "server", Timeout: testTimeout})

@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
-const (
-	// maxCallCount bounds the outstanding calls of a connection.
-	maxCallCount = 1 << 14
-	// Calls that start within burstInterval of each other are worth a shared write.
-	burstInterval = 30 * time.Microsecond
-)
+// maxCallCount bounds the outstanding calls of a connection.
+const maxCallCount = 1 << 14
 
 type call struct {
 	done   func(Response)
@@ -62,29 +59,22 @@ func newOutbound(owner *peer, class Class, now instant) *outbound {
 	return &outbound{connection: newConnection(owner.transport), peer: owner, class: class, usedAt: now, lastReceivedAt: now}
 }
 
-func (target *outbound) run() {
-	target.transport.metrics.connections.Inc()
-	defer target.transport.metrics.connections.Dec()
-	target.handleFailure(target.receiveMessages(target, nil))
-}
-
-// addCallLocked takes over body, enqueues the request, and reports whether it is part of a burst.
-func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, done func(Response), now instant) (isBurst bool, err error) {
+// addCallLocked takes over body, and enqueues the request.
+func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, done func(Response), now instant) error {
 	if len(target.calls) >= maxCallCount {
 		target.transport.buffers.putVector(body)
-		return false, fmt.Errorf("%w: callCount=%d", ErrQueueFull, len(target.calls))
+		return fmt.Errorf("%w: callCount=%d", ErrQueueFull, len(target.calls))
 	}
 	target.lastCallID++
 	requestHeader := header{
 		frameType: frameRequest, method: request.Method, class: request.Class, callID: target.lastCallID, epoch: request.Epoch,
 	}
 	if err := target.enqueueMessage(requestHeader, body); err != nil {
-		return false, err
+		return err
 	}
 	if target.calls == nil {
 		target.calls = make(map[uint64]call)
 	}
-	isBurst = len(target.calls) > 0 && now-target.usedAt < burstInterval
 	added := call{
 		done: done, method: request.Method, sentAt: now, dueAt: now + request.HandlerTime,
 		timer: health.StartCallTimer(min(request.Timeout, never/2), now, target.transferTime),
@@ -95,7 +85,7 @@ func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, don
 	target.calls[target.lastCallID], target.usedAt = added, now
 	pingAt := target.getPingDeadlineLocked(added)
 	target.peer.scheduleCheckLocked(min(added.timer.GetNextCheck(target.transferTime), pingAt))
-	return isBurst, nil
+	return nil
 }
 
 // getPingDeadlineLocked returns when a call makes its connection ping. A ping is put off while the peer shows on another
@@ -108,23 +98,23 @@ func (target *outbound) getPingDeadlineLocked(pending call) instant {
 	return health.GetPingDeadline(pending.dueAt, runningAt, peer.GetRoundTrip()) + allowance
 }
 
-func (target *outbound) handleMessage(incoming message) error {
+func (target *outbound) handleMessage(loop *eventloop.Loop, incoming message) error {
 	if err := target.transport.checkFormatVersion(target.session); err != nil {
 		return err
 	}
 	switch incoming.frameType {
 	case frameResponse:
-		target.completeCall(incoming.callID, Response{Body: incoming.body, Owner: incoming.owner, Epoch: incoming.epoch})
+		target.completeCall(loop, incoming.callID, Response{Body: incoming.body, Owner: incoming.owner, Epoch: incoming.epoch})
 	case frameExpire:
-		target.completeCall(incoming.callID, Response{Err: target.newTimeoutError(incoming.method, time.Duration(incoming.epoch))})
+		target.completeCall(loop, incoming.callID, Response{Err: target.newTimeoutError(incoming.method, time.Duration(incoming.epoch))})
 	case frameError:
 		var err error = &RemoteError{Message: string(incoming.body)}
 		if err.Error() == errRequestBudget.Error() {
 			err = errRequestBudget
 			target.dropMessage(incoming.callID)
-			target.flush()
+			target.scheduleFlush(loop)
 		}
-		target.completeCall(incoming.callID, Response{Epoch: incoming.epoch, Err: err})
+		target.completeCall(loop, incoming.callID, Response{Epoch: incoming.epoch, Err: err})
 	case framePong:
 		return target.handlePong(instant(incoming.callID), incoming.epoch)
 	default:
@@ -138,7 +128,7 @@ func (target *outbound) newTimeoutError(method uint8, timeout time.Duration) err
 }
 
 // completeCall ignores the response to a call that has ended.
-func (target *outbound) completeCall(callID uint64, response Response) {
+func (target *outbound) completeCall(loop *eventloop.Loop, callID uint64, response Response) {
 	now, peer := target.transport.readClock(), target.peer
 	peer.mutex.Lock()
 	completed, ok := target.calls[callID]
@@ -149,6 +139,7 @@ func (target *outbound) completeCall(callID uint64, response Response) {
 	target.recordAnswerLocked(now)
 	peer.mutex.Unlock()
 	if ok {
+		response.Loop = loop
 		completed.done(response)
 	} else {
 		response.Owner.Release()
@@ -179,7 +170,7 @@ func (target *outbound) handlePong(pingSentAt instant, incarnation uint64) error
 	return nil
 }
 
-func (target *outbound) handleProgress(transferTime time.Duration) {
+func (target *outbound) handleProgress(_ *eventloop.Loop, transferTime time.Duration) {
 	now := target.transport.readClock()
 	target.peer.mutex.Lock()
 	defer target.peer.mutex.Unlock()
@@ -194,8 +185,8 @@ func (target *outbound) recordAnswerLocked(now instant) {
 	}
 }
 
-// handleFailure marks the peer down, unless the peer has already given up this connection.
-func (target *outbound) handleFailure(cause error) {
+// handleEnd marks the peer down, unless the peer has already given up this connection.
+func (target *outbound) handleEnd(cause error) {
 	peer := target.peer
 	var failures []failure
 	peer.mutex.Lock()

@@ -124,13 +124,13 @@ func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(
 		peer.transport.buffers.putVector(body)
 		return nil, err
 	}
-	isBurst, err := target.addCallLocked(request, body, done, now)
+	err = target.addCallLocked(request, body, done, now)
 	callID := target.lastCallID
 	peer.mutex.Unlock()
 	if err != nil {
 		return nil, fmt.Errorf("send request: peer=%q method=%d: %w", peer.name, request.Method, err)
 	}
-	target.scheduleFlush(isBurst)
+	target.scheduleFlush(request.Loop)
 	return func() { target.cancelCall(callID) }, nil
 }
 

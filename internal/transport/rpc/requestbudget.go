@@ -18,7 +18,7 @@ func (source *inbound) admitRequest(request *message) (isAdmitted bool) {
 		return true
 	}
 	if !source.transport.requestBudget.TryAcquire(int64(request.messageBytes)) {
-		source.sendError(request.callID, errRequestBudget)
+		source.sendError(nil, request.callID, errRequestBudget)
 		return false
 	}
 	request.budget = source.transport.requestBudget

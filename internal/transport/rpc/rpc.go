@@ -4,7 +4,8 @@
 // its calls on it. frame.go documents the wire format, and package health the failure detector.
 //
 // Invariants:
-//   - Send never blocks, and the callback of each call runs exactly once, with no lock held.
+//   - Send never blocks, and the callback of each call runs exactly once, with no lock held. It may run on an
+//     event loop, so it must not block.
 //   - A request is sent at most once. After an error other than *RemoteError, the handler may or may
 //     not have run, and may still run.
 //   - Calls are not ordered: handlers run concurrently, and small messages overtake large ones.
@@ -216,6 +217,9 @@ type Options struct {
 	// GetFormatVersion returns the version that every peer must support, and must not block. The default is the newest.
 	GetFormatVersion func() clustermap.FormatVersion
 	Handler          Handler
+	Dispatcher       Dispatcher
+	// Loops serve the connections, need sockets, and must outlive the Transport. By default it has one loop of its own.
+	Loops *eventloop.Group
 	// OnRecovery runs on its own goroutine when a peer answers again after health.Unresponsive or
 	// health.Down, or has restarted.
 	OnRecovery func(peer string)

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/congestion"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -29,10 +29,10 @@ const (
 func (transport *Transport) Serve(listener net.Listener) error {
 	// The error of closing a listener has no consequence.
 	defer func() { _ = listener.Close() }()
-	if !transport.addGoroutine() {
+	if !transport.addActivity() {
 		return nil
 	}
-	defer transport.goroutines.Done()
+	defer transport.activities.Done()
 	defer context.AfterFunc(transport.networkContext, func() { _ = listener.Close() })()
 	accepting := congestion.WrapListener(listener)
 	handshakes := make(chan struct{}, maxHandshakeCount)
@@ -69,11 +69,11 @@ func (transport *Transport) acceptConnection(accepted net.Conn) {
 		connection: newConnection(transport), peer: transport.getPeer(secrets.GetPeerName(established.tls.ConnectionState())),
 		handlers: map[uint64]*runningHandler{},
 	}
-	source.attachSession(established)
-	source.resolveRegion()
-	// A new goroutine, because the handshake has grown the stack of this one.
-	if !transport.startGoroutine(source.run) {
-		_ = accepted.Close()
+	source.input.admitRequest = source.admitRequest
+	source.resolveRegion(established.socket)
+	source.stopWatchingClose = context.AfterFunc(transport.networkContext, func() { _ = source.close(ErrClosed) })
+	if !source.attachSession(established, source) {
+		_ = established.socket.Close()
 	}
 	source.peer.probeIfDown()
 	source.peer.preconnect(ClassInteractive, true)
@@ -87,36 +87,35 @@ type inbound struct {
 	handlerMutex sync.Mutex
 	handlers     map[uint64]*runningHandler // by call ID
 
-	unstartedCount atomic.Int32 // requests whose worker has not run yet
-	// State of the reading goroutine.
+	stopWatchingClose func() bool
+	// State of the read side.
 	isRegionKnown  bool
 	unreportedTime time.Duration // for which large requests have been arriving since the latest report
 }
 
-func (source *inbound) run() {
-	transport := source.transport
-	transport.metrics.connections.Inc()
-	defer transport.metrics.connections.Dec()
-	defer context.AfterFunc(transport.networkContext, func() { _ = source.close(ErrClosed) })()
-	if err := source.receiveMessages(source, source.admitRequest); errors.Is(err, errProtocol) {
-		transport.options.Logger.Warn("inbound RPC connection failed", "peer", source.peer.name, "error", err)
+func (source *inbound) handleEnd(cause error) {
+	source.stopWatchingClose()
+	if errors.Is(cause, errProtocol) {
+		source.transport.startGoroutine(func() {
+			source.transport.options.Logger.Warn("inbound RPC connection failed", "peer", source.peer.name, "error", cause)
+		})
 	}
 	source.cancelHandlers()
 }
 
 // resolveRegion is repeated at every ping, because a new node may call before it is in the local map.
-func (source *inbound) resolveRegion() {
+func (source *inbound) resolveRegion(socket *socket) {
 	if source.isRegionKnown {
 		return
 	}
 	route, ok := source.transport.options.Resolve(source.peer.name)
 	source.isRegionKnown = ok
 	if ok && route.IsCrossRegion {
-		source.session.socket.markCrossRegion()
+		socket.markCrossRegion()
 	}
 }
 
-func (source *inbound) handleMessage(incoming message) error {
+func (source *inbound) handleMessage(loop *eventloop.Loop, incoming message) error {
 	if err := source.transport.checkFormatVersion(source.session); err != nil {
 		incoming.releaseBudget()
 		return err
@@ -128,29 +127,29 @@ func (source *inbound) handleMessage(incoming message) error {
 			source.dropMessage(incoming.callID)
 			return nil
 		}
-		source.startHandler(incoming)
+		source.startHandler(loop, incoming)
 	case frameExpire:
 		if source.cancelHandler(incoming.callID, time.Duration(incoming.epoch)) {
 			source.enqueueControl(incoming.header)
-			source.flush()
+			source.scheduleFlush(loop)
 		}
 	case framePing:
-		source.resolveRegion()
-		source.sendPong(incoming.callID)
+		source.resolveRegion(source.session.socket)
+		source.sendPong(loop, incoming.callID)
 	default:
 		return fmt.Errorf("%w: frameType=%d from a client", errProtocol, incoming.frameType)
 	}
 	return nil
 }
 
-func (source *inbound) handleProgress(transferTime time.Duration) {
+func (source *inbound) handleProgress(loop *eventloop.Loop, transferTime time.Duration) {
 	if source.unreportedTime += transferTime; source.unreportedTime >= progressInterval {
-		source.sendPong(uint64(-source.unreportedTime))
+		source.sendPong(loop, uint64(-source.unreportedTime))
 		source.unreportedTime = 0
 	}
 }
 
-func (source *inbound) sendPong(timestamp uint64) {
+func (source *inbound) sendPong(loop *eventloop.Loop, timestamp uint64) {
 	source.enqueueControl(header{frameType: framePong, callID: timestamp, epoch: source.transport.incarnation})
-	source.flush()
+	source.scheduleFlush(loop)
 }

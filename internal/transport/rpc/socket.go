@@ -3,16 +3,15 @@ package rpc
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 const (
@@ -23,33 +22,21 @@ const (
 	kernelKeepAliveIdle = 2 * time.Minute
 )
 
-// errWouldBlock is temporary, so crypto/tls keeps a partial record and accepts a later Read.
-var errWouldBlock error = syscall.EAGAIN
-
 // socket is the net.Conn below TLS. It blocks during the handshake. After startBuffering, Write
 // only collects records, so that any number of them take one system call, and Read never waits.
 type socket struct {
-	*net.TCPConn
-	raw         syscall.RawConn
+	*eventloop.Socket
 	buffers     *bufferPool
-	yielder     *pollYielder
 	isBuffering bool
 
-	// State of the reading goroutine. descriptor is valid only inside runReadLoop.
-	descriptor  uintptr
+	// State of the reader. inputBuffer is nil while the socket has no input.
 	inputBuffer []byte
 	unreadInput []byte
-	isDrained   bool
 	inputCount  int  // The reads that have returned bytes.
-	isStreaming bool // the previous read was large
+	isStreaming bool // Reads use a large buffer.
 
-	outputMutex sync.Mutex // TLS also writes alerts from the reading goroutine
+	outputMutex sync.Mutex // TLS also writes alerts from the reader
 	output      []byte
-
-	// State of the flushing goroutine. writeOnce is stored because a closure per write would allocate.
-	writeOnce   func(descriptor uintptr) bool
-	unsentBytes []byte
-	writeErr    error
 
 	uncountedBytes   atomic.Int64 // sent before the peer's region was known
 	isCrossRegion    atomic.Bool
@@ -57,23 +44,17 @@ type socket struct {
 }
 
 func newSocket(tcp *net.TCPConn, transport *Transport) (*socket, error) {
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
+	created := &socket{
+		Socket: eventloop.NewSocket(tcp), buffers: &transport.buffers, crossRegionBytes: transport.metrics.crossRegionBytes,
 	}
 	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
+	err := created.Control(func(descriptor uintptr) {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	})
 	keepAliveErr := tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: kernelKeepAliveIdle})
 	if err := errors.Join(err, optionErr, keepAliveErr); err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
-	created := &socket{
-		TCPConn: tcp, raw: raw,
-		buffers: &transport.buffers, yielder: &transport.yielder, crossRegionBytes: transport.metrics.crossRegionBytes,
-	}
-	created.writeOnce = created.writeToDescriptor
 	return created, nil
 }
 
@@ -93,31 +74,9 @@ func (socket *socket) countSentBytes(byteCount int) {
 	}
 }
 
-// runReadLoop calls consume whenever bytes arrive, until consume returns an error other than
-// errWouldBlock or the socket is interrupted.
-//
-// net.Conn.Read always tries a system call before it waits, which with one message in flight fails
-// every time. A short read already proves that the socket is drained, and inside one RawConn.Read
-// the poller loses no later event. An end of stream that came with those bytes is seen only after
-// the next write, which is at the latest a ping.
-func (socket *socket) runReadLoop(consume func() error) error {
-	var consumeErr error
-	err := socket.raw.Read(func(descriptor uintptr) bool {
-		socket.descriptor, socket.isDrained = descriptor, false
-		consumeErr = consume()
-		socket.buffers.put(socket.inputBuffer)
-		socket.inputBuffer, socket.unreadInput = nil, nil
-		return !errors.Is(consumeErr, errWouldBlock)
-	})
-	if err != nil {
-		return err
-	}
-	return consumeErr
-}
-
 func (socket *socket) Read(destination []byte) (int, error) {
 	if !socket.isBuffering {
-		return socket.TCPConn.Read(destination)
+		return socket.Socket.Read(destination)
 	}
 	if len(socket.unreadInput) == 0 {
 		if err := socket.fillInput(); err != nil {
@@ -126,44 +85,41 @@ func (socket *socket) Read(destination []byte) (int, error) {
 	}
 	byteCount := copy(destination, socket.unreadInput)
 	socket.unreadInput = socket.unreadInput[byteCount:]
+	if len(socket.unreadInput) == 0 {
+		socket.releaseInput()
+	}
 	return byteCount, nil
 }
 
 func (socket *socket) fillInput() error {
-	if socket.isDrained {
-		return errWouldBlock
+	if !socket.IsReadable() {
+		return eventloop.ErrWouldBlock
 	}
-	if cap(socket.inputBuffer) == largeBufferBytes { // the previous read filled it
-		if err := socket.yielder.yield(); err != nil {
-			return err
-		}
-	}
-	socket.buffers.put(socket.inputBuffer)
 	if socket.isStreaming {
 		socket.inputBuffer = socket.buffers.getLarge()
 	} else {
 		socket.inputBuffer = socket.buffers.getSmall()
 	}
-	buffer := socket.inputBuffer[:cap(socket.inputBuffer)]
-	byteCount, errno := readNonblocking(socket.descriptor, buffer)
-	switch {
-	case errno == syscall.EAGAIN:
-		return errWouldBlock
-	case errno != 0:
-		return os.NewSyscallError("read", errno)
-	case byteCount == 0:
-		return io.EOF
+	byteCount, err := socket.Receive(socket.inputBuffer[:cap(socket.inputBuffer)])
+	if err != nil {
+		socket.releaseInput()
+		return err
 	}
-	socket.unreadInput = buffer[:byteCount]
+	socket.unreadInput = socket.inputBuffer[:byteCount]
 	socket.inputCount++
-	socket.isDrained, socket.isStreaming = byteCount < len(buffer), byteCount >= smallBufferBytes
 	return nil
 }
 
-// hasUnreadInput reports whether the kernel holds bytes that the reading goroutine has yet to take.
+func (socket *socket) releaseInput() {
+	socket.buffers.put(socket.inputBuffer)
+	socket.inputBuffer = nil
+	socket.unreadInput = nil
+}
+
+// hasUnreadInput reports whether the kernel holds bytes that the reader has yet to take.
 func (socket *socket) hasUnreadInput() bool {
 	byteCount := 0
-	err := socket.raw.Control(func(descriptor uintptr) {
+	err := socket.Control(func(descriptor uintptr) {
 		// An error, usually EAGAIN, means that there is no byte.
 		byteCount, _, _ = unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
 	})
@@ -172,7 +128,9 @@ func (socket *socket) hasUnreadInput() bool {
 
 func (socket *socket) Write(record []byte) (int, error) {
 	if !socket.isBuffering {
-		return socket.writeAll(record)
+		byteCount, err := socket.Socket.Write(record)
+		socket.countSentBytes(byteCount)
+		return byteCount, err
 	}
 	socket.outputMutex.Lock()
 	defer socket.outputMutex.Unlock()
@@ -194,39 +152,4 @@ func (socket *socket) takeOutput() []byte {
 	output := socket.output
 	socket.output = nil
 	return output
-}
-
-// writeAll blocks until the kernel has taken all of data.
-func (socket *socket) writeAll(data []byte) (int, error) {
-	byteCount, err := socket.TCPConn.Write(data)
-	socket.countSentBytes(byteCount)
-	return byteCount, err
-}
-
-// tryWrite writes what the kernel takes at once, and returns the rest.
-func (socket *socket) tryWrite(data []byte) ([]byte, error) {
-	socket.unsentBytes, socket.writeErr = data, nil
-	err := socket.raw.Write(socket.writeOnce)
-	remainder := socket.unsentBytes
-	socket.unsentBytes = nil
-	socket.countSentBytes(len(data) - len(remainder))
-	if err != nil {
-		return nil, err
-	}
-	return remainder, socket.writeErr
-}
-
-func (socket *socket) writeToDescriptor(descriptor uintptr) bool {
-	if byteCount, errno := writeNonblocking(descriptor, socket.unsentBytes); errno == 0 {
-		socket.unsentBytes = socket.unsentBytes[byteCount:]
-	} else if errno != syscall.EAGAIN {
-		socket.writeErr = os.NewSyscallError("write", errno)
-	}
-	return true
-}
-
-// interrupt ends all reads and writes. Unlike Close, it does not wait for runReadLoop, so it may be
-// called from there.
-func (socket *socket) interrupt() {
-	_ = socket.SetDeadline(time.Unix(1, 0)) // fails only if the socket is already closed
 }

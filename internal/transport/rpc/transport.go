@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -24,14 +26,14 @@ type Transport struct {
 	incarnation uint64 // random and not 0; a change tells peers that this process has restarted
 	metrics     metrics
 	buffers     bufferPool
-	yielder     pollYielder
+	loops       *eventloop.Group
 	workers     workers.Pool
 	monitor     monitor
 
 	// networkContext ends before handlerContext, so that no handler's shutdown error is sent.
 	networkContext, handlerContext context.Context
 	stopNetwork, stopHandlers      context.CancelFunc
-	goroutines                     sync.WaitGroup
+	activities                     sync.WaitGroup // goroutines, open connections and unanswered requests
 
 	requestBudget *semaphore.Weighted // of requestBudgetBytes
 
@@ -51,8 +53,17 @@ type Transport struct {
 var _ Caller = (*Transport)(nil)
 
 // NewTransport returns a Transport that can send at once. The caller must Close it.
-func NewTransport(options Options) *Transport {
+func NewTransport(options Options) (*Transport, error) {
+	loops := options.Loops
+	if loops == nil {
+		var err error
+		loops, err = eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1, HasSockets: true})
+		if err != nil {
+			return nil, fmt.Errorf("create RPC transport: %w", err)
+		}
+	}
 	transport := &Transport{
+		loops:             loops,
 		options:           applyDefaults(options),
 		origin:            time.Now(),
 		incarnation:       rand.Uint64() | 1,
@@ -65,9 +76,9 @@ func NewTransport(options Options) *Transport {
 	transport.networkContext, transport.stopNetwork = context.WithCancel(context.Background())
 	transport.handlerContext, transport.stopHandlers = context.WithCancel(context.Background())
 	transport.monitor.alarm = newAlarm(transport.origin)
-	transport.goroutines.Go(func() { transport.monitor.run(transport.networkContext, transport) })
-	transport.goroutines.Go(transport.runPreconnect)
-	return transport
+	transport.activities.Go(func() { transport.monitor.run(transport.networkContext, transport) })
+	transport.activities.Go(transport.runPreconnect)
+	return transport, nil
 }
 
 func applyDefaults(options Options) Options {
@@ -144,8 +155,11 @@ func (transport *Transport) Close() error {
 	transport.stopNetwork()
 	transport.stopHandlers()
 	transport.workers.Close()
-	transport.goroutines.Wait()
-	return transport.yielder.close()
+	transport.activities.Wait()
+	if transport.options.Loops == nil {
+		transport.loops.Close()
+	}
+	return nil
 }
 
 func (transport *Transport) readClock() instant { return time.Since(transport.origin) }
@@ -177,23 +191,23 @@ func (transport *Transport) getPeer(name string) *peer {
 	return transport.peersByName[name]
 }
 
-// addGoroutine makes Close wait for one more goroutines.Done, unless Close has begun.
-func (transport *Transport) addGoroutine() bool {
+// addActivity makes Close wait for one more activities.Done, unless Close has begun.
+func (transport *Transport) addActivity() bool {
 	transport.mutex.RLock()
 	defer transport.mutex.RUnlock()
 	if !transport.isClosed {
-		transport.goroutines.Add(1)
+		transport.activities.Add(1)
 	}
 	return !transport.isClosed
 }
 
 // startGoroutine runs action on a goroutine for which Close waits, unless Close has begun.
 func (transport *Transport) startGoroutine(action func()) bool {
-	if !transport.addGoroutine() {
+	if !transport.addActivity() {
 		return false
 	}
 	go func() {
-		defer transport.goroutines.Done()
+		defer transport.activities.Done()
 		action()
 	}()
 	return true

@@ -201,9 +201,10 @@ func (c *Cluster) StartNode(name string) *Node {
 	testsupport.RequireSuccess(c.t, err)
 	listener, err := net.Listen("tcp", c.getAddress(name))
 	testsupport.RequireSuccess(c.t, err)
-	transport := rpc.NewTransport(rpc.Options{
+	transport, err := rpc.NewTransport(rpc.Options{
 		Credentials: credentials, Resolve: agent.Resolve, Handler: agent.HandleRPC, GetEpoch: func() uint64 { return uint64(agent.GetMap().Epoch) },
 	})
+	testsupport.RequireSuccess(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = transport.Serve(listener) }) // It ends with Close.
