@@ -14,7 +14,7 @@ import (
 //	counts     float32  one per scale, as of the last view
 const recordBytes = 8 + 4 + 4*ScaleCount
 
-// AppendEntries appends the entries that have not expired at now to data.
+// AppendEntries appends the entries that have not expired at now to data, without those on probation.
 func (t *Table) AppendEntries(data []byte, now Time) []byte {
 	for _, stored := range t.entries {
 		data = stored.appendRecord(data, now)
@@ -22,10 +22,10 @@ func (t *Table) AppendEntries(data []byte, now Time) []byte {
 	return data
 }
 
-// AppendEntry is AppendEntries for one key.
+// AppendEntry is AppendEntries for one key, which may be on probation.
 func (t *Table) AppendEntry(data []byte, key uint64, now Time) []byte {
-	if index, ok := t.indexes[key]; ok {
-		return t.entries[index].appendRecord(data, now)
+	if stored := t.findEntry(key); stored != nil {
+		return stored.appendRecord(data, now)
 	}
 	return data
 }
@@ -67,10 +67,10 @@ func (t *Table) RestoreEntries(data []byte, encodedAt Time) error {
 		}
 	}
 	for _, restored := range decoded {
-		if index, ok := t.indexes[restored.key]; !ok {
+		if stored := t.findEntry(restored.key); stored == nil {
 			t.insertEntry(restored, encodedAt)
-		} else if restored.getEvictionScore(encodedAt) > t.entries[index].getEvictionScore(encodedAt) {
-			t.replaceEntry(index, restored)
+		} else if restored.getEvictionScore(encodedAt) > stored.getEvictionScore(encodedAt) {
+			*stored = restored
 		}
 	}
 	return nil

@@ -2,10 +2,10 @@
 // scales, in bounded memory.
 //
 // Invariants:
-//   - A Table never holds more than its maximum entry count, and allocates only
-//     for the entries that it holds.
+//   - A Table never holds more than its maximum entry count plus a sixteenth on probation,
+//     and allocates only for the entries that it holds.
 //   - An insertion never evicts an entry with more than one view that is hotter than the inserted one,
-//     so a flood of one-time reads cannot displace the heat of popular videos.
+//     except from probation, so a flood of one-time reads cannot displace the heat of popular videos.
 //   - Heat is zero once a video has had no view for ExpiryTime, however hot it was.
 //   - Time is an input. A time before an entry's last update counts as equal to it.
 //
