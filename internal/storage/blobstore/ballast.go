@@ -17,7 +17,8 @@ const (
 	ballastProbeName = "ballast-probe" + temporarySuffix
 	// allocatedBytesPerBallastByte makes the ballast cost at most 0.1% of the volume's records.
 	allocatedBytesPerBallastByte = 1024
-	// tombstoneOnlyBytes is the last free space of a disk. Values and drops can wait, so they leave it to tombstones.
+	// tombstoneOnlyBytes is the last free space of a disk. Values, commit markers and drops can wait,
+	// so they leave it to tombstones.
 	tombstoneOnlyBytes = 64 << 10
 )
 
@@ -90,11 +91,13 @@ func (volume *volume) hasSpaceOnlyForTombstones() bool {
 	return volume.checkAvailableBytes(tombstoneOnlyBytes) != nil
 }
 
+func isTombstoneWrite(op *operation) bool { return op.action == actionPut && op.Kind == KindTombstone }
+
 // commitWithBallast commits operations. Those that lacked space have released the ballast, and get a
 // second attempt unless they have a payload.
 func (volume *volume) commitWithBallast(operations []*operation) {
-	if volume.space.ballast.isReleased.Load() && !slices.ContainsFunc(operations, func(op *operation) bool { return op.action != actionDrop }) &&
-		volume.hasSpaceOnlyForTombstones() {
+	if volume.space.ballast.isReleased.Load() && volume.hasSpaceOnlyForTombstones() &&
+		!slices.ContainsFunc(operations, isTombstoneWrite) {
 		for _, op := range operations {
 			op.err = ErrFull
 		}

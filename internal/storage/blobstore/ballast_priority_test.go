@@ -6,7 +6,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestNewVolumeThatFillsAtOnceAcceptsDeletes(t *testing.T) {
@@ -26,9 +25,5 @@ func TestCommitMarkersLeaveBallastToDeletes(t *testing.T) {
 			harness.expectSuccess(err)
 		}
 	}
-	err := errors.Join(harness.Put(storetest.NewRecords(1, 1, blobstore.KindTombstone, 0))...)
-	if !errors.Is(err, blobstore.ErrFull) {
-		harness.expectSuccess(err)
-	}
-	knownbug.ExpectFailure(t, err)
+	harness.expectSuccess(errors.Join(harness.Put(storetest.NewRecords(1, 1, blobstore.KindTombstone, 0))...))
 }
