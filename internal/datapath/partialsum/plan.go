@@ -8,6 +8,8 @@ import (
 type plan struct {
 	sources      clustermap.SlotSet
 	remoteRegion int
+	// relayRegion sums the sources outside remoteRegion. It is the rebuilding one, unless that has almost no source.
+	relayRegion int
 	// crossingCount is the bytes that cross between regions, in fragments.
 	crossingCount int
 }
@@ -29,10 +31,10 @@ func choosePlan(clusterMap *clustermap.Map, task Task, region, preferredRegion i
 }
 
 // buildPlan takes all sources of region, then those of remoteRegion, which cross as one sum per target, and then
-// those of the third region, which cross whole.
+// those of the third region, which cross whole. If most of the rest lie in the third region, that sums them instead.
 func buildPlan(clusterMap *clustermap.Map, task Task, region, remoteRegion int) plan {
 	group := task.ID.GetGroup()
-	result, thirdRegion := plan{remoteRegion: remoteRegion}, getThirdRegion(region, remoteRegion)
+	result, thirdRegion := plan{remoteRegion: remoteRegion, relayRegion: region}, getThirdRegion(region, remoteRegion)
 	// The group rotates the choice, so that all holders share the reads, and a batch needs few coefficients.
 	rotation := int(group) % clusterMap.GetWidth(group)
 	for _, sourceRegion := range [...]int{region, remoteRegion, thirdRegion} {
@@ -44,6 +46,11 @@ func buildPlan(clusterMap *clustermap.Map, task Task, region, remoteRegion int) 
 		}
 	}
 	result.crossingCount = task.Targets.Count() + (result.sources & clusterMap.GetRegionSlots(group, thirdRegion)).Count()
+	// The local sources then cross, and for each target both sums and one control sum.
+	localCount := (result.sources & clusterMap.GetRegionSlots(group, region)).Count()
+	if crossingCount := localCount + 3*task.Targets.Count(); crossingCount < result.crossingCount {
+		result.relayRegion, result.crossingCount = thirdRegion, crossingCount
+	}
 	return result
 }
 

@@ -1,13 +1,11 @@
 package partialsum
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 func TestChoosePlan(t *testing.T) {
@@ -39,16 +37,14 @@ func TestChoosePlan(t *testing.T) {
 }
 
 // The first node that starts in a wiped region has no local source, and no neighbor that shares its transfer.
-func TestRepairWithoutLocalSourcesCrossesAtMostSevenFragments(t *testing.T) {
+func TestRepairWithoutLocalSourcesCrossesThreeFragments(t *testing.T) {
 	clusterMap := &clustermap.Map{UploadWidth: 9}
 	id, _ := videotest.GenerateVideo(1, 5, 2*videoid.ChunkBytes)
 	actual, isUseful := choosePlan(clusterMap, Task{ID: id, Targets: 1, Sources: clusterMap.GetAllSlots(0) &^ clusterMap.GetRegionSlots(0, 0)}, 0, 1)
 	if !isUseful {
 		t.Fatal("the task has no plan")
 	}
-	var violation error
-	if actual.crossingCount > 7 {
-		violation = fmt.Errorf("crossingCount=%d for one fragment", actual.crossingCount)
+	if actual.crossingCount != 3 || actual.relayRegion != 2 {
+		t.Errorf("plan=%+v for one fragment", actual)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

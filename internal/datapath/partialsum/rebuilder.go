@@ -1,7 +1,7 @@
 // Package partialsum rebuilds fragments without decoding their videos, so that about one byte crosses between
 // regions for each repaired byte. Package erasure has the arithmetic and its verification.
 //
-// For each batch, the rebuilding node picks a relay in a remote region and one in its own. Each relay reads its
+// For each batch, the rebuilding node picks a relay in a remote region and, normally, one in its own. Each reads its
 // half of the sources with one call per holder, and returns their sums. So the reads and the coding are spread
 // over the cell, and the holders need to know only wire.ReadShards.
 package partialsum
@@ -63,9 +63,10 @@ type output struct {
 
 // call is the ranges that one pair of relays sums. outputs[i] receives request.Ranges[i].
 type call struct {
-	request   wire.SumShardsRequest
-	outputs   []*output
-	sizeBytes int64
+	request     wire.SumShardsRequest
+	relayRegion int
+	outputs     []*output
+	sizeBytes   int64
 }
 
 // Rebuild returns the verified fragments of each task. An element is nil if its video must be decoded instead.
@@ -88,7 +89,7 @@ func (rebuilder *Rebuilder) Rebuild(ctx context.Context, view peer.View, tasks [
 
 func (rebuilder *Rebuilder) planCalls(view peer.View, tasks []Task, outputs []output) (calls []*call) {
 	preferredRegion := (view.Region + 1 + rand.N(clustermap.RegionCount-1)) % clustermap.RegionCount
-	var latestCalls [clustermap.RegionCount]*call
+	var latestCalls [clustermap.RegionCount][clustermap.RegionCount]*call
 	for index, task := range tasks {
 		chosen, isUseful := choosePlan(view.Map, task, view.Region, preferredRegion)
 		if !isUseful {
@@ -96,10 +97,10 @@ func (rebuilder *Rebuilder) planCalls(view peer.View, tasks []Task, outputs []ou
 		}
 		outputs[index].fragments = view.GetCodec(task.ID.GetGroup()).NewSummedFragments(task.ID, uint64(task.Targets))
 		for chunkRange := range wire.SplitVideo(task.ID) {
-			current := latestCalls[chosen.remoteRegion]
+			current := latestCalls[chosen.remoteRegion][chosen.relayRegion]
 			if current == nil || current.sizeBytes+chunkRange.GetSizeBytes() > maxCallBytes {
-				current = &call{request: wire.SumShardsRequest{RemoteRegion: chosen.remoteRegion}}
-				calls, latestCalls[chosen.remoteRegion] = append(calls, current), current
+				current = &call{request: wire.SumShardsRequest{RemoteRegion: chosen.remoteRegion}, relayRegion: chosen.relayRegion}
+				calls, latestCalls[chosen.remoteRegion][chosen.relayRegion] = append(calls, current), current
 			}
 			current.request.Ranges = append(current.request.Ranges, wire.SumRange{
 				ID: task.ID, FirstChunk: chunkRange.First, ChunkCount: chunkRange.Count, Sources: chosen.sources, Targets: task.Targets,
@@ -111,7 +112,7 @@ func (rebuilder *Rebuilder) planCalls(view peer.View, tasks []Task, outputs []ou
 }
 
 func (rebuilder *Rebuilder) runCall(ctx context.Context, view peer.View, planned *call) {
-	localRelay, remoteRelay := chooseRelay(view, view.Region), chooseRelay(view, planned.request.RemoteRegion)
+	localRelay, remoteRelay := chooseRelay(view, planned.relayRegion), chooseRelay(view, planned.request.RemoteRegion)
 	if localRelay == clustermap.NoNode || remoteRelay == clustermap.NoNode {
 		return
 	}

@@ -26,6 +26,9 @@ func (cluster *cluster) repairFirstFragment(prepare func(subject *video)) float6
 	if actual, err := cluster.getLocalStore(0).ReadFragment(subject.id, 0); err != nil || !bytes.Equal(actual, expected) {
 		cluster.fail(subject, "the repaired fragment differs from the encoded one: err=%v", err)
 	}
+	if len(cluster.listRunningNodes()) < len(cluster.listNodes()) {
+		cluster.finishScenario()
+	}
 	cluster.requireStartShards(subject)
 	return float64(crossRegionBytes) / float64(len(expected))
 }
@@ -35,6 +38,22 @@ func TestRepairSendsOneFragmentAcrossRegions(t *testing.T) {
 	simulateWideStripe(t, func(cluster *cluster) {
 		if ratio := cluster.repairFirstFragment(func(*video) {}); ratio > 1.3 {
 			t.Errorf("crossRegionBytesPerRepairedByte=%.2f, expected at most 1.3", ratio)
+		}
+	})
+}
+
+// Decoding would move 15 fragments, and a relay in the wiped region 8.
+func TestFirstNodeOfWipedRegionReceivesOnlySums(t *testing.T) {
+	t.Parallel()
+	settings := getScenarioSettings()
+	settings.width, settings.machinesPerRegion = 9, 10
+	runSimulation(t, settings, func(cluster *cluster) {
+		ratio := cluster.repairFirstFragment(func(*video) {
+			cluster.wipeNodes(cluster.listRegionNodes(0)...)
+			time.Sleep(2 * downTimeout)
+		})
+		if ratio > 4 {
+			t.Errorf("crossRegionBytesPerRepairedByte=%.2f, expected at most 4", ratio)
 		}
 	})
 }
