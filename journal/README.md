@@ -55,6 +55,9 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 
 - [Erasure code of the cold tier](erasure-code.md)
 - [Stripe width](stripe-width.md)
+- [A stripe width per group](width-per-group.md)
+- [Limiting replicas by the storage ratio](storage-ratio-budget.md)
+- [A verification that outlasts its lease](slow-verification.md)
 - [Stripe layout: cells per chunk, or one contiguous cell per fragment](stripe-layout.md)
 - [Chunk digest](digest.md)
 - [Placement without per-video metadata](placement.md)

@@ -76,3 +76,11 @@ A machine in 48 hours needs 133 MB/s, which the default limit of 168 MB/s allows
 ## A returning region
 Both primaries fetched each video from another region. The first attempt ordered the calls at their senders, in repair and in the handoff. It still fetched twice in 12 of 20 simulated runs,
 because a sender may see the second primary return before the first. The second primary now asks the first itself, whoever made the request.
+
+## The first node of a wiped region
+It has no local source, so one sum and seven whole fragments crossed for each repaired one. The second relay now runs in the third region when that is cheaper, and returns its sum and its control sum.
+No message changed. In the simulation at width 9, 3.25 bytes cross per repaired byte, with start shards, instead of a calculated 8.
+
+## Promoted replicas
+A drain sent them at once, beside the limiter. They now wait for it in batches of 1 MiB. The new primary also restores pinned replicas by itself, which would add its own limit to the sender's,
+so it leaves them to the previous holder while that one responds.

@@ -1,6 +1,6 @@
 # Stripe width
 
-The first comparison chose width 9, which remains the default. [The second](#second-comparison-at-equal-stored-bytes) chooses 12 for the target fleet of 2,400 machines.
+The first comparison chose width 9, which the standard mix keeps. [The second](#second-comparison-at-equal-stored-bytes) chooses 12 for the target fleet of 2,400 machines.
 
 ## Problem
 With `w` fragments per region, a stripe stores 3w/(2w-3) bytes per byte, and a cold read needs 2w-3
@@ -172,5 +172,22 @@ It also needs over a quarter more repair reads and peers, and its 0.444 leaves n
 
 - The cost is flash. By calculation, each of 2,400 machines needs 2.0 TB of fast disks instead of 0.8 TB, and the stored bytes cost 19% more at the policy's prices. The cost in the first table includes that.
 - A library with few views per video should raise `heat.half_life` together with the width.
-- Kilobyte videos only lose from a wider stripe, so the standard mix, `dev up` and the default stay at width 9.
+- Kilobyte videos only lose from a wider stripe, so the standard mix and `dev up` stay at width 9.
 - No running cluster has confirmed the rebuild share or the seeks at width 12.
+
+## Confirmation on new seeds
+The same command after the policy began to [price each stripe's width](storage-ratio-budget.md). Nothing was tuned. `standard` ran on seeds 8101 to 8105, and the others on 8101 and 8102.
+
+| Workload | Rebuild share, %: 9 | 12 | 15 | Disk ms per read: 9 | 12 | 15 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `standard` | 9.82 to 11.53 | **4.58 to 5.19** | 3.65 to 4.08 | 17.3 to 20.5 | 10.6 to 12.0 | 10.3 to 11.5 |
+| `dense` | 12.01 to 13.17 | 4.88 to 5.39 | | 20.6 to 22.8 | 10.9 to 12.1 | |
+| `fast-decay` | 7.75 | 3.52 to 3.56 | | 13.8 to 13.9 | 8.3 | |
+| `volatile` | 8.45 to 8.58 | 3.76 to 3.78 | | 15.0 to 15.3 | 8.7 to 8.8 | |
+| `slow-decay` | 12.73 to 12.91 | 5.98 | | 22.5 to 22.8 | 13.7 to 13.8 | |
+| `crawled` | 18.69 to 18.71 | 13.51 to 13.55 | | 33.2 to 33.3 | 30.8 to 30.9 | |
+| `flat` | 43.36 to 43.76 | 28.47 to 28.73 | | 74.8 to 75.7 | 63.3 to 64.0 | |
+| `sparse` | 12.83 to 13.32 | 11.38 to 11.53 | | 25.7 to 26.6 | 29.5 to 29.8 | |
+
+The choice stands. The worst seed is only 0.11 points under the target, and `sparse` still takes more disk time at width 12.
+The simulator omits indexes. On a [running cluster](width-per-group.md#measured) they and the maps added about 0.002 to the ratio, which would cost 0.06 points by extrapolation.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/platform/config"
@@ -210,20 +211,29 @@ func (flags *simulateFlags) runReplay() error {
 	if err != nil {
 		return err
 	}
-	halfLife, err := readReplayHalfLife(directory)
+	heat, err := readReplaySettings(directory)
 	if err != nil {
 		return err
 	}
-	trace, err := policysim.GenerateCompressedTrace(flags.workloadName, flags.seed, halfLife)
+	trace, err := policysim.GenerateCompressedTrace(flags.workloadName, flags.seed, heat.HalfLife)
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	client, err := membership.ConnectToRelease(flags.command.Context(), local.AdminEndpoints, local.Token, 0)
+	if err != nil {
+		return err
+	}
+	clusterMap, err := client.FetchMap(flags.command.Context())
+	if err != nil {
+		return err
+	}
+	options := policysim.Options{StripeWidth: clusterMap.UploadWidth, StorageRatio: heat.MaxStorageRatio}
 	var nodes []replay.Node
 	for _, node := range local.Nodes {
 		nodes = append(nodes, replay.Node{Region: node.Region, URL: node.URL, AdminURL: node.AdminURL})
 	}
 	flags.printProgress("Uploading a library, then replaying a synthetic trace for %s...", trace.Duration)
-	comparisons, err := replay.CompareCounters(flags.command.Context(), trace, nodes, local.Token)
+	comparisons, err := replay.CompareCounters(flags.command.Context(), trace, options, nodes, local.Token)
 	if err != nil {
 		return err
 	}
@@ -237,26 +247,26 @@ func (flags *simulateFlags) runReplay() error {
 	return err
 }
 
-// readReplayHalfLife returns the half-life of a local cluster whose settings suit a replay.
-func readReplayHalfLife(directory string) (time.Duration, error) {
+// readReplaySettings returns the heat settings of a local cluster whose settings suit a replay.
+func readReplaySettings(directory string) (config.Heat, error) {
 	state, err := devcluster.ReadState(directory)
 	if err != nil {
-		return 0, err
+		return config.Heat{}, err
 	}
 	if len(state.Nodes) == 0 {
-		return 0, fmt.Errorf("the local cluster in directory %q has no nodes", directory)
+		return config.Heat{}, fmt.Errorf("the local cluster in directory %q has no nodes", directory)
 	}
 	settings, err := config.Load(state.Nodes[0].ConfigFile, nil)
 	if err != nil {
-		return 0, err
+		return config.Heat{}, err
 	}
 	halfLife := settings.Heat.HalfLife
 	if halfLife < minReplayHalfLife || halfLife > maxReplayHalfLife || settings.Cache.MemoryBytes != 0 {
-		return 0, fmt.Errorf("the cluster has heat.half_life=%s and cache.memory_bytes=%d, but a replay needs a half-life from %s to %s and no cache: "+
+		return config.Heat{}, fmt.Errorf("the cluster has heat.half_life=%s and cache.memory_bytes=%d, but a replay needs a half-life from %s to %s and no cache: "+
 			"start it with --set heat.half_life=2s --set cache.memory_bytes=0", halfLife, settings.Cache.MemoryBytes, minReplayHalfLife,
 			maxReplayHalfLife)
 	}
-	return halfLife, nil
+	return settings.Heat, nil
 }
 
 func (flags *simulateFlags) printProgress(format string, arguments ...any) {

@@ -63,6 +63,7 @@ type Options struct {
 	GetSchedulingDelay func() time.Duration
 
 	HalfLife             time.Duration
+	MaxStorageRatio      float64
 	CacheBytes           int64
 	RepairBytesPerSecond int64
 	ScrubInterval        time.Duration
@@ -164,8 +165,12 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	node.Heat = heattracker.Open(heattracker.Options{
 		Network: network, Local: node.Local, Pins: node.Pins, Logger: options.Logger,
 		HalfLife: options.HalfLife, BatchLeadTime: demotion.GetBatchLeadTime(options.HalfLife),
+		MaxStorageRatio: options.MaxStorageRatio,
 	})
-	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Replicator: replicator, Failures: node.failures})
+	node.Promoter = promotion.NewPromoter(ctx, promotion.Options{
+		Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Replicator: replicator, Failures: node.failures,
+		WaitForRepairBudget: func(ctx context.Context, sizeBytes int64) { node.repairer.WaitForWriteBudget(ctx, sizeBytes) },
+	})
 	node.Demoter = demotion.NewDemoter(ctx, demotion.Options{
 		Network: network, Local: node.Local, Heat: node.Heat, Pins: node.Pins, Pacer: pacer, DropRebuilt: node.resolver.DropRebuilt, Failures: node.failures,
 		HandOffReplicas: node.Promoter.HandOffReplicas, Logger: options.Logger, Registerer: options.Registerer,

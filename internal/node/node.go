@@ -133,7 +133,8 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
 		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
-		ReportMoveEnds: process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
+		MaxStorageRatio: configuration.Heat.MaxStorageRatio,
+		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
 		GetSchedulingDelay: process.scheduling.GetDelay, Loops: process.loops,
 		Logger: process.logger, Registerer: process.metrics,

@@ -37,7 +37,7 @@ type workspace struct {
 // NewCodec returns the codec for width fragments per region. It panics on a width that no valid
 // cluster map has.
 func NewCodec(width int) *Codec {
-	codec := &Codec{dataCount: 2*width - 3, fragmentCount: 3 * width}
+	codec := newLayout(width)
 	codec.resetEncoder()
 	codec.workspaces.New = func() any {
 		maxShardBytes := padToVector(codec.getShardBytes(videoid.ChunkBytes))
@@ -45,6 +45,9 @@ func NewCodec(width int) *Codec {
 	}
 	return codec
 }
+
+// newLayout returns a codec that computes sizes and offsets only.
+func newLayout(width int) *Codec { return &Codec{dataCount: 2*width - 3, fragmentCount: 3 * width} }
 
 func (codec *Codec) resetEncoder() {
 	encoder, err := reedsolomon.New(codec.dataCount, codec.fragmentCount-codec.dataCount,

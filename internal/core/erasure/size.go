@@ -18,3 +18,8 @@ func (codec *Codec) ComputeStripeBytes(videoBytes int64, getRecordBytes func(pay
 	return int64(codec.fragmentCount-trailerCount)*getRecordBytes(payloadBytes) +
 		int64(trailerCount)*getRecordBytes(payloadBytes+1+fullShardBytes)
 }
+
+// ComputePayloadBytes is ComputeStripeBytes for a stripe of width, without the overhead of its records.
+func ComputePayloadBytes(width int, videoBytes int64) int64 {
+	return newLayout(width).ComputeStripeBytes(videoBytes, func(payloadBytes int64) int64 { return payloadBytes })
+}

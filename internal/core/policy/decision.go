@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/heat"
@@ -108,7 +109,8 @@ func (e *Engine) predictRate(video Video, videoHeat heat.Heat, now time.Time) fl
 
 func (e *Engine) getReleaseThreshold(video Video, isCommitted bool) float64 {
 	pricedBytes := pricedMeanBytes * e.meanSize.getRelativeSize(video.SizeBytes)
-	return e.pressure.priceFactor * e.config.Prices.computeBreakEvenRate(pricedBytes, isCommitted)
+	width := cmp.Or(video.StripeWidth, defaultStripeWidth)
+	return e.pressure.priceFactor * e.config.Prices.computeBreakEvenRate(width, pricedBytes, isCommitted)
 }
 
 func (e *Engine) getPromotionThreshold(video Video) float64 {

@@ -27,7 +27,8 @@ const (
 	// DefaultHalfLife is the default of Config.HalfLife.
 	DefaultHalfLife = 2 * time.Hour
 
-	maxHeatEntryCount = 1 << 18
+	maxHeatEntryCount  = 1 << 18
+	defaultStripeWidth = 9
 )
 
 // Video identifies a video and holds the properties that the policy uses.
@@ -35,6 +36,8 @@ type Video struct {
 	Key       uint64 // the hash of the video ID
 	SizeBytes int64
 	CreatedAt time.Time
+	// StripeWidth sets the cost of the stripe and of a rebuild. 0 means defaultStripeWidth.
+	StripeWidth int
 	// PinnedUntil is the time until which the region needs replicas whatever the heat.
 	PinnedUntil time.Time
 }

@@ -44,3 +44,9 @@ func (p *pressure) observeUsage(usedBytes, budgetBytes int64, now heat.Time) {
 	p.priceFactor = min(max(p.priceFactor*math.Exp(priceGain*usageError*interval), 1), maxPriceFactor)
 	p.admissionFactor = min(max(math.Exp(admissionGain*usageError), 1), maxAdmissionFactor)
 }
+
+// ComputeRatioBudget returns the budget for ObservePressure at which the replicas and otherBytes together take
+// storageRatio times videoBytes on average. If otherBytes leave nothing, it returns the smallest budget.
+func ComputeRatioBudget(storageRatio float64, videoBytes, otherBytes int64) int64 {
+	return max(1, int64((storageRatio*float64(videoBytes)-float64(otherBytes))/targetUtilization))
+}

@@ -3,18 +3,13 @@ package policy
 import (
 	"cmp"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/erasure"
 )
 
 // ReplicasPerRegion is the number of replicas that a region has of a hot video.
 const ReplicasPerRegion = 2
-
-// The policy prices a plain 15-of-27 code at every stripe width. These values only weigh its
-// thresholds. They are no estimate of stored bytes, which erasure.Codec.ComputeStripeBytes returns.
-const (
-	codeStorageRatio       = 1.8 // coded bytes per video byte
-	rebuildCrossRegionRate = 0.4 // cross-region bytes per rebuilt byte
-	rebuildDiskOperations  = 15
-)
 
 const (
 	// BytesPerGB is the size of the gigabyte in Prices.
@@ -48,21 +43,28 @@ func (p Prices) WithDefaults() Prices {
 	}
 }
 
-// ComputeColdReadCost returns the cost of one read that rebuilds servedBytes.
-func (p Prices) ComputeColdReadCost(servedBytes float64) float64 {
-	return servedBytes/BytesPerGB*rebuildCrossRegionRate*p.CrossRegionPerGB +
-		rebuildDiskOperations*p.PerDiskOperation + p.PerSlowRead
+// ComputeCrossRegionShare returns the share of a rebuild's bytes that come from other regions, for a stripe of width.
+func ComputeCrossRegionShare(width int) float64 {
+	dataFragmentCount := clustermap.CountDataFragments(width)
+	return float64(dataFragmentCount-width) / float64(dataFragmentCount)
+}
+
+// ComputeColdReadCost returns the cost of one read that rebuilds servedBytes from a stripe of width.
+func (p Prices) ComputeColdReadCost(width int, servedBytes float64) float64 {
+	return servedBytes/BytesPerGB*ComputeCrossRegionShare(width)*p.CrossRegionPerGB +
+		float64(clustermap.CountDataFragments(width))*p.PerDiskOperation + p.PerSlowRead
 }
 
 // computeBreakEvenRate returns the views per half-life at which one region's
 // replicas of a video cost as much as the rebuilds that they avoid. Until the
 // stripe is committed, a release also causes the stripe to be stored, so its
 // cost is credited to the replicas, up to half of their own.
-func (p Prices) computeBreakEvenRate(sizeBytes float64, isCommitted bool) float64 {
+func (p Prices) computeBreakEvenRate(width int, sizeBytes float64, isCommitted bool) float64 {
 	costPerGBMonth := ReplicasPerRegion * p.FastPerGBMonth
 	if !isCommitted {
-		costPerGBMonth -= min(costPerGBMonth/2, codeStorageRatio*p.CapacityPerGBMonth)
+		stripeRatio := float64(erasure.ComputePayloadBytes(width, int64(sizeBytes))) / sizeBytes
+		costPerGBMonth -= min(costPerGBMonth/2, stripeRatio*p.CapacityPerGBMonth)
 	}
 	costPerHalfLife := sizeBytes / BytesPerGB * costPerGBMonth / halfLivesPerMonth
-	return costPerHalfLife / p.ComputeColdReadCost(sizeBytes)
+	return costPerHalfLife / p.ComputeColdReadCost(width, sizeBytes)
 }

@@ -49,6 +49,7 @@ type settings struct {
 	nodesPerMachine   int
 	groupCount        int // Far below a real map's, so that a few videos and moves meet in one group.
 	halfLife          time.Duration
+	maxStorageRatio   float64
 	cacheBytes        int64
 	schedulingDelay   time.Duration // How long each process seems to wait for a core.
 	skipsReadyWait    bool          // The scenario starts while some holders may still be catching up.
@@ -91,7 +92,8 @@ type node struct {
 	isMapStale      bool     // The node misses the controllers' updates, and learns maps from peers only.
 	hasFailed       bool     // The node has been marked down, or has lost records.
 
-	refusesValues atomic.Bool // SetValue fails with blobstore.ErrFull.
+	refusesValues    atomic.Bool  // SetValue fails with blobstore.ErrFull.
+	verificationTime atomic.Int64 // The time.Duration that reading a record back takes.
 }
 
 // process is one run of a node.
@@ -301,6 +303,7 @@ func (cluster *cluster) createProcess(target *node) (*process, *memorystore.Stor
 	created.maps = newMapSource(created, target.storedMap)
 	target.disk = target.disk.Clone(memorystore.Options{
 		OnWrite:        created.handleWrite,
+		OnVerify:       func(blobstore.Key) { time.Sleep(time.Duration(target.verificationTime.Load())) },
 		OnVolumeChange: func() { created.dataPath.HandleVolumeChange() },
 		OnLoss:         func(keys []blobstore.Key) { created.dataPath.HandleLoss(keys) },
 	})
@@ -319,6 +322,7 @@ func (process *process) open(disk *memorystore.Store) {
 		Name:               process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
+		MaxStorageRatio: cluster.maxStorageRatio,
 		Clock: clock.Clock{
 			GetWallOffset: func() time.Duration { return time.Duration(process.suspendedTime.Load()) },
 			AwaitResume:   func() { cluster.waitUntilRunning(process) },

@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -103,22 +102,6 @@ func TestDemotionIsCountedOnceIfLowestHolderIsLate(t *testing.T) {
 	}
 }
 
-// Each holder takes 11 s to read its fragment back, as for a large video on a slow disk.
-func TestDemotionOutlastsSlowVerification(t *testing.T) {
-	simulateWithHalfLife(t, longHalfLife, func(cluster *cluster) {
-		subject := cluster.createHotVideo()
-		cluster.delaySteps(11*time.Second, func(current step) bool {
-			return isRequest(current, wire.Inspect) && cluster.getRecords(cluster.getHolder(0), subject)&markerRecord != 0
-		})
-		violation := cluster.demoteVideo(cluster.getSpareNode(0), subject)
-		if violation != nil && !strings.Contains(violation.Error(), wire.ErrLeaseExpired.Error()) {
-			t.Fatalf("err=%v, expected an expired lease", violation)
-		}
-		cluster.setInterceptor(nil)
-		knownbug.ExpectFailure(t, violation)
-	})
-}
-
 // At the simulation's repair rate of 4 MiB/s, these replicas take 4 s.
 func TestDrainMovesPromotedReplicasAtTheRepairRate(t *testing.T) {
 	const videoCount, sizeBytes = 16, 1 << 20
@@ -143,13 +126,11 @@ func TestDrainMovesPromotedReplicasAtTheRepairRate(t *testing.T) {
 				t.Fatalf("node=%s lacks replicaCount=%d", receiver.name, len(videos))
 			}
 		}
-		var violation error
 		// Each half is checked, because a pause between two unlimited bursts is no rate limit.
 		for index, arrivedAt := range arrivalTimes[videoCount/2-1:] {
 			if elapsed := arrivedAt.Sub(arrivalTimes[index]); elapsed < time.Second {
-				violation = fmt.Errorf("movedBytes=%d in elapsed=%v", videoCount/2*sizeBytes, elapsed)
+				t.Fatalf("movedBytes=%d in elapsed=%v", videoCount/2*sizeBytes, elapsed)
 			}
 		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }

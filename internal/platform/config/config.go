@@ -78,7 +78,10 @@ type Controller struct {
 }
 
 // Heat configures tiering.
-type Heat struct{ HalfLife time.Duration }
+type Heat struct {
+	HalfLife        time.Duration
+	MaxStorageRatio float64 // 0 means no limit.
+}
 
 // Cache configures the in-memory cache of video bytes.
 type Cache struct{ MemoryBytes int64 }

@@ -111,6 +111,8 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{override: "cache.memory_bytes=1,5GiB", expectedText: "without commas"},
 		{override: "cache.memory_bytes=9EiB", expectedText: "expected a size from"},
 		{override: "upload.max_bytes=2GiB", expectedText: "to 1.0 GiB"},
+		{override: "heat.max_storage_ratio=NaN", expectedText: "from 1.6 to 100"},
+		{file: "heat.max_storage_ratio = 0.9", expectedText: "from 1.6 to 100"},
 		{override: "stripe.width=2", expectedText: "from 3 to 21"},
 		{override: "http.listen_address=7000", expectedText: "HOST:PORT"},
 		{override: "http.listen_address=:70000", expectedText: "HOST:PORT"},

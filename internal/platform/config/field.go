@@ -34,6 +34,19 @@ func bindField[T comparable](target *T, parse func(text string) (T, error)) fiel
 	}
 }
 
+// bindNumber also accepts a TOML float, which other fields refuse.
+func bindNumber(target *float64, parse func(text string) (float64, error)) field {
+	bound := bindField(target, parse)
+	setScalar := bound.set
+	bound.set = func(value any, baseDirectory string) error {
+		if number, isFloat := value.(float64); isFloat {
+			value = fmt.Sprint(number)
+		}
+		return setScalar(value, baseDirectory)
+	}
+	return bound
+}
+
 func bindPath(target *string) field {
 	return field{
 		set: func(value any, baseDirectory string) error {

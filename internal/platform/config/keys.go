@@ -40,6 +40,7 @@ func (c *Config) getFields() map[string]field {
 		"controller.data_directory":         bindPath(&c.Controller.DataDirectory),
 		"controller.peer_listen_address":    bindField(&c.Controller.PeerListenAddress, parseListenAddress),
 		"controller.metrics_listen_address": bindField(&c.Controller.MetricsListenAddress, parseListenAddress),
+		"heat.max_storage_ratio":            bindNumber(&c.Heat.MaxStorageRatio, parseStorageRatio),
 		"heat.half_life":                    bindField(&c.Heat.HalfLife, newDurationParser(time.Millisecond)),
 		"cache.memory_bytes":                bindField(&c.Cache.MemoryBytes, newSizeParser(0, math.MaxInt64)),
 		"repair.delay":                      bindField(&c.Repair.Delay, newDurationParser(time.Millisecond)),

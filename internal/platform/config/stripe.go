@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"slices"
+	"strconv"
 )
 
 // bindWidth returns the field of stripe.width.
@@ -21,4 +22,14 @@ func (stripe *Stripe) CheckWidth(mapWidths []int) error {
 			"which only `init` needs; `coralreel cluster set stripe.width=N` raises the width", stripe.Width, mapWidths)
 	}
 	return nil
+}
+
+// parseStorageRatio refuses a ratio that is below that of the widest stripe.
+func parseStorageRatio(text string) (float64, error) {
+	const minRatio, maxRatio = 1.6, 100
+	ratio, err := strconv.ParseFloat(text, 64)
+	if isValid := ratio == 0 || ratio >= minRatio && ratio <= maxRatio; err != nil || !isValid {
+		return 0, fmt.Errorf("expected stored bytes per byte of video from %v to %v, or 0 for no limit", minRatio, maxRatio)
+	}
+	return ratio, nil
 }

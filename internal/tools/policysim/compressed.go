@@ -54,9 +54,10 @@ func GenerateCompressedTrace(workloadName string, seed uint64, halfLife time.Dur
 }
 
 // PredictCounters returns the counters of a cluster that runs trace without a
-// memory cache and with fast-tier capacity to spare.
-func PredictCounters(ctx context.Context, trace *Trace) (Counters, error) {
-	options := Options{BudgetShare: unlimitedBudgetShare}.withDefaults()
+// memory cache and with fast-tier capacity to spare. It ignores options.BudgetShare.
+func PredictCounters(ctx context.Context, trace *Trace, options Options) (Counters, error) {
+	options = options.withDefaults()
+	options.BudgetShare = unlimitedBudgetShare
 	report, err := simulateVariants(ctx, trace, options, []variant{newProductionVariant(trace, options)})
 	if err != nil {
 		return Counters{}, fmt.Errorf("predict counters: %w", err)

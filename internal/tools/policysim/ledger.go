@@ -159,7 +159,7 @@ func (l *ledger) rebuildRange(read Read) {
 		}
 		start := max(retained.prefixBytes, int64(float64(read.StartFraction)*float64(sizeBytes)))
 		l.totals.diskOperationCount += int64(l.stripe.dataFragmentCount)
-		l.totals.crossRegionBytes += l.stripe.getCrossRegionShare() * float64(prefixBytes-start)
+		l.totals.crossRegionBytes += policy.ComputeCrossRegionShare(l.stripe.width) * float64(prefixBytes-start)
 		l.totals.capacityDisks.transferredBytes += float64(prefixBytes - start)
 		retained.prefixBytes = prefixBytes
 	}

@@ -70,8 +70,9 @@ func (p *oraclePolicy) handleLibraryChanges(step *Step) {
 func (p *oraclePolicy) rankCandidates(step *Step, minSavingPerByte float64) bool {
 	p.candidates = p.candidates[:0]
 	totalBytes := int64(0)
-	costPerRead := p.prices.ComputeColdReadCost(0)
-	costPerServedByte := (p.prices.ComputeColdReadCost(policy.BytesPerGB) - costPerRead) / policy.BytesPerGB
+	width := p.ledger.stripe.width
+	costPerRead := p.prices.ComputeColdReadCost(width, 0)
+	costPerServedByte := (p.prices.ComputeColdReadCost(width, policy.BytesPerGB) - costPerRead) / policy.BytesPerGB
 	for offset := range step.Demands {
 		demand, video := &step.Demands[offset], step.FirstVideo+VideoIndex(offset)
 		servedBytes := float64(demand.MeanFraction) * float64(p.ledger.videos[video].SizeBytes)

@@ -39,7 +39,10 @@ func convertOffset(offset time.Duration) time.Time {
 
 func (p *productionPolicy) describeVideo(index VideoIndex) policy.Video {
 	video := p.ledger.videos[index]
-	return policy.Video{Key: uint64(index), SizeBytes: video.SizeBytes, CreatedAt: convertOffset(video.CreatedAt)}
+	return policy.Video{
+		Key: uint64(index), SizeBytes: video.SizeBytes, CreatedAt: convertOffset(video.CreatedAt),
+		StripeWidth: p.ledger.stripe.width,
+	}
 }
 
 func (p *productionPolicy) handleLibraryChanges(step *Step) {

@@ -206,7 +206,7 @@ func TestCompressingTimeChangesNoDecision(t *testing.T) {
 			t.Fatal(err)
 		}
 		checkTrace(t, trace)
-		counters, err := PredictCounters(t.Context(), trace)
+		counters, err := PredictCounters(t.Context(), trace, Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

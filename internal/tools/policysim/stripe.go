@@ -33,11 +33,6 @@ func computeRecordBytes(payloadBytes int64) int64 {
 	return recordHeaderBytes + payloadBytes + (payloadBytes+recordBlockBytes-1)/recordBlockBytes*blockChecksumBytes
 }
 
-// getCrossRegionShare returns the share of a rebuild's bytes that come from other regions.
-func (stripe stripeModel) getCrossRegionShare() float64 {
-	return float64(stripe.dataFragmentCount-stripe.width) / float64(stripe.dataFragmentCount)
-}
-
 // countEncodeOperations returns one replica read per region plus the fragment writes.
 func (stripe stripeModel) countEncodeOperations() int64 {
 	return int64(RegionCount * (1 + stripe.width))

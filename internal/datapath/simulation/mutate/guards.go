@@ -56,6 +56,11 @@ func listGuards() []guard {
 			"TestReleaseUnderOldSlotListDropsNothing",
 		},
 		{
+			"a slow verification counts only fragments that remain", "internal/datapath/tiering/demotion/renew.go",
+			"locations.Fragments &= present.Fragments", "_ = present",
+			"TestFragmentsLostDuringSlowVerificationDoNotCount",
+		},
+		{
 			"a release needs a fresh lease", "internal/datapath/localstore/drop.go",
 			"if !local.leases.isValid(lease) {", "if false {",
 			"TestReleaseUnderExpiredLeaseDropsNothing",

@@ -19,8 +19,12 @@ import (
 // releaseReplicas verifies the stripes, and sends each video's verified fragment set to its replicas' holders,
 // which check it themselves.
 func (coordinator *coordinator) releaseReplicas(ctx context.Context, videos []*demotion) {
-	view, ids, ownLease := coordinator.view, listIDs(videos), coordinator.Local.IssueLease()
-	locationsByVideo := coordinator.verifyStripes(ctx, ids)
+	ownLease := coordinator.Local.IssueLease()
+	locationsByVideo := coordinator.verifyStripes(ctx, listIDs(videos))
+	if !coordinator.Local.IsLeaseFresh(ownLease) {
+		videos, locationsByVideo, ownLease = coordinator.renewEvidence(ctx, videos, locationsByVideo)
+	}
+	view, ids := coordinator.view, listIDs(videos)
 	batch := peer.Batch[wire.ReleaseRequest, wire.StatusList, wire.Status]{
 		Method: wire.Release, IDs: ids, GetResults: peer.GetStatuses,
 		IsSufficient: func(index int, acknowledged, pending clustermap.SlotSet) bool {

@@ -29,8 +29,6 @@ const (
 	// releaseLeadIntervals is policy.Config.ReleaseLeadTime in evaluation intervals: one each for the report of the last read,
 	// the scan that finds the replica due, the scan that starts its release, and the release.
 	releaseLeadIntervals = 4
-	// fastTierBudget is the share of the fast disks that the policy fills. The rest absorbs bursts.
-	fastTierBudget = 0.8
 )
 
 // Options are the dependencies and the settings of a Tracker.
@@ -42,6 +40,11 @@ type Options struct {
 	Logger   *slog.Logger
 	// BatchLeadTime is policy.Config.BatchLeadTime.
 	BatchLeadTime time.Duration
+	// MaxStorageRatio, unless it is 0, limits replicas to the bytes that this ratio leaves beside the stripes. It keeps
+	// a cluster at its ratio while the fast disks are larger than its library or its older widths warrant. It is off by
+	// default, because it leaves installed disks unused at the cost of more rebuilds, and narrow stripes alone exceed 1.9.
+	// Turn it on where stored bytes are billed. See journal/storage-ratio-budget.md.
+	MaxStorageRatio float64
 }
 
 // Tracker holds the heat of this node's videos in its region. It is safe for concurrent use.
@@ -105,6 +108,7 @@ func (tracker *Tracker) Run(ctx context.Context) {
 func (tracker *Tracker) describeVideo(id videoid.ID) policy.Video {
 	return policy.Video{
 		Key: id.GetHash(), SizeBytes: id.GetSizeBytes(), CreatedAt: id.GetCreatedAt(),
+		StripeWidth: tracker.Network.GetView().GetWidth(id.GetGroup()),
 		PinnedUntil: time.UnixMilli(tracker.Pins.GetEntry(pin.GetKey(id)).UntilUnixMillis),
 	}
 }
@@ -161,10 +165,11 @@ func (tracker *Tracker) getViewRate(id videoid.ID) float64 {
 }
 
 func (tracker *Tracker) runMaintenance(usage blobstore.Usage) {
+	budgetBytes := tracker.computeBudgetBytes(usage)
 	tracker.mutex.Lock()
 	now := time.Now()
 	// Replicas that have overflowed to the capacity disk count as pressure too.
-	tracker.engine.ObservePressure(usage.ReplicaBytes, int64(fastTierBudget*float64(usage.Fast.LimitBytes)), now)
+	tracker.engine.ObservePressure(usage.ReplicaBytes, budgetBytes, now)
 	tracker.removeOldResetsLocked(now)
 	snapshotAge := now.Sub(tracker.savedAt)
 	isSnapshotDue := snapshotAge > tracker.snapshotInterval || tracker.needsEarlySnapshot && snapshotAge > minSnapshotInterval

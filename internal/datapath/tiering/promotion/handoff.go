@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	shareTimeout = 10 * time.Second
+	// minHandoffBatchBytes lets small replicas share their messages.
+	minHandoffBatchBytes = 1 << 20
+	shareTimeout         = 10 * time.Second
 	// handoffTimeout is how long a primary that fails to store a replica, as with a full disk, can delay a slot's move.
 	handoffTimeout = 30 * time.Second
 	// maxHandoffFailureAge is the age at which a failure is forgotten, because its video has left this node in another way.
@@ -52,20 +54,33 @@ func (promoter *Promoter) HandOffReplicas(ids []videoid.ID) []videoid.ID {
 	// A primary that misses this keeps its new replica for two half-lives, in which it counts views itself and pulls the pins.
 	for range peer.Broadcast(promoter.ctx, view, wire.ShareDemand, requests, peer.Options{Class: rpc.ClassBulk, Timeout: shareTimeout}) {
 	}
-	batch := peer.Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
-		Method: wire.Restore, IDs: neededIDs, GetResults: peer.GetStatuses,
-		GetSlots: func(index int) clustermap.SlotSet { return primaries[index] },
-		BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.RestoreRequest {
-			return &wire.RestoreRequest{IDs: ids, Source: view.Self, IsPromotion: true}
-		},
-	}
-	hasFailed := map[videoid.ID]bool{}
-	for target, status := range batch.Scatter(promoter.ctx, view, replicate.GetBulkOptions()) {
-		if status != wire.StatusOK && status != wire.StatusDeleted {
-			hasFailed[neededIDs[target.Index]] = true
+	return promoter.handoffFailures.selectReleasable(ids, promoter.sendReplicas(view, neededIDs, primaries), time.Now())
+}
+
+// sendReplicas has the holders of primaries[i] copy ids[i] from this node, at the repair rate.
+func (promoter *Promoter) sendReplicas(view peer.View, ids []videoid.ID, primaries []clustermap.SlotSet,
+) (hasFailed map[videoid.ID]bool) {
+	hasFailed = map[videoid.ID]bool{}
+	for start, end := 0, 0; start < len(ids); start = end {
+		var sizeBytes int64
+		for ; end < len(ids) && sizeBytes < minHandoffBatchBytes; end++ {
+			sizeBytes += ids[end].GetSizeBytes() // The other primary normally has its replica.
+		}
+		promoter.WaitForRepairBudget(promoter.ctx, sizeBytes)
+		batch := peer.Batch[wire.RestoreRequest, wire.StatusList, wire.Status]{
+			Method: wire.Restore, IDs: ids[start:end], GetResults: peer.GetStatuses,
+			GetSlots: func(index int) clustermap.SlotSet { return primaries[start+index] },
+			BuildRequest: func(_ clustermap.NodeIndex, ids []videoid.ID, _ []peer.Target) *wire.RestoreRequest {
+				return &wire.RestoreRequest{IDs: ids, Source: view.Self, IsPromotion: true}
+			},
+		}
+		for target, status := range batch.Scatter(promoter.ctx, view, replicate.GetBulkOptions()) {
+			if status != wire.StatusOK && status != wire.StatusDeleted {
+				hasFailed[ids[start+target.Index]] = true
+			}
 		}
 	}
-	return promoter.handoffFailures.selectReleasable(ids, hasFailed, time.Now())
+	return hasFailed
 }
 
 func (promoter *Promoter) handleShareDemand(ctx context.Context, _ peer.Origin, request *wire.DemandRequest) (*wire.DemandResponse, error) {

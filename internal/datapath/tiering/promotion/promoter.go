@@ -36,6 +36,8 @@ type Options struct {
 	Pins       *pinstore.Store
 	Replicator *replicate.Replicator
 	Failures   *failurelog.Log
+	// WaitForRepairBudget paces the replicas that a move or a loss makes necessary.
+	WaitForRepairBudget func(ctx context.Context, writtenBytes int64)
 }
 
 // Promoter promotes the videos that the policy or an operator selects.

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/pin"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/transport/health"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
 // restoreInterval is the period at which a primary compares its pins with its replicas. That needs no message.
@@ -22,10 +25,21 @@ func (promoter *Promoter) restorePinnedReplicas() {
 		if !view.HoldsSlotIn(group, view.GetPrimarySlots(group)) || !promoter.Local.Groups.IsReady(group) {
 			continue
 		}
+		if isHandoffRunning(view, group) {
+			continue
+		}
 		if keys := promoter.Pins.SelectKeys(group, func(entry pin.Entry) bool { return entry.IsActive(now) }); len(keys) > 0 {
 			promoter.Failures.RecordFailure(failurelog.Promotion, promoter.restoreGroup(group, keys))
 		}
 	}
+}
+
+// isHandoffRunning reports whether the previous holder of this node's slot can send its replicas, at the repair rate.
+func isHandoffRunning(view peer.View, group uint32) bool {
+	slot, _ := view.FindSlot(group, view.Self)
+	previous := view.Groups[group].Slots[slot].Previous
+	return previous != clustermap.NoNode && view.Nodes[previous].State.IsServing() &&
+		view.GetHealth(previous) <= health.Suspect
 }
 
 func (promoter *Promoter) restoreGroup(group uint32, pinnedKeys []pin.Key) error {
@@ -49,6 +63,7 @@ func (promoter *Promoter) restoreGroup(group uint32, pinnedKeys []pin.Key) error
 			case entry.IsDeleted:
 				promoter.Pins.EndPins(entry.ID)
 			case entry.IsCommitted:
+				promoter.WaitForRepairBudget(promoter.ctx, entry.ID.GetSizeBytes())
 				promoter.promotions.add(promoter.ctx, entry.ID, func() { promoter.restorePinnedReplica(entry.ID) })
 			}
 		}

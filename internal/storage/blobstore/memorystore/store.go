@@ -33,6 +33,8 @@ type Options struct {
 	// OnWrite runs before and after every write. An error before it prevents the write, and an error
 	// after it hides its success. OnWrite may block, or call Crash.
 	OnWrite func(Write) error
+	// OnVerify runs before every verification, and may block.
+	OnVerify func(blobstore.Key)
 }
 
 // Store implements blobstore.Store.
@@ -205,6 +207,9 @@ func (store *Store) ReadRange(request blobstore.Range) ([]byte, *buffer.Buffer, 
 
 // Verify implements blobstore.Store.
 func (store *Store) Verify(key blobstore.Key) error {
+	if store.options.OnVerify != nil {
+		store.options.OnVerify(key)
+	}
 	stored, err := store.getRecord(key)
 	if err == nil && stored.isCorrupt {
 		return store.reportCorruption(key)

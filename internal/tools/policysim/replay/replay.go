@@ -56,9 +56,11 @@ func FormatComparisons(comparisons []Comparison) string {
 
 // CompareCounters uploads and demotes the initial library of trace, and runs
 // the trace in real time. Any failed request or wrong byte is an error. The
-// uploaded videos stay in the cluster.
-func CompareCounters(ctx context.Context, trace *policysim.Trace, nodes []Node, adminToken string) ([]Comparison, error) {
-	predicted, err := policysim.PredictCounters(ctx, trace)
+// uploaded videos stay in the cluster. options has the cluster's width and storage ratio.
+func CompareCounters(ctx context.Context, trace *policysim.Trace, options policysim.Options,
+	nodes []Node, adminToken string,
+) ([]Comparison, error) {
+	predicted, err := policysim.PredictCounters(ctx, trace, options)
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func replayTwoReads(t *testing.T, node *fakeNode, token string) ([]Comparison, e
 		}}),
 	}
 	nodes := []Node{{"a", server.URL, server.URL}, {"b", server.URL, otherServer.URL}, {"c", server.URL, otherServer.URL}}
-	return CompareCounters(t.Context(), trace, nodes, token)
+	return CompareCounters(t.Context(), trace, policysim.Options{}, nodes, token)
 }
 
 func TestComparisonExcludesTheSetup(t *testing.T) {
