@@ -19,16 +19,15 @@ import (
 	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
-	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
 	"github.com/coralreel/coralreel/internal/datapath/deletion"
 	"github.com/coralreel/coralreel/internal/datapath/failurelog"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
-	"github.com/coralreel/coralreel/internal/datapath/smallobject"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heatreport"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
@@ -81,6 +80,7 @@ type Node struct {
 	Demoter  *demotion.Demoter
 	Promoter *promotion.Promoter
 	Cache    *cache.Cache
+	Gate     *admission.Gate
 	*read.Reader
 
 	ctx      context.Context
@@ -128,29 +128,23 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	promauto.With(options.Registerer).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "coralreel_cache_used_bytes", Help: "Memory of the cached chunks, with their overhead."},
 		func() float64 { return float64(node.Cache.GetUsedBytes()) })
-	timer, shedCount := &chunkfetch.Timer{}, promauto.With(options.Registerer).NewCounter(
-		prometheus.CounterOpts{Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused."})
+	node.Gate = admission.NewGate()
+	fetcher := fetch.NewFetcher(ctx, fetch.Options{
+		Network: network, Freshness: tracker, Gate: node.Gate, HasReplica: node.Local.HasReplica, IsDeleted: node.feed.IsDeleted,
+		Logger: options.Logger, Registerer: options.Registerer,
+	})
 	node.lookups = deletion.NewLookups(deletion.LookupOptions{
 		Feed: node.feed, Cache: node.Cache, IsDiskOutdated: node.Local.Sequences.IsOutdated, Registerer: options.Registerer,
 		CheckRecords: func(ctx context.Context, id videoid.ID) error { return node.CheckRecords(ctx, id) },
 	})
-	node.Reader = read.NewReader(read.Options{
-		Network: network, Cache: node.Cache, Timer: timer, CanJoinTree: options.CacheBytes > 0,
+	node.Reader = read.NewReader(ctx, read.Options{
+		Network: network, Cache: node.Cache, Fetcher: fetcher, CanJoinTree: options.CacheBytes > 0,
 		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
-		HasStartShards: func(id videoid.ID) bool { return network.GetCodec(id.GetGroup()).HasStartShards(id) },
-		Shedder:        &admission.Shedder{GetSchedulingDelay: options.GetSchedulingDelay}, ShedCount: shedCount,
 		Freshness: tracker, AwaitEvidence: node.lookups.AwaitEvidence,
-		Resolve: func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error) {
-			return node.resolver.Resolve(ctx, request)
-		},
-		CheckSources: func(ctx context.Context, request wire.ReadChunksRequest) (cache.Generation, error) {
-			return node.resolver.CheckSources(ctx, request)
-		},
 	})
 	node.resolver = rebuild.NewResolver(ctx, rebuild.Options{
-		Network: network, Local: node.Local, Cache: node.Cache, Timer: timer, Batcher: smallobject.NewBatcher(network),
-		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Freshness: tracker, Shedder: node.Shedder, ShedCount: shedCount,
-		Logger: options.Logger, Registerer: options.Registerer,
+		Network: network, Local: node.Local, Cache: node.Cache, Fetcher: fetcher, Gate: node.Gate,
+		ServeChild: node.ServeChild, IsDeleted: node.feed.IsDeleted, Freshness: tracker, Registerer: options.Registerer,
 	})
 	if node.uploader, err = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures}); err != nil {
 		return nil, err
@@ -289,7 +283,6 @@ func (node *Node) CheckNotDeleted(id videoid.ID) error {
 
 // RecordRead counts a read toward the video's heat.
 func (node *Node) RecordRead(id videoid.ID, start, end int64) {
-	node.Shedder.CountRead()
 	node.reporter.RecordRead(id, start, end)
 }
 

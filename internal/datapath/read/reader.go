@@ -2,12 +2,12 @@
 //
 //	cache -> a replica in this region -> the resolver, which rebuilds or fetches them (package rebuild)
 //
-// stream.go decides which ranges a request needs, and fetch.go gets one, on the request's own goroutine.
+// stream.go decides which ranges a request needs, and gets each through a flight (packages flight and fetch).
 //
 // Invariants:
 //   - Every chunk is verified against its ID before it is returned or cached.
 //   - No client gets stale data, or any data of a late gateway, before a lookup permits it (package freshness).
-//   - Concurrent misses share one fetch, unless that waits among cold reads.
+//   - Concurrent misses share one fetch.
 //   - Only a read that has sent nothing to its client has a deadline, and only the start of a view can be shed.
 package read
 
@@ -17,58 +17,55 @@ import (
 	"math"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/admission"
-	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
+	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/storage/cache"
-	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// startTimeout bounds the wait for a read's first chunk, so that a client gets its 503 within 5 s.
-const startTimeout = 4 * time.Second
+// extraBudgetBytes bounds the chunks that all streams hold besides those of fetch.Reservation. No stream waits for it.
+const extraBudgetBytes = 64 << 20
 
 // Options are the dependencies of a Reader.
 type Options struct {
 	Network   *peer.Network
 	Cache     *cache.Cache
-	Timer     *chunkfetch.Timer
+	Fetcher   *fetch.Fetcher
 	Freshness *freshness.Tracker
 	// HasReplica reports, without I/O, whether this node has a replica of the video.
 	HasReplica func(id videoid.ID) bool
-	// HasStartShards reports whether a region can rebuild the first chunk of the video by itself.
-	HasStartShards func(id videoid.ID) bool
-	// Resolve answers a request of wire.ReadModeResolve on the caller's goroutine.
-	Resolve func(ctx context.Context, request wire.ReadChunksRequest) (localstore.Span, error)
-	// CheckSources fails unless a replica or enough fragments of the request's video deliver its manifest.
-	CheckSources func(ctx context.Context, request wire.ReadChunksRequest) (cache.Generation, error)
 	// CanJoinTree lets other nodes send gateways to this one. It needs a cache.
 	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
 	// AwaitEvidence returns nil once a lookup permits a read of the video's data of generation.
 	AwaitEvidence func(ctx context.Context, id videoid.ID, generation cache.Generation) error
-	Shedder       *admission.Shedder
-	ShedCount     prometheus.Counter
 }
 
 // Reader serves reads as a gateway. It is safe for concurrent use.
 type Reader struct {
 	Options
-	flights     chunkfetch.Table
+	flights     *flight.Table
 	buffers     buffer.Pool
-	budget      memoryBudget
-	hedgeBudget health.HedgeBudget
+	extraBudget *semaphore.Weighted
 }
 
-// NewReader returns a Reader.
-func NewReader(options Options) *Reader { return &Reader{Options: options, budget: newMemoryBudget()} }
+// NewReader returns a Reader that works until ctx ends.
+func NewReader(ctx context.Context, options Options) *Reader {
+	reader := &Reader{Options: options, extraBudget: semaphore.NewWeighted(extraBudgetBytes)}
+	reader.flights = flight.NewTable(ctx, flight.Options{
+		Loops: options.Network.GetLoops(), Fetcher: options.Fetcher,
+		AcceptAnswer: reader.isWorthCaching, AddToCache: reader.addToCache,
+	})
+	return reader
+}
 
 // CheckVideo returns nil if the video is readable: it is cached whole, or a replica or enough fragments answer from
 // their disks. Neither a commit marker, nor the lack of a tombstone, nor a cached part shows that.
@@ -81,12 +78,12 @@ func (reader *Reader) CheckVideo(ctx context.Context, id videoid.ID) error {
 	if index, generation := reader.skipCachedChunks(id, 0, id.GetChunkCount()-1); index == id.GetChunkCount() {
 		return probe.awaitEvidence(ctx, generation)
 	}
-	ctx, cancel := probe.applyDeadline(ctx, true)
+	ctx, cancel := context.WithDeadlineCause(ctx, probe.deadline, fetch.ErrStartTimeout)
 	defer cancel()
 	generation, err := probe.locateChunk(ctx, 0)
 	if err == nil {
 		err = probe.awaitEvidence(ctx, generation)
-	} else if !chunkfetch.IsFinal(err) {
+	} else if !fetch.IsFinal(err) {
 		err = probe.probeSources(ctx)
 	}
 	return reader.checkAfterWait(id, err)
@@ -128,7 +125,7 @@ func (reader *Reader) AdmitRange(ctx context.Context, id videoid.ID, firstChunk,
 	if err == nil {
 		err = probe.awaitEvidence(ctx, generation)
 	}
-	if err := reader.checkAfterWait(id, err); chunkfetch.IsFinal(err) {
+	if err := reader.checkAfterWait(id, err); fetch.IsFinal(err) {
 		return err
 	}
 	if probe.route.IsCommitted && !probe.route.IsStripeUnreachable {
@@ -169,7 +166,8 @@ func (reader *Reader) CheckRecords(ctx context.Context, id videoid.ID) error {
 	if id.GetManifestBytes() == 0 {
 		request.Range.Count = 1
 	}
-	_, err := reader.CheckSources(ctx, request)
+	span, _, err := reader.flights.FetchPrivately(ctx, fetch.Goal{Request: request, Role: fetch.RoleResolver, IsProbe: true})
+	span.Release()
 	return err
 }
 
@@ -183,7 +181,7 @@ func (reader *Reader) GetManifest(ctx context.Context, id videoid.ID) (videoid.M
 	}
 	stream := reader.newStream(id, cache.ManifestIndex, false)
 	stream.priority = wire.PriorityNew
-	span, isCached := chunkfetch.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id})
+	span, isCached := flight.CopyFromCache(reader.Cache, &reader.buffers, wire.ChunkRange{ID: id})
 	if !isCached {
 		var err error
 		span, err = stream.fetchUncached(ctx, wire.ChunkRange{ID: id})
@@ -206,38 +204,68 @@ func (reader *Reader) FetchSharedRange(ctx context.Context, chunkRange wire.Chun
 	return reader.newStream(chunkRange.ID, chunkRange.GetEnd()-1, true).fetchUncached(ctx, chunkRange)
 }
 
-// fetchUncached fetches one range outside the flights and the cache, and closes the stream.
+// fetchUncached fetches one range outside the shared flights and the cache.
 func (stream *stream) fetchUncached(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
-	defer stream.Close()
-	answer := stream.fetchRange(ctx, chunkRange)
-	if err := stream.reader.checkAfterWait(chunkRange.ID, answer.Err); err != nil {
-		answer.Span.Release()
+	span, _, err := stream.reader.flights.FetchPrivately(ctx, stream.createGoal(chunkRange))
+	if err := stream.reader.checkAfterWait(chunkRange.ID, err); err != nil {
+		span.Release()
 		return localstore.Span{}, err
 	}
-	return answer.Span, nil
+	return span, nil
+}
+
+// locateChunk asks this region's candidates, without the transfer of a chunk. If one serves a replica, it returns the
+// generation of that answer. Otherwise their answer is the stream's route.
+func (stream *stream) locateChunk(ctx context.Context, index int) (cache.Generation, error) {
+	request := wire.ReadChunksRequest{Range: wire.ChunkRange{ID: stream.id, First: index}, Priority: stream.priority}
+	span, route, err := stream.reader.flights.FetchPrivately(ctx, fetch.Goal{Request: request, Role: fetch.RoleLocator})
+	stream.route = route
+	return span.Generation, err
+}
+
+// probeSources follows a locateChunk that found no replica. It transfers no chunk, except that of a video
+// which has no manifest, and it may be refused like the start of a view.
+func (stream *stream) probeSources(ctx context.Context) error {
+	stream.priority = wire.PriorityNew
+	if stream.id.GetManifestBytes() == 0 {
+		return stream.probeChunks(ctx, 0)
+	}
+	goal := stream.createGoal(wire.ChunkRange{ID: stream.id})
+	goal.IsProbe = true
+	goal.Request.IsHot = stream.route.MayBeHot
+	span, _, err := stream.reader.flights.FetchPrivately(ctx, goal)
+	if err != nil {
+		return err
+	}
+	return stream.awaitEvidence(ctx, span.Generation)
 }
 
 // ServeChild returns a range that this gateway has cached or is fetching to another gateway, which was
 // redirected to it. It starts no fetch.
-func (reader *Reader) ServeChild(ctx context.Context, chunkRange wire.ChunkRange) (span localstore.Span, err error) {
-	if flight := reader.flights.Find(chunkRange.ID, chunkRange.First); flight != nil {
-		defer flight.Leave()
-		if flight.HasChunk(chunkRange.GetEnd() - 1) {
-			if err = flight.Wait(ctx); err == nil {
-				flight.AppendChunks(&span, chunkRange.First, chunkRange.GetEnd())
-			}
-			return span, err
-		}
+func (reader *Reader) ServeChild(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error) {
+	waiter := flight.Waiter{End: chunkRange.GetEnd(), Mode: flight.ModeJoin}
+	err := reader.flights.AwaitFlight(ctx, &fetch.Goal{Request: wire.ReadChunksRequest{Range: chunkRange}}, &waiter)
+	if err == nil && len(waiter.Span.Chunks) == chunkRange.Count {
+		waiter.Reservation.Release()
+		return waiter.Span, nil
 	}
-	if span, isCached := chunkfetch.CopyFromCache(reader.Cache, &reader.buffers, chunkRange); isCached {
+	waiter.Release()
+	if span, isCached := flight.CopyFromCache(reader.Cache, &reader.buffers, chunkRange); isCached {
 		return span, nil
 	}
 	return localstore.Span{}, wire.ErrMissing
 }
 
+// isWorthCaching admits a rebuilt range on its second read, by this gateway or recently by any of its region.
+// Most cold videos are read once.
+func (reader *Reader) isWorthCaching(chunkRange wire.ChunkRange, answer *fetch.Answer) bool {
+	return !answer.Route.IsCommitted || chunkRange.First < answer.Route.RepeatedEnd ||
+		reader.Cache.RecordMiss(chunkRange.ID, chunkRange.First, int(chunkRange.GetSizeBytes()))
+}
+
 func (reader *Reader) addToCache(chunkRange wire.ChunkRange, span localstore.Span) {
 	span.Generation = reader.Freshness.ApplyEvidence(chunkRange.ID, span.Generation)
-	chunkfetch.AddToCache(reader.Cache, chunkRange, span)
+	flight.AddToCache(reader.Cache, chunkRange, span)
 	// A deletion that purged the cache during the fetch is visible by now.
 	if reader.CheckServable(chunkRange.ID) != nil {
 		reader.Cache.Remove(chunkRange.ID)

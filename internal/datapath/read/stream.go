@@ -3,12 +3,11 @@ package read
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
+	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -17,9 +16,6 @@ import (
 // rangeChunks is what a stream fetches at once: 1 MiB, which stays in the processor's cache from the socket
 // to the client. Ranges end on its multiples, so whole reads, a CDN's slices and fan-out trees share them.
 const rangeChunks = 4
-
-var errStartTimeout = fmt.Errorf("the first chunk did not arrive within startTimeout=%v, so its holders are slow, or %w",
-	startTimeout, wire.ErrOverloaded)
 
 // stream reads a part of one video for one request, on that request's goroutine. It does not read ahead:
 // a replica is a local round trip away, and the resolver reads ahead between regions.
@@ -30,13 +26,12 @@ type stream struct {
 	priority  wire.Priority
 	deadline  time.Time // Zero once the client has a part of its response.
 
-	route        chunkfetch.Route
-	routedAt     time.Time
-	lateResolver clustermap.NodeIndex // The last one that lost against a hedge, or clustermap.NoNode.
+	route fetch.Route
 
-	flight      *chunkfetch.Flight // The current range, or nil.
-	index       int                // The chunk of flight that was read last.
-	reservation reservation        // The memory of flight, if the stream leads it.
+	waiter     flight.Waiter // Its span is the current range.
+	firstChunk int           // Of the current range.
+	index      int           // The chunk of the current range that was read last.
+	extraBytes int64         // The stream's share of the reader's extraBudget.
 }
 
 // OpenStream returns a stream that fetches nothing beyond lastChunk. isStarted says that the client
@@ -46,9 +41,9 @@ func (reader *Reader) OpenStream(id videoid.ID, lastChunk int, isStarted bool) c
 }
 
 func (reader *Reader) newStream(id videoid.ID, lastChunk int, isStarted bool) *stream {
-	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, priority: wire.PriorityStarted, lateResolver: clustermap.NoNode}
+	opened := &stream{reader: reader, id: id, lastChunk: lastChunk, priority: wire.PriorityStarted}
 	if !isStarted {
-		opened.deadline = time.Now().Add(startTimeout)
+		opened.deadline = time.Now().Add(fetch.StartTimeout)
 	}
 	return opened
 }
@@ -110,16 +105,16 @@ func (stream *stream) getChunk(ctx context.Context, index int) (cache.Chunk, err
 // awaitEvidence returns nil once the client may get data of generation, which usually is at once.
 //
 // A new read keeps its deadline. A later slice of a view may have waited for a full link until now, so it gets another
-// startTimeout. A response that has begun can only be truncated, so it waits as long as it would for a resolver.
+// fetch.StartTimeout. A response that has begun can only be truncated, so it waits as long as it would for a resolver.
 func (stream *stream) awaitEvidence(ctx context.Context, generation cache.Generation) error {
 	if !stream.reader.Freshness.NeedsEvidence(generation) {
 		return nil
 	}
 	deadline := stream.deadline
 	if deadline.IsZero() {
-		deadline = time.Now().Add(resolverTimeout)
+		deadline = time.Now().Add(fetch.ResolverTimeout)
 	} else if stream.priority != wire.PriorityNew {
-		deadline = time.Now().Add(startTimeout)
+		deadline = time.Now().Add(fetch.StartTimeout)
 	}
 	lookupCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -135,104 +130,117 @@ func (stream *stream) loadChunk(ctx context.Context, index int) (cache.Chunk, er
 	if err := stream.reader.CheckServable(stream.id); err != nil {
 		return cache.Chunk{}, err
 	}
-	for delay := time.Duration(0); stream.flight == nil || !stream.flight.HasChunk(index); delay = firstRetryDelay {
+	for delay := time.Duration(0); !stream.hasChunk(index); delay = fetch.FirstRetryDelay {
 		stream.Close()
 		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
 			return chunk, nil
 		}
 		if err := stream.reader.checkAfterWait(stream.id, stream.joinFlight(ctx, index)); err != nil {
 			stream.Close()
-			// The flight may have been led by a read that could still be refused.
-			mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) ||
-				errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
-			if mustRetry && stream.isPastDeadline() && (stream.priority == wire.PriorityNew || errors.Is(err, errStartTimeout)) {
-				return cache.Chunk{}, errStartTimeout
-			}
+			// The flight may have been started by a read that could still be refused, or that had an earlier deadline.
+			hasExpired := errors.Is(err, fetch.ErrStartTimeout) && (stream.waiter.HasStarted || stream.isPastDeadline())
+			mustRetry := errors.Is(err, wire.ErrOverloaded) && !hasExpired &&
+				(stream.priority != wire.PriorityNew || errors.Is(err, fetch.ErrStartTimeout))
 			if !mustRetry || !wait.Sleep(ctx, delay) {
 				return cache.Chunk{}, err
 			}
 		}
 	}
 	// While its client takes the chunk, the stream keeps no other from fetching, unless the cache is full of pinned chunks too.
-	if !stream.reservation.tryLeaveQueue(&stream.reader.budget) {
+	if !stream.tryLeaveQueue() {
 		if chunk, isCached := stream.reader.Cache.Get(stream.id, index); isCached {
 			stream.Close()
 			return chunk, nil
 		}
 	}
 	stream.index = index
-	chunk := cache.NewBufferedChunk(stream.flight.GetChunk(index))
-	chunk.Generation = stream.flight.Span.Generation
+	span := &stream.waiter.Span
+	position := index - stream.firstChunk
+	chunk := cache.NewBufferedChunk(span.Chunks[position], span.Owners[position].Retain())
+	chunk.Generation = span.Generation
 	return chunk, nil
+}
+
+func (stream *stream) hasChunk(index int) bool {
+	return stream.firstChunk <= index && index < stream.firstChunk+len(stream.waiter.Span.Chunks)
 }
 
 // joinFlight makes the range that starts at index the current one, and fetches it unless another stream does.
 func (stream *stream) joinFlight(ctx context.Context, index int) error {
-	reader, chunkRange := stream.reader, wire.ChunkRange{ID: stream.id, First: index, Count: 1}
+	chunkRange := wire.ChunkRange{ID: stream.id, First: index, Count: 1}
 	// The first chunk of a view is a range of its own, because its client waits for it.
 	extraCount := min(rangeChunks-1-index%rangeChunks, stream.lastChunk-index)
-	if stream.priority != wire.PriorityNew && stream.reservation.tryExtraChunks(&reader.budget, extraCount) {
+	if stream.priority != wire.PriorityNew && extraCount > 0 && stream.tryReserveExtra(int64(extraCount)*videoid.ChunkBytes) {
 		chunkRange.Count += extraCount
 	}
-	flight, isLeader := reader.flights.Join(chunkRange)
-	stream.flight = flight
-	if !isLeader {
-		stream.reservation.release(&reader.budget)
-		return stream.waitForLeader(ctx)
-	}
-	return flight.RunFetch(func() (chunkfetch.Answer, bool) {
-		answer := stream.fetchRange(ctx, flight.Range)
-		if answer.Err == nil && stream.isWorthCaching(flight.Range) {
-			reader.addToCache(flight.Range, answer.Span)
-		}
-		answer.Route = stream.route
-		return answer, ctx.Err() != nil || stream.isPastDeadline()
-	})
-}
-
-func (stream *stream) waitForLeader(ctx context.Context) error {
-	ctx, cancel := stream.applyDeadline(ctx, stream.priority == wire.PriorityNew)
-	defer cancel()
-	if err := stream.flight.WaitUnlessCold(ctx); err != nil {
+	goal := stream.createGoal(chunkRange)
+	stream.firstChunk = index
+	stream.waiter.End = index + rangeChunks
+	if err := stream.reader.flights.AwaitFlight(ctx, &goal, &stream.waiter); err != nil {
 		return err
 	}
-	stream.route.IsStripeUnreachable = stream.flight.Route.IsStripeUnreachable
+	if stream.waiter.HasStarted {
+		stream.route = stream.waiter.Route
+	} else { // The candidates have not counted this view yet, so its next range must ask them.
+		stream.route.IsStripeUnreachable = stream.waiter.Route.IsStripeUnreachable
+		stream.releaseExtra()
+	}
 	return nil
+}
+
+func (stream *stream) createGoal(chunkRange wire.ChunkRange) fetch.Goal {
+	goal := fetch.Goal{Role: fetch.RoleGateway, Route: stream.route, IsContinuation: stream.deadline.IsZero()}
+	goal.Request = wire.ReadChunksRequest{
+		Range: chunkRange, FollowingChunks: max(stream.lastChunk+1-chunkRange.GetEnd(), 0),
+		Priority: stream.priority, CanJoinTree: stream.reader.CanJoinTree,
+	}
+	if !goal.IsContinuation {
+		goal.Timeout = max(time.Until(stream.deadline), time.Nanosecond)
+	}
+	return goal
+}
+
+func (stream *stream) tryReserveExtra(sizeBytes int64) bool {
+	isReserved := stream.reader.extraBudget.TryAcquire(sizeBytes)
+	if isReserved {
+		stream.extraBytes += sizeBytes
+	}
+	return isReserved
+}
+
+func (stream *stream) releaseExtra() {
+	if stream.extraBytes > 0 {
+		stream.reader.extraBudget.Release(stream.extraBytes)
+		stream.extraBytes = 0
+	}
+}
+
+// tryLeaveQueue moves the reservation of a fetched chunk to the budget that no stream waits for, if there is room.
+func (stream *stream) tryLeaveQueue() bool {
+	reservation := &stream.waiter.Reservation
+	if reservation.GetSizeBytes() > 0 && !stream.tryReserveExtra(reservation.GetSizeBytes()) {
+		return false
+	}
+	reservation.Release()
+	return true
 }
 
 func (stream *stream) isPastDeadline() bool {
 	return !stream.deadline.IsZero() && !time.Now().Before(stream.deadline)
 }
 
-// applyDeadline returns ctx itself unless isEnforced, and the client has nothing yet.
-func (stream *stream) applyDeadline(ctx context.Context, isEnforced bool) (context.Context, context.CancelFunc) {
-	if !isEnforced || stream.deadline.IsZero() {
-		return ctx, func() {}
-	}
-	return context.WithDeadlineCause(ctx, stream.deadline, errStartTimeout)
-}
-
-// isWorthCaching admits a rebuilt range on its second read, by this gateway or recently by any of its region.
-// Most cold videos are read once.
-func (stream *stream) isWorthCaching(chunkRange wire.ChunkRange) bool {
-	return !stream.route.IsCommitted || chunkRange.First < stream.route.RepeatedEnd ||
-		stream.reader.Cache.RecordMiss(stream.id, chunkRange.First, int(chunkRange.GetSizeBytes()))
-}
-
 // Suspend leaves what a stalled client has yet to take of the current range to the cache.
 func (stream *stream) Suspend() {
-	if stream.flight != nil {
-		unsent, span := stream.flight.GetTail(stream.index)
-		stream.reader.addToCache(unsent, span)
+	if stream.hasChunk(stream.index) {
+		unsent := stream.waiter.Span
+		unsent.Chunks = unsent.Chunks[stream.index-stream.firstChunk:]
+		stream.reader.addToCache(wire.ChunkRange{ID: stream.id, First: stream.index, Count: len(unsent.Chunks)}, unsent)
 	}
 	stream.Close()
 }
 
 // Close frees the current range.
 func (stream *stream) Close() {
-	if stream.flight != nil {
-		stream.flight.Leave()
-		stream.flight = nil
-	}
-	stream.reservation.release(&stream.reader.budget)
+	stream.waiter.Release()
+	stream.releaseExtra()
 }

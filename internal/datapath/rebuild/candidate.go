@@ -6,7 +6,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -51,19 +51,24 @@ func (assigned *assignment) countRequest(request *wire.ReadChunksRequest, now ti
 
 // answerAsCandidate serves a range from this node's replica. For a cold video it names the node that
 // rebuilds it for this region. Concurrent readers get the same node, so a viral video is rebuilt once.
-func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.ReadChunksRequest) *wire.ReadChunksResponse {
+func (resolver *Resolver) answerAsCandidate(
+	origin peer.Origin, request *wire.ReadChunksRequest, wasBehind bool,
+) *wire.ReadChunksResponse {
 	readReplica := resolver.Local.ReadReplica
 	if request.NeedsResolver {
 		readReplica = resolver.Local.ReadReplicaForGateway
 	}
-	span, err := resolver.readOwnReplica(request.Range, readReplica)
-	response := resolver.buildResponse(request.Range.ID, span, err)
+	generation := resolver.Freshness.GetRecordGeneration(request.Range.ID.GetGroup())
+	span, err := readReplica(request.Range)
+	span.Generation = generation // From before the read.
+	response := new(resolver.buildResponse(request.Range.ID, span, err, wasBehind))
 	if !request.NeedsResolver || response.Status != wire.StatusCommitted {
 		return response
 	}
 	view, id, now := resolver.Network.GetView(), request.Range.ID, time.Now()
 	if view.HasGroup(id.GetGroup()) {
-		response.HasResolver, response.Target = true, resolver.findResolver(view, origin, request)
+		response.Target = resolver.findResolver(view, origin, request)
+		response.HasResolver = response.Target != clustermap.NoNode
 	}
 	resolver.assignments.update(id, now, func(assigned assignment) assignment {
 		response.RepeatedEnd = assigned.requestEnd
@@ -77,25 +82,15 @@ func (resolver *Resolver) answerAsCandidate(origin peer.Origin, request *wire.Re
 	return response
 }
 
-// readOwnReplica gives the result of readReplica the generation that this node's records had before it.
-func (resolver *Resolver) readOwnReplica(
-	chunkRange wire.ChunkRange, readReplica func(wire.ChunkRange) (localstore.Span, error),
-) (localstore.Span, error) {
-	generation := resolver.Freshness.GetRecordGeneration(chunkRange.ID.GetGroup())
-	span, err := readReplica(chunkRange)
-	span.Generation = generation
-	return span, err
-}
-
 func isStripeUnreachable(view peer.View, group uint32) bool {
 	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots(group)).Count() < view.GetDataFragmentCount(group)
 }
 
 // selectResolver prefers the first gateway that asks, which saves a transfer and a digest of every byte.
 // A gateway of another cell has no connections to the remote holders, so this node resolves for it.
-func (resolver *Resolver) selectResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {
-	if resolver.Batcher.IsBatched(view, id) {
-		return resolver.Batcher.SelectResolver(view, id)
+func selectResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {
+	if fetch.IsBatched(view.Map, view.Region, id) {
+		return SelectBatchResolver(view, id)
 	}
 	if gateway, isNode := view.FindNode(origin.Name); isNode && view.Nodes[gateway].Cell == view.Nodes[view.Self].Cell {
 		return gateway

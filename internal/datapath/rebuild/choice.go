@@ -6,18 +6,14 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-const (
-	// startOwnerTimeout is how long the start of a view waits for a silent owner, including its gateway's wait before
-	// the hedge. It outlasts a usual wait for a core. Any other request waits for health.UnresponsiveTimeout.
-	startOwnerTimeout = 100 * time.Millisecond
-	// minOwnerTimeout lets a running candidate answer, however long the request has waited.
-	minOwnerTimeout = 15 * time.Millisecond
-)
+// minOwnerTimeout lets a running candidate answer, however long the request has waited.
+const minOwnerTimeout = 15 * time.Millisecond
 
 // choice is a candidate's record of the resolver of a cold video.
 //
@@ -25,12 +21,14 @@ const (
 // which is the first responsive candidate, selects one. Gateways ask it first, so a video's first reader normally causes
 // no call between candidates. Any other candidate asks the owner, and replaces it after a timeout.
 //
-// A candidate also announces the resolver of a video that gets more than one request, without waiting for an answer.
+// A candidate also announces the resolver, without waiting for an answer, except at the first read of a small video.
 // The other candidates then need no call, and a new owner keeps that resolver. A disagreement costs one more rebuild.
 type choice struct {
 	hasResolver bool
 	resolver    clustermap.NodeIndex // Retains the video's bytes.
 	announcedAt int64                // In Unix nanoseconds.
+	// ownerDeadline, unless it is 0, is when a view that has started without a resolver stops waiting for the owner.
+	ownerDeadline int64
 }
 
 // canResolve accepts any index, because a peer with a newer map may name a node that view lacks.
@@ -49,7 +47,7 @@ func (state *choice) proposeResolver(view peer.View, node clustermap.NodeIndex) 
 	}
 }
 
-// findResolver returns the node that rebuilds a cold video for this region.
+// findResolver returns the node that rebuilds a cold video for this region, or clustermap.NoNode if request needs none.
 func (resolver *Resolver) findResolver(
 	view peer.View, origin peer.Origin, request *wire.ReadChunksRequest,
 ) clustermap.NodeIndex {
@@ -57,15 +55,22 @@ func (resolver *Resolver) findResolver(
 	previous := resolver.updateChoice(id, func(*choice) {})
 	proposed := previous.resolver
 	if !previous.isUsable(view) {
-		proposed = resolver.askOwner(view, origin, request)
+		deadline := computeOwnerDeadline(previous, request)
+		// Start shards let the gateway rebuild a first chunk itself, so only the rest of its view waits for the owner.
+		isOwner := view.HoldsSlotIn(id.GetGroup(), view.GetOwnerSlot(id.GetGroup(), view.Region))
+		if !isOwner && request.WaitTime >= minOwnerTimeout && resolver.isLocalStart(request) {
+			resolver.updateChoice(id, func(state *choice) { state.ownerDeadline = deadline.UnixNano() })
+			return clustermap.NoNode
+		}
+		proposed = resolver.askOwner(view, origin, id, deadline)
 	}
 	now := time.Now().UnixNano()
-	hasSeveralRequests := previous.hasResolver || id.GetChunkCount() > 1
+	isWorthAnnouncing := previous.hasResolver || id.GetSizeBytes() > videoid.SmallBytes
 	mustAnnounce := false
 	current := resolver.updateChoice(id, func(state *choice) {
 		state.proposeResolver(view, proposed)
 		// The other candidates forget the resolver after RetentionPeriod, unless the announcement is repeated.
-		mustAnnounce = hasSeveralRequests && time.Duration(now-state.announcedAt) >= RetentionPeriod/2
+		mustAnnounce = isWorthAnnouncing && time.Duration(now-state.announcedAt) >= RetentionPeriod/2
 		if mustAnnounce {
 			state.announcedAt = now
 		}
@@ -76,18 +81,24 @@ func (resolver *Resolver) findResolver(
 	return current.resolver
 }
 
+// computeOwnerDeadline returns the end of a request's wait for a silent owner. It includes the gateway's own wait.
+func computeOwnerDeadline(previous choice, request *wire.ReadChunksRequest) time.Time {
+	if previous.ownerDeadline != 0 {
+		return time.Unix(0, previous.ownerDeadline)
+	}
+	timeout := health.UnresponsiveTimeout
+	if request.Priority == wire.PriorityNew {
+		timeout = fetch.MaxCoreWait
+	}
+	return time.Now().Add(timeout - request.WaitTime)
+}
+
 // askOwner returns the choice of the first earlier candidate that answers. Without one, this node is the owner. It then
 // keeps the node that it has proposed, because a late candidate may still adopt that proposal.
 func (resolver *Resolver) askOwner(
-	view peer.View, origin peer.Origin, request *wire.ReadChunksRequest,
+	view peer.View, origin peer.Origin, id videoid.ID, deadline time.Time,
 ) clustermap.NodeIndex {
-	id := request.Range.ID
-	selected := resolver.selectResolver(view, origin, id)
-	timeout := health.UnresponsiveTimeout
-	if request.Priority == wire.PriorityNew {
-		timeout = startOwnerTimeout
-	}
-	deadline := time.Now().Add(timeout - request.WaitTime)
+	selected := selectResolver(view, origin, id)
 	for slot := range view.GetRegionCandidates(id.GetGroup(), view.Region).All() {
 		candidate := view.GetNode(id.GetGroup(), slot)
 		if candidate == view.Self {

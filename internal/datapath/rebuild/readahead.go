@@ -3,7 +3,9 @@ package rebuild
 import (
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -54,42 +56,36 @@ func computeLookahead(takenCount int, elapsed time.Duration) int {
 // getRangeEnd returns the end of the largest range that the resolver fetches for the chunk at index.
 func getRangeEnd(index int) int { return (index/wire.MaxRangeChunks + 1) * wire.MaxRangeChunks }
 
-// startReadAhead returns the end of the chunks to fetch together with those of request. It starts the flights
-// for further ones, as far as the window admits them without a wait.
-func (resolver *Resolver) startReadAhead(request *wire.ReadChunksRequest) (demandEnd int) {
+// planReadAhead returns the end of the chunks to fetch together with those of request. The flights for further ones
+// start in a later task, so that they reach the gate after the request's own.
+func (resolver *Resolver) planReadAhead(loop *eventloop.Loop, request *wire.ReadChunksRequest) (demandEnd int) {
 	id, now, fetchEnd := request.Range.ID, time.Now(), 0
 	resolver.views.update(id, now, func(progress viewProgress) viewProgress {
 		fetchEnd = progress.addRequest(request, now)
 		return progress
 	})
 	demandEnd = request.Range.GetEnd()
-	if resolver.isLocalStart(request.Range, request.Priority) {
+	if resolver.isLocalStart(request) {
 		return demandEnd // The next request comes within milliseconds, unless the viewer has left.
 	}
 	if request.Priority != wire.PriorityNew {
 		demandEnd = min(getRangeEnd(demandEnd-1), fetchEnd)
 	}
-	var startedBytes int64 // Those that may not have reached the window yet.
-	if !resolver.flights.Contains(id, request.Range.First) {
-		startedBytes = int64(demandEnd-request.Range.First) * videoid.ChunkBytes
-	}
-	for first := demandEnd; first < fetchEnd; first = getRangeEnd(first) {
-		next := wire.ChunkRange{ID: id, First: first, Count: min(getRangeEnd(first), fetchEnd) - first}
-		if resolver.Cache.Contains(id, first) || resolver.flights.Contains(id, first) {
-			continue
-		}
-		if !resolver.selectWindow(request.IsHot).HasRoom(startedBytes) {
-			break
-		}
-		startedBytes += next.GetSizeBytes()
-		flight, isLeader := resolver.flights.Join(next)
-		ahead := resolver.newSearch(request)
-		resolver.Network.Workers.Go(func() {
-			if isLeader {
-				ahead.leadFlight(resolver.ctx, flight)
-			}
-			flight.Leave()
-		})
+	if demandEnd < fetchEnd {
+		goal := fetch.Goal{Request: *request, Role: fetch.RoleResolver}
+		loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { resolver.startReadAhead(loop, goal, demandEnd, fetchEnd) }))
 	}
 	return demandEnd
+}
+
+// startReadAhead starts the flights for the chunks from first up to end, as far as the gate admits them without a wait.
+func (resolver *Resolver) startReadAhead(loop *eventloop.Loop, goal fetch.Goal, first, end int) {
+	id := goal.Request.Range.ID
+	class := admission.GetClass(goal.Request.Priority, goal.Request.IsHot)
+	for ; first < end && resolver.Gate.HasRoom(class, 0); first = getRangeEnd(first) {
+		goal.Request.Range = wire.ChunkRange{ID: id, First: first, Count: min(getRangeEnd(first), end) - first}
+		if !resolver.Cache.Contains(id, first) {
+			resolver.flights.StartReadAhead(loop, &goal)
+		}
+	}
 }

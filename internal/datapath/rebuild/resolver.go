@@ -1,10 +1,6 @@
 // Package rebuild is the side of a read that gateways call. As a replica candidate, a node answers from
 // its own disks, and names the resolver of a cold video (candidate.go). As the resolver, it gets the chunks
-// for the whole region:
-//
-//	resolver.go -> readahead.go -> sources.go -> rebuild.go -> shardfetch.go
-//	coalesce       follow each     fragments or   admit,        read enough shards,
-//	and retain     view            a replica?     decode        which shards.go collects
+// for the whole region, reads ahead of each view, and retains the results (resolve.go).
 //
 // Invariants:
 //   - Every chunk is verified against its ID before it is returned or retained.
@@ -16,8 +12,6 @@ package rebuild
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,10 +20,12 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
-	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/fetch"
+	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -44,55 +40,32 @@ const (
 	retentionBudgetBytes = 96 << 20
 )
 
-// Batcher shares messages among the rebuilds of videos that cost messages rather than bytes.
-type Batcher interface {
-	// IsBatched reports whether the other methods apply to a video.
-	IsBatched(view peer.View, id videoid.ID) bool
-	// SelectResolver returns the node whose batches a new rebuild should join.
-	SelectResolver(view peer.View, id videoid.ID) clustermap.NodeIndex
-	// OpenBatch returns the time until the next messages leave.
-	OpenBatch(view peer.View, id videoid.ID) time.Duration
-	// AddRead adds a read to the next message to node. receiver gets its result with index.
-	AddRead(view peer.View, node clustermap.NodeIndex, part wire.ShardRange, receiver ShardReceiver, index int)
-}
-
-// ShardReceiver takes the results of the request at index, which are nil after a failure, and returns its
-// latency. It does not block, and retains the buffers that it keeps.
-type ShardReceiver interface {
-	ReceiveShards(index int, ranges []wire.ShardRange, results []wire.ShardResult) (latency time.Duration)
-}
-
 // Options are the dependencies of a Resolver.
 type Options struct {
 	Network   *peer.Network
 	Local     *localstore.Store
 	Cache     *cache.Cache
-	Timer     *chunkfetch.Timer
-	Batcher   Batcher
+	Fetcher   *fetch.Fetcher
+	Gate      *admission.Gate
 	Freshness *freshness.Tracker
 	// ServeChild answers wire.ReadModeParent, for which this node acts as a gateway.
 	ServeChild func(ctx context.Context, chunkRange wire.ChunkRange) (localstore.Span, error)
 	// IsDeleted reports whether a deletion of the video has been announced recently.
 	IsDeleted  func(id videoid.ID) bool
-	Shedder    *admission.Shedder
-	ShedCount  prometheus.Counter
-	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
 // Resolver answers the read requests of gateways. It is safe for concurrent use.
 type Resolver struct {
 	Options
-	ctx         context.Context // Ends the read-ahead.
-	flights     chunkfetch.Table
+	ctx         context.Context
+	flights     *flight.Table
 	buffers     buffer.Pool
 	trees       *fanOutTable
-	window      *admission.Window
-	hotWindow   *admission.Window // For popular videos, so that they wait for no cold one.
 	assignments recentTable[assignment]
 	views       recentTable[viewProgress]
 
-	rebuildCount, redirectCount, extraShardBytes prometheus.Counter
+	rebuildCount, redirectCount prometheus.Counter
 }
 
 // NewResolver returns a Resolver that works until ctx ends, and registers its handlers.
@@ -101,14 +74,16 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 		return promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	resolver := &Resolver{
-		Options: options, ctx: ctx, trees: newFanOutTable(), window: admission.NewWindow(), hotWindow: admission.NewWindow(),
-		rebuildCount:    newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
-		redirectCount:   newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
-		extraShardBytes: newCounter("coralreel_extra_shard_bytes_total", "Shard bytes requested from other regions beyond a rebuild's minimum."),
+		Options: options, ctx: ctx, trees: newFanOutTable(),
+		rebuildCount:  newCounter("coralreel_rebuilds_total", "Coalesced fetches of fragments for a read or a promotion."),
+		redirectCount: newCounter("coralreel_relay_redirects_total", "Fetches that this node redirected to a parent gateway."),
 	}
-	resolver.flights.RetentionBudgetBytes = retentionBudgetBytes
-	// A slow or paused client may still come for what was read ahead.
-	resolver.flights.KeepUnread = func(unread wire.ChunkRange, span localstore.Span) { chunkfetch.AddToCache(options.Cache, unread, span) }
+	resolver.flights = flight.NewTable(ctx, flight.Options{
+		Loops: options.Network.GetLoops(), Fetcher: options.Fetcher, RetentionBudgetBytes: retentionBudgetBytes,
+		AcceptAnswer: resolver.countRebuild, RemoveFromCache: options.Cache.Remove,
+		AddToCache: func(unread wire.ChunkRange, span localstore.Span) { flight.AddToCache(options.Cache, unread, span) },
+	})
+	peer.HandleOnLoop(options.Network, wire.ReadChunks, resolver.dispatchRead)
 	peer.Handle(options.Network, wire.ReadChunks, resolver.handleReadChunks)
 	peer.Handle(options.Network, wire.ProposeResolver, resolver.handleProposeResolver)
 	return resolver
@@ -118,7 +93,7 @@ func NewResolver(ctx context.Context, options Options) *Resolver {
 func (resolver *Resolver) Run(ctx context.Context) {
 	wait.RunOnTicks(ctx, time.Second, func() {
 		usedAt := time.Now().Add(-RetentionPeriod)
-		resolver.flights.Expire(usedAt)
+		resolver.flights.ExpireFlights(usedAt)
 		resolver.trees.expire(usedAt)
 	})
 }
@@ -127,109 +102,60 @@ func (resolver *Resolver) Run(ctx context.Context) {
 func (resolver *Resolver) DropRebuilt(id videoid.ID) { resolver.flights.RemoveVideo(id) }
 
 // DropAllRebuilt is DropRebuilt for every video.
-func (resolver *Resolver) DropAllRebuilt() { resolver.flights.Clear() }
+func (resolver *Resolver) DropAllRebuilt() { resolver.flights.RemoveAllVideos() }
 
+// countRebuild counts the consecutive ranges of a video once. The resolver retains them instead of caching them.
+func (resolver *Resolver) countRebuild(chunkRange wire.ChunkRange, answer *fetch.Answer) (shouldCache bool) {
+	if answer.IsRebuilt && (chunkRange.First == 0 || !resolver.flights.HasChunk(chunkRange.ID, chunkRange.First-1)) {
+		resolver.rebuildCount.Inc()
+	}
+	return false
+}
+
+func (resolver *Resolver) dispatchRead(loop *eventloop.Loop, served *servedRead) {
+	request := &served.Request
+	if err := request.Validate(); err != nil {
+		served.SendResponse(loop, nil, err)
+		return
+	}
+	if resolver.IsDeleted(request.Range.ID) {
+		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusDeleted}, nil)
+		return
+	}
+	switch parent := resolver.chooseParent(served.Origin, request); {
+	case parent != clustermap.NoNode:
+		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusRedirect, Target: parent}, nil)
+	case request.Mode == wire.ReadModeResolve:
+		resolver.startResolution(loop, served)
+	case request.Mode == wire.ReadModeReplica && request.Range.GetSizeBytes() <= eventloop.MaxInlineBytes:
+		served.RunHandler(loop, eventloop.JobShort)
+	default:
+		served.RunHandler(loop, eventloop.JobLong)
+	}
+}
+
+// handleReadChunks is the job that answers as a candidate or as a parent.
 func (resolver *Resolver) handleReadChunks(
 	ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest,
 ) (*wire.ReadChunksResponse, error) {
-	wasBehind := resolver.Freshness.IsBehind() // The node may catch up after it has read the data.
-	response, err := resolver.readChunks(ctx, origin, request)
-	if err == nil && wasBehind {
-		response.Freshness = wire.FreshnessStale
-	}
-	return response, err
-}
-
-func (resolver *Resolver) readChunks(
-	ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest,
-) (*wire.ReadChunksResponse, error) {
-	chunkRange := request.Range
-	if err := request.Validate(); err != nil {
-		return nil, err
-	}
-	if resolver.IsDeleted(chunkRange.ID) {
-		return &wire.ReadChunksResponse{Status: wire.StatusDeleted}, nil
-	}
-	if parent := resolver.chooseParent(origin, request); parent != clustermap.NoNode {
-		return &wire.ReadChunksResponse{Status: wire.StatusRedirect, Target: parent}, nil
-	}
+	wasBehind := resolver.Freshness.IsBehind()
 	if request.Mode == wire.ReadModeReplica {
-		return resolver.answerAsCandidate(origin, request), nil
+		return resolver.answerAsCandidate(origin, request, wasBehind), nil
 	}
 	ctx, stop := origin.WatchCancel(ctx)
 	defer stop()
-	if request.Mode == wire.ReadModeParent {
-		span, err := resolver.ServeChild(ctx, chunkRange)
-		return resolver.buildResponse(chunkRange.ID, span, err), nil
-	}
-	span, err := resolver.Resolve(ctx, *request)
-	if err != nil && ctx.Err() != nil {
-		return nil, ctx.Err() // A node that shuts down must not say that the holders have failed.
-	}
-	return resolver.buildResponse(chunkRange.ID, span, err), nil
+	span, err := resolver.ServeChild(ctx, request.Range)
+	return new(resolver.buildResponse(request.Range.ID, span, err, wasBehind)), nil
 }
 
-func (resolver *Resolver) buildResponse(id videoid.ID, span localstore.Span, err error) *wire.ReadChunksResponse {
-	isCurrent := err == nil && resolver.Freshness.ApplyEvidence(id, span.Generation) == resolver.Freshness.GetGeneration()
-	return &wire.ReadChunksResponse{
+// buildResponse takes over span. wasBehind is from before the read, because the node may catch up after it.
+func (resolver *Resolver) buildResponse(id videoid.ID, span localstore.Span, err error, wasBehind bool) wire.ReadChunksResponse {
+	isCurrent := err == nil && !wasBehind &&
+		resolver.Freshness.ApplyEvidence(id, span.Generation) == resolver.Freshness.GetGeneration()
+	return wire.ReadChunksResponse{
 		Status: wire.GetStatus(err), Manifest: span.Manifest, Chunks: span.Chunks, Owners: span.Owners,
 		Freshness: wire.GetFreshness(isCurrent),
 	}
-}
-
-// Resolve returns a range from any source. It coalesces the searches, and retains their results. The caller
-// releases the span.
-func (resolver *Resolver) Resolve(ctx context.Context, request wire.ReadChunksRequest) (span localstore.Span, err error) {
-	requested := request.Range
-	if span, isCached := chunkfetch.CopyFromCache(resolver.Cache, &resolver.buffers, requested); isCached {
-		return span, nil
-	}
-	base := resolver.newSearch(&request)
-	if requested.Count == 0 {
-		answer := base.findRange(ctx, requested)
-		return answer.Span, answer.Err
-	}
-	demandEnd := requested.GetEnd()
-	// On a full link every resolver is late, and a second rebuild would add to the cause.
-	replacesResolver := request.IsHedge && !resolver.isLocalStart(requested, request.Priority)
-	if replacesResolver && !resolver.flights.Contains(requested.ID, requested.First) && resolver.selectWindow(request.IsHot).IsCongested() {
-		return localstore.Span{}, wire.ErrOverloaded
-	}
-	if requested.ID.GetChunkCount() > 1 && !request.IsHedge {
-		demandEnd = resolver.startReadAhead(&request)
-	}
-	for first := requested.First; first < requested.GetEnd(); first = requested.First + len(span.Chunks) {
-		next := wire.ChunkRange{ID: requested.ID, First: first, Count: min(getRangeEnd(first), demandEnd) - first}
-		flight, isLeader := resolver.flights.Join(next)
-		if isLeader {
-			base.leadFlight(ctx, flight)
-		} else if request.IsHot {
-			flight.MarkHot()
-		}
-		if err = flight.Wait(ctx); err == nil {
-			flight.AppendChunks(&span, first, requested.GetEnd())
-		}
-		flight.Leave()
-		mustRetry := errors.Is(err, chunkfetch.ErrAbandoned) || errors.Is(err, wire.ErrOverloaded) && !isLeader && request.IsHot
-		if err != nil && (!mustRetry || ctx.Err() != nil) {
-			span.Release()
-			return localstore.Span{}, err
-		}
-	}
-	if replacesResolver {
-		resolver.assignToSelf(requested.ID)
-	}
-	return span, nil
-}
-
-// CheckSources fails unless a replica, or as many fragments as a rebuild needs, deliver the manifest that request
-// asks for. It uses no cached or retained chunk, and returns the generation of their answers.
-func (resolver *Resolver) CheckSources(ctx context.Context, request wire.ReadChunksRequest) (cache.Generation, error) {
-	probe := resolver.newSearch(&request)
-	probe.isProbe = true
-	answer := probe.findRange(ctx, request.Range)
-	answer.Span.Release()
-	return answer.Span.Generation, answer.Err
 }
 
 // FetchInBackground reads a range for repair or demotion, from any source. hint is a node that is
@@ -237,6 +163,13 @@ func (resolver *Resolver) CheckSources(ctx context.Context, request wire.ReadChu
 func (resolver *Resolver) FetchInBackground(
 	ctx context.Context, chunkRange wire.ChunkRange, hint clustermap.NodeIndex,
 ) (localstore.Span, error) {
-	answer := search{Resolver: resolver, priority: wire.PriorityBackground, hint: hint}.findRange(ctx, chunkRange)
-	return answer.Span, answer.Err
+	span, _, err := resolver.flights.FetchPrivately(ctx, fetch.Goal{
+		Request: wire.ReadChunksRequest{Range: chunkRange, Priority: wire.PriorityBackground},
+		Role:    fetch.RoleResolver, HasHint: hint != clustermap.NoNode, Hint: hint,
+	})
+	return span, err
+}
+
+func (resolver *Resolver) isLocalStart(request *wire.ReadChunksRequest) bool {
+	return fetch.IsLocalStart(request, resolver.Network.GetCodec(request.Range.ID.GetGroup()))
 }

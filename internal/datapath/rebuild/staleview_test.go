@@ -48,10 +48,6 @@ func (responsivePeers) Send(_ rpc.Request, done func(rpc.Response)) (cancel func
 	return func() {}
 }
 
-type disabledBatcher struct{ Batcher }
-
-func (disabledBatcher) IsBatched(peer.View, videoid.ID) bool { return false }
-
 func TestCandidateToleratesResolverFromNewerMap(t *testing.T) {
 	maps := &preemptingMaps{current: placementtest.CreateMap(t, 3, 4)}
 	network := peer.NewNetwork(t.Context(), maps.current.Groups[0].Slots[0].Node, maps, responsivePeers{})
@@ -60,10 +56,10 @@ func TestCandidateToleratesResolverFromNewerMap(t *testing.T) {
 	})
 	testsupport.RequireSuccess(t, err)
 	local.Groups.StartObservation(network.GetView()).MarkReady([]uint32{0})
-	id, _ := videotest.GenerateVideo(1, 0, 100_000)
+	id, _ := videotest.GenerateVideo(1, 0, videoid.ChunkBytes+1)
 	testsupport.RequireSuccess(t, local.PutCommitMarkers([]videoid.ID{id})[0])
 	resolver := NewResolver(t.Context(), Options{
-		Network: network, Local: local, Batcher: disabledBatcher{}, IsDeleted: func(videoid.ID) bool { return false }, Registerer: prometheus.NewRegistry(),
+		Network: network, Local: local, IsDeleted: func(videoid.ID) bool { return false }, Registerer: prometheus.NewRegistry(),
 		Freshness: freshness.NewTracker(),
 	})
 	plan, err := placement.PlanChange(maps.current, placement.Change{Add: []placement.NodeSpec{

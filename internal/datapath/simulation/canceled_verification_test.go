@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/coralreel/coralreel/internal/datapath/chunkfetch"
+	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -18,7 +18,7 @@ func TestCanceledVerificationStopsReadingLocalReplica(t *testing.T) {
 		for chunkRange := range wire.SplitVideo(subject.id) {
 			span, err := primary.Demoter.Local.ReadReplica(chunkRange)
 			cluster.requireSuccess(err)
-			chunkfetch.AddToCache(primary.Cache, chunkRange, span)
+			flight.AddToCache(primary.Cache, chunkRange, span)
 			span.Release()
 		}
 		ctx, cancel := context.WithCancel(cluster.ctx)

@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/datapath/smallobject"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -23,9 +21,8 @@ func (cluster *cluster) requireOneRebuild() {
 // waitForRotationToPass returns at the end of the next period in which member resolves small videos.
 func (cluster *cluster) waitForRotationToPass(member *node, subject *video) {
 	network := cluster.getProcess(member).dataPath.Network
-	batcher := smallobject.NewBatcher(network)
 	for _, isResolver := range []bool{false, true} {
-		for (batcher.SelectResolver(network.GetView(), subject.id) == member.index) == isResolver {
+		for (rebuild.SelectBatchResolver(network.GetView(), subject.id) == member.index) == isResolver {
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -71,10 +68,10 @@ func TestOwnerThatWaitsForCoreCausesNoSecondRebuild(t *testing.T) {
 	}
 }
 
-func TestOwnerThatIsSilentDelaysStartByAtMost120Milliseconds(t *testing.T) {
+func TestOwnerThatIsSilentDelaysStartByAtMost70Milliseconds(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
-		const maxLatency = 120 * time.Millisecond
+		const maxLatency = 70 * time.Millisecond
 		cold := cluster.createColdVideoOfSize(startShardVideoBytes)
 		defer cluster.pauseNode(cluster.getHolder(0))()
 		startedAt := time.Now()
@@ -89,7 +86,8 @@ func TestOwnerAnnouncesResolverAtSecondRead(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
 		cluster.waitUntilReady()
-		cold := cluster.createColdVideoOfSize(100_000)
+		cold := cluster.createColdVideoOfSize(kilobyteVideoBytes)
+		cluster.waitForRotationToPass(cluster.getHolder(0), cold)
 		for _, gateway := range cluster.getHolders(3, 4) {
 			cluster.requireSuccess(cluster.readVideo(gateway, cold))
 		}
@@ -100,24 +98,51 @@ func TestOwnerAnnouncesResolverAtSecondRead(t *testing.T) {
 	})
 }
 
+// findResolver reads a video, and returns the node that has rebuilt it.
+func (cluster *cluster) findResolver(gateway *node, subject *video) *node {
+	isShard := func(current step) bool { return isResponse(current, wire.ReadShards, current.process.node) }
+	return cluster.recordSteps(isShard, func() { cluster.requireSuccess(cluster.readVideo(gateway, subject)) })[0].node
+}
+
+func (cluster *cluster) expectReadWithin(gateway *node, subject *video, maxLatency time.Duration) {
+	cluster.t.Helper()
+	startedAt := time.Now()
+	err := cluster.readVideo(gateway, subject)
+	if latency := time.Since(startedAt); err != nil || latency > maxLatency {
+		cluster.t.Errorf("sizeBytes=%d latency=%v maxLatency=%v err=%v", subject.id.GetSizeBytes(), latency, maxLatency, err)
+	}
+}
+
 func TestLaterReaderOfSmallVideoLeavesPausedResolver(t *testing.T) {
+	t.Parallel()
+	// The second rebuild hedges the paused node's shard. Only an unbatched one has a spare shard that hides that.
+	for sizeBytes, maxDelay := range map[int]time.Duration{kilobyteVideoBytes: 170 * time.Millisecond, 100_000: 120 * time.Millisecond} {
+		simulateWideStripe(t, func(cluster *cluster) {
+			cluster.waitUntilReady()
+			cold := cluster.createColdVideoOfSize(sizeBytes)
+			cluster.waitForRotationToPass(cluster.getHolder(0), cold)
+			resolver := cluster.findResolver(cluster.getHolder(3), cold)
+			defer cluster.pauseNode(resolver)()
+			gateway := cluster.getHolder(4)
+			if gateway == resolver {
+				gateway = cluster.getSpareNode(0)
+			}
+			cluster.expectReadWithin(gateway, cold, maxCrossRegionRoundTrip+maxDelay)
+		})
+	}
+}
+
+func TestOwnerThatCrashesInBurstCausesNoSecondRebuild(t *testing.T) {
 	t.Parallel()
 	simulateWideStripe(t, func(cluster *cluster) {
 		cluster.waitUntilReady()
 		cold := cluster.createColdVideoOfSize(100_000)
-		resolver := cluster.getHolder(3)
-		cluster.requireSuccess(cluster.readVideo(resolver, cold))
-		defer cluster.pauseNode(resolver)()
-		startedAt := time.Now()
-		cluster.requireSuccess(cluster.readVideo(cluster.getHolder(4), cold))
-		latency := time.Since(startedAt)
-		if latency > time.Second {
-			t.Errorf("latency=%v, expected at most 1s", latency)
-		}
-		var violation error
-		if latency > maxCrossRegionRoundTrip+120*time.Millisecond {
-			violation = fmt.Errorf("the read waited until its resolver was unresponsive: latency=%v", latency)
-		}
-		knownbug.ExpectFailure(t, violation)
+		var reads sync.WaitGroup
+		reads.Go(func() { cluster.expectReadWithin(cluster.getHolder(3), cold, time.Second) })
+		time.Sleep(8 * time.Millisecond)
+		cluster.crashNodes(cluster.getHolder(0))
+		cluster.expectReadWithin(cluster.getHolder(4), cold, time.Second)
+		reads.Wait()
+		cluster.requireOneRebuild()
 	})
 }

@@ -39,14 +39,9 @@ func TestColdStartWithPausedResolver(t *testing.T) {
 		cluster.requireSuccess(err)
 		defer cluster.pauseNode(resolver)()
 		startedAt := time.Now()
-		if _, err := cluster.readSlice(cluster.getHolder(4), cold, 0, 1); err != nil || time.Since(startedAt) > 150*time.Millisecond {
+		if _, err := cluster.readSlice(cluster.getHolder(4), cold, 0, 1); err != nil || time.Since(startedAt) >= crossRegionRoundTrip/2 {
 			t.Errorf("latency=%v err=%v", time.Since(startedAt), err)
 		}
-		var violation error
-		if latency := time.Since(startedAt); latency >= crossRegionRoundTrip/2 {
-			violation = fmt.Errorf("the first chunk waited for a hedge: latency=%v", latency)
-		}
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

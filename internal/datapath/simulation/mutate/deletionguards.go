@@ -21,16 +21,16 @@ func listDeletionGuards() []guard {
 		},
 		{
 			"lookup: a paused holder marks its responses stale", "internal/datapath/rebuild/resolver.go",
-			"err == nil && wasBehind", "err == nil && wasBehind && false",
+			"err == nil && !wasBehind", "err == nil",
 			"TestPausedHolderMarksItsResponsesStale",
 		},
 		{
-			"lookup: a gateway inherits the mark of its source", "internal/datapath/chunkfetch/call.go",
+			"lookup: a gateway inherits the mark of its source", "internal/datapath/fetch/verify.go",
 			"(response.Freshness,", "(wire.FreshnessCurrent,",
 			"TestGatewayInheritsTheMarkOfItsSource",
 		},
 		{
-			"lookup: a rebuild inherits the marks of its shards", "internal/datapath/rebuild/shards.go",
+			"lookup: a rebuild inherits the marks of its shards", "internal/datapath/fetch/shards.go",
 			"results[index].Freshness", "wire.FreshnessCurrent",
 			"TestEveryOperationNeedsALookupAfterAGap",
 		},

@@ -171,8 +171,8 @@ func listGuards() []guard {
 			"TestCacheIsStaleAfterSendersLosePowerRightAfterDelete",
 		},
 		{
-			"a rebuild that starts after a purge is not cached", "internal/datapath/rebuild/sources.go",
-			"search.IsDeleted(chunkRange.ID)", "false",
+			"a rebuild that starts after a purge is not cached", "internal/datapath/fetch/fetch.go",
+			"options.IsDeleted(id)", "false",
 			"TestReadAheadThatStartsAfterThePurgeIsNotCached",
 		},
 		{

@@ -1,4 +1,4 @@
-package chunkfetch
+package flight
 
 import (
 	"bytes"

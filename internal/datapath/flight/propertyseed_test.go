@@ -1,3 +1,3 @@
-package chunkfetch
+package flight
 
 import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

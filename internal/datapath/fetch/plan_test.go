@@ -1,4 +1,4 @@
-package chunkfetch
+package fetch
 
 import (
 	"maps"
@@ -32,6 +32,8 @@ func (peers fakePeers) GetSilenceDuration(node clustermap.NodeIndex) time.Durati
 	return 0
 }
 
+func (fakePeers) TrySpendRetry() bool { return true }
+
 func listIndexes(first, end int) (indexes []int) {
 	for index := first; index < end; index++ {
 		indexes = append(indexes, index)
@@ -48,15 +50,15 @@ func newPeers(state health.State, nodes ...int) fakePeers {
 }
 
 // newTestPlan has 27 sources, 9 per region, whose nodes are their indexes. If it requires one part, all have the same.
-func newTestPlan(requiredCount int) *Plan {
-	latency := Latency{Limit: testLimit}
-	plan := &Plan{RequiredCount: requiredCount, FailedHealth: health.Down, Latencies: [...]Latency{latency, latency, latency}}
+func newTestPlan(requiredCount int) *plan {
+	latency := regionLatency{limit: testLimit}
+	plan := &plan{requiredCount: requiredCount, failedHealth: health.Down, latencies: [...]regionLatency{latency, latency, latency}}
 	for index := range 27 {
-		source := Source{Node: clustermap.NodeIndex(index), Region: uint8(index / 9), Parts: 1}
+		added := source{node: clustermap.NodeIndex(index), region: uint8(index / 9), parts: 1}
 		if requiredCount > 1 {
-			source.Parts <<= index
+			added.parts <<= index
 		}
-		plan.Sources = append(plan.Sources, source)
+		plan.sources = append(plan.sources, added)
 	}
 	return plan
 }
@@ -79,11 +81,11 @@ func TestPlanAsksAsFewSourcesAsItCanCountOn(t *testing.T) {
 		"a joined one is down":  {requiredCount: 1, joining: []int{1, 2}, peers: newPeers(health.Down, 0), expected: []int{1, 2}},
 	} {
 		plan := newTestPlan(testCase.requiredCount)
-		plan.SpareCount = testCase.spareCount
+		plan.spareCount = testCase.spareCount
 		for _, index := range testCase.joining {
-			plan.Sources[index].JoinsPrevious = true
+			plan.sources[index].joinsPrevious = true
 		}
-		if asked, checkDelay := plan.Advance(0, testCase.peers, nil); !slices.Equal(asked, testCase.expected) || checkDelay <= 0 {
+		if asked, checkDelay := plan.selectSources(0, testCase.peers, nil); !slices.Equal(asked, testCase.expected) || checkDelay <= 0 {
 			t.Errorf("%s: asked=%v expected=%v checkDelay=%v", name, asked, testCase.expected, checkDelay)
 		}
 	}
@@ -115,17 +117,17 @@ func TestPlanHedgesOnlyAFewLateRequests(t *testing.T) {
 		"a candidate lacks the replica": {requiredCount: 1, failed: []int{0}, expected: []int{1}},
 	} {
 		plan := newTestPlan(testCase.requiredCount)
-		asked, _ := plan.Advance(0, fakePeers{}, nil)
+		asked, _ := plan.selectSources(0, fakePeers{}, nil)
 		for _, index := range asked {
 			if slices.Contains(testCase.failed, index) {
-				plan.Receive(0, index, 0)
+				plan.receiveParts(0, index, 0)
 			} else if !slices.Contains(testCase.silent, index) && !slices.Contains(testCase.paused, index) {
-				plan.Receive(0, index, plan.Sources[index].Parts)
+				plan.receiveParts(0, index, plan.sources[index].parts)
 			}
 		}
 		peers := newPeers(health.Suspect, testCase.paused...)
 		maps.Copy(peers.health, newPeers(health.Down, testCase.down...).health)
-		if asked, _ = plan.Advance(testCase.now, peers, nil); !slices.Equal(asked, testCase.expected) {
+		if asked, _ = plan.selectSources(testCase.now, peers, nil); !slices.Equal(asked, testCase.expected) {
 			t.Errorf("%s: asked=%v expected=%v", name, asked, testCase.expected)
 		}
 	}
@@ -133,15 +135,15 @@ func TestPlanHedgesOnlyAFewLateRequests(t *testing.T) {
 
 func TestRebuildWakesOnceAndItsFirstReplyExtendsTheLimit(t *testing.T) {
 	plan := newTestPlan(15)
-	asked, _ := plan.Advance(0, fakePeers{}, nil)
+	asked, _ := plan.selectSources(0, fakePeers{}, nil)
 	for _, index := range asked[:14] {
-		if plan.Receive(testLimit, index, plan.Sources[index].Parts) {
-			t.Errorf("the reply of index=%d needs Advance", index)
+		if plan.receiveParts(testLimit, index, plan.sources[index].parts) {
+			t.Errorf("the reply of index=%d needs a decision", index)
 		}
 	}
-	if hedges, _ := plan.Advance(2*testLimit, fakePeers{}, nil); len(hedges) > 0 || !plan.Receive(2*testLimit, 14, 1<<14) ||
-		!plan.IsComplete() {
-		t.Errorf("hedges=%v isComplete=%t", hedges, plan.IsComplete())
+	if hedges, _ := plan.selectSources(2*testLimit, fakePeers{}, nil); len(hedges) > 0 || !plan.receiveParts(2*testLimit, 14, 1<<14) ||
+		!plan.isComplete() {
+		t.Errorf("hedges=%v isComplete=%t", hedges, plan.isComplete())
 	}
 }
 
@@ -152,28 +154,29 @@ func TestPlanCompletesWheneverEnoughSourcesDeliver(t *testing.T) {
 		peers := fakePeers{health: newPeers(health.Down, down...).health, slow: indexes.Draw(t, "slow")}
 		var pending []int
 		var now, checkDelay time.Duration
-		for replyCount, needsAdvance := 0, true; ; replyCount++ {
-			if needsAdvance {
-				if pending, checkDelay = plan.Advance(now, peers, pending); checkDelay == 0 {
+		for replyCount, needsDecision := 0, true; ; replyCount++ {
+			if needsDecision {
+				pending, checkDelay = plan.selectSources(now, peers, pending)
+				if plan.isComplete() || checkDelay == 0 {
 					break
 				}
 			}
-			if len(pending) == 0 || replyCount == len(plan.Sources) {
+			if len(pending) == 0 || replyCount == len(plan.sources) {
 				t.Fatalf("the plan waits for pending=%v after replyCount=%d", pending, replyCount)
 			}
 			now += time.Duration(rapid.Int64Range(0, int64(testLimit)).Draw(t, "delay"))
 			position := rapid.IntRange(0, len(pending)-1).Draw(t, "position")
-			parts := plan.Sources[pending[position]].Parts
+			parts := plan.sources[pending[position]].parts
 			if slices.Contains(failing, pending[position]) {
 				parts = 0
 			}
-			needsAdvance, pending = plan.Receive(now, pending[position], parts), slices.Delete(pending, position, position+1)
+			needsDecision, pending = plan.receiveParts(now, pending[position], parts), slices.Delete(pending, position, position+1)
 		}
 		deliveringCount := len(slices.DeleteFunc(listIndexes(0, 27), func(index int) bool {
 			return slices.Contains(failing, index) || slices.Contains(down, index)
 		}))
-		if plan.IsComplete() != (deliveringCount >= plan.RequiredCount) {
-			t.Fatalf("isComplete=%t deliveringCount=%d", plan.IsComplete(), deliveringCount)
+		if plan.isComplete() != (deliveringCount >= plan.requiredCount) {
+			t.Fatalf("isComplete=%t deliveringCount=%d", plan.isComplete(), deliveringCount)
 		}
 	})
 }
@@ -181,41 +184,29 @@ func TestPlanCompletesWheneverEnoughSourcesDeliver(t *testing.T) {
 func TestPlanHedgesASilentHolderButNoneInSlowStart(t *testing.T) {
 	for expectedCount, peers := range []fakePeers{{}, {silent: []int{14}}} {
 		plan := newTestPlan(15)
-		plan.Latencies[1] = Latency{Minimum: testLimit, Limit: 4 * testLimit, AllowsSlowStart: true}
-		asked, _ := plan.Advance(0, peers, nil)
+		plan.latencies[1] = regionLatency{minimum: testLimit, limit: 4 * testLimit, allowsSlowStart: true}
+		asked, _ := plan.selectSources(0, peers, nil)
 		for _, index := range asked[:14] {
-			plan.Receive(testLimit, index, plan.Sources[index].Parts)
+			plan.receiveParts(testLimit, index, plan.sources[index].parts)
 		}
-		if hedges, _ := plan.Advance(3*testLimit/2, peers, nil); len(hedges) != expectedCount {
+		if hedges, _ := plan.selectSources(3*testLimit/2, peers, nil); len(hedges) != expectedCount {
 			t.Errorf("hedges=%v expectedCount=%d", hedges, expectedCount)
 		}
 	}
 }
 
-func TestOnlyHedgesThatLoseExhaustTheBudget(t *testing.T) {
-	const planCount = 1000
-	for _, hedgeWins := range []bool{true, false} {
-		budget, hedgeCount := new(health.HedgeBudget), 0
-		for range planCount {
-			budget.AddRequest()
-			plan := newTestPlan(1)
-			plan.HedgeBudget = budget
-			asked, _ := plan.Advance(0, fakePeers{}, nil)
-			asked, _ = plan.Advance(testLimit, fakePeers{}, asked)
-			if hedgeCount += len(asked) - 1; len(asked) == 1 {
-				if asked, _ = plan.Advance(overdueFactor*testLimit, fakePeers{}, asked); len(asked) == 1 {
-					t.Fatal("an overdue request was not hedged")
-				}
-			}
-			if hedgeWins {
-				slices.Reverse(asked)
-			}
-			for _, index := range asked {
-				plan.Receive(overdueFactor*testLimit, index, 1)
-			}
-		}
-		if hedgeWins && hedgeCount != planCount || !hedgeWins && hedgeCount > planCount/4 {
-			t.Errorf("hedgeWins=%t hedgeCount=%d planCount=%d", hedgeWins, hedgeCount, planCount)
-		}
+func TestLatencyLimitFollowsFirstReplyOfAnotherNode(t *testing.T) {
+	plan := newTestPlan(5)
+	plan.localNode = 2
+	plan.selectSources(0, fakePeers{}, nil)
+	plan.receiveParts(0, 2, plan.sources[2].parts)
+	for _, index := range []int{0, 1, 3} {
+		plan.receiveParts(testLimit, index, plan.sources[index].parts)
+	}
+	if hedges, _ := plan.selectSources(2*testLimit, fakePeers{}, nil); len(hedges) > 0 || plan.isLate(2*testLimit, &plan.sources[4]) {
+		t.Fatalf("a holder is late at twice the latency of its peers: hedges=%v", hedges)
+	}
+	if hedges, _ := plan.selectSources(4*testLimit, fakePeers{}, nil); len(hedges) != 1 {
+		t.Errorf("hedges=%v, expected one at four times the latency of the peers", hedges)
 	}
 }

@@ -1,0 +1,3 @@
+package fetch
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"
