@@ -23,9 +23,6 @@ type Options struct {
 	HandlerTime time.Duration // See rpc.Request.
 	// WaitsUntilDown makes Broadcast keep waiting for a node that is only unresponsive.
 	WaitsUntilDown bool
-	// LingerInterval, from View.GetLingerInterval, lets StartOnLoop hold a request for up to that long, so that it shares
-	// a write with others. Timeout starts afterwards.
-	LingerInterval time.Duration
 }
 
 // Start calls a method on node, which may be this node, and passes the outcome to done exactly

@@ -1,12 +1,8 @@
 package peer
 
 import (
-	"context"
-	"fmt"
-
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -15,7 +11,6 @@ import (
 // SetLoops must precede StartOnLoop, and the first request to a handler of HandleOnLoop.
 func (network *Network) SetLoops(loops *eventloop.Group) {
 	network.loops = loops
-	network.lingerQueues = make([]lingerQueue, loops.GetMaxLoopCount())
 }
 
 // GetLoops returns the node's event loops.
@@ -38,64 +33,49 @@ type Pending[Response any] struct {
 
 	view       View
 	node       clustermap.NodeIndex
-	request    rpc.Request // The next call reuses the capacity of its Body.
+	loop       *eventloop.Loop
 	onResponse func(rpc.Response)
-	cancel     func() // Nil while the request lingers, and after the call has ended.
-	isCanceled bool
+	cancel     func() // Nil after the call has ended.
 }
 
 // StartOnLoop is Start for code on loop. request has no payloads, and is not read after the return.
 func StartOnLoop[Request, Response any](loop *eventloop.Loop, view View, node clustermap.NodeIndex,
 	method wire.Method[Request, Response], request *Request, options Options, pending *Pending[Response],
 ) {
-	body, err := any(request).(msgp.Marshaler).MarshalMsg(pending.request.Body[:0])
-	if err != nil {
-		panic(fmt.Sprintf("encode message: type=%T: %v", request, err))
-	}
 	*pending = Pending[Response]{
-		Tag: pending.Tag, Receiver: pending.Receiver, onResponse: pending.onResponse,
-		view: view, node: node, request: view.newRequest(uint8(method), options),
+		Tag: pending.Tag, Receiver: pending.Receiver, onResponse: pending.onResponse, view: view, node: node, loop: loop,
 	}
-	pending.request.Body = body
-	pending.request.Loop = loop
-	switch {
-	case node == view.Self:
+	if node == view.Self {
 		// The handler can outlast the call, so it gets a copy.
-		copied, err := decodeMessage[Request](body, nil)
+		var encoded buffer.Vector
+		rpc.EncodeMessage(&encoded, request)
+		copied, err := decodeMessage[Request](encoded.Fields, nil)
 		if err != nil {
 			pending.handleLocalResponse(nil, err)
 			return
 		}
 		pending.cancel = startLocally(loop, view, method, copied, options, pending.handleLocalResponse)
-	case options.LingerInterval > 0:
-		view.network.lingerQueues[loop.GetIndex()].addCall(loop, pending, options.LingerInterval)
-	default:
-		pending.sendRequest()
-	}
-}
-
-// CancelCall ends the call with context.Canceled, unless it has another outcome already. HandleReply still runs.
-func (pending *Pending[Response]) CancelCall(*eventloop.Loop) {
-	pending.isCanceled = true
-	if pending.cancel != nil {
-		pending.cancel()
-	}
-}
-
-func (pending *Pending[Response]) sendRequest() {
-	if pending.isCanceled {
-		pending.handleResponse(rpc.Response{Err: context.Canceled})
 		return
 	}
 	if pending.onResponse == nil {
 		pending.onResponse = pending.handleResponse
 	}
-	pending.cancel = pending.view.getPeer(pending.node).Send(pending.request, pending.onResponse)
+	sent := view.newRequest(uint8(method), options)
+	sent.Message = request
+	sent.Loop = loop
+	pending.cancel = view.getPeer(node).Send(sent, pending.onResponse)
+}
+
+// CancelCall ends the call with context.Canceled, unless it has another outcome already. HandleReply still runs.
+func (pending *Pending[Response]) CancelCall(*eventloop.Loop) {
+	if pending.cancel != nil {
+		pending.cancel()
+	}
 }
 
 // handleResponse runs on any goroutine.
 func (pending *Pending[Response]) handleResponse(response rpc.Response) {
-	if response.Loop != pending.request.Loop {
+	if response.Loop != pending.loop {
 		pending.postResponse(response)
 		return
 	}
@@ -103,7 +83,7 @@ func (pending *Pending[Response]) handleResponse(response rpc.Response) {
 }
 
 func (pending *Pending[Response]) postResponse(response rpc.Response) {
-	pending.request.Loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) { pending.decodeResponse(response) }))
+	pending.loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) { pending.decodeResponse(response) }))
 }
 
 func (pending *Pending[Response]) decodeResponse(response rpc.Response) {
@@ -116,7 +96,7 @@ func (pending *Pending[Response]) decodeResponse(response rpc.Response) {
 
 // handleLocalResponse runs on any goroutine.
 func (pending *Pending[Response]) handleLocalResponse(response *Response, err error) {
-	pending.request.Loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) {
+	pending.loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) {
 		if err == nil {
 			pending.Response = *response
 		}
@@ -128,5 +108,5 @@ func (pending *Pending[Response]) finishCall(err error) {
 	pending.Err = err
 	pending.cancel = nil
 	pending.view = View{} // An idle Pending must not retain an old map.
-	pending.Receiver.HandleReply(pending.request.Loop, pending.Tag)
+	pending.Receiver.HandleReply(pending.loop, pending.Tag)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
@@ -128,32 +127,4 @@ func TestCancelCallReachesTheHandlerAndCompletesLater(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestLingeringCallsLeaveOncePerInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fixture, options := newLoopFixture(t), Options{LingerInterval: 30 * time.Millisecond}
-		fixture.serveInJobs()
-		requireReplyCount := func(expectedCount int) {
-			t.Helper()
-			synctest.Wait()
-			var actualCount int
-			fixture.runOnLoop(func(*eventloop.Loop) { actualCount = len(fixture.repliedTags) })
-			if actualCount != expectedCount {
-				t.Fatalf("actualCount=%d expectedCount=%d", actualCount, expectedCount)
-			}
-		}
-		fixture.startCall(1, 0, options)
-		requireReplyCount(1)
-		fixture.startCall(1, 1, options)
-		time.Sleep(options.LingerInterval - time.Millisecond)
-		canceled := fixture.startCall(1, 2, options)
-		fixture.runOnLoop(canceled.CancelCall)
-		requireReplyCount(1)
-		time.Sleep(time.Millisecond)
-		requireReplyCount(3)
-		if !errors.Is(canceled.Err, context.Canceled) {
-			t.Errorf("a call that was canceled while it lingered has err=%v", canceled.Err)
-		}
-	})
 }

@@ -34,15 +34,15 @@ type Network struct {
 	// Workers runs the short tasks of requests.
 	Workers workers.Pool
 
-	ctx          context.Context
-	self         clustermap.NodeIndex
-	maps         MapSource
-	directory    rpc.Directory
-	handlers     [256]handler // Written only before the node serves.
-	links        [clustermap.RegionCount]linkState
-	loops        *eventloop.Group
-	lingerQueues []lingerQueue // By loop index.
-	codecs       erasure.Codecs
+	ctx       context.Context
+	self      clustermap.NodeIndex
+	maps      MapSource
+	directory rpc.Directory
+	handlers  [256]handler // Written only before the node serves.
+	links     [clustermap.RegionCount]linkState
+	loops     *eventloop.Group
+
+	codecs erasure.Codecs
 
 	peersMutex sync.Mutex                                  // Serializes the writers of peers.
 	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.
