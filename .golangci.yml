@@ -70,7 +70,7 @@ linters:
           files: ["**/internal/s3/**", "!$test", "!**/internal/s3/**/*test/*"]
           list-mode: lax
           deny: *internal
-          allow: [*core, *platform, github.com/coralreel/coralreel/internal/s3]
+          allow: [*core, *platform, github.com/coralreel/coralreel/internal/storage/cache, github.com/coralreel/coralreel/internal/s3]
         tools:
           files: ["**/internal/tools/**", "!$test", "!**/internal/tools/**/*test/*"]
           list-mode: lax

@@ -33,8 +33,8 @@ An independent test against real processes found more. Each was answered with a 
 
 It also found that a redirect replaced an object's `private, no-store` with a node's `public, max-age=3600`. Such objects are no longer redirected.
 
-Those remedies were lists of what to refuse, and each review found more: `PUT` ignored `?versionId` and `Content-Digest`, and `DELETE /b/k?annotation`,
-a subresource newer than the list, deleted the object. Each operation now lists the query parameters and conditions that it applies, and a change refuses all others.
+Those remedies were lists of what to refuse, and each review found more: `PUT` ignored `?versionId` and `Content-Digest`, `DELETE` ignored `x-amz-mfa`,
+and `GET /b?default-storage-class`, a subresource newer than the list, returned a listing. Each operation now lists the query parameters and conditions that it applies, and a change refuses all others.
 The check is in the backend's methods, because only there is the library's routing known. That removed our copy of its routes. A test sets each input field of the SDK
 to an invalid value, and fails if the request succeeds, so a new field fails it too.
 

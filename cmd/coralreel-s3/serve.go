@@ -128,16 +128,20 @@ func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error)
 	if err != nil {
 		return nil, err
 	}
+	extentStore, err := extents.NewStore(extents.Options{
+		Client:      p.storeClient,
+		ExtentBytes: p.settings.ExtentBytes,
+		SpoolBytes:  p.settings.SpoolBytes,
+		CacheBytes:  p.settings.VideoCacheBytes,
+		Logger:      p.logger,
+		Registerer:  p.registry,
+	})
+	if err != nil {
+		return nil, err
+	}
 	options := protocol.Options{
-		Index: names,
-		Extents: extents.NewStore(extents.Options{
-			Client:      p.storeClient,
-			ExtentBytes: p.settings.ExtentBytes,
-			SpoolBytes:  p.settings.SpoolBytes,
-			CacheBytes:  p.settings.VideoCacheBytes,
-			Logger:      p.logger,
-			Registerer:  p.registry,
-		}),
+		Index:          names,
+		Extents:        extentStore,
 		RootAccessKey:  p.settings.RootAccessKey,
 		RootSecret:     rootSecret,
 		MinPartBytes:   p.settings.MinPartBytes,

@@ -34,7 +34,11 @@ func runWithNode(t *testing.T, cacheBytes int64, runTest func(*mockNode)) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		node.store = NewStore(Options{Client: storeClient, CacheBytes: cacheBytes})
+		node.store, err = NewStore(Options{Client: storeClient, CacheBytes: cacheBytes})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer node.store.Close()
 		runTest(node)
 	})
 }
@@ -82,30 +86,26 @@ func TestRangesEqualTheContentInEveryStateOfTheCache(t *testing.T) {
 		extents := []index.Extent{n.addExtent(700_000), n.addExtent(5000), n.addExtent(2 * videoid.ChunkBytes)}
 		const sizeBytes = 705_000 + 2*videoid.ChunkBytes
 		random := rand.New(rand.NewPCG(1, 2))
-		peakBytes := 0.0
+		peakBytes := int64(0)
 		for range 200 {
 			offset := random.Int64N(sizeBytes)
 			n.checkRange(offset, 1+random.Int64N(sizeBytes-offset), extents...)
-			peakBytes = max(peakBytes, n.store.cache.getUsedBytes())
+			peakBytes = max(peakBytes, n.store.cache.chunks.GetUsedBytes())
 			time.Sleep(chunkLifetime / 30)
 		}
-		time.Sleep(chunkLifetime)
-		if finalBytes := n.store.cache.getUsedBytes(); peakBytes == 0 || peakBytes > capacityBytes || finalBytes != 0 {
-			n.Errorf("peakBytes=%.0f finalBytes=%.0f", peakBytes, finalBytes)
+		n.store.cache.chunks.Clear() // A chunk that was not released would remain.
+		if finalBytes := n.store.cache.chunks.GetUsedBytes(); peakBytes == 0 || peakBytes > capacityBytes || finalBytes != 0 {
+			n.Errorf("peakBytes=%d finalBytes=%d", peakBytes, finalBytes)
 		}
 	})
 }
 
-func TestRarelyReadVideosAreNotCached(t *testing.T) {
+func TestSingleDownloadIsNotCached(t *testing.T) {
 	runWithNode(t, 64<<20, func(n *mockNode) {
 		extent := n.addExtent(1 << 20)
-		for range 3 {
-			time.Sleep(2 * chunkLifetime)
-			n.checkRange(0, extent.SizeBytes, extent)
-			n.checkRange(0, extent.SizeBytes, extent)
-		}
-		if usedBytes := n.store.cache.getUsedBytes(); usedBytes != 0 {
-			n.Errorf("usedBytes=%.0f", usedBytes)
+		n.checkRange(0, extent.SizeBytes, extent)
+		if usedBytes := n.store.cache.chunks.GetUsedBytes(); usedBytes != 0 {
+			n.Errorf("usedBytes=%d", usedBytes)
 		}
 	})
 }
@@ -117,7 +117,7 @@ func TestNodeSeesAPopularVideoOncePerLifetime(t *testing.T) {
 			n.checkRange(0, extent.SizeBytes, extent)
 			time.Sleep(chunkLifetime/10 + time.Millisecond)
 		}
-		const expectedCount = 2 + 10 // The first two reads precede the admission.
+		const expectedCount = 1 + 10 // The first read precedes the admission.
 		if readCount := n.readCount.Load(); readCount != expectedCount {
 			n.Errorf("readCount=%d expectedCount=%d", readCount, expectedCount)
 		}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
-	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 // extentReader reads a range of one extent: from the cache until the first miss, and the rest from one stream.
@@ -14,20 +14,17 @@ type extentReader struct {
 	store  *Store
 	ctx    context.Context
 	extent index.Extent
+	id     videoid.ID
 	// The range [offset, end) is not loaded yet.
 	offset int64
 	end    int64
-	// unread is verified, and valid until the next call of loadChunk or closeStream.
+	// chunk is verified, and cut at the end of the range. unread is a suffix of its Data.
+	chunk  cache.Chunk
 	unread []byte
 	err    error
 
-	recentReadCount int64
-	stream          *client.Reader // of whole chunks
-	requestedAt     clock.Instant  // of stream
-}
-
-func (e *extentReader) getChunkKey() chunkKey {
-	return chunkKey{e.extent.VideoID, e.offset / videoid.ChunkBytes}
+	stream           *client.Reader // of whole chunks
+	streamGeneration cache.Generation
 }
 
 // loadFirstChunk sets unread or err.
@@ -37,46 +34,51 @@ func (e *extentReader) loadFirstChunk() {
 		e.offset = e.end
 		return
 	}
-	e.recentReadCount = e.store.cache.countRead(e.getChunkKey())
-	e.loadChunk()
+	e.id, e.err = videoid.Parse(e.extent.VideoID)
+	if e.err == nil {
+		e.loadChunk()
+	}
 }
 
 // loadChunk sets unread or err.
 func (e *extentReader) loadChunk() {
-	key := e.getChunkKey()
-	var chunk []byte
-	chunk, e.err = e.fetchChunk(key)
+	e.chunk.Release()
+	chunkIndex := e.offset / videoid.ChunkBytes
+	e.chunk, e.err = e.fetchChunk(chunkIndex)
 	if e.err != nil {
 		return
 	}
-	start := key.index * videoid.ChunkBytes
-	e.unread = chunk[e.offset-start : min(int64(len(chunk)), e.end-start)]
+	start := chunkIndex * videoid.ChunkBytes
+	e.chunk.Data = e.chunk.Data[:min(int64(len(e.chunk.Data)), e.end-start)]
+	e.unread = e.chunk.Data[e.offset-start:]
 	e.offset += int64(len(e.unread))
 }
 
-func (e *extentReader) fetchChunk(key chunkKey) (chunk []byte, err error) {
+func (e *extentReader) fetchChunk(chunkIndex int64) (chunk cache.Chunk, err error) {
 	if e.stream == nil {
-		if chunk := e.store.cache.getChunk(key); chunk != nil {
-			e.store.cachedBytes.Add(float64(len(chunk)))
+		if chunk, isFresh := e.store.cache.getChunk(e.id, int(chunkIndex)); isFresh {
+			e.store.cachedBytes.Add(float64(len(chunk.Data)))
 			return chunk, nil
 		}
-		chunkCount := (e.end-1)/videoid.ChunkBytes - key.index + 1
-		e.requestedAt = e.store.cache.clock.GetInstant()
+		chunkCount := (e.end-1)/videoid.ChunkBytes - chunkIndex + 1
+		e.streamGeneration = e.store.cache.getGeneration()
 		e.stream, err = e.store.client.OpenRange(
-			e.ctx, key.videoID, key.index*videoid.ChunkBytes, chunkCount*videoid.ChunkBytes)
+			e.ctx, e.extent.VideoID, chunkIndex*videoid.ChunkBytes, chunkCount*videoid.ChunkBytes)
 		if err != nil {
-			return nil, err
+			return chunk, err
 		}
 	}
-	chunk, err = e.stream.ReadChunk()
+	chunk.Data, err = e.stream.ReadChunk()
 	if err == nil {
-		e.store.fetchedBytes.Add(float64(len(chunk)))
-		e.store.cache.addChunk(key, chunk, e.recentReadCount, e.requestedAt)
+		e.store.fetchedBytes.Add(float64(len(chunk.Data)))
+		e.store.cache.addChunk(e.id, int(chunkIndex), chunk.Data, e.streamGeneration)
 	}
 	return chunk, err
 }
 
-func (e *extentReader) closeStream() {
+// releaseResources must be the last call, and the only one of its kind.
+func (e *extentReader) releaseResources() {
+	e.chunk.Release()
 	if e.stream != nil {
 		_ = e.stream.Close() // Close never fails.
 	}

@@ -93,7 +93,7 @@ func (r *Reader) fillBuffer() error {
 }
 
 func (r *Reader) advanceExtent() {
-	r.current.closeStream()
+	r.current.releaseResources()
 	switch {
 	case r.next != nil:
 		r.current = <-r.next
@@ -133,17 +133,28 @@ func (r *Reader) WriteTo(destination io.Writer) (totalBytes int64, err error) {
 	}
 }
 
+// ShareFile returns the location of data for sendfile, if data is a suffix of the popular chunk that WriteTo is writing.
+func (r *Reader) ShareFile(data []byte) (descriptor int, offset int64, isShared bool) {
+	chunk := r.current.chunk
+	start := len(chunk.Data) - len(data)
+	if len(data) == 0 || start < 0 || &chunk.Data[start] != &data[0] {
+		return 0, 0, false
+	}
+	chunk.Data = data
+	return chunk.ShareFile()
+}
+
 // SupportsBodyWriteTo makes fasthttp use WriteTo.
 func (r *Reader) SupportsBodyWriteTo() bool { return true }
 
 // Close stops the transfer. It is idempotent and always returns nil.
 func (r *Reader) Close() error {
-	r.current.closeStream()
+	r.current.releaseResources()
 	r.current = extentReader{err: io.ErrClosedPipe}
 	r.cancel()
 	if r.next != nil {
 		next := <-r.next
-		next.closeStream()
+		next.releaseResources()
 		r.next = nil
 	}
 	if r.isCounted {

@@ -59,7 +59,11 @@ type Options struct {
 }
 
 // NewStore registers the metrics of the Store that it returns.
-func NewStore(options Options) *Store {
+func NewStore(options Options) (*Store, error) {
+	videoCache, err := newChunkCache(options.CacheBytes)
+	if err != nil {
+		return nil, err
+	}
 	factory := promauto.With(options.Registerer)
 	readBytes := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "coralreel_s3_chunk_bytes_total",
@@ -73,16 +77,19 @@ func NewStore(options Options) *Store {
 		downloads:    semaphore.NewWeighted(maxDownloadCount),
 		buffers:      sync.Pool{New: func() any { return new([bufferBytes]byte) }},
 		spoolBudget:  semaphore.NewWeighted(options.SpoolBytes),
-		cache:        chunkCache{capacityBytes: options.CacheBytes, chunks: map[chunkKey]cachedChunk{}},
+		cache:        videoCache,
 		cachedBytes:  readBytes.WithLabelValues("cache"),
 		fetchedBytes: readBytes.WithLabelValues("node"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_s3_video_cache_bytes",
 		Help: "Bytes in the gateway's cache of chunks.",
-	}, s.cache.getUsedBytes)
-	return s
+	}, func() float64 { return float64(videoCache.chunks.GetUsedBytes()) })
+	return s, nil
 }
+
+// Close frees the cache once every Reader is closed.
+func (s *Store) Close() { s.cache.chunks.Close() }
 
 // DeleteVideos deletes extents that were never submitted to the index. After a failure, fsck finds them.
 func (s *Store) DeleteVideos(extents []index.Extent) {

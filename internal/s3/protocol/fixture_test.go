@@ -75,12 +75,15 @@ func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
 	f.names, err = index.Open(t.Context(), options)
 	f.requireSuccess(err)
 	t.Cleanup(func() { f.requireSuccess(f.names.Close()) })
+	extentStore, err := extents.NewStore(extents.Options{
+		Client: storeClient, ExtentBytes: testExtentBytes, CacheBytes: 64 << 20, SpoolBytes: 8 << 20,
+		Logger: logger, Registerer: f.registry,
+	})
+	f.requireSuccess(err)
+	t.Cleanup(extentStore.Close)
 	server, err := NewServer(Options{
-		Index: f.names,
-		Extents: extents.NewStore(extents.Options{
-			Client: storeClient, ExtentBytes: testExtentBytes, CacheBytes: 64 << 20, SpoolBytes: 8 << 20,
-			Logger: logger, Registerer: f.registry,
-		}),
+		Index:          f.names,
+		Extents:        extentStore,
 		RootAccessKey:  "root",
 		RootSecret:     rootSecret,
 		MinPartBytes:   settings.AmazonMinPartBytes,

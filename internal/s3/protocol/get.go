@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -97,10 +98,15 @@ func selectPart(object *index.Object, partNumber int32) (selection, error) {
 }
 
 // openSelection opens *selected. If collection has deleted its extent since the lookup, it selects the current object.
-func (b *objectBackend) openSelection(read objectRead, selected *selection) (*extents.Reader, error) {
+func (b *objectBackend) openSelection(
+	request *fasthttp.RequestCtx, read objectRead, selected *selection,
+) (*extents.Reader, error) {
 	for {
 		body, openErr := b.Extents.OpenRange(selected.Extents, selected.offset, selected.length)
 		if !errors.Is(openErr, client.ErrDeleted) {
+			if !request.IsTLS() {
+				getConnection(request).body = body
+			}
 			return body, openErr
 		}
 		previousVersion := selected.Version
@@ -135,7 +141,7 @@ func (b *objectBackend) GetObject(ctx context.Context, input *s3.GetObjectInput)
 	selected, err := b.selectRange(read)
 	var body *extents.Reader
 	if err == nil && !request.IsHead() {
-		body, err = b.openSelection(read, &selected)
+		body, err = b.openSelection(request, read, &selected)
 	}
 	if selected.Object == nil {
 		return nil, b.convertError(err)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -8,9 +9,13 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/s3/extents"
 )
 
 const (
@@ -44,6 +49,8 @@ type timeoutConnection struct {
 	idleTimeout     time.Duration
 	hasReadDeadline atomic.Bool
 	shouldLinger    atomic.Bool
+	// body is that of the latest download without TLS.
+	body *extents.Reader
 }
 
 func getConnection(request *fasthttp.RequestCtx) *timeoutConnection {
@@ -91,10 +98,43 @@ func (c *timeoutConnection) Write(buffer []byte) (totalBytes int, err error) {
 		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout)); err != nil {
 			return totalBytes, err
 		}
-		byteCount, err := c.Conn.Write(buffer[totalBytes:])
+		byteCount, err := c.writeBytes(buffer[totalBytes:])
 		totalBytes += byteCount
 		if byteCount == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return totalBytes, err
 		}
 	}
+}
+
+// writeBytes sends a cached chunk without a copy. The buffered writer of fasthttp passes so large a slice on unchanged.
+func (c *timeoutConnection) writeBytes(data []byte) (int, error) {
+	if c.body != nil {
+		if descriptor, offset, isShared := c.body.ShareFile(data); isShared {
+			return c.sendFile(descriptor, offset, len(data))
+		}
+	}
+	return c.Conn.Write(data)
+}
+
+// sendFile differs from that of package net in its explicit offset, which lets connections share a descriptor.
+func (c *timeoutConnection) sendFile(descriptor int, offset int64, length int) (sentBytes int, err error) {
+	socket, err := c.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var sendErr error
+	err = socket.Write(func(socketDescriptor uintptr) (isDone bool) {
+		for sentBytes < length && sendErr == nil {
+			switch byteCount, err := unix.Sendfile(int(socketDescriptor), descriptor, &offset, length-sentBytes); {
+			case byteCount > 0:
+				sentBytes += byteCount
+			case errors.Is(err, unix.EAGAIN):
+				return false
+			case !errors.Is(err, unix.EINTR):
+				sendErr = os.NewSyscallError("sendfile", cmp.Or(err, io.ErrShortWrite))
+			}
+		}
+		return true
+	})
+	return sentBytes, cmp.Or(err, sendErr)
 }

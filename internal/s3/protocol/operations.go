@@ -9,7 +9,7 @@ import (
 )
 
 // operation lists what the gateway applies in one S3 operation. The library ignores everything else, even a
-// subresource: it takes DELETE /bucket/key?annotation for DeleteObject. So each method of objectBackend first calls
+// subresource: it takes DELETE /bucket/key?versioning for DeleteObject. So each method of objectBackend first calls
 // validateRequest, at which point the library has chosen the operation and reported S3's own errors.
 type operation struct {
 	// parameters are names in the query. Those that start with "x-amz-" are in lower case.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -94,6 +95,19 @@ func TestCachedObjectIsNeverStale(t *testing.T) {
 	}
 	f.expectReply(f.sendRequest(http.MethodDelete, "/videos/clip", ""), http.StatusNoContent, "")
 	f.expectReply(f.sendRequest(http.MethodGet, "/videos/clip", ""), http.StatusNotFound, "NoSuchKey")
+}
+
+// The later reads use sendfile.
+func TestRangesOfAPopularObject(t *testing.T) {
+	f := startFixture(t)
+	content := generateContent(700_000)
+	f.putObject(newPut("clip", content))
+	for readIndex := range 50 {
+		start := readIndex * 5003
+		end := len(content) - readIndex*3001
+		byteRange := fmt.Sprintf("bytes=%d-%d", start, end-1)
+		f.expectContent(s3.GetObjectInput{Key: new("clip"), Range: &byteRange}, content[start:end])
+	}
 }
 
 func TestShortcutLeavesOtherReadsTheirActions(t *testing.T) {

@@ -67,7 +67,7 @@ func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access
 			setCacheControl(c, signedPath, selected.Object)
 			return nil
 		}
-		body, err = s.backend.openSelection(read, &selected)
+		body, err = s.backend.openSelection(c.RequestCtx(), read, &selected)
 	}
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNotModified)) {
 		c.Status(http.StatusNotModified)
