@@ -64,6 +64,9 @@ not steady, or if a transient workload misses a limit. Any other missed limit is
 	flagSet.DurationVar(&flags.workload.Duration, "duration", 2*loadgen.WindowLength,
 		"length of the measured interval; step and ramp default to 50s, move to 80s, overload to 110s, and --find-peak on the mix to 1m")
 	flagSet.DurationVar(&flags.workload.WarmUp, "warm-up", loadgen.HotAge, "unmeasured load before it; a transient workload defaults to 0s")
+	flagSet.DurationVar(&flags.workload.OverloadLength, "overload-length", 0, "time for which the overload workload sends --rate (default 1m)")
+	flagSet.BoolVar(&flags.workload.HasRetries, "retries", false,
+		"act like players: time out after 2s, open a connection when none is idle, and retry three times")
 	flagSet.Float64Var(&flags.workload.Viral.Rate, "viral-rate", 0,
 		"final reads per second of viral videos, on top of the workload (default --rate for the viral and ramp workloads)")
 	flagSet.IntVar(&flags.workload.Viral.VideoCount, "viral-videos", 1, "number of videos that share --viral-rate")
@@ -120,8 +123,13 @@ func (flags *benchRunFlags) runBenchmark(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	return flags.printResult(result, flags.isBrief)
+}
+
+// printResult returns the error of result.CheckOutcome.
+func (flags *benchFlags) printResult(result *loadgen.Result, isBrief bool) error {
 	format := loadgen.FormatReport
-	if flags.isBrief {
+	if isBrief {
 		format = loadgen.FormatBriefReport
 	}
 	return cmp.Or(flags.printOutput(result, format(result)), result.CheckOutcome())
@@ -155,6 +163,9 @@ func (flags *benchRunFlags) resolveWorkload(command *cobra.Command, setup benchS
 	if workload.BaseRate != 0 && !workload.Pattern.IsTransient() {
 		return nil, workload, newUsageError("--base-rate needs --workload step, ramp, move or overload")
 	}
+	if workload.OverloadLength != 0 && workload.Pattern != loadgen.PatternOverload {
+		return nil, workload, newUsageError("--overload-length needs --workload overload")
+	}
 	if err := workload.Validate(library.GetShape()); err != nil {
 		return nil, workload, newUsageError("%v", err)
 	}
@@ -174,7 +185,7 @@ func (flags *benchRunFlags) applyDefaults(workload *loadgen.Workload, size loadg
 	if workload.Pattern == loadgen.PatternMove { // Two windows for each region.
 		duration = loadgen.QuietLength + 6*loadgen.WindowLength
 	} else if workload.Pattern == loadgen.PatternOverload {
-		duration, baseShare = loadgen.RecoveredOffset+2*loadgen.WindowLength, 1/defaultOverloadFactor
+		duration, baseShare = workload.GetOverloadEnd()+3*loadgen.WindowLength, 1/defaultOverloadFactor
 	} else if workload.Pattern == loadgen.PatternMix && flags.shouldSearchPeakRate {
 		duration = loadgen.MinSteadyLength
 	}
@@ -242,7 +253,8 @@ func (flags *benchRunFlags) parseStartAt(shard loadgen.Shard) (time.Time, error)
 }
 
 func newBenchMergeCommand(flags *benchFlags) *cobra.Command {
-	return &cobra.Command{
+	var isBrief bool
+	command := &cobra.Command{
 		Use:     "merge FILE...",
 		Short:   "Merge the JSON results of the instances of one run",
 		Example: "  coralreel bench merge east.json central.json west.json",
@@ -260,7 +272,9 @@ func newBenchMergeCommand(flags *benchFlags) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%w; instances need the same --start-at, --warm-up and --duration", err)
 			}
-			return cmp.Or(flags.printOutput(merged, loadgen.FormatReport(merged)), merged.CheckOutcome())
+			return flags.printResult(merged, isBrief)
 		},
 	}
+	command.Flags().BoolVar(&isBrief, "brief", false, "print the report as one line")
+	return command
 }

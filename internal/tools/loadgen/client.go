@@ -91,11 +91,14 @@ type operation struct {
 	isUpload    bool
 	isViral     bool // it ignores the routes, as the Go client does for a video above a rate
 	canHedge    bool
+	isTraced    bool // it asks for Server-Timing
 	deadline    time.Time
+	bodyTimeout time.Duration                  // if positive, it replaces the deadline of a read once its header has arrived
 	onDone      func(id videoid.ID, err error) // called exactly once, by the deadline
 
 	// responseTime is client.getElapsed() when the latency measurement ended, or 0 before.
-	responseTime atomic.Int64
+	responseTime  atomic.Int64
+	tracedAttempt atomic.Pointer[tracedAttempt]
 
 	mutex        sync.Mutex
 	endpoint     *endpoint   // of the latest attempt
@@ -151,7 +154,7 @@ func (o *operation) hedgeIfUnresponsive() {
 func (o *operation) sendWithFailover(e *endpoint) {
 	for attemptCount := 1; ; attemptCount++ {
 		id, err := o.sendOnce(e)
-		if !isConnectionError(err) || o.region.isProxy || !time.Now().Before(o.deadline) {
+		if !isConnectionError(err) || errors.Is(err, errConnectionLimit) || o.region.isProxy || !time.Now().Before(o.deadline) {
 			o.endAttempts(id, err)
 			return
 		}

@@ -40,6 +40,9 @@ func listViolations(result *Result, summary *Summary) (violations []string) {
 	if err := result.CheckIntegrity(); err != nil {
 		violations = append(violations, err.Error())
 	}
+	if result.Workload.Pattern == PatternOverload && result.Workload.HasRetries {
+		return append(violations, listRecoveryViolations(result)...)
+	}
 	kinds := summary.Kinds
 	violations = slices.Concat(violations, listSlowWindows(kinds, KindHot), listSlowWindows(kinds, KindHeld))
 	switch pattern := result.Workload.Pattern; {
@@ -52,13 +55,13 @@ func listViolations(result *Result, summary *Summary) (violations []string) {
 		listTruncatedViews(result), listSteadyStateViolations(result, summary.Servers))
 }
 
-// listOverloadViolations lets the cluster shed any request but a hot read, until RecoveredOffset.
+// listOverloadViolations lets the cluster shed any request but a hot read, until one window after the overload.
 func listOverloadViolations(result *Result, kinds map[string]KindSummary) (violations []string) {
 	if failureCount := kinds[KindHot.String()].FailureCount; failureCount > 0 {
 		violations = append(violations, fmt.Sprintf("%d hot reads failed; an overload must fail none", failureCount))
 	}
 	recovered := summarizeKinds(slices.DeleteFunc(slices.Clone(result.Series), func(series Series) bool {
-		return series.WindowIndex < int(RecoveredOffset/WindowLength)
+		return time.Duration(series.WindowIndex-1)*WindowLength < result.Workload.GetOverloadEnd()
 	}))
 	for _, violation := range slices.Concat(listSlowColdReads(recovered), listFailingKinds(recovered)) {
 		violations = append(violations, fmt.Sprintf("from %s after the overload on, %s", WindowLength, violation))

@@ -31,6 +31,9 @@ type connectionPool struct {
 	host, address  string
 	dial           func(ctx context.Context, network, address string) (net.Conn, error)
 	totalIdleCount *atomic.Int64 // shared by the client's pools
+	// If maxBusyCount is positive, no request waits: it dials, or fails if busyCount attempts are already in progress.
+	maxBusyCount int64
+	busyCount    atomic.Int64
 
 	mutex           sync.Mutex
 	idleConnections []net.Conn        // empty while any request waits
@@ -74,6 +77,10 @@ func (pool *connectionPool) acquireConnection(ctx context.Context, deadline time
 		pool.mutex.Unlock()
 		pool.totalIdleCount.Add(-1)
 		return connection, nil
+	}
+	if pool.maxBusyCount > 0 {
+		pool.mutex.Unlock()
+		return pool.dialOwnConnection(ctx, deadline)
 	}
 	waiter := make(chan dialResult, 1)
 	pool.waiters = append(pool.waiters, waiter)

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -9,12 +10,13 @@ import (
 // most read videos become hot in its first window, and its second shows their latency before the change.
 const QuietLength = HotAge + WindowLength
 
-const (
-	// OverloadLength is the time for which PatternOverload sends Workload.Rate.
-	OverloadLength = time.Minute
-	// RecoveredOffset is the time in its measured interval from which every limit must hold again.
-	RecoveredOffset = QuietLength + OverloadLength + WindowLength
-)
+// DefaultOverloadLength replaces a Workload.OverloadLength of 0.
+const DefaultOverloadLength = time.Minute
+
+// GetOverloadEnd returns the time in the measured interval at which PatternOverload returns to its base rate.
+func (workload Workload) GetOverloadEnd() time.Duration {
+	return QuietLength + cmp.Or(workload.OverloadLength, DefaultOverloadLength)
+}
 
 // clientRegions locates the regions that an instance sends from among all regions of the cluster, so
 // that instances with different regions agree on where the peak is.
@@ -40,7 +42,7 @@ func newRateProfile(workload Workload, regionIndex, regionCount int) rateProfile
 	case PatternStep:
 		profile.peakStartSeconds, profile.peakEndSeconds = startSeconds, math.Inf(1)
 	case PatternOverload:
-		profile.peakStartSeconds, profile.peakEndSeconds = startSeconds, startSeconds+OverloadLength.Seconds()
+		profile.peakStartSeconds, profile.peakEndSeconds = startSeconds, (workload.WarmUp + workload.GetOverloadEnd()).Seconds()
 	case PatternMove:
 		peakSeconds := (workload.Duration - QuietLength).Seconds() / float64(regionCount)
 		profile.peakStartSeconds = startSeconds + float64(regionIndex)*peakSeconds

@@ -28,6 +28,8 @@ func getFailureCause(err error) string {
 		return errViewTruncated.Error()
 	case errors.Is(err, errNotSent):
 		return errNotSent.Error()
+	case errors.Is(err, errConnectionLimit):
+		return errConnectionLimit.Error()
 	case getStatus(err) != 0:
 		return fmt.Sprintf("status %d", getStatus(err))
 	case isNetworkErr && networkErr.Timeout():
@@ -42,6 +44,7 @@ type measurement struct {
 	latency, lag time.Duration
 	lengthBytes  int64
 	err          error
+	waits        *Waits // nil unless the request was traced
 }
 
 // recorder collects measurements by kind, region and the window of their scheduled time.
@@ -50,6 +53,7 @@ type recorder struct {
 
 	mutex         sync.Mutex
 	series        [][][kindCount]Series // by window, then region
+	seconds       []SecondCounts
 	lag           Histogram
 	failures      map[string]Failure
 	notFoundCount uint64 // warm-up included
@@ -58,6 +62,7 @@ type recorder struct {
 
 func newRecorder(workload Workload, regionCount int) *recorder {
 	r := &recorder{warmUp: workload.WarmUp, failures: map[string]Failure{}}
+	r.seconds = make([]SecondCounts, workload.Duration/time.Second+1)
 	for range workload.Duration/WindowLength + 1 {
 		r.series = append(r.series, make([][kindCount]Series, regionCount))
 	}
@@ -83,9 +88,12 @@ func (r *recorder) recordRequest(request arrival, outcome measurement) {
 		return
 	}
 	r.lag.addLatency(outcome.lag)
-	r.getSeries(request, request.kind).addMeasurement(outcome)
+	r.addMeasurement(request, request.kind, &outcome)
 	if request.subset != request.kind {
-		r.getSeries(request, request.subset).addMeasurement(outcome)
+		r.addMeasurement(request, request.subset, &outcome)
+	}
+	if request.kind != KindUpload {
+		r.seconds[(request.offset-r.warmUp)/time.Second].addRead(request.kind, &outcome)
 	}
 	if outcome.err != nil {
 		failure := r.failures[cause]
@@ -101,12 +109,8 @@ func (r *recorder) recordPart(request arrival, kind Kind, outcome measurement) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if request.offset >= r.warmUp {
-		r.getSeries(request, kind).addMeasurement(outcome)
+		r.addMeasurement(request, kind, &outcome)
 	}
-}
-
-func (r *recorder) getSeries(request arrival, kind Kind) *Series {
-	return &r.series[(request.offset-r.warmUp)/WindowLength][request.regionIndex][kind]
 }
 
 func (r *recorder) getCompletedWork() Work {
@@ -115,13 +119,17 @@ func (r *recorder) getCompletedWork() Work {
 	return r.completed
 }
 
-func (series *Series) addMeasurement(outcome measurement) {
+func (r *recorder) addMeasurement(request arrival, kind Kind, outcome *measurement) {
+	series := &r.series[(request.offset-r.warmUp)/WindowLength][request.regionIndex][kind]
 	if outcome.err != nil {
 		series.Latency.failureCount++
 		return
 	}
 	series.Latency.addLatency(outcome.latency)
 	series.Bytes += outcome.lengthBytes
+	if outcome.waits != nil && outcome.isLate(kind) {
+		series.LateWaits.addWaits(outcome.waits)
+	}
 }
 
 // listSeries returns the series that are not empty. No request may be in flight.

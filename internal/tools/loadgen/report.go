@@ -22,6 +22,7 @@ func FormatReport(result *Result) string {
 	if workload := result.Workload; workload.Pattern.IsTransient() {
 		fmt.Fprintf(&text, "The load changes from %s reads/s after %s; no read is hot in the first %s\n", formatCount(workload.BaseRate), QuietLength, HotAge)
 	}
+	text.WriteString(formatGoodput(result))
 	if fault := result.Fault; fault != nil {
 		fmt.Fprintf(&text, "Fault: %s %s at %s; it held %d hot videos, whose reads in its region are listed as \"held\"\n",
 			fault.Name, fault.Node, time.Duration(fault.WindowIndex)*WindowLength, fault.HeldVideoCount)
@@ -30,6 +31,9 @@ func FormatReport(result *Result) string {
 	if result.KindsWithoutLagging != nil {
 		title := fmt.Sprintf("p99 without %d lagging instances", result.LaggingCount)
 		tables = append(tables, formatBreakdownRows(title, result.KindsWithoutLagging))
+	}
+	if rows := formatWaitRows(result); rows != nil {
+		tables = append(tables, rows)
 	}
 	for _, rows := range append(tables, formatUsageRows(result)) {
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -68,6 +72,9 @@ func FormatBriefReport(result *Result) string {
 	}
 	line += fmt.Sprintf(" | cold_p99_ms=%.0f failed=%d cpu_us_per_read=%.0f lag_p99_ms=%.1f",
 		summary.Kinds[KindCold.String()].GetWorstRegionP99(), failureCount, summary.MicrosecondsPerRead, summary.LagP99)
+	if result.Workload.HasRetries {
+		line += formatBriefGoodput(result)
+	}
 	if result.Workload.IsRouted {
 		line += " routed=true"
 	}
@@ -163,8 +170,8 @@ func formatUsageRows(result *Result) []string {
 		fmt.Sprintf("Moves\t%s demotions, %s promotions, %s repaired records",
 			formatCount(servers.DemotionCount), formatCount(servers.PromotionCount), formatCount(servers.RepairCount)),
 		fmt.Sprintf("Demotion queue\t%s at the start, %s at the end", formatCount(servers.QueueLength-servers.QueueGrowth), formatCount(servers.QueueLength)),
-		fmt.Sprintf("Generator\t%.2f cores, lag %s at p99, %d failovers, %d hedges, %d health probes",
-			client.CPUSeconds/seconds, summary.LagP99, client.FailoverCount, client.HedgeCount, client.ProbeCount))
+		fmt.Sprintf("Generator\t%.2f cores, lag %s at p99, %d failovers, %d hedges, %d health probes, %d retries",
+			client.CPUSeconds/seconds, summary.LagP99, client.FailoverCount, client.HedgeCount, client.ProbeCount, client.RetryCount))
 }
 
 func formatCount(count float64) string { return humanize.Comma(int64(count + 0.5)) }

@@ -34,6 +34,8 @@ type Result struct {
 	// UnsampledProcesses missed at least one sample, so their usage may be incomplete.
 	UnsampledProcesses []string `json:"unsampled_processes,omitempty"`
 	Series             []Series `json:"series"`
+	// Seconds has one entry for each second of the measured interval.
+	Seconds []SecondCounts `json:"seconds"`
 }
 
 // Series holds the requests of one kind that one region scheduled in one window.
@@ -43,6 +45,7 @@ type Series struct {
 	WindowIndex int       `json:"window"`
 	Bytes       int64     `json:"bytes"` // of successful requests
 	Latency     Histogram `json:"latency"`
+	LateWaits   Waits     `json:"late_waits,omitzero"` // of the traced reads that missed their limit
 }
 
 // Failure counts the requests that failed for one cause.
@@ -85,6 +88,7 @@ type ClientStatistics struct {
 	// The warm-up counts toward these two, because one occurrence breaks a promise.
 	WrongResponseCount uint64 `json:"wrong_responses"`
 	NotFoundCount      uint64 `json:"not_found_responses"`
+	RetryCount         uint64 `json:"retries"` // also of the warm-up
 }
 
 // CheckIntegrity returns an error if any read got wrong bytes or a 404.
@@ -167,7 +171,14 @@ func (result *Result) addResult(other *Result) {
 	result.Client.ProbeCount += other.Client.ProbeCount
 	result.Client.WrongResponseCount += other.Client.WrongResponseCount
 	result.Client.NotFoundCount += other.Client.NotFoundCount
+	result.Client.RetryCount += other.Client.RetryCount
 	result.Client.Lag.addHistogram(&other.Client.Lag)
+	for index, counts := range other.Seconds {
+		if index == len(result.Seconds) {
+			result.Seconds = append(result.Seconds, SecondCounts{})
+		}
+		result.Seconds[index].addCounts(counts)
+	}
 }
 
 // groupSeries sums the series whose labels are equal after clearLabels, and sorts the sums by label.
@@ -187,6 +198,7 @@ func groupSeries(list []Series, clearLabels func(*Series)) []Series {
 		}
 		sum := &sums[len(sums)-1]
 		sum.Bytes += series.Bytes
+		sum.LateWaits.addWaits(&series.LateWaits)
 		sum.Latency.addHistogram(&series.Latency)
 	}
 	return sums

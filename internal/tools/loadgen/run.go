@@ -57,6 +57,8 @@ type run struct {
 	inFlight         sync.WaitGroup
 	maxInFlightCount int64
 	inFlightCount    atomic.Int64
+	retryCount       atomic.Uint64
+	traceSampling    int // one read in this many is traced, or none if it is 0
 	victim           atomic.Pointer[victim]
 	senders          sync.Pool // of *sender
 	result           Result
@@ -117,6 +119,13 @@ func newRun(options Options) (*run, error) {
 	r := &run{Options: options, client: c, admin: newAdminClient(options.Target), timeout: smallVideoTimeout, maxInFlightCount: maxSmallInFlightCount}
 	if options.Library.Size == SizeReal {
 		r.timeout, r.maxInFlightCount = realVideoTimeout, maxRealInFlightCount
+	}
+	if options.Workload.HasRetries {
+		r.maxInFlightCount = maxRetryingInFlightCount
+		c.enableImmediateDials()
+	}
+	if options.Target.Protocol == nil {
+		r.traceSampling = min(1+int(options.Workload.getReadRate()+options.Workload.Viral.Rate)/tracedReadRate, maxTraceSampling)
 	}
 	r.meter = newMeter(r.admin, options.Target.ProcessIDs, options.Shard)
 	r.recorder = newRecorder(options.Workload, len(c.regions))
@@ -186,7 +195,7 @@ func (r *run) dispatchRequests(ctx context.Context, requests *schedule) error {
 		}
 		r.inFlightCount.Add(1)
 		r.inFlight.Add(1)
-		r.startRequest(request)
+		go r.prepareSender(request).sendFunction()
 		if err := cmp.Or(pace.countRequest(), ctx.Err()); err != nil {
 			return err
 		}
@@ -201,6 +210,7 @@ func (r *run) collectResult() *Result {
 	result.Processes, result.UnsampledProcesses = r.meter.usage, slices.Sorted(maps.Keys(r.meter.missedNames))
 	result.Client.Lag, result.Client.NotFoundCount = r.recorder.lag, r.recorder.notFoundCount
 	result.Client.WrongResponseCount = r.client.wrongResponseCount.Load()
+	result.Client.RetryCount, result.Seconds = r.retryCount.Load(), r.recorder.seconds
 	result.Summary = Summarize(result)
 	return result
 }

@@ -37,9 +37,11 @@ type arrival struct {
 	subset      Kind   // equal to kind if the request is in no subset
 	video       *Video // for a read of a recent upload: the substitute until an upload is acknowledged
 	isRecent    bool
-	isPrefix    bool  // the read asks for the first eighth
-	prefixBytes int64 // in the feed: the length of the first range
-	isView      bool  // in the feed: the other ranges follow
+	isPrefix    bool          // the read asks for the first eighth
+	prefixBytes int64         // in the feed: the length of the first range
+	isView      bool          // in the feed: the other ranges follow
+	lag         time.Duration // from offset until the first attempt started
+	retryCount  int           // the failed attempts before this one
 }
 
 // schedule produces one shard's requests as three merged Poisson processes: reads, uploads and viral

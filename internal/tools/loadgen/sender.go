@@ -13,33 +13,42 @@ import (
 type sender struct {
 	*run
 	request      arrival
-	lag          time.Duration
 	operation    operation
 	sendFunction func() // sendRequest, bound once
 }
 
-func (r *run) startRequest(request arrival) {
+func (r *run) prepareSender(request arrival) *sender {
 	s, isReused := r.senders.Get().(*sender)
 	if !isReused {
 		s = &sender{run: r}
 		s.sendFunction, s.operation.onDone = s.sendRequest, s.recordOutcome
 	}
 	s.request = request
-	go s.sendFunction()
+	return s
 }
 
 func (s *sender) getScheduledTime() time.Duration { return s.startTime + s.request.offset }
 
 func (s *sender) sendRequest() {
 	request, o := &s.request, &s.operation
-	s.lag = s.client.getElapsed() - s.getScheduledTime()
+	if request.retryCount == 0 {
+		request.lag = s.client.getElapsed() - s.getScheduledTime()
+	}
 	*o = operation{
 		client: s.client, region: s.client.regions[request.regionIndex], video: request.video,
 		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: true,
 		isViral:  request.subset == KindViral || request.subset == KindViralStart,
 		deadline: s.client.createdAt.Add(s.getScheduledTime() + s.timeout), onDone: o.onDone, watchdog: o.watchdog,
 	}
+	o.isTraced = s.traceSampling > 0 && rand.IntN(s.traceSampling) == 0
+	if isRealSize := s.Library.Size == SizeReal; s.Workload.HasRetries && (!isRealSize || !o.isUpload) {
+		o.deadline = time.Now().Add(attemptTimeout)
+		if isRealSize {
+			o.bodyTimeout = s.timeout
+		}
+	}
 	switch {
+	case request.retryCount > 0:
 	case o.isUpload:
 		o.video = &Video{Index: sectionUpload | rand.Uint64()>>8}
 	case request.isRecent:
@@ -59,10 +68,16 @@ func (s *sender) sendRequest() {
 
 func (s *sender) recordOutcome(id videoid.ID, err error) {
 	o := &s.operation
+	if s.Workload.HasRetries && s.request.retryCount < maxPlayerRetryCount && shouldRetry(err) {
+		s.request.video = o.video
+		s.scheduleRetry(s.request)
+		return
+	}
 	if o.isUpload && err == nil {
 		s.recentUploads.addVideo(&Video{o.video.Index, id})
 	}
-	outcome := measurement{time.Duration(o.responseTime.Load()) - s.getScheduledTime(), s.lag, o.lengthBytes, err}
+	latency := time.Duration(o.responseTime.Load()) - s.getScheduledTime()
+	outcome := measurement{latency, s.request.lag, o.lengthBytes, err, o.tracedAttempt.Load().splitLatency(s.getScheduledTime(), latency)}
 	if s.request.isView {
 		outcome = s.finishView(s.request, o, outcome)
 	}

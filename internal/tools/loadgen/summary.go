@@ -32,8 +32,9 @@ type Summary struct {
 	ReadsPerCPUSecond     float64 `json:"reads_per_cpu_second"`
 	BytesPerCPUSecond     float64 `json:"bytes_per_cpu_second"`
 
-	LagP99 Milliseconds           `json:"lag_p99_ms"`
-	Kinds  map[string]KindSummary `json:"kinds"`
+	Goodput Goodput                `json:"goodput"`
+	LagP99  Milliseconds           `json:"lag_p99_ms"`
+	Kinds   map[string]KindSummary `json:"kinds"`
 }
 
 // KindSummary describes the requests of one kind.
@@ -49,6 +50,7 @@ type WindowSummary struct {
 	WindowIndex int    `json:"window"`
 	Region      string `json:"region"`
 	Distribution
+	LateWaits Waits `json:"late_waits,omitzero"`
 }
 
 // Distribution describes a set of requests.
@@ -102,6 +104,7 @@ func Summarize(result *Result) Summary {
 	summary.MicrosecondsPerRead = divideOrZero(summary.Servers.CPUSeconds*1e6, readCount)
 	summary.ReadsPerCPUSecond = divideOrZero(readCount, summary.Servers.CPUSeconds)
 	summary.BytesPerCPUSecond = divideOrZero(float64(completed.ReadBytes), summary.Servers.CPUSeconds)
+	summary.Goodput = computeGoodput(result)
 	summary.Violations = listViolations(result, &summary)
 	summary.IsSteady = canJudgeSteadyState(result) && len(listSteadyStateViolations(result, summary.Servers)) == 0
 	summary.Warnings = listWarnings(result, &summary)
@@ -119,7 +122,7 @@ func summarizeKinds(list []Series) map[string]KindSummary {
 	}
 	for _, series := range groupSeries(list, func(*Series) {}) {
 		kind := kinds[series.Kind]
-		window := WindowSummary{series.WindowIndex, series.Region, newDistribution(series)}
+		window := WindowSummary{series.WindowIndex, series.Region, newDistribution(series), series.LateWaits}
 		if lastIndex := len(kind.Windows) - 1; lastIndex < 0 || kind.Windows[lastIndex].WindowIndex != window.WindowIndex {
 			kind.Windows = append(kind.Windows, window)
 		} else if window.P99 > kind.Windows[lastIndex].P99 {

@@ -27,6 +27,8 @@ func newBuffers(size SizeClass) *buffers {
 
 // withConnection runs one exchange on a pooled connection, and keeps the connection if it is reusable.
 func (c *client) withConnection(e *endpoint, deadline time.Time, exchange func(net.Conn, *buffers) (isReusable bool, err error)) error {
+	e.busyCount.Add(1)
+	defer e.busyCount.Add(-1)
 	connection, err := e.acquireConnection(c.dialContext, deadline)
 	if err != nil {
 		return err
@@ -49,6 +51,11 @@ func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers)
 		request = strconv.AppendInt(append(request, '-'), o.startOffset+o.lengthBytes-1, 10)
 		expectedStatus = http.StatusPartialContent
 	}
+	var sentAt time.Duration
+	if o.isTraced {
+		request = append(request, "\r\nX-Request-Id: bench"...)
+		sentAt = o.client.getElapsed()
+	}
 	if _, err := connection.Write(append(request, "\r\n\r\n"...)); err != nil {
 		return false, err
 	}
@@ -62,12 +69,21 @@ func (o *operation) readVideo(e *endpoint, connection net.Conn, memory *buffers)
 	}
 	if header.status != http.StatusOK && header.status != http.StatusPartialContent {
 		o.client.recordResponse(e)
+		if body := received[headerBytes:]; int64(len(body)) == header.contentLength { // An overload has as many refusals as reads.
+			return !header.isClosing, &statusError{header.status, string(body)}
+		}
 		response, _ := readSmallResponse(io.MultiReader(bytes.NewReader(received), connection)) // the status is the cause
 		return response.isReusable, &statusError{header.status, string(response.body)}
 	}
 	if header.status != expectedStatus || header.contentLength != o.lengthBytes {
 		return false, fmt.Errorf("%w: videoIndex=%#x status=%d expectedStatus=%d contentLength=%d expectedContentLength=%d",
 			errWrongBytes, o.video.Index, header.status, expectedStatus, header.contentLength, o.lengthBytes)
+	}
+	if o.isTraced {
+		o.tracedAttempt.CompareAndSwap(nil, parseServerTiming(received[:headerBytes], sentAt))
+	}
+	if o.bodyTimeout > 0 {
+		_ = connection.SetDeadline(time.Now().Add(o.bodyTimeout)) // fails only on a closed connection, as the next read will
 	}
 	err = o.verifyBody(e, connection, received[headerBytes:], memory)
 	return err == nil && !header.isClosing, err

@@ -23,7 +23,7 @@ const (
 	PatternStep     Pattern = "step"     // then every region rises to its share of Workload.Rate at once
 	PatternRamp     Pattern = "ramp"     // then Workload.Viral starts
 	PatternMove     Pattern = "move"     // then one region after the other has its share of Workload.Rate
-	PatternOverload Pattern = "overload" // then Workload.Rate lasts for OverloadLength, and the base rate returns
+	PatternOverload Pattern = "overload" // then Workload.Rate lasts for Workload.OverloadLength, and the base rate returns
 )
 
 // IsTransient reports whether the pattern measures a change of load.
@@ -89,6 +89,9 @@ type Workload struct {
 	IsRouted bool          `json:"routed,omitempty"` // reads enter at a node that stores their video
 	WarmUp   time.Duration `json:"warm_up_ns"`
 	Duration time.Duration `json:"duration_ns"`
+
+	HasRetries     bool          `json:"retries,omitempty"` // selects the client of retry.go
+	OverloadLength time.Duration `json:"overload_ns,omitempty"`
 }
 
 // Viral describes cold videos that become popular Delay after the start of the measured interval, or
@@ -118,8 +121,10 @@ func (workload Workload) Validate(shape LibraryShape) error {
 		return fmt.Errorf("baseRate=%g must be above 0 and at most rate=%g", workload.BaseRate, workload.Rate)
 	case workload.Pattern.IsTransient() && workload.Duration < QuietLength+WindowLength:
 		return fmt.Errorf("duration=%s must be at least %s: the load changes after %s", workload.Duration, QuietLength+WindowLength, QuietLength)
-	case workload.Pattern == PatternOverload && workload.Duration < RecoveredOffset+WindowLength:
-		return fmt.Errorf("duration=%s must be at least %s to include the recovery", workload.Duration, RecoveredOffset+WindowLength)
+	case workload.OverloadLength < 0 || workload.OverloadLength > maxRunLength || workload.OverloadLength%time.Second != 0:
+		return fmt.Errorf("overloadLength=%s must be whole seconds, at most %s", workload.OverloadLength, maxRunLength)
+	case workload.Pattern == PatternOverload && workload.Duration < workload.GetOverloadEnd()+2*WindowLength:
+		return fmt.Errorf("duration=%s must be at least %s to include the recovery", workload.Duration, workload.GetOverloadEnd()+2*WindowLength)
 	case viral.Delay < 0 || workload.GetViralDelay() >= workload.Duration:
 		return fmt.Errorf("viralDelay=%s must not be negative, and must end within duration=%s", viral.Delay, workload.Duration)
 	case needsHot && shape.HotCount == 0:

@@ -1,0 +1,61 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+// The retrying client of Workload.HasRetries behaves like independent players. It ignores Retry-After.
+const (
+	attemptTimeout        = 2 * time.Second
+	maxPlayerRetryCount   = 3
+	firstPlayerRetryDelay = 100 * time.Millisecond
+	// maxRetryingInFlightCount is high, because a request holds no buffer while it waits for its retry.
+	maxRetryingInFlightCount = 1 << 20
+	// maxRetryingConnectionCount keeps one instance within a limit of 20,000 descriptors. Each node has an equal share.
+	maxRetryingConnectionCount = 16_000
+)
+
+var errConnectionLimit = errors.New("not sent: the generator has too many connections to the node")
+
+// shouldRetry reports whether a player would repeat a request after err.
+func shouldRetry(err error) bool {
+	return isConnectionError(err) || getStatus(err) >= http.StatusInternalServerError
+}
+
+// drawRetryDelay returns the backoff before the retry that follows retryCount earlier ones, with a jitter of 50%.
+func drawRetryDelay(retryCount int) time.Duration {
+	return time.Duration((0.5 + rand.Float64()) * float64(firstPlayerRetryDelay<<retryCount))
+}
+
+// enableImmediateDials makes every request that finds no idle connection open its own.
+func (c *client) enableImmediateDials() {
+	for _, r := range c.regions {
+		for _, e := range r.endpoints {
+			e.maxBusyCount = max(1, maxRetryingConnectionCount/int64(len(c.regions)*len(r.endpoints)))
+		}
+	}
+}
+
+// dialOwnConnection is acquireConnection for a pool with maxBusyCount that has no idle connection.
+func (pool *connectionPool) dialOwnConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
+	if pool.busyCount.Load() > pool.maxBusyCount {
+		return nil, errConnectionLimit
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return pool.dial(ctx, "tcp", pool.address)
+}
+
+// scheduleRetry sends request again after its backoff. The request stays in flight meanwhile.
+func (r *run) scheduleRetry(request arrival) {
+	r.retryCount.Add(1)
+	time.AfterFunc(drawRetryDelay(request.retryCount), func() {
+		request.retryCount++
+		r.prepareSender(request).sendRequest()
+	})
+}
