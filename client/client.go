@@ -85,9 +85,10 @@ type Client struct {
 	endpoints      *endpointSet
 	routes         videoRoutes
 	roundTrip      *roundTripEstimate // nil if Options.HedgeDelay was set
-	adminEndpoints *endpointSet       // nil unless configured
-	ownedTransport *http.Transport    // nil if Options.Transport was set
-	chunkBuffers   sync.Pool          // of *chunkBuffer
+	retries        retryBudget
+	adminEndpoints *endpointSet    // nil unless configured
+	ownedTransport *http.Transport // nil if Options.Transport was set
+	chunkBuffers   sync.Pool       // of *chunkBuffer
 }
 
 type chunkBuffer [videoid.ChunkBytes]byte

@@ -27,12 +27,15 @@ type failover struct {
 	retryAfterCount  int
 	wrongSchemeCount int
 	hasHedged        bool
+
+	refusedBy *endpoint // The endpoint whose Retry-After was the latest failure, or nil.
 }
 
 func (c *Client) newFailover(set *endpointSet) (*failover, error) {
 	if len(set.endpoints) == 0 {
 		return nil, errNoEndpoint
 	}
+	c.retries.countOperation()
 	start := int(set.operationCount.Add(1) % uint32(len(set.endpoints)))
 	f := &failover{client: c, set: set, index: start, preferred: set.preferred}
 	f.index = f.selectNext()
@@ -92,20 +95,30 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 	}
 	f.wrongSchemeCount = 0
 	// Retry-After comes from a working node and may concern one video only, so
-	// other operations do not avoid that node.
+	// other operations avoid that node only once another has served this request.
+	f.refusedBy = nil
 	var retryAfter time.Duration
 	if statusError, ok := errors.AsType[*StatusError](failure); ok && statusError.RetryAfter > 0 {
 		retryAfter = min(statusError.RetryAfter, maxRetryAfter)
 		f.retryAfterCount++
+		f.refusedBy = f.getEndpoint()
 	} else {
 		f.getEndpoint().recordFailure()
 	}
 	if f.failureCount++; f.failureCount >= f.client.options.MaxAttempts {
 		return f.wrapExhausted(failure)
 	}
+	var budgetDelay time.Duration
+	if retryAfter > 0 {
+		var isReserved bool
+		budgetDelay, isReserved = f.client.retries.reserveRetry(time.Now())
+		if !isReserved {
+			return f.wrapExhausted(fmt.Errorf("the client's retry budget is exhausted: %w", failure))
+		}
+	}
 	failedIndex := f.index
 	f.index = f.selectNext()
-	wait.Sleep(ctx, f.computeDelay(retryAfter, f.index == failedIndex))
+	wait.Sleep(ctx, max(budgetDelay, f.computeDelay(retryAfter, f.index == failedIndex)))
 	return ctx.Err()
 }
 
@@ -138,11 +151,24 @@ func (f *failover) computeDelay(retryAfter time.Duration, isSameEndpoint bool) t
 
 // openResponse returns an attempt with a 2xx response, which the caller closes.
 // The current endpoint is afterwards the one that produced the result.
-func (f *failover) openResponse(ctx context.Context, r request) (*attempt, error) {
+func (f *failover) openResponse(ctx context.Context, r request) (opened *attempt, err error) {
 	if r.isHedged && !f.hasHedged && len(f.set.endpoints) > 1 {
-		return f.openHedgedResponse(ctx, r)
+		opened, err = f.openHedgedResponse(ctx, r)
+	} else {
+		opened, err = f.client.newAttempt(ctx, f.getEndpoint()).openResponse(r)
 	}
-	return f.client.newAttempt(ctx, f.getEndpoint()).openResponse(r)
+	if err == nil {
+		f.recordSuccess()
+	}
+	return opened, err
+}
+
+// recordSuccess avoids a node that has refused what the current one has served, as one that reaches no peer does.
+func (f *failover) recordSuccess() {
+	if f.refusedBy != nil && f.refusedBy != f.getEndpoint() {
+		f.refusedBy.recordFailure()
+	}
+	f.refusedBy = nil
 }
 
 func (a *attempt) openResponse(r request) (*attempt, error) {

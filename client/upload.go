@@ -56,6 +56,7 @@ func (c *Client) uploadWithFailover(ctx context.Context, body io.Reader, options
 		stream := newUploadStream(c.newAttempt(ctx, f.getEndpoint()), source)
 		id, failure := c.sendUpload(stream, options)
 		if failure == nil {
+			f.recordSuccess()
 			return id, nil
 		}
 		if source.seeker == nil && stream.hasStarted && isRetryable(failure) {

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/platform/httputil"
+)
+
+func TestRefusedOperationsShareOneRetryBudget(t *testing.T) {
+	id, _ := videotest.GenerateVideo(1, 0, 10)
+	for _, testCase := range []struct{ operationCount, minRequestCount int }{
+		{64, 64 * defaultMaxAttempts},
+		{5000, 6000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, log := newSimulatedClient(t, 3, func(_ int, writer http.ResponseWriter, _ *http.Request) {
+				httputil.WriteProblem(writer, http.StatusServiceUnavailable, "overloaded")
+			})
+			startedAt := time.Now()
+			var operations sync.WaitGroup
+			for range testCase.operationCount {
+				operations.Go(func() {
+					if err := c.Delete(t.Context(), id.String()); !errors.Is(err, ErrUnavailable) {
+						t.Errorf("err=%v", err)
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+			operations.Wait()
+			earnedCount := testCase.operationCount/operationsPerRetry + int(time.Since(startedAt)/retryInterval) + 1 // Both round down.
+			maxRequestCount := testCase.operationCount + retryBurstCount + earnedCount
+			if requestCount := len(log.times); requestCount < testCase.minRequestCount || requestCount > maxRequestCount {
+				t.Errorf("testCase=%+v requestCount=%d", testCase, requestCount)
+			}
+		})
+	}
+}
+
+func TestNodeThatAloneRefusesIsAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const operationCount = 90
+		id, _ := videotest.GenerateVideo(1, 0, 10)
+		c, log := newSimulatedClient(t, 3, func(index int, writer http.ResponseWriter, _ *http.Request) {
+			if index == 0 {
+				httputil.WriteProblem(writer, http.StatusServiceUnavailable, "too few holders")
+				return
+			}
+			writer.WriteHeader(http.StatusNoContent)
+		})
+		for range operationCount {
+			if err := c.Delete(t.Context(), id.String()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if refusedCount := len(log.times) - operationCount; refusedCount != 1 {
+			t.Errorf("refusedCount=%d, expected 1", refusedCount)
+		}
+	})
+}
