@@ -112,15 +112,12 @@ func TestSlowestReadOfEachIntervalIsLogged(t *testing.T) {
 		for _, waitTime := range []time.Duration{time.Second, time.Second, 8 * time.Second, 2 * time.Second} {
 			finishRead(waitTime, time.Second)
 		}
-		if lineCount := strings.Count(output.String(), "\n"); lineCount != 1 {
-			t.Fatalf("before the interval's end: output=%q", output.String())
-		}
 		time.Sleep(10 * slowReadLogInterval)
 		server.slowReads.close()
 		lines := strings.Split(strings.TrimSpace(output.String()), "\n")
 		const expectedSuffix = " total=9s queue=0s admission=0s lookup=0s peer=6s disk=2s decode=0s send=1s" +
 			" slowestNode=west-1 slowestLatency=8s requestID=a%20b slowReadCount=3"
-		if len(lines) != 2 || !strings.HasSuffix(lines[1], expectedSuffix) || strings.Contains(output.String(), id.String()) {
+		if len(lines) != 2 || !strings.Contains(lines[1], ":02.000") || !strings.HasSuffix(lines[1], expectedSuffix) || strings.Contains(output.String(), id.String()) {
 			t.Errorf("lines=%q", lines)
 		}
 	})
