@@ -146,7 +146,7 @@ func (table *Table) LeaveFlight(waiter *Waiter) (hasLeft bool) {
 	return true
 }
 
-// AwaitFlight is JoinFlight for a goroutine, whose waiter has no Loop. It returns waiter.Err, or the cause of ctx.
+// AwaitFlight is JoinFlight for a goroutine. It returns waiter.Err, or the cause of ctx.
 // The wait is added to the trace of ctx.
 func (table *Table) AwaitFlight(ctx context.Context, goal *fetch.Goal, waiter *Waiter) error {
 	trace := readtrace.GetTrace(ctx)
@@ -166,6 +166,7 @@ func (table *Table) waitForAnswer(ctx context.Context, goal *fetch.Goal, waiter 
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
+	waiter.Loop = nil
 	if waiter.done == nil {
 		waiter.done = make(chan struct{}, 1)
 	}

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -52,6 +53,8 @@ type Options struct {
 // Reader serves reads as a gateway. It is safe for concurrent use.
 type Reader struct {
 	Options
+	ctx         context.Context
+	loopReads   sync.Pool
 	flights     *flight.Table
 	buffers     buffer.Pool
 	extraBudget *semaphore.Weighted
@@ -59,7 +62,8 @@ type Reader struct {
 
 // NewReader returns a Reader that works until ctx ends.
 func NewReader(ctx context.Context, options Options) *Reader {
-	reader := &Reader{Options: options, extraBudget: semaphore.NewWeighted(extraBudgetBytes)}
+	reader := &Reader{Options: options, ctx: ctx, extraBudget: semaphore.NewWeighted(extraBudgetBytes)}
+	reader.loopReads.New = func() any { return new(loopRead) }
 	reader.flights = flight.NewTable(ctx, flight.Options{
 		Loops: options.Network.GetLoops(), Fetcher: options.Fetcher,
 		AcceptAnswer: reader.isWorthCaching, AddToCache: reader.addToCache,

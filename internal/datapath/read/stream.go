@@ -137,11 +137,7 @@ func (stream *stream) loadChunk(ctx context.Context, index int) (cache.Chunk, er
 		}
 		if err := stream.reader.checkAfterWait(stream.id, stream.joinFlight(ctx, index)); err != nil {
 			stream.Close()
-			// The flight may have been started by a read that could still be refused, or that had an earlier deadline.
-			hasExpired := errors.Is(err, fetch.ErrStartTimeout) && (stream.waiter.HasStarted || stream.isPastDeadline())
-			mustRetry := errors.Is(err, wire.ErrOverloaded) && !hasExpired &&
-				(stream.priority != wire.PriorityNew || errors.Is(err, fetch.ErrStartTimeout))
-			if !mustRetry || !wait.Sleep(ctx, delay) {
+			if !stream.mustRetry(err) || !wait.Sleep(ctx, delay) {
 				return cache.Chunk{}, err
 			}
 		}
@@ -154,28 +150,47 @@ func (stream *stream) loadChunk(ctx context.Context, index int) (cache.Chunk, er
 		}
 	}
 	stream.index = index
+	return stream.retainChunk(index), nil
+}
+
+// mustRetry reports whether the failure of a flight does not apply to this stream. The flight may have been started by
+// a read that could still be refused, or that had an earlier deadline.
+func (stream *stream) mustRetry(err error) bool {
+	if errors.Is(err, fetch.ErrStartTimeout) {
+		return !stream.waiter.HasStarted && !stream.isPastDeadline()
+	}
+	return errors.Is(err, wire.ErrOverloaded) && stream.priority != wire.PriorityNew
+}
+
+// retainChunk returns a chunk of the current range, with a reference of its own.
+func (stream *stream) retainChunk(index int) cache.Chunk {
 	span := &stream.waiter.Span
 	position := index - stream.firstChunk
 	chunk := cache.NewBufferedChunk(span.Chunks[position], span.Owners[position].Retain())
 	chunk.Generation = span.Generation
-	return chunk, nil
+	return chunk
 }
 
 func (stream *stream) hasChunk(index int) bool {
 	return stream.firstChunk <= index && index < stream.firstChunk+len(stream.waiter.Span.Chunks)
 }
 
-// joinFlight makes the range that starts at index the current one, and fetches it unless another stream does.
-func (stream *stream) joinFlight(ctx context.Context, index int) error {
+// prepareFlight makes the range that starts at index the current one, and returns the goal that fetches it.
+func (stream *stream) prepareFlight(index int) fetch.Goal {
 	chunkRange := wire.ChunkRange{ID: stream.id, First: index, Count: 1}
 	// The first chunk of a view is a range of its own, because its client waits for it.
 	extraCount := min(rangeChunks-1-index%rangeChunks, stream.lastChunk-index)
 	if stream.priority != wire.PriorityNew && extraCount > 0 && stream.tryReserveExtra(int64(extraCount)*videoid.ChunkBytes) {
 		chunkRange.Count += extraCount
 	}
-	goal := stream.createGoal(chunkRange)
 	stream.firstChunk = index
 	stream.waiter.End = index + rangeChunks
+	return stream.createGoal(chunkRange)
+}
+
+// joinFlight fetches the range that starts at index, unless another stream does.
+func (stream *stream) joinFlight(ctx context.Context, index int) error {
+	goal := stream.prepareFlight(index)
 	if err := stream.reader.flights.AwaitFlight(ctx, &goal, &stream.waiter); err != nil {
 		return err
 	}

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 // deletionDelay is how long a connected node may serve a deleted video.
@@ -53,6 +56,34 @@ func (cluster *cluster) uploadVideo(gateway *node, contentSeed uint64, sizeBytes
 	return uploaded, nil
 }
 
+type chunkOutcome struct {
+	chunk cache.Chunk
+	err   error
+}
+
+type chunkChannel chan chunkOutcome
+
+func (outcomes chunkChannel) HandleChunk(_ *eventloop.Loop, chunk cache.Chunk, _ *readtrace.Trace, err error) {
+	outcomes <- chunkOutcome{chunk, err}
+}
+
+// readUncachedChunk reads a video of one chunk on a loop, and any other through stream.
+func (process *process) readUncachedChunk(stream cache.Stream, id videoid.ID, index int) (cache.Chunk, error) {
+	if id.GetChunkCount() > 1 {
+		return stream.ReadChunk(process.ctx, index)
+	}
+	outcomes := make(chunkChannel, 1)
+	process.dataPath.Network.GetLoops().SelectLoop().Post(eventloop.TaskFunc(func(loop *eventloop.Loop) {
+		process.dataPath.StartRead(loop, id, outcomes)
+	}))
+	select {
+	case outcome := <-outcomes:
+		return outcome.chunk, outcome.err
+	case <-process.ctx.Done():
+		return cache.Chunk{}, process.ctx.Err()
+	}
+}
+
 // readVideo reads as the gateway's HTTP handler does, and checks every chunk and the outcome.
 func (cluster *cluster) readVideo(gateway *node, subject *video) error {
 	isDeletionDue, hasServedBytes := false, false
@@ -67,7 +98,7 @@ func (cluster *cluster) readVideo(gateway *node, subject *video) error {
 			chunk, isCached := running.dataPath.GetCachedChunk(subject.id, index)
 			if !isCached {
 				var err error
-				if chunk, err = stream.ReadChunk(running.ctx, index); err != nil {
+				if chunk, err = running.readUncachedChunk(stream, subject.id, index); err != nil {
 					return err
 				}
 			}
