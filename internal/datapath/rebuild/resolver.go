@@ -118,7 +118,8 @@ func (resolver *Resolver) dispatchRead(loop *eventloop.Loop, served *servedRead)
 		served.SendResponse(loop, nil, err)
 		return
 	}
-	if resolver.IsDeleted(request.Range.ID) {
+	// A resolver's fetch makes this check itself, once its flight is in the table.
+	if request.Mode != wire.ReadModeResolve && resolver.IsDeleted(request.Range.ID) {
 		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusDeleted}, nil)
 		return
 	}
