@@ -34,6 +34,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One read path for every size](one-data-path.md)
 - [An event loop for reads: the design and its experiments](event-loop.md)
 - [The owner names the resolver, without a vote](owner-names-the-resolver.md)
+- [One state machine for every fetch](fetch-machine.md)
 - [Flow control, hedges and timeouts of reads](flow-control.md)
 - [Hot serving: the HTTP server, system calls and sendfile](hot-serving.md)
 - [The cost of a small read](read-path.md)

@@ -335,6 +335,8 @@ One loop for all peers was rejected by calculation: calls are over a third of th
 
 ## The fetch
 
+The [built machine](fetch-machine.md) differs from this section, and batches replaced lingering.
+
 A gateway asks a candidate and then the resolver that it names, as today. The rotation of resolvers moves into `selectResolver`.
 
 **Asking no candidate** is the last step, and stays only if it lowers no peak rate. A published filter of cold videos cannot do it: a burst that spans two periods of the rotation would rebuild twice.
