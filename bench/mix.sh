@@ -8,6 +8,7 @@
 #   WARM_UP=70s          the warm-up of each rate; demotions match uploads after about 30 half-lives of 2 s
 #   DURATION=60s         the measured interval of each rate
 #   BENCH_FLAGS='...'    further flags of `coralreel bench` (default '--fault kill')
+#   UP_FLAGS='...'       further flags of `coralreel dev up`, such as another width
 #   TMPDIR=PATH          where the cluster is stored; real size needs 40 GB
 set -euo pipefail
 if (($# < 3)); then
@@ -18,6 +19,7 @@ server=$1 size=$2
 shift 2
 generator=${GENERATOR:-$server}
 read -ra bench_flags <<<"${BENCH_FLAGS---fault kill}"
+read -ra up_flags <<<"${UP_FLAGS-}"
 if [[ $size == small ]]; then
 	cache_bytes=48MiB library_flags=(--reserve-videos 1500 --cold-videos 60000)
 else
@@ -27,7 +29,7 @@ directory=$(mktemp -d)
 export CORALREEL_DIR=$directory/cluster
 trap '"$server" dev down >&2 || true; rm -rf "$directory"' EXIT
 
-"$server" dev up --detach --base-port 0 --set heat.half_life=2s --set cache.memory_bytes=$cache_bytes >&2
+"$server" dev up --detach --base-port 0 --set heat.half_life=2s --set cache.memory_bytes=$cache_bytes "${up_flags[@]}" >&2
 "$generator" bench prepare --size "$size" "${library_flags[@]}" >&2
 exit_code=0
 for rate in "$@"; do

@@ -36,4 +36,5 @@ All 140 then read back after a region and two more machines were wiped, and agai
 
 ## Simulated
 `TestMixedWidthSeeds` raises the width twice among the random faults. One of 2,750 new seeds failed: a listing was refused after a drain, the loss of a region plus two machines, and a restart.
-The same failure occurred at a single width, in one of 3,200 seeds.
+The same failure occurred at a single width, in one of 3,200 seeds. The previous holder had ended the move before the new one had compared its videos, which then needed a quorum.
+It now waits for that comparison (`TestMoveWaitsUntilReceiverCountsTowardListings`).

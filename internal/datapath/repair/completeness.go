@@ -161,7 +161,7 @@ func checkDurable(ctx context.Context, view peer.View, ids []videoid.ID, isDurab
 				return errVideoMissing
 			}
 			options := peer.Options{Class: rpc.ClassBulk, Timeout: callTimeout}
-			for index, locations := range peer.InspectRecords(ctx, view, batch, peer.SelectByGroup(ids, view.GetCandidateSlots), false, options) {
+			for index, locations := range peer.InspectRecords(ctx, view, batch, peer.SelectByGroup(batch, view.GetCandidateSlots), false, options) {
 				isDurable[batch[index]] = locations.IsDeleted || view.AreReplicasDurable(batch[index].GetGroup(), locations.Replicas|locations.CommitMarkers)
 			}
 			batch = slices.DeleteFunc(slices.Clone(batch), isKnown)

@@ -53,7 +53,8 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 			handoff.ownSlot = slot
 		}
 		handoffs.Go(func() error {
-			isEmptied[index] = handoff.isNewHolderSynced(ctx) && handoff.moveRecords(ctx) && !handoff.mayFailedVolumeHaveLastReplica(ctx)
+			isEmptied[index] = handoff.isNewHolderSynced(ctx) && handoff.moveRecords(ctx) &&
+				!handoff.mayFailedVolumeHaveLastReplica(ctx) && !handoff.isNeededForListings(ctx)
 			return nil
 		})
 	}
@@ -81,15 +82,35 @@ func (repairer *Repairer) handOffAll(ctx context.Context) (isFinished bool) {
 // two machines it could not reach a tombstone quorum without this node's records. The same holds after its restart, unless it
 // has saved its state.
 func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
-	view := handoff.view
-	for _, holders := range view.Groups[handoff.group].Slots {
-		if holders.Previous == view.Self {
-			request := &wire.SummarizeRequest{Groups: []uint32{handoff.group}}
-			response, err := peer.Call(ctx, view, holders.Node, wire.Summarize, request, peer.Options{Timeout: callTimeout})
-			return err == nil && !response.HasUnsavedState && len(response.Summaries) == 1 && response.Summaries[0].IsSynced && !response.Summaries[0].IsStale
+	isSynced := func(summary wire.Summary) bool { return summary.IsSynced }
+	return handoff.checkNewHolder(ctx, handoff.view.GetAllSlots(handoff.group), isSynced)
+}
+
+// isNeededForListings reports whether this node's candidate slot is moving to a node that has not compared its videos yet.
+// The two together count toward a listing. Alone, the new holder would need a quorum for that comparison, which the loss of
+// a region plus two machines prevents.
+func (handoff *handoff) isNeededForListings(ctx context.Context) bool {
+	isComplete := func(summary wire.Summary) bool { return !summary.LacksVideos }
+	return !handoff.checkNewHolder(ctx, handoff.view.GetCandidateSlots(handoff.group), isComplete) &&
+		handoff.checkSummary(ctx, handoff.view.Self, HasAllVideos)
+}
+
+// checkNewHolder is checkSummary for the node to which this node's slot is moving, or true unless that is one of slots.
+func (handoff *handoff) checkNewHolder(ctx context.Context, slots clustermap.SlotSet, isAccepted func(wire.Summary) bool) bool {
+	for slot, holders := range handoff.view.Groups[handoff.group].Slots {
+		if holders.Previous == handoff.view.Self && slots.Has(slot) {
+			return handoff.checkSummary(ctx, holders.Node, isAccepted)
 		}
 	}
 	return true
+}
+
+// checkSummary reports whether node has saved its state, and has a current summary of the group that is accepted.
+func (handoff *handoff) checkSummary(ctx context.Context, node clustermap.NodeIndex, isAccepted func(wire.Summary) bool) bool {
+	request := &wire.SummarizeRequest{Groups: []uint32{handoff.group}}
+	response, err := peer.Call(ctx, handoff.view, node, wire.Summarize, request, peer.Options{Timeout: callTimeout})
+	return err == nil && !response.HasUnsavedState && len(response.Summaries) == 1 &&
+		isAccepted(response.Summaries[0]) && !response.Summaries[0].IsStale
 }
 
 // mayFailedVolumeHaveLastReplica reports whether this node's candidate slot is moving away, and a video may exist only on a volume

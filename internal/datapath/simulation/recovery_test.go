@@ -309,8 +309,9 @@ func TestReplacedPreviousHolderDoesNotCountTowardQuorum(t *testing.T) {
 // Two slots move to nodes that have not synced when a region plus two machines are lost.
 func TestHandoffWaitsUntilNewHolderServes(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
-		for range 6 { // Without the guard, a single video stays readable in one run of ten.
-			cluster.createColdVideo()
+		var videos []*video
+		for range 6 {
+			videos = append(videos, cluster.createColdVideo())
 		}
 		spares := cluster.selectNodes(func(candidate *node) bool { return len(cluster.currentMap.GetNodeGroups(candidate.index)) == 0 })
 		cluster.failSteps(func(current step) bool {
@@ -318,6 +319,9 @@ func TestHandoffWaitsUntilNewHolderServes(t *testing.T) {
 		})
 		cluster.drainNodes(cluster.getHolders(0, 3)...)
 		time.Sleep(5 * time.Second)
+		for _, subject := range videos {
+			cluster.requireRecords(cluster.getHolder(0), subject, 0)
+		}
 		cluster.wipeNodes(slices.Concat(cluster.listRegionNodes(2), cluster.getHolders(1, 4))...)
 		cluster.setInterceptor(nil)
 		time.Sleep(2 * downTimeout)

@@ -77,7 +77,7 @@ func listGuards() []guard {
 		},
 		{
 			"a handoff waits until the new holder serves the group", "internal/datapath/repair/handoff.go",
-			"response.Summaries[0].IsSynced && ", "",
+			"return summary.IsSynced }", "return true }",
 			"TestHandoffWaitsUntilNewHolderServes",
 		},
 		{
