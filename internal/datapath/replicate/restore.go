@@ -61,12 +61,12 @@ func (replicator *Replicator) RestoreReplicas(ctx context.Context, request *wire
 }
 
 func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, request *wire.RestoreRequest) error {
-	isRefused := func(isCommitted bool) bool { return isCommitted && !request.IsPromotion }
+	refusesCommitted := !request.IsPromotion
 	entry, err := replicator.Local.GetEntry(id)
 	switch {
 	case err != nil:
 		return err
-	case isRefused(entry.IsCommitted):
+	case refusesCommitted && entry.IsCommitted:
 		return wire.ErrCommitted
 	case entry.HasReplica && (request.IsPromotion || replicator.Local.VerifyReplica(id) == nil):
 		return nil
@@ -80,17 +80,17 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 			return replicator.Reader.FetchSharedRange(ctx, chunkRange)
 		}
 		span, err := replicator.Resolver.FetchInBackground(ctx, chunkRange, request.Source)
-		if current, _ := replicator.Local.GetEntry(id); isRefused(current.IsCommitted) { // A demotion has overtaken the copy.
+		if current, _ := replicator.Local.GetEntry(id); refusesCommitted && current.IsCommitted { // A demotion has overtaken the copy.
 			span.Release()
 			return localstore.Span{}, wire.ErrCommitted
 		}
 		return span, err
 	}
 	runWrite := func(write func() error) error {
-		if request.IsPromotion {
-			return write()
+		if refusesCommitted {
+			return replicator.Local.WriteUnlessCommitted(id, write)
 		}
-		return replicator.Local.WriteUnlessCommitted(id, write)
+		return write()
 	}
 	if err := replicator.copyVideo(id, fetch, runWrite); err != nil {
 		return err

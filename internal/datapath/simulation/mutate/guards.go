@@ -217,7 +217,7 @@ func listGuards() []guard {
 		},
 		{
 			"repair refuses to restore a replica of a committed video", "internal/datapath/replicate/restore.go",
-			"return isCommitted && !request.IsPromotion", "return false",
+			"refusesCommitted := !request.IsPromotion", "refusesCommitted := false",
 			"TestReleasedReplicaIsNotRestored",
 		},
 	}
