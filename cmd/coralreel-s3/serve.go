@@ -78,6 +78,9 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
+	if err := options.Store.(index.ClientStore).CheckUploadLimit(command.Context(), loaded.ExtentBytes); err != nil {
+		return err
+	}
 	options.IsGateway = true
 	options.Standby = loaded.StandbyDatabase
 	options.Registerer = p.registry

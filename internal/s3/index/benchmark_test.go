@@ -11,9 +11,13 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-var benchmarkNameCount = flag.Int("names", 100_000, "number of names of the benchmarks")
+var (
+	benchmarkNameCount = flag.Int("names", 100_000, "number of names of the benchmarks")
+	preloadedNameCount = flag.Int("preloaded-names", 0, "insert this many further names first, and measure only writes")
+)
 
 func BenchmarkSQLite(b *testing.B) {
 	f := newFixture(b, createSQLitePath)
@@ -22,7 +26,7 @@ func BenchmarkSQLite(b *testing.B) {
 
 // formatBenchmarkKey scatters consecutive indexes over directories of 100 names.
 func formatBenchmarkKey(nameIndex int) string {
-	directory := uint32(nameIndex%max(1, *benchmarkNameCount/100)) * 2654435761
+	directory := uint32(nameIndex%max(1, (*benchmarkNameCount+*preloadedNameCount)/100)) * 2654435761
 	return fmt.Sprintf("users/%08x/videos/%09d/720p.mp4", directory, nameIndex)
 }
 
@@ -41,6 +45,7 @@ func measureIndex(b *testing.B, gateways ...*fixture) {
 		time.Sleep(100 * time.Millisecond)
 		return upload()
 	})
+	f.preloadNames(nameCount, nameCount+*preloadedNameCount)
 	latencies := make([]time.Duration, nameCount)
 	reportRate("writes/s", nameCount, func() {
 		var startedCount atomic.Int64
@@ -56,6 +61,9 @@ func measureIndex(b *testing.B, gateways ...*fixture) {
 	})
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[nameCount*99/100].Milliseconds()), "write-p99-ms")
+	if *preloadedNameCount > 0 {
+		return
+	}
 
 	reportRate("listed-keys/s", nameCount, func() { f.listAll(ListQuery{}, nameCount) })
 	reportRate("listed-prefixes/s", nameCount/100, func() { f.listAll(ListQuery{Prefix: "users/", Delimiter: "/"}, nameCount/100) })
@@ -76,15 +84,37 @@ func measureIndex(b *testing.B, gateways ...*fixture) {
 	})
 }
 
-func (f *fixture) measurePut(key string) time.Duration {
+// preloadNames inserts rows and their reference counts without the writer or the journal.
+func (f *fixture) preloadNames(nameIndex, endIndex int) {
+	ctx := f.t.Context()
+	bucket, err := f.GetBucket(ctx, testBucket)
+	requireSuccess(f.t, err)
+	for nameIndex < endIndex {
+		var page changeSet
+		for ; nameIndex < endIndex && len(page.Rows) < 20_000; nameIndex++ {
+			object := f.buildBenchmarkObject()
+			rowKey := encodeObjectKey(bucket.ID, formatBenchmarkKey(nameIndex))
+			page.Rows = append(page.Rows, row{rowKey, encodeValue(&object.Summary), encodeValue(&object.Content)})
+		}
+		requireSuccess(f.t, f.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+			return applyChanges(ctx, q, page, listAbsentRows(page))
+		}))
+	}
+}
+
+func (f *fixture) buildBenchmarkObject() Object {
 	const sizeBytes = 8 << 20
-	object := Object{
+	return Object{
 		Summary{SizeBytes: sizeBytes, ETag: fmt.Sprintf("%034d", 0), Checksum: Checksum{"CRC64NVME", "FULL_OBJECT", "AAAAAAAAAAA="}},
 		Content{
 			Headers: map[string]string{"Content-Type": "video/mp4"},
 			Extents: []Extent{{VideoID: f.videos.IssueID(videoid.ContentTypeS3Extent, sizeBytes), SizeBytes: sizeBytes}},
 		},
 	}
+}
+
+func (f *fixture) measurePut(key string) time.Duration {
+	object := f.buildBenchmarkObject()
 	startedAt := time.Now()
 	if _, err := f.Submit(f.t.Context(), Request{PutObject: &PutObject{Bucket: testBucket, Key: key, Object: object}}); err != nil {
 		f.t.Error(err)

@@ -31,12 +31,6 @@ type rowCache struct {
 	prunedAt      time.Time
 }
 
-// rowVersion is the state of the database from which a row was read.
-type rowVersion struct {
-	databaseID int64
-	sequence   int64
-}
-
 func newRowCache(maxBytes int) *rowCache {
 	return &rowCache{objects: newObjectCache(maxBytes), invalidatedAt: map[string]time.Time{}}
 }

@@ -60,7 +60,9 @@ func (x *Index) collectVideos(ctx context.Context, now time.Time) (videoCount in
 	}
 	deletedIDs := slices.Collect(maps.Keys(garbageIDs))
 	x.metrics.collectedVideos.Add(float64(len(deletedIDs)))
-	const deleteRows = "DELETE FROM s3_videos WHERE video_id %s"
+	// After a failover, the batch that released a video may be pending again, and will then decrement its count.
+	// The comparison is not an equality, so that the planner cannot prefer the index s3_garbage.
+	const deleteRows = "DELETE FROM s3_videos WHERE reference_count < 1 AND video_id %s"
 	if _, err := queryVideoIDs(ctx, x.database, deleteRows, deletedIDs); err != nil {
 		return 0, err
 	}

@@ -45,6 +45,7 @@ func (w *writer) commitNextBatch(ctx context.Context) error {
 	if err := w.completeBatch(ctx, pending, previousRows); err != nil {
 		return err
 	}
+	w.metrics.batchDurations.Observe(time.Since(startedAt).Seconds())
 	wait.Sleep(ctx, minBatchPeriod-time.Since(startedAt))
 	return nil
 }

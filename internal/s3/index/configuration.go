@@ -18,10 +18,10 @@ type configuration struct {
 	accessKeys  map[string]*AccessKey
 }
 
-// loadConfiguration fails unless the result reflects the batch minSequence.
-func (s *storage) loadConfiguration(ctx context.Context, minSequence int64) (*configuration, error) {
-	rows, sequence, err := readRangeAndSequence(ctx, s.database, scanSummariesStatement, configurationRows, math.MaxInt32)
-	if err := cmp.Or(err, checkSequence(sequence, minSequence)); err != nil {
+// loadConfiguration fails unless the result reflects minVersion.
+func (s *storage) loadConfiguration(ctx context.Context, minVersion rowVersion) (*configuration, error) {
+	rows, version, err := readVersionedRange(ctx, s.database, scanSummariesStatement, configurationRows, math.MaxInt32)
+	if err := cmp.Or(err, minVersion.checkSuccessor(version)); err != nil {
 		return nil, err
 	}
 	loaded := &configuration{

@@ -143,7 +143,7 @@ func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) e
 
 func (x *Index) expireUploads(ctx context.Context, today calendar, rows []row) error {
 	// The configuration in memory may lack a new bucket, whose uploads would then count as abandoned.
-	current, err := x.loadConfiguration(ctx, x.getHead().Applied.Sequence)
+	current, err := x.loadConfiguration(ctx, x.getHead().getVersion())
 	if err != nil {
 		return err
 	}

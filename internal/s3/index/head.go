@@ -17,12 +17,18 @@ type head struct {
 	headState
 	// databaseID is drawn by each Initialize and Rebuild.
 	databaseID int64
-	lease      lease
+	// serverID is that of the server from which the row was read.
+	serverID int64
+	lease    lease
 	// isStale is set once a gateway has found that the database lacks a batch of the journal.
 	isStale                     bool
 	collectionPausedUntilMillis int64
 	// expiredAtMillis is the midnight before the last complete lifecycle scan.
 	expiredAtMillis int64
+}
+
+func (h head) getVersion() rowVersion {
+	return rowVersion{h.serverID, h.databaseID, h.Applied.Sequence}
 }
 
 // generateID returns a positive random number.
@@ -36,11 +42,11 @@ func insertHead(ctx context.Context, q sqldb.Querier, state headState) error {
 
 func readHead(ctx context.Context, q sqldb.Querier) (head, error) {
 	const statement = `SELECT state, database_id, writer_id, renewal_count, is_stale, collection_paused_until,
-		expired_at FROM s3_head`
+		expired_at, ` + sqldb.ServerID + " FROM s3_head"
 	var h head
 	var state []byte
 	isFound, err := sqldb.QueryRow(ctx, q, statement, nil, &state, &h.databaseID, &h.lease.writerID,
-		&h.lease.renewalCount, &h.isStale, &h.collectionPausedUntilMillis, &h.expiredAtMillis)
+		&h.lease.renewalCount, &h.isStale, &h.collectionPausedUntilMillis, &h.expiredAtMillis, &h.serverID)
 	if err != nil {
 		return head{}, err
 	}

@@ -86,11 +86,11 @@ type Index struct {
 	queue         requestQueue
 	writerTrigger wait.Trigger
 	pollTrigger   wait.Trigger
-	// pollTimeouts fires when the primary leaves a poll unanswered.
-	pollTimeouts wait.Trigger
-	polls        singleflight.Group
-	// reconnection belongs to the running poll.
-	reconnection reconnection
+	// primaryLosses fires when the primary leaves a poll unanswered, or another server answers it.
+	primaryLosses wait.Trigger
+	polls         singleflight.Group
+	// server belongs to the running poll.
+	server verifiedServer
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 
@@ -144,15 +144,15 @@ func newIndex(opened storage, options Options) *Index {
 	x := &Index{
 		storage:       opened,
 		options:       options,
-		metrics:       newMetrics(),
 		writerTrigger: wait.NewTrigger(),
 		pollTrigger:   wait.NewTrigger(),
-		pollTimeouts:  wait.NewTrigger(),
+		primaryLosses: wait.NewTrigger(),
 		election:      election{processID: generateID()},
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 		waiters:       map[uint64]chan<- response{},
 	}
 	x.validation.Store(&validation{configuration: &configuration{}})
+	x.metrics = newMetrics(func() float64 { return x.validation.Load().getAge().Seconds() })
 	return x
 }
 

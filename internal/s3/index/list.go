@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -20,7 +21,7 @@ const skipScanStatement = `WITH RECURSIVE scan AS (
 				substr(scan.row_key, 1, $4 + nullif(delimiter.position, 0) - 1) || $5 || decode('ff', 'hex'))
 				ORDER BY row_key LIMIT 1) AS successor
 	)
-	SELECT sequence, coalesce(row_key, ''), summary, NULL::BYTEA
+	SELECT ` + rowVersionColumns + `, coalesce(row_key, ''), summary, NULL::BYTEA
 	FROM s3_head LEFT JOIN (SELECT * FROM scan LIMIT $3) AS page ON TRUE ORDER BY row_key`
 
 // ListQuery selects a page of a listing.
@@ -97,8 +98,8 @@ type listScanner[T any] struct {
 	// allowsSkipScan requires that a row's key ends with the unescaped object key.
 	allowsSkipScan bool
 
-	// minSequence is that of the last batch that the page must reflect.
-	minSequence int64
+	// minVersion is the state of the database that each scan must reflect.
+	minVersion rowVersion
 	// usesSkipScan is set once most rows of a scan were in common prefixes. Each row of a skip scan costs more.
 	usesSkipScan bool
 	// remainingKeys starts after the last entry, or after all rows of the last common prefix.
@@ -109,13 +110,27 @@ type listScanner[T any] struct {
 // readNearestPage uses the standby for a listing with a delimiter, which can take one statement for each
 // common prefix, and so too many round trips to a primary in another region.
 func (s *listScanner[T]) readNearestPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
-	s.minSequence = x.validation.Load().sequence
-	if s.query.Delimiter != "" && x.standby != nil && x.standby.hasReached(ctx, x.readPool) {
-		if page, err := new(*s).readPage(ctx, x.standby.database, afterRowKey); err == nil {
+	if s.query.Delimiter != "" && x.standby != nil {
+		if page, err := new(*s).readStandbyPage(ctx, x, afterRowKey); err == nil {
 			return page, nil
 		}
 	}
+	s.minVersion = x.validation.Load().version
 	return s.readPage(ctx, x.readPool, afterRowKey)
+}
+
+// readStandbyPage fails unless the standby has every batch that the primary had at the call.
+func (s *listScanner[T]) readStandbyPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
+	_, required, err := x.readPrimaryRow(ctx, allRows.end)
+	if err != nil {
+		return Page[T]{}, err
+	}
+	_, actual := x.standby.readRow(ctx, allRows.end)
+	if actual.databaseID != required.databaseID || actual.sequence < required.sequence {
+		return Page[T]{}, errors.New("the standby lags behind the primary")
+	}
+	s.minVersion = actual
+	return s.readPage(ctx, x.standby.database, afterRowKey)
 }
 
 func (s *listScanner[T]) readPage(ctx context.Context, q sqldb.Querier, afterRowKey string) (Page[T], error) {
@@ -164,8 +179,8 @@ func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit
 		statement = skipScanStatement
 		arguments = []any{len(s.encodePrefix(s.query.Prefix)), []byte(s.query.Delimiter)}
 	}
-	rows, sequence, err := readRangeAndSequence(ctx, q, statement, s.remainingKeys, rowLimit, arguments...)
-	if err := cmp.Or(err, checkSequence(sequence, s.minSequence)); err != nil {
+	rows, version, err := readVersionedRange(ctx, q, statement, s.remainingKeys, rowLimit, arguments...)
+	if err := cmp.Or(err, s.minVersion.checkSuccessor(version)); err != nil {
 		return 0, wrapUnavailable(err)
 	}
 	for _, scannedRow := range rows {

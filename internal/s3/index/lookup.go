@@ -61,9 +61,14 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 		}
 	}
 	x.metrics.primaryLookups.Inc()
-	minSequence := x.validation.Load().sequence
-	objectRow, version, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
-	return objectRow, version, cmp.Or(err, checkSequence(version.sequence, minSequence))
+	return x.readPrimaryRow(ctx, rowKey)
+}
+
+// readPrimaryRow fails unless the answer comes from the server that the last poll has verified.
+func (x *Index) readPrimaryRow(ctx context.Context, rowKey string) (row, rowVersion, error) {
+	minVersion := x.validation.Load().version
+	storedRow, version, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
+	return storedRow, version, cmp.Or(err, minVersion.checkSuccessor(version))
 }
 
 // readVersionedRow reads a row and the head in one statement, and so from one snapshot.
@@ -72,11 +77,11 @@ func readVersionedRow(
 ) (row, rowVersion, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	const statement = "SELECT database_id, sequence, summary, content FROM s3_head LEFT JOIN s3_rows ON row_key = ?"
+	const statement = "SELECT " + rowVersionColumns + ", summary, content FROM s3_head LEFT JOIN s3_rows ON row_key = ?"
 	storedRow := row{Key: rowKey}
 	var version rowVersion
 	hasHead, err := sqldb.QueryRow(ctx, q, statement, []any{[]byte(rowKey)},
-		&version.databaseID, &version.sequence, &storedRow.Summary, &storedRow.Content)
+		&version.serverID, &version.databaseID, &version.sequence, &storedRow.Summary, &storedRow.Content)
 	if err == nil && !hasHead {
 		err = ErrNotInitialized
 	}
@@ -113,13 +118,6 @@ func (s *standby) readRow(ctx context.Context, rowKey string) (row, rowVersion) 
 	return storedRow, version
 }
 
-// hasReached reports whether the standby has every batch that primary had at the call.
-func (s *standby) hasReached(ctx context.Context, primary sqldb.Querier) bool {
-	_, required, err := readVersionedRow(ctx, primary, allRows.end, readTimeout)
-	_, actual := s.readRow(ctx, allRows.end)
-	return err == nil && actual.databaseID == required.databaseID && actual.sequence >= required.sequence
-}
-
 // GetUsage returns the usage of a bucket, or ErrNoSuchBucket.
 func (x *Index) GetUsage(ctx context.Context, bucketName string) (Usage, error) {
 	bucket, err := x.GetBucket(ctx, bucketName)
@@ -140,7 +138,7 @@ func (x *Index) GetUpload(ctx context.Context, name UploadName) (*Upload, error)
 	}
 	uploadKey := encodeUploadKey(bucket.ID, name.Key, name.UploadID)
 	for _, rowKey := range []string{uploadKey, getCompletionKey(uploadKey)} {
-		uploadRow, _, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
+		uploadRow, _, err := x.readPrimaryRow(ctx, rowKey)
 		if err != nil {
 			return nil, wrapUnavailable(err)
 		}

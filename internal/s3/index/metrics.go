@@ -6,6 +6,8 @@ type metrics struct {
 	collectors []prometheus.Collector
 
 	isWriter        prometheus.Gauge
+	isOutdated      prometheus.Gauge
+	batchDurations  prometheus.Summary
 	sequence        prometheus.Gauge
 	cacheHits       prometheus.Counter
 	standbyLookups  prometheus.Counter
@@ -17,7 +19,7 @@ type metrics struct {
 	failures        *prometheus.CounterVec
 }
 
-func newMetrics() *metrics {
+func newMetrics(getPollAgeSeconds func() float64) *metrics {
 	const prefix = "coralreel_s3_index_"
 	m := &metrics{}
 	addCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
@@ -33,6 +35,14 @@ func newMetrics() *metrics {
 	}
 	m.isWriter = addGauge("is_writer", "1 while this process is the writer.")
 	m.sequence = addGauge("sequence", "Sequence of the last batch that this process has seen.")
+	m.isOutdated = addGauge("is_outdated", "1 while this process refuses a database that is older than the journal.")
+	m.batchDurations = prometheus.NewSummary(prometheus.SummaryOpts{
+		Name: prefix + "batch_duration_seconds", Help: "Time from the start of a batch to its commit.",
+	})
+	pollAge := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "poll_age_seconds", Help: "Time since the start of the last successful poll of the database.",
+	}, getPollAgeSeconds)
+	m.collectors = append(m.collectors, m.batchDurations, pollAge)
 	lookups := addCounters("lookups_total", "Lookups of objects, by the source of the answer.", "source")
 	m.cacheHits = lookups.WithLabelValues("cache")
 	m.standbyLookups = lookups.WithLabelValues("standby")

@@ -27,7 +27,7 @@ const (
 // validation is the result of the last successful poll. It is immutable.
 type validation struct {
 	*configuration
-	sequence int64
+	version rowVersion
 	// startedAt is the start of the poll. The cache and the configuration reflect every batch before it.
 	startedAt clock.Instant
 }
@@ -74,8 +74,11 @@ func (x *Index) joinPoll(ctx context.Context) error {
 		pollContext, cancel := context.WithTimeout(context.Background(), readTimeout)
 		defer cancel()
 		err := x.pollHead(pollContext)
+		if errors.Is(err, ErrStaleDatabase) {
+			x.metrics.isOutdated.Set(1)
+		}
 		if pollContext.Err() != nil {
-			x.pollTimeouts.Fire()
+			x.primaryLosses.Fire()
 		}
 		return nil, err
 	})
@@ -125,7 +128,7 @@ func (x *Index) pollHead(ctx context.Context) error {
 	x.election.observeLease(current.lease, roundTrip, time.Now())
 	x.mutex.Unlock()
 
-	if err := x.verifyReconnection(ctx, current); err != nil {
+	if err := x.verifyServer(ctx, current); err != nil {
 		return err
 	}
 	outcomes, err := x.readOutcomes(ctx, previous, current)
@@ -141,7 +144,8 @@ func (x *Index) pollHead(ctx context.Context) error {
 	defer x.mutex.Unlock()
 	x.cache.advanceToHead(current, outcomes, time.Now())
 	x.head = current
-	x.validation.Store(&validation{newConfiguration, current.Applied.Sequence, startedAt})
+	x.validation.Store(&validation{newConfiguration, current.getVersion(), startedAt})
+	x.metrics.isOutdated.Set(0)
 	x.metrics.sequence.Set(float64(current.Applied.Sequence))
 	for _, next := range outcomes {
 		for _, answer := range next.Responses {
@@ -223,5 +227,5 @@ func (x *Index) refreshConfiguration(ctx context.Context, current head, outcomes
 	if isContinued && !slices.ContainsFunc(outcomes, changesConfiguration) {
 		return x.validation.Load().configuration, nil
 	}
-	return x.loadConfiguration(ctx, current.Applied.Sequence)
+	return x.loadConfiguration(ctx, current.getVersion())
 }

@@ -29,7 +29,9 @@ type history struct {
 	lastSequence          int64
 	acknowledgedSequences map[string]int64
 	// isBehind holds from the loss of commits until the database has them again. Reads may be stale
-	// until then, and for cacheValidity after recoveredAt.
+	// until then, and for cacheValidity after recoveredAt. With changesServer, they may be stale only
+	// from pendingBatchTimeout after lostAt.
+	lostAt      time.Time
 	isBehind    bool
 	recoveredAt time.Time
 	lossCount   int
@@ -99,6 +101,9 @@ func (s *simulation) checkExtents() {
 func (s *simulation) recordLoss() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !s.isBehind && time.Since(s.recoveredAt) >= cacheValidity {
+		s.lostAt = time.Now()
+	}
 	s.isBehind = true
 	s.lossCount++
 }
@@ -120,7 +125,8 @@ func (s *simulation) beginRead(key string) func(version int64) {
 	return func(version int64) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if wasBehind || lossCount != s.lossCount {
+		isProtected := s.changesServer && time.Since(s.lostAt) < pendingBatchTimeout
+		if (wasBehind || lossCount != s.lossCount) && !isProtected {
 			return
 		}
 		s.readCount.Add(1)

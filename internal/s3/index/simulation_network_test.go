@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,7 +74,14 @@ func (l *simulatedLink) callRemotely(ctx context.Context, label string, cut *fau
 // databaseServer executes one statement or transaction at a time, in no simulated time.
 type databaseServer struct {
 	sqldb.Database
-	mutex sync.Mutex
+	mutex         sync.Mutex
+	failoverCount atomic.Int64
+}
+
+// Query answers as another server after each failover.
+func (d *databaseServer) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
+	statement = strings.ReplaceAll(statement, sqldb.ServerID, fmt.Sprint(1+d.failoverCount.Load()))
+	return d.Database.Query(ctx, statement, arguments, visit)
 }
 
 // simulatedDatabase is a process's connection to a databaseServer.

@@ -29,6 +29,7 @@ type simulation struct {
 	t       *testing.T
 	seed    uint64
 	options Options
+	databaseFaults
 	// storage reaches the primary and the store without faults.
 	storage
 	videos           *indextest.Store
@@ -49,15 +50,25 @@ type simulatedGateway struct {
 	stop context.CancelFunc
 }
 
-func TestSimulatedGatewayFaults(t *testing.T) { runSeeds(t, false) }
+func TestSimulatedGatewayFaults(t *testing.T) { runSeeds(t, databaseFaults{}) }
 
-func TestSimulatedDatabaseLosses(t *testing.T) { runSeeds(t, true) }
+func TestSimulatedDatabaseLosses(t *testing.T) { runSeeds(t, databaseFaults{losesCommits: true}) }
 
-func runSeeds(t *testing.T, losesDatabase bool) {
+func TestSimulatedFailovers(t *testing.T) {
+	runSeeds(t, databaseFaults{losesCommits: true, changesServer: true})
+}
+
+type databaseFaults struct {
+	losesCommits bool
+	// changesServer makes each loss the promotion of a standby, instead of a change within the running server.
+	changesServer bool
+}
+
+func runSeeds(t *testing.T, faults databaseFaults) {
 	t.Parallel()
 	for seed := *seedFlag; seed < *seedFlag+*seedCountFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runInBubbleWithSeed(t, seed, func(t *testing.T) { newSimulation(t, seed).runScenario(losesDatabase) })
+			runInBubbleWithSeed(t, seed, func(t *testing.T) { newSimulation(t, seed, faults).runScenario() })
 		})
 	}
 }
@@ -66,8 +77,8 @@ func drawDuration(random *rand.Rand, maxDuration time.Duration) time.Duration {
 	return 1 + time.Duration(random.Int64N(int64(maxDuration)))
 }
 
-func newSimulation(t *testing.T, seed uint64) *simulation {
-	s := &simulation{t: t, seed: seed, videos: indextest.NewStore()}
+func newSimulation(t *testing.T, seed uint64, faults databaseFaults) *simulation {
+	s := &simulation{t: t, seed: seed, databaseFaults: faults, videos: indextest.NewStore()}
 	s.options = buildOptions(createSQLitePath(t), s.videos)
 	s.options.CollectionDelay = time.Nanosecond
 	s.options.DayDuration = 2 * time.Second
@@ -90,7 +101,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	return s
 }
 
-func (s *simulation) runScenario(losesDatabase bool) {
+func (s *simulation) runScenario() {
 	ctx, stopProcesses := context.WithCancel(s.t.Context())
 	defer time.Sleep(time.Minute) // Lets the last polls end.
 	defer s.tasks.Wait()
@@ -123,7 +134,7 @@ func (s *simulation) runScenario(losesDatabase bool) {
 	repeatAction(workloadContext, 3*time.Second, s.updateStandby)
 	repeatAction(workloadContext, 12*time.Second, s.injectGatewayFault)
 	repeatAction(workloadContext, 10*time.Second, s.deleteOrphans)
-	if losesDatabase {
+	if s.losesCommits {
 		repeatAction(workloadContext, 15*time.Second, s.loseDatabase)
 		repeatAction(ctx, 5*time.Second, s.rebuildIfRefused)
 	}
@@ -260,6 +271,9 @@ func (s *simulation) loseDatabase(_ context.Context, random *rand.Rand) {
 	restoreTables(s.t, s.primary, backup)
 	s.backups = nil
 	s.recordLoss()
+	if s.changesServer {
+		s.primary.failoverCount.Add(1)
+	}
 	if random.IntN(2) == 0 {
 		for gatewayIndex := range s.gateways {
 			s.gateways[gatewayIndex].Load().kill()

@@ -10,7 +10,7 @@ import (
 
 const (
 	// The join yields no row during a rebuild, when s3_rows is incomplete, and one with an empty key for an empty range.
-	scanPrefix = `SELECT sequence, coalesce(row_key, ''), summary, content
+	scanPrefix = "SELECT " + rowVersionColumns + `, coalesce(row_key, ''), summary, content
 		FROM s3_head LEFT JOIN (SELECT row_key, summary, `
 	scanSuffix = ` AS content FROM s3_rows WHERE row_key >= ? AND row_key < ? ORDER BY row_key LIMIT ?) AS page ON TRUE
 		ORDER BY row_key`
@@ -22,20 +22,21 @@ const (
 
 // readRange returns the first limit rows of keys. statement is scanRowsStatement or scanSummariesStatement.
 func readRange(ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int) ([]row, error) {
-	rows, _, err := readRangeAndSequence(ctx, q, statement, keys, limit)
+	rows, _, err := readVersionedRange(ctx, q, statement, keys, limit)
 	return rows, err
 }
 
-// readRangeAndSequence also returns the sequence of the last batch that the rows reflect.
-func readRangeAndSequence(
+// readVersionedRange also returns the state of the database that the rows reflect.
+func readVersionedRange(
 	ctx context.Context, q sqldb.Querier, statement string, keys keyRange, limit int, furtherArguments ...any,
-) (rows []row, sequence int64, err error) {
+) (rows []row, version rowVersion, err error) {
 	hasHead := false
 	arguments := append([]any{[]byte(keys.start), []byte(keys.end), limit}, furtherArguments...)
 	err = q.Query(ctx, statement, arguments, func(scan sqldb.ScanFunc) error {
 		hasHead = true
 		var scanned row
-		err := scan(&sequence, &scanned.Key, &scanned.Summary, &scanned.Content)
+		err := scan(&version.serverID, &version.databaseID, &version.sequence,
+			&scanned.Key, &scanned.Summary, &scanned.Content)
 		if scanned.isPresent() {
 			rows = append(rows, scanned)
 		}
@@ -44,16 +45,7 @@ func readRangeAndSequence(
 	if err == nil && !hasHead {
 		err = ErrNotInitialized
 	}
-	return rows, sequence, err
-}
-
-// checkSequence returns an error if a result at sequence lacks the batch minSequence.
-func checkSequence(sequence, minSequence int64) error {
-	if sequence < minSequence {
-		return fmt.Errorf("the database lacks a batch that this process has seen: sequence=%d minSequence=%d",
-			sequence, minSequence)
-	}
-	return nil
+	return rows, version, err
 }
 
 // scanRange passes all rows of keys to visit, a page at a time. No statement is open while visit runs.

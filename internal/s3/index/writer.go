@@ -89,7 +89,7 @@ func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 	termContext, endTerm := context.WithCancelCause(ctx)
 	var monitors sync.WaitGroup
 	monitors.Go(func() { endTerm(w.renewLeaseRepeatedly(termContext)) })
-	monitors.Go(func() { endTerm(w.awaitPollTimeout(termContext)) })
+	monitors.Go(func() { endTerm(w.awaitPrimaryLoss(termContext)) })
 	endTerm(w.commitBatches(termContext))
 	monitors.Wait()
 
@@ -100,13 +100,13 @@ func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 	return err
 }
 
-// awaitPollTimeout ends a term whose statements wait for a silent primary. They have batchTimeout, and until it
+// awaitPrimaryLoss ends a term whose statements wait for a silent primary. They have batchTimeout, and until it
 // passed, this process's requests would not reach a promoted standby.
-func (w *writer) awaitPollTimeout(ctx context.Context) error {
-	w.pollTimeouts.Clear()
+func (w *writer) awaitPrimaryLoss(ctx context.Context) error {
+	w.primaryLosses.Clear()
 	select {
-	case <-w.pollTimeouts:
-		return errors.New("a poll of the database has timed out")
+	case <-w.primaryLosses:
+		return errors.New("the primary database is silent, or was replaced")
 	case <-ctx.Done():
 		return nil
 	}

@@ -16,7 +16,10 @@ import (
 )
 
 const (
-	defaultConnectTimeout = 2 * time.Second
+	// After failoverTimeout, a connection attempt continues with the next host of the URL. If the URL has only one
+	// host, it is better to wait for a busy server.
+	failoverTimeout   = 2 * time.Second
+	singleHostTimeout = 30 * time.Second
 	// After a failover, each idle connection to a silent primary would cost one statement its whole timeout.
 	// They are therefore closed before the first such timeout ends.
 	maxConnectionIdleTime = 3 * time.Second
@@ -46,13 +49,17 @@ func openPostgreSQL(address string) (Database, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Without a timeout, a silent host would keep the later hosts of the URL from being tried.
-	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, defaultConnectTimeout)
 	for name, value := range sessionDefaults {
 		config.RuntimeParams[name] = cmp.Or(config.RuntimeParams[name], value)
 	}
 	connector := &failoverConnector{}
-	for _, hostConfig := range splitByHost(config) {
+	hostConfigs := splitByHost(config)
+	connectTimeout := failoverTimeout
+	if len(hostConfigs) == 1 {
+		connectTimeout = singleHostTimeout
+	}
+	for _, hostConfig := range hostConfigs {
+		hostConfig.ConnectTimeout = cmp.Or(hostConfig.ConnectTimeout, connectTimeout)
 		connector.hosts = append(connector.hosts, stdlib.GetConnector(*hostConfig))
 	}
 	connections := sql.OpenDB(connector)

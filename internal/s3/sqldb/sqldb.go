@@ -9,6 +9,9 @@ import (
 	"strings"
 )
 
+// ServerID is an SQL expression. Its integer value changes when a PostgreSQL server restarts, or another one answers.
+const ServerID = "server_id()"
+
 // ScanFunc copies the columns of the current row to destinations.
 type ScanFunc func(destinations ...any) error
 
@@ -41,7 +44,7 @@ type querier struct {
 }
 
 func (q querier) Execute(ctx context.Context, statement string, arguments ...any) (int64, error) {
-	result, err := q.executor.ExecContext(ctx, q.bindPlaceholders(statement), arguments...)
+	result, err := q.executor.ExecContext(ctx, q.translateStatement(statement), arguments...)
 	if err != nil {
 		return 0, wrapError(statement, err)
 	}
@@ -49,7 +52,7 @@ func (q querier) Execute(ctx context.Context, statement string, arguments ...any
 }
 
 func (q querier) Query(ctx context.Context, statement string, arguments []any, visit func(ScanFunc) error) error {
-	rows, err := q.executor.QueryContext(ctx, q.bindPlaceholders(statement), arguments...)
+	rows, err := q.executor.QueryContext(ctx, q.translateStatement(statement), arguments...)
 	if err != nil {
 		return wrapError(statement, err)
 	}
@@ -72,10 +75,11 @@ func wrapError(statement string, err error) error {
 	return fmt.Errorf("execute SQL: statement=%.48q: %w", statement, err)
 }
 
-func (q querier) bindPlaceholders(statement string) string {
+func (q querier) translateStatement(statement string) string {
 	if q.engine == SQLite {
-		return statement
+		return strings.ReplaceAll(statement, ServerID, "1")
 	}
+	statement = strings.ReplaceAll(statement, ServerID, "(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT")
 	var bound strings.Builder
 	for position, text := range strings.Split(statement, "?") {
 		if position > 0 {

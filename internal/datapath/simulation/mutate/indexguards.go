@@ -38,7 +38,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index counts a cache's validity from the start of its poll", indexDirectory + "poll.go",
-			"Sequence, startedAt}", "Sequence, clock.Clock{}.GetInstant()}",
+			"getVersion(), startedAt}", "getVersion(), clock.Clock{}.GetInstant()}",
 			"TestSimulatedGatewayFaults",
 		},
 		{
@@ -52,8 +52,8 @@ func listIndexGuards() []guard {
 			"TestSimulatedGatewayFaults",
 		},
 		{
-			"the S3 index lists no lagging standby", indexDirectory + "lookup.go",
-			"actual.sequence >= required.sequence", "true",
+			"the S3 index lists no lagging standby", indexDirectory + "list.go",
+			"actual.sequence < required.sequence", "false",
 			"TestSimulatedGatewayFaults",
 		},
 		{
@@ -62,14 +62,19 @@ func listIndexGuards() []guard {
 			"TestSimulatedGatewayFaults",
 		},
 		{
-			"the S3 index verifies its markers after a reconnection", indexDirectory + "reconnection.go",
+			"the S3 index verifies its markers on a new server", indexDirectory + "failover.go",
 			"x.verifyMarkers(ctx, current.listMarkerIDs())", "ctx.Err()",
 			"TestFailoverDetectsUnseenLostBatch",
 		},
 		{
-			"the S3 index waits for the pending batch after a reconnection", indexDirectory + "reconnection.go",
+			"the S3 index waits for the pending batch on a new server", indexDirectory + "failover.go",
 			"return errPendingBatch", "return nil",
 			"TestFailoverAwaitsPendingBatch",
+		},
+		{
+			"the S3 index reads no row from an unverified server", indexDirectory + "failover.go",
+			"actual.serverID != v.serverID ||", "",
+			"TestFailoverDetectsUnseenLostBatch",
 		},
 		{
 			"the S3 index applies only a durable batch", indexDirectory + "commit.go",

@@ -45,6 +45,16 @@ func (p *PostgreSQL) StartStandby() *PostgreSQL {
 	return standby
 }
 
+// PromoteServer makes a standby the primary. The snapshot of SELECT pg_promote() could conflict with the remaining
+// WAL, which delays the promotion by 30 s and then fails the statement.
+func (p *PostgreSQL) PromoteServer() { p.runProgram("pg_ctl", "promote", "--timeout=120") }
+
+// RequireSynchronousCommits makes each commit wait for one standby.
+func (p *PostgreSQL) RequireSynchronousCommits() {
+	testsupport.RequireSuccess(p.t, p.ExecuteStatement("ALTER SYSTEM SET synchronous_standby_names = '*'"))
+	testsupport.RequireSuccess(p.t, p.ExecuteStatement("SELECT pg_reload_conf()"))
+}
+
 func newPostgreSQL(t testing.TB) *PostgreSQL {
 	// The path of t.TempDir is too long for a socket.
 	directory, err := os.MkdirTemp("", "postgres-")
@@ -75,11 +85,11 @@ func (p *PostgreSQL) GetURL(databaseName string) string {
 	return fmt.Sprintf("postgres:///%s?user=postgres&port=5432&host=%s", databaseName, p.directory)
 }
 
-// CreateDatabase returns the URL of a new database.
+// CreateDatabase returns a URL with a new, empty schema. CREATE DATABASE would write 8 MB twice.
 func (p *PostgreSQL) CreateDatabase(t testing.TB) string {
 	name := fmt.Sprintf("index%d", p.databaseCount.Add(1))
-	testsupport.RequireSuccess(t, p.ExecuteStatement("CREATE DATABASE "+name))
-	return p.GetURL(name)
+	testsupport.RequireSuccess(t, p.ExecuteStatement("CREATE SCHEMA "+name))
+	return p.GetURL("postgres") + "&search_path=" + name
 }
 
 // ExecuteStatement executes statement in the database postgres.
@@ -95,7 +105,10 @@ func (p *PostgreSQL) ExecuteStatement(statement string) error {
 
 // StartServer returns once the server accepts statements.
 func (p *PostgreSQL) StartServer() {
-	p.process = p.buildCommand("postgres", "-k", p.directory, "-c", "listen_addresses=", "-c", "max_connections=500")
+	// A killed process keeps its page cache, so a test would observe nothing of fsync but the stalls of a shared disk.
+	_, isBenchmark := p.t.(*testing.B)
+	p.process = p.buildCommand("postgres", "-k", p.directory, "-c", "listen_addresses=", "-c", "max_connections=500",
+		"-c", fmt.Sprint("fsync=", isBenchmark))
 	p.process.SysProcAttr.Pdeathsig = syscall.SIGQUIT
 	testsupport.RequireSuccess(p.t, p.process.Start())
 	testsupport.WaitUntil(p.t, 2*time.Minute, "PostgreSQL accepts statements", func() bool {
@@ -107,6 +120,7 @@ func (p *PostgreSQL) StartServer() {
 func (p *PostgreSQL) KillServer() {
 	if p.process != nil {
 		_ = p.process.Process.Signal(syscall.SIGQUIT) // It fails only if the server has exited.
+		p.ResumeServer()
 		_ = p.process.Wait()
 		p.process = nil
 	}

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,12 +42,13 @@ func (f *fixture) putWithBackup(key, text string) tableDump {
 // failOver lets write return a backup, which replaces the primary while the acknowledging gateway stops.
 // It returns a gateway that has seen nothing of that write.
 func (f *fixture) failOver(write func() tableDump) *fixture {
-	reader := f.openReader(f.openDatabase())
+	server := &databaseServer{Database: f.openDatabase()}
+	reader := f.openReader(server)
 	reader.requireText("key", "")
 	backup := write()
 	requireSuccess(f.t, f.Close())
 	restoreTables(f.t, reader.database, backup)
-	time.Sleep(cacheValidity)
+	server.failoverCount.Add(1)
 	return reader
 }
 
@@ -58,6 +60,11 @@ func TestFailoverDetectsUnseenLostBatch(t *testing.T) {
 			return dumpTables(t, f.database)
 		})
 		_, err := reader.Lookup(t.Context(), testBucket, "key")
+		requireError(t, err, ErrUnavailable)
+		_, err = reader.List(t.Context(), testBucket, ListQuery{Limit: 1})
+		requireError(t, err, ErrUnavailable)
+		time.Sleep(cacheValidity)
+		_, err = reader.Lookup(t.Context(), testBucket, "key")
 		requireError(t, err, ErrStaleDatabase)
 	})
 }
@@ -72,6 +79,7 @@ func TestFailoverAwaitsPendingBatch(t *testing.T) {
 			time.Sleep(leaseDuration)
 			f.openProcess(f.options)
 		})
+		time.Sleep(cacheValidity)
 		reader.requireText("key", "text")
 	})
 }
@@ -81,6 +89,7 @@ func TestFailoverResumesReadsWithoutWriter(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("earlier", "text")
 		reader := f.failOver(func() tableDump { return f.putWithBackup("key", "text") })
+		time.Sleep(cacheValidity)
 		startedAt := time.Now()
 		reader.requireText("earlier", "text")
 		time.Sleep(cacheValidity)
@@ -102,14 +111,15 @@ func TestFailoverIsDetectedBeforeThePoll(t *testing.T) {
 	})
 }
 
-// silentDatabase never answers a query that starts while isSilent is set.
+// silentDatabase never answers a query that contains statementPart, and starts while isSilent is set.
 type silentDatabase struct {
 	sqldb.Database
-	isSilent atomic.Bool
+	statementPart string
+	isSilent      atomic.Bool
 }
 
 func (d *silentDatabase) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
-	if d.isSilent.Load() {
+	if d.isSilent.Load() && strings.Contains(statement, d.statementPart) {
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -117,20 +127,28 @@ func (d *silentDatabase) Query(ctx context.Context, statement string, arguments 
 }
 
 func TestFailoverFromSilentPrimaryEndsTerm(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		f := newFixture(t, createSQLitePath)
-		requireSuccess(t, f.Close())
-		database := &silentDatabase{Database: f.openDatabase()}
-		f = f.openReader(database)
-		requireSuccess(t, f.startLoops(t.Context()))
-		defer f.Close()
-		f.putObject("key", "text")
-		database.isSilent.Store(true)
-		time.Sleep(time.Second)
-		database.isSilent.Store(false)
-		time.Sleep(readTimeout)
-		f.putObject("other", "text")
-	})
+	for name, statementPart := range map[string]string{"PollTimesOut": "", "PollReachesNewServer": "s3_requests"} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				f := newFixture(t, createSQLitePath)
+				requireSuccess(t, f.Close())
+				server := &databaseServer{Database: f.openDatabase()}
+				database := &silentDatabase{Database: server, statementPart: statementPart}
+				f = f.openReader(database)
+				requireSuccess(t, f.startLoops(t.Context()))
+				defer f.Close()
+				f.putObject("key", "text")
+				database.isSilent.Store(true)
+				time.Sleep(time.Second)
+				database.isSilent.Store(false)
+				if statementPart != "" {
+					server.failoverCount.Add(1)
+				}
+				time.Sleep(readTimeout)
+				f.putObject("other", "text")
+			})
+		})
+	}
 }
 
 func TestFailoverServesStaleBucketFromMemory(t *testing.T) {
@@ -201,4 +219,28 @@ func testUnreadableMarker(t testing.TB, f *fixture) {
 	f.putObject("other", "text")
 	f.requireText("key", "text")
 	f.requireEqualRebuild()
+}
+
+// deletionHookStore runs hook before each Delete.
+type deletionHookStore struct {
+	Store
+	hook func()
+}
+
+func (s deletionHookStore) Delete(ctx context.Context, videoID string) error {
+	s.hook()
+	return s.Store.Delete(ctx, videoID)
+}
+
+func TestFailoverDuringCollectionKeepsReferenceCounts(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "first")
+		backup := f.putWithBackup("key", "second")
+		collector := f.openReader(f.database)
+		collector.store = deletionHookStore{f.videos, func() { restoreTables(t, f.database, backup) }}
+		collector.collectAllGarbage(1)
+		time.Sleep(leaseDuration)
+		f.requireEqualRebuild()
+	})
 }
