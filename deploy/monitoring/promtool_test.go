@@ -21,16 +21,21 @@ func runPromtool(t *testing.T, arguments ...string) {
 
 func TestAlertRules(t *testing.T) {
 	runPromtool(t, "check", "config", "--syntax-only", "prometheus.yml")
-	runPromtool(t, "check", "rules", "alerts.yml")
-	runPromtool(t, "test", "rules", "alerts_test.yml")
+	runPromtool(t, "check", "rules", "alerts.yml", "s3-alerts.yml")
+	runPromtool(t, "test", "rules", "alerts_test.yml", "s3-alerts_test.yml")
 }
 
-// TestDashboardQueries has promtool parse each query of the dashboard, as a recording rule.
 func TestDashboardQueries(t *testing.T) {
+	checkDashboardQueries(t, "grafana-dashboard.json")
+	checkDashboardQueries(t, "s3-grafana-dashboard.json")
+}
+
+// checkDashboardQueries has promtool parse each query of a dashboard, as a recording rule.
+func checkDashboardQueries(t *testing.T, dashboardPath string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	if err := json.Unmarshal([]byte(readText(t, "grafana-dashboard.json")), &dashboard); err != nil {
+	if err := json.Unmarshal([]byte(readText(t, dashboardPath)), &dashboard); err != nil {
 		t.Fatal(err)
 	}
 	var rules []string
