@@ -50,6 +50,11 @@ func (c cluster) runFsck(arguments ...string) (report index.CheckReport) {
 	return report
 }
 
+func (c cluster) createBucket(gateway *s3.Client, name *string) {
+	_, err := gateway.CreateBucket(c.Context(), &s3.CreateBucketInput{Bucket: name})
+	c.requireSuccess(err)
+}
+
 // formatRevision returns a body that is too large to be inline, and that starts with its revision.
 func formatRevision(key string, revision int) string {
 	return strings.Repeat(fmt.Sprintf("%d %s\n", revision, key), 1500)
@@ -96,8 +101,7 @@ func (c cluster) requireRevisions(expectedRevisions map[string]int) {
 func TestS3IndexIsRebuilt(t *testing.T) {
 	c := startS3Cluster(t, "--s3-set", "collection_delay=1s")
 	gateway := c.newS3Client(0)
-	_, err := gateway.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: indexTestBucket})
-	c.requireSuccess(err)
+	c.createBucket(gateway, indexTestBucket)
 	revisions := map[string]int{}
 	putKeys := func(keys ...string) {
 		for _, key := range keys {
