@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
@@ -102,7 +103,9 @@ func (resolution *resolution) joinNextFlight(loop *eventloop.Loop) {
 func (resolution *resolution) RunOnLoop(loop *eventloop.Loop) {
 	waiter := &resolution.waiter
 	requested := &resolution.served.Request.Range
-	if waiter.Err == nil && len(waiter.Span.Chunks) < requested.Count {
+	// A flight on another loop can be refused before it learns of this request's priority.
+	mustRetry := !waiter.HasStarted && resolution.served.Request.IsHot && errors.Is(waiter.Err, wire.ErrOverloaded)
+	if mustRetry || waiter.Err == nil && len(waiter.Span.Chunks) < requested.Count {
 		resolution.joinNextFlight(loop)
 		return
 	}
