@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
@@ -123,9 +124,31 @@ func (task *cancelTask) RunOnLoop(loop *eventloop.Loop) {
 	}
 }
 
+// countRefusal reports whether so many views of the video were refused that it is popular. A candidate may not know
+// that, because it counts only its own requests, and gateways avoid one that is slow.
+func (resolution *resolution) countRefusal() (isPopular bool) {
+	request := &resolution.served.Request
+	if request.Priority != wire.PriorityNew || request.IsHedge {
+		return false
+	}
+	now := time.Now()
+	resolution.resolver.refusals.update(request.Range.ID, now, func(refusals decayingCounter) decayingCounter {
+		refusals.addEvent(now)
+		isPopular = refusals.count >= minPopularStartCount
+		return refusals
+	})
+	return isPopular
+}
+
 func (resolution *resolution) sendResponse(loop *eventloop.Loop, err error) {
 	resolver := resolution.resolver
 	served := resolution.served
+	if errors.Is(err, wire.ErrOverloaded) && resolution.countRefusal() {
+		served.Request.IsHot = true
+		served.Request.Priority = wire.PriorityStarted
+		resolution.startFlights(loop)
+		return
+	}
 	if err != nil {
 		resolution.waiter.Release()
 	}

@@ -64,6 +64,7 @@ type Resolver struct {
 	trees       *fanOutTable
 	assignments recentTable[assignment]
 	views       recentTable[viewProgress]
+	refusals    recentTable[decayingCounter]
 
 	rebuildCount, redirectCount prometheus.Counter
 }
