@@ -75,8 +75,8 @@ func (queue *sendQueue) appendHeader(frameHeader header, payloadBytes int) {
 func (queue *sendQueue) extendSmallFrames(byteCount int) []byte {
 	// A pooled buffer is large, so a few short frames stay in the queue's own.
 	offset := len(queue.smallFrames)
-	if offset+byteCount > maxRetainedBytes && cap(queue.smallFrames) < smallBufferBytes {
-		queue.smallFrames = append(queue.buffers.getSmall(), queue.smallFrames...)
+	if offset+byteCount > maxRetainedBytes {
+		queue.smallFrames = queue.buffers.growBuffer(queue.smallFrames, byteCount)
 	}
 	queue.smallFrames = slices.Grow(queue.smallFrames, byteCount)[:offset+byteCount]
 	return queue.smallFrames[offset:]

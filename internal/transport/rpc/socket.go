@@ -134,14 +134,7 @@ func (socket *socket) Write(record []byte) (int, error) {
 	}
 	socket.outputMutex.Lock()
 	defer socket.outputMutex.Unlock()
-	if socket.output == nil {
-		socket.output = socket.buffers.getSmall()
-	}
-	if small := socket.output; cap(small) == smallBufferBytes && len(small)+len(record) > smallBufferBytes {
-		socket.output = append(socket.buffers.getLarge(), small...)
-		socket.buffers.put(small)
-	}
-	socket.output = append(socket.output, record...)
+	socket.output = append(socket.buffers.growBuffer(socket.output, len(record)), record...)
 	return len(record), nil
 }
 
