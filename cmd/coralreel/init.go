@@ -135,6 +135,9 @@ func printStripeLayout(output io.Writer, layout provision.StripeLayout) {
 	fmt.Fprintf(output, "stripe.width = %d: the storage ratio of cold videos is %.2f bytes per byte, "+
 		"plus start shards and headers. 'coralreel cluster set' can raise the width for later uploads.\n",
 		layout.Width, layout.StorageRatio)
+	if layout.Width > config.Default().Stripe.Width {
+		fmt.Fprintln(output, "Each rebuild of so wide a stripe takes more seeks: size the fast disks as in docs/scaling.md.")
+	}
 	if layout.SpareMachineCount == 0 {
 		fmt.Fprintln(output, "A region has no spare machine, so a dead one there is repaired only once you replace it or add a node.")
 	}

@@ -8,13 +8,17 @@ import (
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/control/controller"
+	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/provision"
+	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 // The example's cluster has a width of 3, and the default is 9.
-func TestCheckRefusesWidthThatMapContradicts(t *testing.T) {
+func createExampleDeployment(t *testing.T) *provision.Deployment {
+	t.Helper()
 	directory := t.TempDir()
 	topologyPath := filepath.Join(directory, "topology.toml")
 	topologyText := strings.ReplaceAll(provision.ExampleTopology, "/var/lib/coralreel", directory)
@@ -23,7 +27,27 @@ func TestCheckRefusesWidthThatMapContradicts(t *testing.T) {
 	testsupport.RequireSuccess(t, err)
 	deployment, err := provision.CreateCluster(topology, filepath.Join(directory, "deployment"), "")
 	testsupport.RequireSuccess(t, err)
+	return deployment
+}
 
+func TestNodeAcceptsBothWidthsAfterRaise(t *testing.T) {
+	path := filepath.Join(createExampleDeployment(t).Processes[1].Directory, provision.ConfigFileName)
+	directory := t.TempDir()
+	plan, err := placement.PlanChange(placementtest.CreateMap(t, 3, 9), placement.Change{UploadWidth: new(9)})
+	testsupport.RequireSuccess(t, err)
+	mapDirectory := filepath.Join(directory, mapDirectoryName)
+	testsupport.RequireSuccess(t, mapstore.WriteFile(mapDirectory, mapstore.FileName, plan.Map.Encode()))
+	for override, isValid := range map[string]bool{"stripe.width=3": true, "stripe.width=9": true, "stripe.width=6": false} {
+		configuration, err := config.Load(path, []string{override, "storage.fast_directories=" + directory})
+		testsupport.RequireSuccess(t, err)
+		if err := checkStripeWidth(configuration); (err == nil) != isValid {
+			t.Errorf("override=%s err=%v", override, err)
+		}
+	}
+}
+
+func TestCheckRefusesWidthThatMapContradicts(t *testing.T) {
+	deployment := createExampleDeployment(t)
 	for override, isValid := range map[string]bool{"log.level=info": true, "stripe.width=3": true, "stripe.width=9": false} {
 		loadConfiguration := func(processIndex int) config.Config {
 			path := filepath.Join(deployment.Processes[processIndex].Directory, provision.ConfigFileName)
