@@ -14,6 +14,17 @@ None of that could run on an [event loop](event-loop.md). The design there named
 **Size.** The target was fewer lines, and it was missed. Without tests, `read`, `rebuild`, `chunkfetch` and `smallobject` had 3,445 lines, and `read`, `rebuild`, `fetch` and `flight` have about 4,800.
 Part of that is one action per line. The rest is state that goroutines kept on their stacks, a task type for each continuation, and a memory queue that was a library's semaphore.
 
+**Cost.** `BenchmarkRead` on 4 cores of a busy AMD EPYC guest, in three alternating runs. It reads through a blocking stream, and `15792b7` also has the connections between nodes on the loop, so this is not the machine alone.
+
+| CPU time per read | `ecc8f5a` | `15792b7` | Allocations |
+| --- | --- | --- | --- |
+| Small cold read, µs | 307, 328, 308 | 254, 232, 260 | 82, then 39 |
+| Small miss, µs | 120, 157, 97 | 148, 147, 110 | 29, then 24 |
+| Real-size cold read, ms | 21.4, 18.2, 21.9 | 24.2, 19.0, 24.1 | 1,370, then 1,390 |
+| Real-size miss, ms | 20.6, 19.3, 17.3 | 22.3, 19.7, 19.3 | 710, then 660 |
+
+Only the small cold read gained. Real sizes took 2 to 13% longer in every pair, which is less than the spread between runs, and was not explained.
+
 ## Silent nodes
 
 These are latencies in the simulation, whose round trip between regions is 80 to 100 ms.
@@ -37,3 +48,5 @@ A read of 100 KB behind a paused owner still waits 100 ms for it, where the vote
 - **A refused hedge was repeated without a pause** when no other request was pending, which spun a loop in one scenario. The property test lacked candidates that name no resolver, and a bound on its calls.
 - **A pooled call reused its request's bytes** while a canceled request was still queued. Only `TestRunsReplayExactly` noticed, because the outcome depended on the pool.
 - **Silence alone extended the flapping state,** so a connected region with a backlog served a deleted video after 5 s in `TestRegionWithBacklogServesNoDeletedVideo`. Now only unanswered pings extend it.
+- **A batch's responses were expected to leave one by one.** They are complete in one turn, outgrew the transport's pooled send buffers, and allocated 100 KB per read until those grew from pools too.
+- **One candidate was expected to see every view.** A gateway turns from a slow one to the next, whose count starts at zero, so a rising video was refused for 6.5 s instead of 4. The resolver now also counts its own refusals.
