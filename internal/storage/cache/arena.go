@@ -20,6 +20,8 @@ const maxSpareCount = 2
 type extent struct {
 	offset int64
 	data   []byte
+	// isCommitted says that commitPages has run, or is about to.
+	isCommitted bool
 }
 
 // arena allocates extents in a sparse, memory-mapped memfd, outside the Go heap.
@@ -66,7 +68,8 @@ func (arena *arena) mapFile(sizeBytes int, truncateFile func(descriptor int, siz
 	return nil
 }
 
-// commitPages backs an unwritten extent with memory at once, which is cheaper than a fault per page.
+// commitPages backs an extent with memory at once, which is cheaper than a fault per page. Its caller owns the
+// extent's first byte, and others may write to the rest meanwhile.
 // A full-size extent gets a huge page, from which sendfile is 1.6 times as fast. The calls are only
 // advice: if one fails, the first write to each small page commits it.
 func (target *extent) commitPages() {
@@ -79,7 +82,7 @@ func (target *extent) commitPages() {
 	_ = unix.Madvise(target.data, unix.MADV_POPULATE_WRITE)
 }
 
-// allocate returns a committed extent of sizeBytes, a multiple of the page size. The capacity check of the
+// allocate returns an extent of sizeBytes, a multiple of the page size. The capacity check of the
 // caller guarantees that one is free.
 func (arena *arena) allocate(sizeBytes int64) (allocated extent) {
 	arena.usedCount++
@@ -93,7 +96,6 @@ func (arena *arena) allocate(sizeBytes int64) (allocated extent) {
 		allocated.offset, arena.nextOffset = arena.nextOffset, arena.nextOffset+extentBytes
 	}
 	allocated.data = arena.memory[allocated.offset : allocated.offset+sizeBytes]
-	allocated.commitPages()
 	return allocated
 }
 

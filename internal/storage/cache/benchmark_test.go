@@ -3,7 +3,10 @@ package cache
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
@@ -44,4 +47,29 @@ func BenchmarkAdd(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkRecordMissBesideLargeAdds times the wait of an event loop for the cache's lock, while a job fills the cache.
+func BenchmarkRecordMissBesideLargeAdds(b *testing.B) {
+	cache := newCache(b, 128<<20)
+	var isDone atomic.Bool
+	var adder sync.WaitGroup
+	adder.Go(func() {
+		id, data := newID(0), newData(0, videoid.ChunkBytes)
+		for !isDone.Load() {
+			binary.BigEndian.PutUint64(id[13:], rand.Uint64())
+			cache.Add(id, 0, data, 1)
+		}
+	})
+	id := newID(1)
+	var waitTime time.Duration
+	for b.Loop() {
+		time.Sleep(100 * time.Microsecond) // Otherwise this goroutine would rarely give up the lock.
+		startedAt := time.Now()
+		cache.RecordMiss(id, 0, 8300)
+		waitTime += time.Since(startedAt)
+	}
+	isDone.Store(true)
+	adder.Wait()
+	b.ReportMetric(float64(waitTime)/float64(b.N), "ns/op")
 }

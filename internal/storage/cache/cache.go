@@ -8,6 +8,7 @@
 //   - Segments, index and ghost table together stay within the capacity, pinned segments included.
 //   - The bytes of a pinned chunk never change, and neither do pages that sendfile gave to a socket.
 //   - Get takes one shared lock of one shard. The cache has no goroutine and no timer.
+//   - Add holds no lock while it commits pages for its chunk and copies it, because event loops take that lock.
 package cache
 
 import (
@@ -109,23 +110,55 @@ func (cache *Cache) GetGeneration(id videoid.ID, index int) (generation Generati
 }
 
 // Add copies a verified chunk into the cache. It does nothing if the chunk is empty, or cannot fit beside the pinned
-// chunks. A chunk that is present gets the higher of the two generations.
+// chunks. A chunk that is present gets the higher of the two generations. It takes effect at its end, so a concurrent
+// Remove may miss the chunk.
 func (cache *Cache) Add(id videoid.ID, index int, data []byte, generation Generation) {
 	if len(data) == 0 || len(data) > extentBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes {
 		return
 	}
+	added := &entry{id: id, index: int32(index), generation: generation}
+	destination, isReserved := cache.beginAdd(added, len(data))
+	if isReserved {
+		destination.writeData(data)
+		cache.finishAdd(added, destination)
+	}
+}
+
+// beginAdd allocates the memory of added, unless it is present or cannot fit. Until finishAdd the allocation counts
+// as a pin and as a live entry, so neither an eviction nor a removal retires its segment.
+func (cache *Cache) beginAdd(added *entry, sizeBytes int) (destination allocation, isReserved bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	key := computeKey(&id, index)
-	if cache.isClosed || cache.raiseChunkGeneration(&id, index, generation) {
-		return
+	if cache.isClosed || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation) {
+		return allocation{}, false
 	}
 	target := &cache.probation
-	if cache.ghosts.contains(key) {
+	if cache.ghosts.contains(added.getKey()) {
 		target = &cache.main
 	}
-	if destination := cache.reserveSegment(target, len(data)); destination != nil {
-		cache.linkEntry(&entry{id: id, index: int32(index), generation: generation}, destination, destination.appendData(data))
+	reserved := cache.reserveSegment(target, sizeBytes)
+	if reserved == nil {
+		return allocation{}, false
+	}
+	reserved.referenceCount.Add(1)
+	reserved.liveCount++
+	cache.chargeEntryOverhead()
+	return reserved.allocateBytes(sizeBytes), true
+}
+
+// finishAdd makes added readable, unless a concurrent Add of the same chunk, or Close, came first.
+func (cache *Cache) finishAdd(added *entry, destination allocation) {
+	reserved := destination.segment
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	reserved.referenceCount.Add(-1)
+	reserved.liveCount--
+	cache.usedBytes.Add(-entryOverheadBytes)
+	isObsolete := cache.isClosed || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation)
+	if !isObsolete {
+		cache.linkEntry(added, destination)
+	} else if reserved.liveCount == 0 {
+		cache.retireSegment(reserved)
 	}
 }
 

@@ -55,8 +55,9 @@ func (cache *Cache) relocateEntry(moved *entry) bool {
 		cache.usedBytes.Load()+cache.packedSegmentBytes+entryOverheadBytes > cache.reserveLimitBytes {
 		return false
 	}
-	destination := cache.openSegment(&cache.main, len(moved.data))
-	cache.linkEntry(moved, destination, destination.appendData(moved.data))
+	destination := cache.openSegment(&cache.main, len(moved.data)).allocateBytes(len(moved.data))
+	destination.writeData(moved.data)
+	cache.linkEntry(moved, destination)
 	return true
 }
 

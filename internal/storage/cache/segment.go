@@ -51,11 +51,28 @@ func (queue *queue) canAppend(sizeBytes int) bool {
 // isShared reports whether a socket may reference the segment's pages.
 func (segment *segment) isShared() bool { return segment.sendCount.Load() > copiedSendCount }
 
-// appendData copies data to the unwritten part of the segment and returns the copy.
-func (segment *segment) appendData(data []byte) []byte {
-	start := segment.writtenBytes
-	segment.writtenBytes += copy(segment.extent.data[start:], data)
-	return segment.extent.data[start:segment.writtenBytes:segment.writtenBytes]
+// allocation is the part of a segment that belongs to one chunk.
+type allocation struct {
+	segment *segment
+	data    []byte
+	// mustCommit is true for the first allocation in an extent without pages.
+	mustCommit bool
+}
+
+func (segment *segment) allocateBytes(sizeBytes int) allocation {
+	start, end := segment.writtenBytes, segment.writtenBytes+sizeBytes
+	allocated := allocation{segment, segment.extent.data[start:end:end], !segment.extent.isCommitted}
+	segment.writtenBytes = end
+	segment.extent.isCommitted = true
+	return allocated
+}
+
+// writeData needs either Cache.mutex or a pin of the segment.
+func (allocated allocation) writeData(data []byte) {
+	if allocated.mustCommit {
+		allocated.segment.extent.commitPages()
+	}
+	copy(allocated.data, data)
 }
 
 // release drops a reference. The caller does not hold Cache.mutex.
@@ -114,18 +131,23 @@ func (cache *Cache) freeSegment(freed *segment) {
 	}
 }
 
-// linkEntry makes data, which lies in destination, the contents of linked.
-func (cache *Cache) linkEntry(linked *entry, destination *segment, data []byte) {
-	destination.entries = append(destination.entries, linked)
-	destination.liveCount++
-	cache.arena.limitSpares(cache.reserveLimitBytes - cache.usedBytes.Add(entryOverheadBytes))
+func (cache *Cache) chargeEntryOverhead() {
+	usedBytes := cache.usedBytes.Add(entryOverheadBytes)
+	cache.arena.limitSpares(cache.reserveLimitBytes - usedBytes)
+}
+
+// linkEntry makes destination, which has been written, the contents of linked.
+func (cache *Cache) linkEntry(linked *entry, destination allocation) {
+	destination.segment.entries = append(destination.segment.entries, linked)
+	destination.segment.liveCount++
+	cache.chargeEntryOverhead()
 	shard := cache.getShard(linked.getKey())
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if linked.segment == nil {
 		shard.insert(linked)
 	}
-	linked.segment, linked.data = destination, data
+	linked.segment, linked.data = destination.segment, destination.data
 }
 
 // unlinkEntry removes an entry from the index, so that no further Get pins its segment through it.
