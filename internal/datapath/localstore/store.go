@@ -84,6 +84,7 @@ func Open(options Options) (*Store, error) {
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
 	}
+	peer.HandleOnLoop(options.Network, wire.ReadShards, dispatchShardRead)
 	peer.Handle(options.Network, wire.ReadShards, local.handleReadShards)
 	peer.Handle(options.Network, wire.ReportBadShard, local.handleBadShardReport)
 	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)

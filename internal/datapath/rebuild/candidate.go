@@ -7,6 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -59,9 +60,11 @@ func (resolver *Resolver) answerAsCandidate(
 		readReplica = resolver.Local.ReadReplicaForGateway
 	}
 	generation := resolver.Freshness.GetRecordGeneration(request.Range.ID.GetGroup())
+	startedAt := time.Now()
 	span, err := readReplica(request.Range)
 	span.Generation = generation // From before the read.
 	response := new(resolver.buildResponse(request.Range.ID, span, err, wasBehind))
+	response.Trace = localstore.TraceDiskRead(startedAt, request.WantsTrace)
 	if !request.NeedsResolver || response.Status != wire.StatusCommitted {
 		return response
 	}
