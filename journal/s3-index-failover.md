@@ -29,7 +29,7 @@ Each change alone:
 - **The version of each read** covers the time until the next poll.
 - **A term ends when a poll times out.** All three gateways then accepted a write 7.2 to 8.0 s after the promotion in four runs, and after 15.5 s in three,
   in which the probing write probably waited for its own timeout. One run took 30 s. A poll can reach the new server without a timeout, so a change of
-  the server now ends the term too.
+  the server now ends the term too. Ten later runs took 7.6 to 8.3 s six times, and 15.6 to 15.8 s four times.
 - **Connections start with the host that last accepted one.** That was not measured alone.
 
 ## Other findings
@@ -38,6 +38,7 @@ Each change alone:
 | --- | --- | --- |
 | The runbook under load, 1 run in 7 | `SELECT pg_promote()` failed with `conflict with recovery` | The runbook uses `pg_ctl promote` |
 | The conformance suite at a load of 185, 4 runs in 12 | A busy server exceeded the connection timeout of 2 s | That timeout applies only if the URL has another host |
+| A benchmark on overloaded cores | PostgreSQL closed the connection during a bulk insert, probably because 3 s passed between two statements. A rebuild has the same transactions | They have a limit of 2 minutes |
 | Review | A marker that the cluster had lost blocked every start, write and rebuild | `replace-markers`, and an option of `rebuild`. Ignoring it automatically would accept an outdated database while the marker's holders are unreachable |
 
 ## Exact replay

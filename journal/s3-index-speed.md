@@ -44,4 +44,41 @@ Three gateways on PostgreSQL, nine nodes, 80 ms between regions, and one boto3 c
 A write took 3.05 to 3.18 s after the writer was killed, and 3.21 to 3.27 s after it was paused, in three runs each. None failed.
 A client that deletes keys one at a time waits 1.1 s more for each, so it should use `DeleteObjects`.
 
-Tables that exceed the memory, a synchronous standby in another region, and this rate through the S3 protocol are not measured.
+## Cached lookups
+
+A hit took the index's mutex twice, and allocated its row's key. A poll now publishes its result atomically, and the cache is a `sync.Map` with CLOCK eviction.
+Sharded mutexes were not built, because the most popular key would still contend. `BenchmarkCachedLookup` ran alternately three times on a loaded machine:
+
+| Nanoseconds per lookup | One core | Four cores |
+| --- | --- | --- |
+| Mutex and LRU | 407 to 444 | 464 to 652 |
+| No lock | 166 to 418 | 111 to 213 |
+
+## Statements
+
+`bench/s3-index.sh` ran alternately three times at 10,000 names on 32 idle cores, before and after four changes. They were not measured one by one.
+
+- PostgreSQL gets each column of a batch as one array, instead of 32 statements of 128 rows.
+- Its sessions disable sequential and bitmap scans, and use generic plans, so a table without statistics is read by its index.
+- SQLite writes through one connection with a cache of 64 MiB.
+- The journal is compressed.
+
+| Per second | SQLite before | After | PostgreSQL before | After |
+| --- | --- | --- | --- | --- |
+| PUTs of 8 bytes | 7,972 to 8,296 | 7,997 to 8,518 | 6,245 to 6,640 | 6,900 to 7,891 |
+| PUTs of 5 KB | 1,962 to 2,009 | 1,984 to 2,174 | 2,058 to 2,073 | 2,078 to 2,107 |
+| Multipart uploads | 638 to 678 | 668 to 679 | 559 to 622 | 616 to 646 |
+| Deleted keys | 34,147 to 39,186 | 38,509 to 39,490 | 18,346 to 18,941 | 21,924 to 22,814 |
+| Listed keys | 35,375 to 44,182 | 32,008 to 38,924 | 21,984 to 24,818 | 27,720 to 33,589 |
+
+These are closed loops, in which a write waits for about two batches of 0.22 s, so the connections limit the rates of PUTs and multipart uploads.
+SQLite gains nothing measurable here. In one run of the index alone at 500,000 names, its kernel time fell from 21 to 13 s.
+A listed key takes 25 to 30 µs, of which the index takes 3 to 5. The rest is spent in the protocol layer and the client.
+
+| Further option | Result, in single runs on a loaded machine | Decision |
+| --- | --- | --- |
+| A recursive query for common prefixes on PostgreSQL | 42,416 prefixes a second through the protocol at 10 million names. The index alone had listed 5,656 at 300,000 | Built. SQLite, at 6,574, is now the worst gap |
+| `WITHOUT ROWID` tables in SQLite | At 500,000 names, 304,510 instead of 188,220 listed keys a second, but 6,675 instead of 8,069 writes | Not used, because only writes have a target |
+
+[The manual](../docs/s3-index.md#speed) has the runs at 10 million names.
+Tables that exceed the memory, a synchronous standby in another region, and 5,600 writes a second that each store an extent are not measured.

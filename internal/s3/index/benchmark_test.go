@@ -1,6 +1,7 @@
 package index
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -45,7 +46,7 @@ func measureIndex(b *testing.B, gateways ...*fixture) {
 		time.Sleep(100 * time.Millisecond)
 		return upload()
 	})
-	f.preloadNames(nameCount, nameCount+*preloadedNameCount)
+	f.preloadNames(*preloadedNameCount)
 	latencies := make([]time.Duration, nameCount)
 	reportRate("writes/s", nameCount, func() {
 		var startedCount atomic.Int64
@@ -84,19 +85,25 @@ func measureIndex(b *testing.B, gateways ...*fixture) {
 	})
 }
 
-// preloadNames inserts rows and their reference counts without the writer or the journal.
-func (f *fixture) preloadNames(nameIndex, endIndex int) {
+// preloadNames inserts rows and their reference counts without the writer or the journal. For speed, both
+// the keys and the video IDs ascend, evenly spread over the range of the later writes.
+func (f *fixture) preloadNames(nameCount int) {
 	ctx := f.t.Context()
 	bucket, err := f.GetBucket(ctx, testBucket)
 	requireSuccess(f.t, err)
-	for nameIndex < endIndex {
+	for nameIndex := 0; nameIndex < nameCount; {
 		var page changeSet
-		for ; nameIndex < endIndex && len(page.Rows) < 20_000; nameIndex++ {
+		for ; nameIndex < nameCount && len(page.Rows) < 20_000; nameIndex++ {
 			object := f.buildBenchmarkObject()
-			rowKey := encodeObjectKey(bucket.ID, formatBenchmarkKey(nameIndex))
+			position := uint32(nameIndex << 32 / nameCount)
+			id := parseVideoID(object.Extents[0].VideoID)
+			const videoKeyOffset = 5
+			binary.BigEndian.PutUint32(id[videoKeyOffset:], position)
+			object.Extents[0].VideoID = id.String()
+			rowKey := encodeObjectKey(bucket.ID, fmt.Sprintf("users/%08x/videos/%09d/360p.mp4", position, nameIndex))
 			page.Rows = append(page.Rows, row{rowKey, encodeValue(&object.Summary), encodeValue(&object.Content)})
 		}
-		requireSuccess(f.t, f.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		requireSuccess(f.t, sqldb.RunLongTransaction(ctx, f.database, func(q sqldb.Querier) error {
 			return applyChanges(ctx, q, page, listAbsentRows(page))
 		}))
 	}

@@ -38,6 +38,17 @@ func TestPausedTransactionReleasesTheHead(t *testing.T) {
 	}
 }
 
+func TestLongTransactionSurvivesAPause(t *testing.T) {
+	t.Parallel()
+	database, err := sqldb.Open(indextest.StartPostgreSQL(t).GetURL("postgres"))
+	requireSuccess(t, err)
+	defer database.Close()
+	requireSuccess(t, sqldb.RunLongTransaction(t.Context(), database, func(sqldb.Querier) error {
+		time.Sleep(leaseDuration + time.Second)
+		return nil
+	}))
+}
+
 // countingDatabase counts queries.
 type countingDatabase struct {
 	sqldb.Database

@@ -152,7 +152,7 @@ func (s *storage) replayVideos(ctx context.Context, replay journal.Replay) (last
 		}
 		videoIDs = videoIDs[len(group):]
 		lastChanges = group[len(group)-1]
-		err = s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		err = sqldb.RunLongTransaction(ctx, s.database, func(q sqldb.Querier) error {
 			for videoIndex, changes := range group {
 				previousRows := map[string]row{}
 				if videoIndex < remainingPageCount {

@@ -40,6 +40,19 @@ var sessionDefaults = map[string]string{
 	"jit": "off",
 }
 
+// RunLongTransaction is for a transaction whose locks no other process waits for. Unlike one of RunTransaction, it
+// survives if this process computes or stalls for seconds between two statements.
+func RunLongTransaction(ctx context.Context, database Database, body func(Querier) error) error {
+	return database.RunTransaction(ctx, func(q Querier) error {
+		if q.GetEngine() == PostgreSQL {
+			if _, err := q.Execute(ctx, "SET LOCAL idle_in_transaction_session_timeout = '2min'"); err != nil {
+				return err
+			}
+		}
+		return body(q)
+	})
+}
+
 func openPostgreSQL(address string) (Database, error) {
 	scheme, _, _ := strings.Cut(address, "://")
 	if scheme != "postgres" && scheme != "postgresql" {
