@@ -39,17 +39,25 @@ func (s *Server) configureHTTP(server *fasthttp.Server) {
 			request.SetConnectionClose()
 		}
 	}
+	s.http.ConnState = func(connection net.Conn, state fasthttp.ConnState) {
+		if state == fasthttp.StateActive {
+			unwrapConnection(connection).isUsed = true
+		}
+	}
 	reportError := s.http.ErrorHandler
 	s.http.ErrorHandler = func(request *fasthttp.RequestCtx, err error) {
-		if timeout, isTimeout := errors.AsType[timeoutError](err); isTimeout && timeout.Timeout() {
+		timeout, hasTimeout := errors.AsType[timeoutError](err)
+		_, isNetworkError := errors.AsType[*net.OpError](err)
+		switch {
+		case hasTimeout && timeout.Timeout() && getConnection(request).isUsed:
 			writeError(request, errRequestTimeout)
-			return
-		}
-		if errors.Is(err, io.ErrUnexpectedEOF) {
+		case isNetworkError: // An unused connection needs no response, and a load balancer's check no log line.
+			_ = getConnection(request).Conn.Close()
+		case errors.Is(err, io.ErrUnexpectedEOF):
 			writeError(request, s3err.GetAPIError(s3err.ErrIncompleteBody))
-			return
+		default:
+			reportError(request, err)
 		}
-		reportError(request, err)
 		if request.Response.StatusCode() == http.StatusInternalServerError {
 			writeError(request, s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest))
 		}

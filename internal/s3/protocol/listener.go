@@ -49,12 +49,17 @@ type timeoutConnection struct {
 	idleTimeout     time.Duration
 	hasReadDeadline atomic.Bool
 	shouldLinger    atomic.Bool
+	// isUsed is set by the first byte of a request.
+	isUsed bool
 	// body is that of the latest download without TLS.
 	body *extents.Reader
 }
 
 func getConnection(request *fasthttp.RequestCtx) *timeoutConnection {
-	connection := request.Conn()
+	return unwrapConnection(request.Conn())
+}
+
+func unwrapConnection(connection net.Conn) *timeoutConnection {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}

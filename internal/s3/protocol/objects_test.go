@@ -190,6 +190,7 @@ func TestStalledUploadTimesOut(t *testing.T) {
 		CreateBucket: &index.CreateBucket{Name: testBucket, Settings: index.BucketSettings{Policy: []byte(policy)}},
 	})
 	f.requireSuccess(err)
+	f.expectReply(f.sendRawUpload("Content-Length: 90000\r\n\r\nshort", true), http.StatusBadRequest, "RequestTimeout")
 	f.expectReply(f.sendRawUpload("Content-Length: 90000\r\n\r\n"+generateContent(9000), true), http.StatusBadRequest, "RequestTimeout")
 	f.expectNothingStored()
 }

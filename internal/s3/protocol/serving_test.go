@@ -55,6 +55,17 @@ func TestSlowHeaderTimesOut(t *testing.T) {
 	}
 }
 
+func TestUnusedConnectionGetsNoResponse(t *testing.T) {
+	t.Parallel()
+	f := startGateway(t, 100*time.Millisecond)
+	connection, err := net.Dial("tcp", f.address)
+	f.requireSuccess(err)
+	defer connection.Close()
+	response, err := io.ReadAll(connection)
+	f.requireSuccess(err)
+	f.expectEqual("response", string(response), "")
+}
+
 func TestShutdownCompletesAnUpload(t *testing.T) {
 	f := startFixture(t)
 	f.allowAnonymousAccess()
