@@ -78,7 +78,7 @@ I guessed that the goroutine handoffs of `net/http` dominated a small read, beca
 | A prototype HTTP transport without goroutines | 293 to 299 | Rejected: 5% does not pay for a connection pool of our own |
 
 What remains is flat: 43% is in the kernel, and a proxy has twice the socket calls of a server. A cache of small extents in the gateway would remove half of them,
-but would hide reads from the tiering policy, and help only kilobyte objects. It was not built.
+but would hide reads from the tiering policy, and help only kilobyte objects. It was not built then; [a later entry](s3-speed.md) reverses that.
 
 One cost was not flat. The library parses the bucket's policy for every request that is not the root key's. With 41 statements, which is eleven keys' grants, a GET took 719 to 773 µs.
 The backend now gives it only the requester's statements, from a cache, and the same GET takes 308 to 365 µs.
