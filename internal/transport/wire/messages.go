@@ -106,8 +106,6 @@ type ReadChunksRequest struct {
 
 	// WaitTime is how long the sender has waited for the nodes that it asked before the receiver.
 	WaitTime time.Duration
-	// MayResolve lets a candidate without a replica rebuild the range, if it is the resolver.
-	MayResolve bool
 	// RemainingTime is how much longer the sender waits for the response, or 0 if that is unknown.
 	RemainingTime time.Duration
 	WantsTrace    bool
@@ -125,7 +123,6 @@ type ReadChunksResponse struct {
 	IsStripeUnreachable bool             // With HasResolver: fewer holders respond than a rebuild needs.
 	IsPopular           bool             // With HasResolver: the region reads the video so often that no read of it may be shed.
 	Freshness           Freshness        // With StatusOK.
-	IsRebuilt           bool             // With StatusOK: the chunks were decoded from shards.
 	Trace               *readtrace.Trace // Nil unless the request has WantsTrace.
 
 	Owners []*buffer.Buffer `msg:"-"` // Empty, or one per chunk.
@@ -140,10 +137,9 @@ type ShardRange struct {
 
 // ReadShardsRequest asks a holder for parts of its fragments.
 type ReadShardsRequest struct {
-	Ranges        []ShardRange
-	IsPrefetch    bool          // The client's range ends inside the first chunk.
-	RemainingTime time.Duration // As in ReadChunksRequest.
-	WantsTrace    bool
+	Ranges     []ShardRange
+	IsPrefetch bool // The client's range ends inside the first chunk.
+	WantsTrace bool
 }
 
 // ShardResult carries the shards of one ShardRange.

@@ -2814,8 +2814,8 @@ func (z *PutFragmentsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Range.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Range")
@@ -2830,7 +2830,6 @@ func (z *ReadChunksRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsHot)
 	o = msgp.AppendBool(o, z.IsHedge)
 	o = msgp.AppendDuration(o, z.WaitTime)
-	o = msgp.AppendBool(o, z.MayResolve)
 	o = msgp.AppendDuration(o, z.RemainingTime)
 	o = msgp.AppendBool(o, z.WantsTrace)
 	return
@@ -2933,14 +2932,6 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.MayResolve, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MayResolve")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.RemainingTime, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RemainingTime")
@@ -2971,15 +2962,15 @@ func (z *ReadChunksRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadChunksRequest) Msgsize() (s int) {
-	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + z.Range.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendBytes(o, z.Manifest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
@@ -2992,7 +2983,6 @@ func (z *ReadChunksResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsStripeUnreachable)
 	o = msgp.AppendBool(o, z.IsPopular)
 	o = msgp.AppendUint8(o, uint8(z.Freshness))
-	o = msgp.AppendBool(o, z.IsRebuilt)
 	if z.Trace == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -3137,14 +3127,6 @@ func (z *ReadChunksResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsRebuilt, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsRebuilt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
@@ -3182,7 +3164,7 @@ func (z *ReadChunksResponse) Msgsize() (s int) {
 	for za0001 := range z.Chunks {
 		s += msgp.BytesPrefixSize + len(z.Chunks[za0001])
 	}
-	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s += msgp.Int32Size + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	if z.Trace == nil {
 		s += msgp.NilSize
 	} else {
@@ -3222,8 +3204,8 @@ func (z ReadMode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -3236,7 +3218,6 @@ func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.Ranges[za0001].Fragment)
 	}
 	o = msgp.AppendBool(o, z.IsPrefetch)
-	o = msgp.AppendDuration(o, z.RemainingTime)
 	o = msgp.AppendBool(o, z.WantsTrace)
 	return
 }
@@ -3309,14 +3290,6 @@ func (z *ReadShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RemainingTime, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RemainingTime")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.WantsTrace, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "WantsTrace")
@@ -3343,7 +3316,7 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += 1 + z.Ranges[za0001].Range.Msgsize() + msgp.IntSize
 	}
-	s += msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

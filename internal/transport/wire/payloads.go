@@ -41,7 +41,7 @@ func appendArrayHeader(vector *buffer.Vector, elementCount int) {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 11)
+	appendArrayHeader(vector, 10)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Status))
 	vector.Fields = msgp.AppendBytes(vector.Fields, response.Manifest)
 	appendArrayHeader(vector, len(response.Chunks))
@@ -58,7 +58,6 @@ func (response *ReadChunksResponse) AppendTo(vector *buffer.Vector) {
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsStripeUnreachable)
 	vector.Fields = msgp.AppendBool(vector.Fields, response.IsPopular)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(response.Freshness))
-	vector.Fields = msgp.AppendBool(vector.Fields, response.IsRebuilt)
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
 }
 
