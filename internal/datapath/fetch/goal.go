@@ -136,6 +136,9 @@ func (answer *Answer) Release() {
 
 func (answer *Answer) releaseChunks() {
 	answer.Span.Release()
+	// A stalled stream keeps its answer, whose unused elements would keep the buffers from the garbage collector.
+	clear(answer.Span.Chunks)
+	clear(answer.Span.Owners)
 	answer.Span.Chunks = answer.Span.Chunks[:0]
 	answer.Span.Owners = answer.Span.Owners[:0]
 }

@@ -59,6 +59,7 @@ type progress struct {
 	failAt     time.Duration // See Goal.Timeout.
 	// extraShardBytes counts what was requested from other regions beyond a rebuild's minimum.
 	extraShardBytes int64
+	isInspecting    bool // An inspection can outlast its round.
 	roundProgress
 
 	state          state
@@ -92,8 +93,8 @@ type roundProgress struct {
 	wasRefused              bool // refusingResolver has refused, so every further request is a hedge.
 	refusingResolver        clustermap.NodeIndex
 
-	inspectAt, refreshAt       time.Duration
-	isInspecting, isRefreshing bool
+	inspectAt, refreshAt time.Duration
+	isRefreshing         bool
 }
 
 func (machine *Machine) resetGoal(now time.Duration, goal *Goal) {

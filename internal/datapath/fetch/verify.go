@@ -6,7 +6,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
-	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -80,9 +79,8 @@ func (machine *Machine) applyVerification(now time.Duration) {
 		machine.finishFetch(now, nil)
 		return
 	}
-	span := &machine.answer.Span
-	span.Release()
-	*span = localstore.Span{Chunks: span.Chunks[:0], Owners: span.Owners[:0]}
+	machine.answer.releaseChunks()
+	machine.answer.Span.Manifest = nil
 	machine.wrongShards = nil
 	switch {
 	case machine.verifiedState != stateGather:
