@@ -59,6 +59,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [A stripe width per group](width-per-group.md)
 - [Limiting replicas by the storage ratio](storage-ratio-budget.md)
 - [A verification that outlasts its lease](slow-verification.md)
+- [A move waits for a receiver that has become full (open)](full-receiver.md)
 - [Stripe layout: cells per chunk, or one contiguous cell per fragment](stripe-layout.md)
 - [Chunk digest](digest.md)
 - [Placement without per-video metadata](placement.md)

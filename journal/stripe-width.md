@@ -191,3 +191,17 @@ The same command after the policy began to [price each stripe's width](storage-r
 
 The choice stands. The worst seed is only 0.11 points under the target, and `sparse` still takes more disk time at width 12.
 The simulator omits indexes. On a [running cluster](width-per-group.md#measured) they and the maps added about 0.002 to the ratio, which would cost 0.06 points by extrapolation.
+
+## The small mix at width 12
+`UP_FLAGS='--nodes-per-region 13 --set stripe.width=W' WARM_UP=62s DURATION=30s bench/mix.sh BINARY small 60000` at commit 062d561, on tmpfs, with the servers on 8 cores of an otherwise idle AMD EPYC guest.
+The widths alternated three times, and the busiest node was killed in each run. **At 30 s these runs are too short to count as the standard mix.** No read failed, and 4.7% rebuilt.
+
+| | Width 9 | Width 12 |
+| --- | --- | --- |
+| CPU per read, µs | 81.8, 74.1, 79.3 | 74.4, 76.4, 80.0 |
+| Hot p99 in the worst region, ms | 9.7, 11.4, 16.1 | 8.0, 13.4, 13.7 |
+| Cold p99 in the worst region, ms | 178, 211, 303 | 180, 258, 266 |
+| Between regions, MB/s | 15, 14, 14 | 16, 16, 16 |
+
+The expected rise in CPU, for 21 fragments per rebuild instead of 15, is smaller than the spread of the runs. Cold p99 exceeded its limit of 200 ms twice at each width, and the cause was not investigated.
+The mix fixes its share of rebuilds, so it cannot show what a larger fast tier gains.
