@@ -104,7 +104,10 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}); err != nil {
 		return err
 	}
-	process.loops, err = eventloop.NewGroup(eventloop.Options{MaxLoopCount: runtime.GOMAXPROCS(0), HasSockets: true})
+	process.loops, err = eventloop.NewGroup(eventloop.Options{
+		MaxLoopCount: runtime.GOMAXPROCS(0), HasSockets: true,
+		GetPollInterval: process.scheduling.GetPollInterval,
+	})
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 const (
@@ -64,7 +65,9 @@ type Options struct {
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
 	CheckRegions func(ctx context.Context) error
 	// AccessLog may be nil.
-	AccessLog      *accesslog.Log
+	AccessLog *accesslog.Log
+	// Loops are as in httpserver.Options.
+	Loops          *eventloop.Group
 	MaxUploadBytes int64 // default 256 MiB
 	CacheMaxAge    time.Duration
 	MaxConnections int                 // default 10,000
@@ -105,12 +108,14 @@ func NewServer(options Options) *Server {
 	}
 	server.slowReads.options = &server.options
 	server.connections = httpserver.New(httpserver.Options{
-		ReadPrefix:    videoPathPrefix,
-		PrivatePrefix: readurl.PathPrefix,
-		HealthPath:    healthPath,
-		ServeRead:     server.serveRead,
-		IsHotRead:     server.isHotRead,
-		Handler:       http.HandlerFunc(server.routeRequest),
+		ReadPrefix:      videoPathPrefix,
+		PrivatePrefix:   readurl.PathPrefix,
+		HealthPath:      healthPath,
+		ServeRead:       server.serveRead,
+		ServeReadOnLoop: server.serveReadOnLoop,
+		Loops:           options.Loops,
+		IsHotRead:       server.isHotRead,
+		Handler:         http.HandlerFunc(server.routeRequest),
 		CommonHeader: http.Header{
 			"Access-Control-Allow-Origin":   {"*"},
 			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},

@@ -26,7 +26,7 @@ func AvoidPacing(socket syscall.RawConn) (isReplaced bool) {
 }
 
 // IsPaced reports whether socket uses BBR.
-func IsPaced(socket syscall.RawConn) bool {
+func IsPaced(socket interface{ Control(func(uintptr)) error }) bool {
 	var algorithm string
 	_ = socket.Control(func(descriptor uintptr) {
 		algorithm, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)

@@ -107,34 +107,45 @@ func (socket *Socket) Control(action func(descriptor uintptr)) error {
 	return nil
 }
 
-// RawRead is syscall.RawConn.Read. The rules of Control apply to attempt.
+// RawRead is syscall.RawConn.Read. The rules of Control apply to attempt. If the first one succeeds, the socket stays
+// in its poller.
 func (socket *Socket) RawRead(attempt func(descriptor uintptr) (isDone bool)) error {
-	return socket.repeatAttempt(&socket.readDeadline, syscall.RawConn.Read, attempt)
-}
-
-// RawWrite is syscall.RawConn.Write. The rules of Control apply to attempt.
-func (socket *Socket) RawWrite(attempt func(descriptor uintptr) (isDone bool)) error {
-	return socket.repeatAttempt(&socket.writeDeadline, syscall.RawConn.Write, attempt)
-}
-
-// repeatAttempt leaves the socket in its poller if the first attempt succeeds.
-func (socket *Socket) repeatAttempt(
-	deadline *time.Time, wait func(syscall.RawConn, func(uintptr) bool) error, attempt func(uintptr) bool,
-) error {
-	socket.mutex.RLock()
-	isUsable := socket.descriptor >= 0 && (deadline.IsZero() || time.Until(*deadline) > 0)
-	isDone := isUsable && attempt(uintptr(socket.descriptor))
-	socket.mutex.RUnlock()
-	if isDone {
+	if socket.attemptBefore(&socket.readDeadline, attempt) {
 		return nil
 	}
+	raw, err := socket.getRuntimeConn()
+	if err != nil {
+		return err
+	}
+	return raw.Read(attempt)
+}
+
+// RawWrite is RawRead for the output, and waits for at most timeout. Only a call that waits needs a timer.
+func (socket *Socket) RawWrite(timeout time.Duration, attempt func(descriptor uintptr) (isDone bool)) error {
+	if socket.attemptBefore(&time.Time{}, attempt) {
+		return nil
+	}
+	raw, err := socket.getRuntimeConn()
+	if err != nil {
+		return err
+	}
+	// A deadline fails only on a closed socket, which Write reports.
+	_ = socket.SetWriteDeadline(time.Now().Add(timeout))
+	defer func() { _ = socket.SetWriteDeadline(time.Time{}) }()
+	return raw.Write(attempt)
+}
+
+func (socket *Socket) attemptBefore(deadline *time.Time, attempt func(uintptr) bool) (isDone bool) {
+	socket.mutex.RLock()
+	defer socket.mutex.RUnlock()
+	isUsable := socket.descriptor >= 0 && (deadline.IsZero() || time.Until(*deadline) > 0)
+	return isUsable && attempt(uintptr(socket.descriptor))
+}
+
+func (socket *Socket) getRuntimeConn() (syscall.RawConn, error) {
 	blocking, err := socket.moveToRuntime()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	raw, err := blocking.SyscallConn()
-	if err != nil {
-		return err
-	}
-	return wait(raw, attempt)
+	return blocking.SyscallConn()
 }

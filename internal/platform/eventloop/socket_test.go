@@ -40,7 +40,8 @@ func attachEcho(group *Group, socket *Socket, beforeWatch func()) {
 	var unsent []byte
 	socket.Attach(group, handlerFunc(func(*Loop) {
 		var err error
-		for byteCount := 0; err == nil && socket.IsWritable(); {
+		for err == nil && socket.IsWritable() {
+			var byteCount int
 			if len(unsent) == 0 {
 				byteCount, err = socket.Receive(storage)
 				unsent = storage[:byteCount]

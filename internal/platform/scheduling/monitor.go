@@ -1,5 +1,6 @@
 // Package scheduling measures how long this process waits for a core. That delay is a node's only
-// estimate of its own overload: it paces background work. The same samples decide when to coalesce wake-ups (policy.go).
+// estimate of its own overload: it paces background work. The same samples decide how often the event loops
+// poll (policy.go).
 package scheduling
 
 import (
@@ -47,6 +48,7 @@ func (current usage) getDelay() time.Duration {
 // Monitor holds the scheduling delay of the process. The zero value is ready, and is safe for concurrent use.
 type Monitor struct {
 	delay        atomic.Int64
+	pollInterval atomic.Int64
 	requestCount atomic.Int64 // Since the latest sample.
 }
 
@@ -54,46 +56,46 @@ type Monitor struct {
 // while no client makes requests, because nobody is harmed by the wait then.
 func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.delay.Load()) }
 
+// GetPollInterval implements eventloop.Options.GetPollInterval.
+func (monitor *Monitor) GetPollInterval() time.Duration {
+	return time.Duration(monitor.pollInterval.Load())
+}
+
 // CountRequest counts one request of a client.
 func (monitor *Monitor) CountRequest() { monitor.requestCount.Add(1) }
 
-// Run measures, and coalesces wake-ups while that saves CPU time, until ctx ends. It passes each error, such as a
-// shortage of descriptors, to onError, and starts again.
+// Run measures until ctx ends. It passes each error, such as a shortage of descriptors, to onError, and starts again.
 func (monitor *Monitor) Run(ctx context.Context, onError func(error)) {
-	for computeInterval := selectPolicy(); wait.SleepUntilTick(ctx, time.Second); {
+	var policy pollPolicy
+	for wait.SleepUntilTick(ctx, time.Second) {
 		if monitor.requestCount.Load() == 0 {
 			continue
 		}
-		if err := monitor.sampleUntilIdle(ctx, computeInterval); err != nil {
+		if err := monitor.sampleUntilIdle(ctx, &policy); err != nil {
 			onError(err)
 		}
 	}
 }
 
 // sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
-func (monitor *Monitor) sampleUntilIdle(ctx context.Context, computeInterval policy) error {
-	coalescer, err := newCoalescer()
-	if err != nil {
-		return err
-	}
-	defer coalescer.close()
+func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy) error {
+	defer monitor.pollInterval.Store(0)
 	defer monitor.delay.Store(0)
 	previous, err := readUsage()
 	monitor.requestCount.Store(0)
-	for interval := time.Duration(0); err == nil; {
+	for err == nil {
 		startedAt := time.Now()
-		if interval, err = coalescer.run(interval, startedAt.Add(sampleInterval)); err != nil {
-			break
-		}
-		if !wait.Sleep(ctx, sampleInterval-time.Since(startedAt)) || monitor.requestCount.Load() == 0 {
+		if !wait.Sleep(ctx, sampleInterval) || monitor.requestCount.Load() == 0 {
 			break
 		}
 		var current usage
 		current, err = readUsage()
 		growth, requestCount := current.subtract(previous), monitor.requestCount.Swap(0)
 		monitor.delay.Store(int64(monitor.GetDelay()+growth.getDelay()) / 2)
-		previous, interval = current, computeInterval(interval, growth, requestCount, time.Since(startedAt))
+		monitor.pollInterval.Store(int64(policy.computeInterval(growth, requestCount, time.Since(startedAt))))
+		previous = current
 	}
+	policy.endLoad()
 	return err
 }
 

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/platform/config"
-	"github.com/coralreel/coralreel/internal/platform/scheduling"
 )
 
 const (
@@ -80,7 +79,7 @@ func (c *Cluster) startProcess(m *manifest, p *process) error {
 		if err != nil {
 			return err
 		}
-		command.Env = append(command.Env, variable, scheduling.CoalesceVariable+"=1")
+		command.Env = append(command.Env, variable)
 	}
 	start := func() error { return startDetached(command, c.layout.getPIDPath(p), c.layout.getLogPath(p)) }
 	if p.Kind == kindSimulator {

@@ -3,9 +3,10 @@ package httpserver
 import (
 	"errors"
 	"io"
-	"net"
 	"os"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 // maxDiscardDuration lets a client at 1 MB/s finish a refused upload of over three times the default limit.
@@ -27,7 +28,7 @@ func (connection *connection) closeStream() {
 // waitUntilSent keeps the socket open for a client that has paused within the last bytes of a
 // response. The kernel resets a closed socket whose peer accepts nothing for a few minutes.
 func (connection *connection) waitUntilSent() error {
-	tcpConnection, isTCP := connection.accepted.(*net.TCPConn)
+	tcpConnection, isTCP := connection.accepted.(*eventloop.Socket)
 	if !isTCP || connection.server.isShuttingDown.Load() {
 		return nil
 	}

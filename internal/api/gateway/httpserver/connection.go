@@ -11,14 +11,13 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 const (
 	// inputBufferBytes also bounds the header that the fast parser accepts.
 	inputBufferBytes = 4 << 10
-	// idleDeadlineSlack is the fraction of Timeouts.Idle by which the read deadline may be stale.
-	// A busy connection therefore changes its timer every few seconds, not for every request.
-	idleDeadlineSlack = 16
 	// refusalDelay is how long the 503 of a new connection waits for its request. net/http's client discards an earlier response.
 	refusalDelay = 2 * time.Second
 )
@@ -29,25 +28,30 @@ const (
 	stateClosed // by the server, from stateIdle
 )
 
-// connection is one client connection. Only its own goroutine uses it, except for the first group of fields and socket.pages.
+// connection is one client connection. Only its loop or its job uses it (loop.go), except for the first group of
+// fields and socket.pages.
 type connection struct {
-	server       *Server
-	accepted     net.Conn
-	state        atomic.Int32
-	idleSince    atomic.Int64 // nanoseconds after Server.startedAt
-	isRefused    bool
-	stalledEntry stalledEntry
-	handler      handlerState
-	readCtx      context.Context // of each ServeRead, and of each handlerGeneral
-	cancelReads  context.CancelCauseFunc
+	server         *Server
+	accepted       net.Conn
+	state          atomic.Int32
+	idleSince      atomic.Int64 // nanoseconds after Server.startedAt
+	idleDeadline   atomic.Int64 // for the first byte of the next request, in the same unit
+	needsIdleCheck atomic.Bool
+	isRefused      bool
+	stalledEntry   stalledEntry
+	handler        handlerState
+	readCtx        context.Context // of each ServeRead, and of each handlerGeneral
+	cancelReads    context.CancelCauseFunc
 
 	stream         net.Conn // accepted, or the layers above it
 	input          inputReader
 	reader         *bufio.Reader // buffers input
-	idleDeadlineAt time.Time     // when the idle deadline was set; zero if another deadline replaced it
 	hasUnreadInput bool
 	isReadingBody  bool
 	emptyLineBytes int // since the previous request
+
+	isBusy      bool // The loop ignores the socket's events. Only the loop uses this field.
+	headerBytes int  // of request, or 0 unless the fast parser has accepted the current request
 
 	request ReadRequest
 	writer  ResponseWriter
@@ -55,30 +59,72 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn, isRefused bool) *connection {
+	if tcpConnection, isTCP := accepted.(*net.TCPConn); isTCP {
+		accepted = eventloop.NewSocket(tcpConnection)
+	}
 	created := &connection{server: server, accepted: accepted, stream: accepted, isRefused: isRefused}
 	created.stalledEntry.accepted = accepted
 	created.readCtx, created.cancelReads = context.WithCancelCause(server.ctx)
-	created.idleSince.Store(int64(time.Since(server.startedAt)))
+	created.markIdle(server.options.Timeouts.Header)
 	return created
 }
 
-func (connection *connection) run() {
-	defer connection.releaseResources()
-	defer func() {
-		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
-			connection.server.options.Logger.Error("panic in HTTP handler", "cause", cause, "stack", string(debug.Stack()))
+// start runs on a goroutine of its own, because the TLS handshake blocks.
+func (connection *connection) start() {
+	connection.runBlocking(func() {
+		connection.writer.err = connection.open()
+		if connection.writer.err != nil {
+			return
 		}
-	}()
-	if connection.open() != nil {
+		if connection.isRefused {
+			connection.serveAboveLimit()
+		}
+		if connection.socket.connection == nil {
+			connection.serveWithoutLoop()
+		}
+	})
+	if !connection.writer.isClosing {
+		connection.socket.connection.Attach(connection.server.loops, connection, eventloop.SocketClient)
+	}
+}
+
+// serveWithoutLoop serves a connection that has no descriptor.
+func (connection *connection) serveWithoutLoop() {
+	for !connection.writer.isClosing {
+		_ = connection.stream.SetReadDeadline(connection.getIdleDeadline())
+		connection.writer.isClosing = connection.beginRequest() != nil
+		connection.finishRequest()
+	}
+}
+
+// runBlocking runs step, and then ends the connection if it is closing.
+func (connection *connection) runBlocking(step func()) {
+	connection.runHandler(step)
+	if connection.writer.err != nil {
+		connection.writer.isClosing = true
+	}
+	if connection.writer.isClosing {
+		connection.closeStream()
+		connection.releaseResources()
+		connection.server.removeConnection(connection)
+	}
+}
+
+func (connection *connection) runHandler(step func()) {
+	defer connection.recoverHandler()
+	step()
+}
+
+// recoverHandler is deferred, and makes a panic a failure of the connection.
+func (connection *connection) recoverHandler() {
+	cause := recover()
+	if cause == nil {
 		return
 	}
-	if connection.isRefused {
-		connection.serveAboveLimit()
+	connection.writer.err = http.ErrAbortHandler
+	if cause != any(http.ErrAbortHandler) {
+		connection.server.options.Logger.Error("panic in HTTP handler", "cause", cause, "stack", string(debug.Stack()))
 	}
-	for !connection.writer.isClosing {
-		connection.serveRequests()
-	}
-	connection.closeStream()
 }
 
 func (connection *connection) releaseResources() {
@@ -98,10 +144,8 @@ func (connection *connection) open() error {
 	connection.input.beforeRead = connection.extendBodyDeadline
 	connection.reader = bufio.NewReaderSize(&connection.input, inputBufferBytes)
 	_ = connection.accepted.SetReadDeadline(time.Now().Add(options.Timeouts.Header))
-	if tcpConnection, isTCP := connection.accepted.(*net.TCPConn); isTCP {
-		if err := connection.socket.open(tcpConnection, &options.Timeouts); err != nil {
-			return err
-		}
+	if tcpConnection, isTCP := connection.accepted.(*eventloop.Socket); isTCP {
+		connection.socket.open(tcpConnection, &options.Timeouts)
 		connection.input.source, connection.writer.sender = &connection.socket, &connection.socket
 	} else {
 		connection.input.source = connection.accepted
@@ -127,44 +171,55 @@ func (connection *connection) performHandshake() error {
 	return err
 }
 
-// serveRequests answers any number of plain reads and then one other request, or marks the connection as closing.
-func (connection *connection) serveRequests() {
-	if connection.socket.connection == nil {
-		connection.servePlainReads()
-	} else if connection.socket.runReadLoop(connection.servePlainReads) != nil {
-		connection.writer.isClosing = true
+// beginRequest makes the connection active once a request is at the start of its input, and tries the fast parser.
+func (connection *connection) beginRequest() error {
+	buffered, err := connection.waitForInput()
+	if err != nil {
+		return err
 	}
-	if !connection.writer.isClosing {
-		connection.serveGeneralRequest()
-		connection.markIdle()
+	if !connection.state.CompareAndSwap(stateIdle, stateActive) {
+		return net.ErrClosed
 	}
+	connection.headerBytes = parseReadRequest(buffered, &connection.server.options, &connection.request)
+	connection.recordArrival()
+	return nil
 }
 
-// servePlainReads answers the requests that the fast parser accepts. It returns true if the input would
-// block. Otherwise the connection is closing, or is active with another request at the start of its input.
-func (connection *connection) servePlainReads() (wouldBlock bool) {
-	for !connection.writer.isClosing {
-		buffered, err := connection.waitForInput()
-		if errors.Is(err, errWouldBlock) {
-			return true
-		}
-		if err != nil || !connection.state.CompareAndSwap(stateIdle, stateActive) {
-			connection.writer.isClosing = true
-			return false
-		}
-		headerBytes := parseReadRequest(buffered, &connection.server.options, &connection.request)
-		if headerBytes == 0 {
-			return false
-		}
+func (connection *connection) recordArrival() {
+	connection.request.ReceivedAt = time.Now()
+	connection.writer.date = connection.request.ReceivedAt
+}
+
+// finishRequest does what remains of the current request, if there is one. It blocks.
+func (connection *connection) finishRequest() {
+	writer := &connection.writer
+	switch {
+	case writer.err != nil:
+		return
+	case writer.isStalled:
+		writer.isStalled = false
+		_ = writer.WaitWritable() // sets writer.err
+		writer.flush()
+	case writer.isClosing || len(writer.text) > 0:
+		writer.flush()
+	case connection.headerBytes > 0:
 		connection.serveRead()
-		_, _ = connection.reader.Discard(headerBytes)
-		connection.markIdle()
+	default:
+		connection.serveGeneralRequest()
 	}
-	return false
+	connection.endRequest()
+}
+
+func (connection *connection) endRequest() {
+	_, _ = connection.reader.Discard(connection.headerBytes)
+	connection.headerBytes = 0
+	if !connection.writer.isClosing {
+		connection.markIdle(connection.server.options.Timeouts.Idle)
+	}
 }
 
 // waitForInput returns the buffered input, after any empty lines that precede a request. Those are
-// limited to MaxHeaderBytes, because runReadLoop sees a deadline or a Close only once its input is drained.
+// limited to MaxHeaderBytes, because a client could otherwise occupy a loop with them.
 func (connection *connection) waitForInput() ([]byte, error) {
 	for ; connection.emptyLineBytes <= MaxHeaderBytes; connection.emptyLineBytes++ {
 		first, err := connection.reader.Peek(1)
@@ -184,8 +239,6 @@ func (connection *connection) waitForInput() ([]byte, error) {
 // serveRead answers connection.request. After a failure, the bytes already written are still sent.
 func (connection *connection) serveRead() {
 	server, writer := connection.server, &connection.writer
-	connection.request.ReceivedAt = time.Now()
-	writer.date = connection.request.ReceivedAt
 	connection.handler.setKind(handlerRead)
 	if err := server.options.ServeRead(connection.readCtx, &connection.request, writer); err != nil {
 		writer.isClosing = true
@@ -194,17 +247,15 @@ func (connection *connection) serveRead() {
 	connection.handler.setKind(handlerUnwatched)
 }
 
-func (connection *connection) markIdle() {
-	if connection.writer.isClosing {
-		return
-	}
-	timeout, startedAt := connection.server.options.Timeouts.Idle, connection.server.startedAt
-	uptime := time.Since(startedAt) // Unlike time.Now, it reads only the monotonic clock.
+func (connection *connection) getIdleDeadline() time.Time {
+	return connection.server.startedAt.Add(time.Duration(connection.idleDeadline.Load()))
+}
+
+// markIdle starts the timeout for the next request.
+func (connection *connection) markIdle(timeout time.Duration) {
+	uptime := time.Since(connection.server.startedAt) // Unlike time.Now, it reads only the monotonic clock.
 	connection.idleSince.Store(int64(uptime))
-	if now := startedAt.Add(uptime); connection.idleDeadlineAt.IsZero() || now.Sub(connection.idleDeadlineAt) > timeout/idleDeadlineSlack {
-		connection.idleDeadlineAt = now
-		_ = connection.stream.SetReadDeadline(connection.idleDeadlineAt.Add(timeout))
-	}
+	connection.idleDeadline.Store(int64(uptime + timeout))
 	connection.state.Store(stateIdle)
 }
 

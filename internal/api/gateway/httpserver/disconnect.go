@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -89,7 +90,7 @@ func (connection *connection) probeClientLocked() {
 
 // hasPollEvent reports whether the socket has event or an error.
 func hasPollEvent(connection net.Conn, event int16) (hasEvent bool) {
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+	if tcpConnection, isTCP := connection.(*eventloop.Socket); isTCP {
 		controlSocket(tcpConnection, func(descriptor uintptr) {
 			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: event}}, 0) // The next scan repeats a failed call.
 			hasEvent = readyCount > 0

@@ -35,6 +35,7 @@ func (connection *connection) serveGeneralRequest() {
 	body.needsContinue = !body.isComplete && !writer.isHTTP10 && request.Header.Get("Expect") != ""
 	if read, isRead := convertReadRequest(request, &connection.server.options); isRead {
 		connection.request = read
+		connection.recordArrival()
 		body.checkComplete()
 		connection.serveRead()
 	} else {
@@ -66,7 +67,6 @@ func (connection *connection) serveGeneralRequest() {
 // readGeneralRequest returns a request, or the status and the detail of its refusal.
 func (connection *connection) readGeneralRequest() (*http.Request, int, string) {
 	timeout := connection.server.options.Timeouts.Header
-	connection.idleDeadlineAt = time.Time{}
 	_ = connection.stream.SetReadDeadline(time.Now().Add(timeout))
 	input := &connection.input
 	buffered, _ := connection.reader.Peek(connection.reader.Buffered()) // Buffered bytes need no I/O.

@@ -21,7 +21,7 @@ type ReadRequest struct {
 	RequestID     string
 	TraceParent   string
 	ReceivedAt    time.Time
-	// QueueTime is for how long the request has waited for the process before ReceivedAt, or 0 if that is unknown.
+	// QueueTime is how long the request waited for its event loop before ReceivedAt.
 	QueueTime time.Duration
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 const (
@@ -18,13 +20,18 @@ const (
 )
 
 // controlSocket can fail only on a closed connection, which the next read or write reports.
-func controlSocket(connection *net.TCPConn, control func(descriptor uintptr)) {
-	if rawConnection, err := connection.SyscallConn(); err == nil {
-		_ = rawConnection.Control(control)
-	}
+func controlSocket(connection *eventloop.Socket, control func(descriptor uintptr)) {
+	_ = connection.Control(control)
 }
 
-func setUnsentLimit(connection *net.TCPConn, limitBytes int) {
+// discardUnsentAtClose makes Close send a reset, which frees the send buffer at once.
+func discardUnsentAtClose(connection *eventloop.Socket) {
+	controlSocket(connection, func(descriptor uintptr) {
+		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+}
+
+func setUnsentLimit(connection *eventloop.Socket, limitBytes int) {
 	controlSocket(connection, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
 	})
@@ -39,7 +46,7 @@ func (socket *tcpSocket) setCork(isCorked bool) {
 	if socket.isCorked = isCorked; isCorked {
 		value = 1
 	}
-	_ = socket.rawConnection.Control(func(descriptor uintptr) {
+	controlSocket(socket.connection, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
 	})
 }
@@ -58,14 +65,8 @@ func (socket *tcpSocket) waitWritable() error {
 }
 
 // pollWritable blocks, for at most timeout, until the unsent bytes are below their limit.
-func pollWritable(connection *net.TCPConn, timeout time.Duration) error {
-	rawConnection, err := connection.SyscallConn()
-	if err != nil {
-		return err
-	}
-	_ = connection.SetWriteDeadline(time.Now().Add(timeout))
-	defer func() { _ = connection.SetWriteDeadline(time.Time{}) }()
-	return rawConnection.Write(isWritable)
+func pollWritable(connection *eventloop.Socket, timeout time.Duration) error {
+	return connection.RawWrite(timeout, isWritable)
 }
 
 // isWritable is also true after an error, which the next send reports if it matters.
@@ -76,7 +77,7 @@ func isWritable(descriptor uintptr) bool {
 
 // getQueuedBytes returns the unacknowledged bytes in the send buffer, or 0 unless connection is an open TCP connection.
 func getQueuedBytes(connection net.Conn) (queuedBytes int) {
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
+	if tcpConnection, isTCP := connection.(*eventloop.Socket); isTCP {
 		controlSocket(tcpConnection, func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
 	}
 	return queuedBytes

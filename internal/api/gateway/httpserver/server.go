@@ -30,6 +30,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/congestion"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
@@ -52,7 +53,8 @@ type Timeouts struct {
 	Stall    time.Duration // until WriteChunk returns ErrStalled; default 200 ms
 }
 
-// Options configure a Server. Only Timeouts, CommonHeader, IsHotRead and TLSConfig may be zero.
+// Options configure a Server. Only Timeouts, CommonHeader, IsHotRead, TLSConfig, Loops and ServeReadOnLoop may
+// be zero.
 type Options struct {
 	// ReadPrefix is the path prefix, ending in a slash, of the requests that go to ServeRead.
 	ReadPrefix string
@@ -64,6 +66,10 @@ type Options struct {
 	// ServeRead writes one response with its Content-Length. An error closes the connection.
 	// Its context also ends if the client leaves while it waits.
 	ServeRead func(ctx context.Context, request *ReadRequest, writer *ResponseWriter) error
+	// ServeReadOnLoop sees a read first, and must not block.
+	ServeReadOnLoop func(loop *eventloop.Loop, request *ReadRequest, writer *ResponseWriter) ReadOutcome
+	// Loops need sockets, and must outlive Shutdown. By default the Server has one loop of its own.
+	Loops *eventloop.Group
 	// Handler serves all other requests. Its response is buffered, and it must not read the request
 	// body after it returns. The contexts of both handlers end when Shutdown aborts them.
 	Handler http.Handler
@@ -81,18 +87,19 @@ type Options struct {
 
 // Server serves HTTP/1.1 and HTTP/1.0.
 type Server struct {
-	options        Options
-	startedAt      time.Time
-	ctx            context.Context
-	abort          context.CancelFunc
-	commonFields   atomic.Pointer[commonFields]
-	isShuttingDown atomic.Bool // set under mutex
-	goroutines     sync.WaitGroup
-	stalled        stalledList
-	buffers        buffer.Pool
-	batchBudget    *semaphore.Weighted // of batchBudgetBytes
-	startScans     sync.Once
-	slowReadSeenAt atomic.Pointer[time.Time]
+	options         Options
+	startedAt       time.Time
+	ctx             context.Context
+	abort           context.CancelFunc
+	commonFields    atomic.Pointer[commonFields]
+	isShuttingDown  atomic.Bool      // set under mutex
+	loops           *eventloop.Group // set under mutex by the first Serve
+	openConnections sync.WaitGroup
+	stalled         stalledList
+	buffers         buffer.Pool
+	batchBudget     *semaphore.Weighted // of batchBudgetBytes
+	startScans      sync.Once
+	slowReadSeenAt  atomic.Pointer[time.Time]
 
 	mutex        sync.Mutex
 	listeners    []net.Listener
@@ -124,8 +131,8 @@ func New(options Options) *Server {
 // Serve accepts connections until Shutdown, which closes listener, and then returns nil.
 func (server *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
-	if !server.addListener(listener) {
-		return nil
+	if isAdded, err := server.addListener(listener); !isAdded {
+		return err
 	}
 	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, scanInterval, server.scanConnections) })
 	listener = congestion.WrapListener(listener)
@@ -155,6 +162,7 @@ func (server *Server) scanConnections() {
 	server.mutex.Unlock()
 	for _, open := range connections {
 		open.scanHandler()
+		open.scanIdleDeadline()
 		open.socket.pages.releaseAcknowledged(open.accepted)
 	}
 }
@@ -165,11 +173,18 @@ func isTemporary(err error) bool {
 	return errors.As(err, &classified) && classified.Temporary()
 }
 
-func (server *Server) addListener(listener net.Listener) bool {
+func (server *Server) addListener(listener net.Listener) (isAdded bool, err error) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	server.listeners = append(server.listeners, listener)
-	return !server.isShuttingDown.Load()
+	if server.isShuttingDown.Load() {
+		return false, nil
+	}
+	server.loops = cmp.Or(server.loops, server.options.Loops)
+	if server.loops == nil {
+		server.loops, err = eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1, HasSockets: true})
+	}
+	return err == nil, err
 }
 
 func (server *Server) startConnection(accepted net.Conn) {
@@ -186,13 +201,12 @@ func (server *Server) startConnection(accepted net.Conn) {
 	if isRefused {
 		server.refusedCount++
 	}
-	server.goroutines.Go(func() {
-		defer server.removeConnection(started)
-		started.run()
-	})
+	server.openConnections.Add(1)
+	go started.start()
 }
 
 func (server *Server) removeConnection(removed *connection) {
+	defer server.openConnections.Done()
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	delete(server.connections, removed)
@@ -224,9 +238,12 @@ func (server *Server) GetStalledCount() int {
 func (server *Server) Shutdown(ctx context.Context) error {
 	server.closeListeners()
 	defer server.abort()
+	if server.loops != nil && server.options.Loops == nil {
+		defer server.loops.Close()
+	}
 	finished := make(chan struct{})
 	go func() {
-		server.goroutines.Wait()
+		server.openConnections.Wait()
 		close(finished)
 	}()
 	ticker := time.NewTicker(shutdownInterval)

@@ -2,16 +2,14 @@ package httpserver
 
 import (
 	"errors"
-	"net"
 	"os"
-	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/congestion"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
@@ -21,15 +19,15 @@ const maxRawCallCount = 8
 // tcpSocket is the input and the sender of a TCP connection. It makes its own non-blocking
 // system calls, and uses the runtime's poller only to wait.
 type tcpSocket struct {
-	connection        *net.TCPConn
-	rawConnection     syscall.RawConn
+	connection        *eventloop.Socket
+	isOnLoop          bool // Reads and sends must not wait.
 	timeouts          *Timeouts
 	rawCallCount      int   // since the goroutine last parked
 	bytesSinceStall   int64 // sent since the last stall
 	canCork, isCorked bool
 	pages             sharedPages
 
-	// The callbacks of rawConnection are bound once, and their state is here, to avoid allocations.
+	// The callbacks of RawRead and RawWrite are bound once, and their state is here, to avoid allocations.
 	readHandler, writeHandler func(descriptor uintptr) bool
 	reception                 reception
 	transfer                  transfer
@@ -43,28 +41,27 @@ type transfer struct {
 	isFile         bool // data is also at fileOffset of fileDescriptor
 	fileDescriptor int
 	fileOffset     int64
-	hasDeadline    bool
 	errno          unix.Errno
 }
 
-func (socket *tcpSocket) open(connection *net.TCPConn, timeouts *Timeouts) (err error) {
-	if socket.rawConnection, err = connection.SyscallConn(); err != nil {
-		return err
-	}
+func (socket *tcpSocket) open(connection *eventloop.Socket, timeouts *Timeouts) {
 	socket.connection, socket.timeouts = connection, timeouts
-	socket.canCork = !congestion.IsPaced(socket.rawConnection) // With pacing, TCP_CORK costs more than it saves.
+	socket.canCork = !congestion.IsPaced(connection) // With pacing, TCP_CORK costs more than it saves.
 	socket.readHandler, socket.writeHandler = socket.continueReception, socket.continueTransfer
 	socket.message.Iov = &socket.vectors[0]
 	socket.message.SetIovlen(len(socket.vectors))
 	setUnsentLimit(connection, initialUnsentBytes)
-	return socket.prepareReception()
 }
 
 // countRawCall precedes each raw system call. Unlike an ordinary call, a raw one does not wake the
 // runtime's monitor thread, which saves a third of the CPU of a moderately busy process. That thread
 // also preempts goroutines, so a goroutine that keeps running wakes it with an ordinary call.
 func (socket *tcpSocket) countRawCall() {
-	if socket.rawCallCount++; socket.rawCallCount > maxRawCallCount {
+	if socket.isOnLoop {
+		return // A loop yields by itself.
+	}
+	socket.rawCallCount++
+	if socket.rawCallCount > maxRawCallCount {
 		socket.rawCallCount = 0
 		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
 	}
@@ -81,14 +78,10 @@ func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (t
 	if pending.isFile {
 		reservation, pending.isFile = chunk.TryReservePages()
 	}
-	err = socket.rawConnection.Write(socket.writeHandler)
-	if pending.hasDeadline {
-		_ = socket.connection.SetWriteDeadline(time.Time{})
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = ErrStalled
-		}
-	}
-	if pending.errno != 0 {
+	err = socket.connection.RawWrite(socket.timeouts.Stall, socket.writeHandler)
+	if pending.errno == unix.EAGAIN || errors.Is(err, os.ErrDeadlineExceeded) {
+		err = ErrStalled
+	} else if pending.errno != 0 {
 		err = pending.errno
 	}
 	textBytes, chunkBytes = len(text)-len(pending.text), end-start-len(pending.data)
@@ -100,7 +93,7 @@ func (socket *tcpSocket) send(text []byte, chunk cache.Chunk, start, end int) (t
 	return textBytes, chunkBytes, err
 }
 
-// continueTransfer returns false if the send buffer is full. Only then does a send need a timer.
+// continueTransfer returns false if the send buffer is full. On a loop it sets errno instead.
 func (socket *tcpSocket) continueTransfer(descriptor uintptr) bool {
 	pending := &socket.transfer
 	for len(pending.text)+len(pending.data) > 0 && pending.errno == 0 {
@@ -110,9 +103,9 @@ func (socket *tcpSocket) continueTransfer(descriptor uintptr) bool {
 			pending.text, pending.data = pending.text[textBytes:], pending.data[byteCount-textBytes:]
 		case unix.EINTR: // sendfile checks for signals between pages.
 		case unix.EAGAIN:
-			if !pending.hasDeadline {
-				pending.hasDeadline = true
-				_ = socket.connection.SetWriteDeadline(time.Now().Add(socket.timeouts.Stall))
+			if socket.isOnLoop {
+				pending.errno = errno
+				return true
 			}
 			socket.rawCallCount = 0
 			return false

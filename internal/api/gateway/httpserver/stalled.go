@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"sync"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
 // maxStalledBytes bounds the kernel memory that the send buffers of a stalledList hold together.
@@ -66,10 +68,10 @@ func (stalled *stalledList) evictOldestLocked() bool {
 	}
 	oldest := stalled.entries.Front().Value.(*stalledEntry)
 	stalled.removeEntryLocked(oldest)
-	if tcpConnection, isTCP := oldest.accepted.(*net.TCPConn); isTCP {
-		_ = tcpConnection.SetLinger(0) // frees the send buffer at once
+	if tcpConnection, isTCP := oldest.accepted.(*eventloop.Socket); isTCP {
+		discardUnsentAtClose(tcpConnection)
 	}
-	// Close waits until the connection's goroutine has left runReadLoop, for which that needs the mutex.
+	// Close waits for the system calls of the connection's job.
 	go oldest.accepted.Close()
 	return true
 }

@@ -28,7 +28,7 @@ type sender interface {
 	waitWritable() error
 }
 
-// blockingSender is the sender of a connection that is not a *net.TCPConn. It never reports a stall.
+// blockingSender is the sender of a connection that is not a TCP connection. It never reports a stall.
 type blockingSender struct {
 	stream  net.Conn
 	timeout time.Duration
@@ -52,6 +52,7 @@ type ResponseWriter struct {
 	date         time.Time
 	isHTTP10     bool
 	hasSentChunk bool  // in this response
+	isStalled    bool  // a WriteChunk on a loop has left bytes unsent
 	isClosing    bool  // this response is the last one
 	err          error // the failure of the connection
 }
@@ -117,10 +118,10 @@ func (writer *ResponseWriter) EndHeader() {
 func (writer *ResponseWriter) WriteText(text []byte) { writer.text = append(writer.text, text...) }
 
 // WriteChunk sends chunk.Data[start:end] and returns the number of those bytes that it sent.
-// It keeps no reference to chunk.
+// It keeps no reference to chunk. On a loop it copies what the client does not accept at once, instead of ErrStalled.
 func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int, error) {
 	writer.connection.socket.setCork(writer.hasSentChunk) // The first chunk starts the player, so none of it waits.
-	writer.hasSentChunk = end > start
+	writer.hasSentChunk = end > start && !writer.connection.socket.isOnLoop // A loop sends no further chunk.
 	state := &writer.connection.handler
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -130,6 +131,11 @@ func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int
 	writer.text = writer.text[:copy(writer.text, unsent[textBytes:])]
 	if err != nil && !errors.Is(err, ErrStalled) {
 		writer.err = err
+	}
+	if writer.connection.socket.isOnLoop && errors.Is(err, ErrStalled) {
+		writer.isStalled = true
+		writer.WriteText(chunk.Data[start+chunkBytes : end])
+		return end - start, nil
 	}
 	return chunkBytes, err
 }
