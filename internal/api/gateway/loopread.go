@@ -4,12 +4,14 @@ import (
 	"context"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
-// serveReadOnLoop answers a GET of one short range of one cached chunk, for which nothing can block.
+// serveReadOnLoop answers a GET of one short range of a cached chunk, or of a video's first chunk.
 func (server *Server) serveReadOnLoop(
-	_ *eventloop.Loop, request *httpserver.ReadRequest, writer *httpserver.ResponseWriter,
+	loop *eventloop.Loop, request *httpserver.ReadRequest, writer *httpserver.ResponseWriter,
 ) httpserver.ReadOutcome {
 	read := videoRead{server: server, request: request, writer: writer}
 	if request.IsHealthCheck || request.IsHead || read.authenticateName() != nil {
@@ -26,9 +28,31 @@ func (server *Server) serveReadOnLoop(
 		return httpserver.ReadDeclined
 	}
 	chunk, isCached := server.options.Backend.GetCachedChunk(read.id, index)
-	if !isCached {
+	if isCached {
+		_ = read.sendBody(context.Background(), status, ranges, chunk, nil) // The writer keeps its error.
+		return httpserver.ReadAnswered
+	}
+	if index > 0 || server.options.StartRead == nil {
 		return httpserver.ReadDeclined
 	}
-	_ = read.sendBody(context.Background(), status, ranges, chunk, nil) // The writer keeps its error.
-	return httpserver.ReadAnswered
+	server.options.StartRead(loop, read.id, &suspendedRead{videoRead: read, status: status, part: ranges[0]})
+	return httpserver.ReadSuspended
+}
+
+// suspendedRead is a cache miss that waits without a goroutine.
+type suspendedRead struct {
+	videoRead
+	status int
+	part   byteRange
+	traced tracedContext
+}
+
+// HandleChunk implements read.ChunkReceiver.
+func (read *suspendedRead) HandleChunk(loop *eventloop.Loop, chunk cache.Chunk, trace *readtrace.Trace, err error) {
+	read.hasMissed = true
+	read.traced = tracedContext{Context: context.Background(), trace: *trace}
+	read.timing.traced = &read.traced
+	read.writer.ResumeRead(loop, func() {
+		_ = read.sendBody(&read.traced, read.status, []byteRange{read.part}, chunk, err) // The writer keeps its error.
+	})
 }

@@ -11,6 +11,11 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/api/gateway/httpserver"
+	"github.com/coralreel/coralreel/internal/core/readtrace"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/read"
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -53,6 +58,32 @@ func TestIdleViewersHaveNoGoroutine(t *testing.T) {
 		})
 		if actualCount := fixture.server.connections.GetConnectionCount(); actualCount != viewerCount {
 			t.Errorf("actualCount=%d viewerCount=%d", actualCount, viewerCount)
+		}
+	})
+}
+
+func TestMissOnALoopSendsItsRangeOrItsError(t *testing.T) {
+	startRead := func(loop *eventloop.Loop, id videoid.ID, receiver read.ChunkReceiver) {
+		loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) {
+			trace := &readtrace.Trace{Source: readtrace.SourceRebuild}
+			if id.GetSizeBytes() == 10 {
+				receiver.HandleChunk(loop, cache.Chunk{Data: []byte("0123456789")}, trace, nil)
+			} else {
+				receiver.HandleChunk(loop, cache.Chunk{}, trace, videoid.ErrDeleted)
+			}
+		}))
+	}
+	runWithAndWithoutTLS(t, Options{StartRead: startRead}, func(t *testing.T, fixture *fixture) {
+		path, _ := fixture.addVideo(10)
+		deletedPath, _ := fixture.addVideo(11)
+		for range 2 {
+			actual := fixture.sendRequest("GET", path, nil, "Range: bytes=2-4", "X-Request-Id: a")
+			expectStatus(t, actual, http.StatusPartialContent, "Content-Range: bytes 2-4/10")
+			expectTiming(t, actual, "rebuild")
+			if string(actual.body) != "234" {
+				t.Errorf("body=%q", actual.body)
+			}
+			expectProblem(t, fixture.sendRequest("GET", deletedPath, nil), http.StatusGone, "deleted")
 		}
 	})
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
@@ -66,6 +67,8 @@ type Options struct {
 	CheckRegions func(ctx context.Context) error
 	// AccessLog may be nil.
 	AccessLog *accesslog.Log
+	// StartRead is read.Reader.StartRead. If it is nil, every miss uses Backend.OpenStream.
+	StartRead func(loop *eventloop.Loop, id videoid.ID, receiver read.ChunkReceiver)
 	// Loops are as in httpserver.Options.
 	Loops          *eventloop.Group
 	MaxUploadBytes int64 // default 256 MiB

@@ -200,8 +200,7 @@ func (connection *connection) finishRequest() {
 		writer.isStalled = false
 		_ = writer.WaitWritable() // sets writer.err
 		writer.flush()
-	case writer.isClosing || len(writer.text) > 0:
-		writer.flush()
+	case writer.isClosing:
 	case connection.headerBytes > 0:
 		connection.serveRead()
 	default:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 // Between requests a TCP connection has no goroutine: an event loop watches it. The loop parses each request, and offers
@@ -68,9 +69,13 @@ func (connection *connection) serveOnLoop(loop *eventloop.Loop) ReadOutcome {
 
 // applyOutcome reports whether the connection is ready for its next request.
 func (connection *connection) applyOutcome(loop *eventloop.Loop, outcome ReadOutcome) (isReady bool) {
-	switch writer := &connection.writer; {
+	writer := &connection.writer
+	if len(writer.text) > 0 && !writer.isStalled && writer.err == nil {
+		_, _ = writer.WriteChunk(cache.Chunk{}, 0, 0) // sets writer.err
+	}
+	switch {
 	case outcome == ReadSuspended:
-	case outcome == ReadDeclined || writer.isStalled || len(writer.text) > 0 || writer.isClosing || writer.err != nil:
+	case outcome == ReadDeclined || writer.isStalled || writer.isClosing || writer.err != nil:
 		connection.socket.isOnLoop = false
 		loop.StartJob(connection, eventloop.JobLong)
 	default:

@@ -120,7 +120,7 @@ func (writer *ResponseWriter) WriteText(text []byte) { writer.text = append(writ
 // WriteChunk sends chunk.Data[start:end] and returns the number of those bytes that it sent.
 // It keeps no reference to chunk. On a loop it copies what the client does not accept at once, instead of ErrStalled.
 func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int, error) {
-	writer.connection.socket.setCork(writer.hasSentChunk) // The first chunk starts the player, so none of it waits.
+	writer.connection.socket.setCork(writer.hasSentChunk)                   // The first chunk starts the player, so none of it waits.
 	writer.hasSentChunk = end > start && !writer.connection.socket.isOnLoop // A loop sends no further chunk.
 	state := &writer.connection.handler
 	state.mutex.Lock()
