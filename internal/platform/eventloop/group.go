@@ -40,7 +40,14 @@ type Group struct {
 func NewGroup(options Options) (*Group, error) {
 	group := &Group{options: options, origin: time.Now()}
 	group.shortJobs = jobQueue{workers: &group.workers}
-	group.byteJobs = jobQueue{workers: &group.workers, isBoundByProcessors: options.HasSockets}
+	group.byteJobs = jobQueue{workers: &group.workers}
+	if options.HasSockets {
+		group.byteJobs.yielder = &yielder{}
+		if err := group.byteJobs.yielder.open(); err != nil {
+			group.Close()
+			return nil, fmt.Errorf("create event loops: %w", err)
+		}
+	}
 	for index := range max(options.MaxLoopCount, 1) {
 		loop := &Loop{group: group, index: index}
 		loop.jobs.initializeHeads()
@@ -84,6 +91,9 @@ func (group *Group) Close() {
 	}
 	group.goroutines.Wait()
 	group.workers.Close()
+	if group.byteJobs.yielder != nil {
+		_ = group.byteJobs.yielder.event.Close() // It holds no data.
+	}
 	for _, loop := range group.loops {
 		loop.parker.close()
 	}

@@ -3,6 +3,8 @@ package eventloop
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
@@ -115,8 +117,10 @@ func (running *runningJob) RunOnLoop(loop *Loop) {
 // jobQueue lets one worker run a turn's jobs in a row, on a warm stack. While jobs wait, one more worker is always
 // starting, so a job that blocks delays no other, and free processors take their share.
 type jobQueue struct {
-	workers             *workers.Pool
-	isBoundByProcessors bool
+	workers *workers.Pool
+	// yielder, if set, limits the workers to GOMAXPROCS. When that many run, one yields after each yieldInterval.
+	yielder       *yielder
+	unyieldedTime atomic.Int64 // of the jobs since the latest yield
 
 	mutex       sync.Mutex
 	jobs        queue[*runningJob]
@@ -131,8 +135,12 @@ func (queue *jobQueue) addJob(running *runningJob) {
 	queue.startWorkerLocked()
 }
 
+func (queue *jobQueue) isFullLocked() bool {
+	return queue.yielder != nil && queue.workerCount >= runtime.GOMAXPROCS(0)
+}
+
 func (queue *jobQueue) startWorkerLocked() {
-	if queue.isStarting || queue.jobs.isEmpty() || queue.isBoundByProcessors && queue.workerCount >= runtime.GOMAXPROCS(0) {
+	if queue.isStarting || queue.jobs.isEmpty() || queue.isFullLocked() {
 		return
 	}
 	queue.isStarting = true
@@ -146,10 +154,25 @@ func (queue *jobQueue) runJobs() {
 	for !queue.jobs.isEmpty() {
 		running := queue.jobs.popFirst()
 		queue.startWorkerLocked()
+		isFull := queue.isFullLocked()
 		queue.mutex.Unlock()
-		running.runOffLoop()
+		if isFull {
+			queue.runAndYield(running)
+		} else {
+			running.runOffLoop()
+		}
 		queue.mutex.Lock()
 	}
 	queue.workerCount--
 	queue.mutex.Unlock()
+}
+
+func (queue *jobQueue) runAndYield(running *runningJob) {
+	startedAt := time.Now()
+	running.runOffLoop()
+	if queue.unyieldedTime.Add(int64(time.Since(startedAt))) >= int64(yieldInterval) {
+		queue.unyieldedTime.Store(0)
+		queue.yielder.waitForRuntimePoll()
+		runtime.Gosched()
+	}
 }

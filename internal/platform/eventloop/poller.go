@@ -36,11 +36,10 @@ type poller struct {
 	isGateOpen    bool
 	gateDeadline  Instant // negative if unpark may have replaced it
 	busyParkCount int
-	yieldEvent    runtimeFile
+	onGate        func(descriptor uintptr) (isDone bool) // checkGate, bound once
+	isWaiting     bool                                   // onGate has returned false in this park
 
-	// The callbacks of RawConn.Read are bound once, to avoid allocations.
-	onGate, onYield func(descriptor uintptr) (isDone bool)
-	isWaiting       bool // the current callback has returned false
+	yielder yielder
 
 	mutex   sync.Mutex
 	sockets []*Socket // by descriptor
@@ -77,9 +76,7 @@ func newPoller(loop *Loop) (*poller, error) {
 	}
 	created := &poller{loop: loop, descriptor: descriptor, gateDeadline: never}
 	created.onGate = created.checkGate
-	created.onYield = created.signalYieldEvent
-	err = errors.Join(created.gate.open(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
-		created.yieldEvent.open(unix.Eventfd(0, unix.EFD_CLOEXEC)))
+	err = errors.Join(created.gate.open(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), created.yielder.open())
 	if err == nil {
 		err = unix.EpollCtl(created.gate.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{})
 	}
@@ -94,7 +91,7 @@ func newPoller(loop *Loop) (*poller, error) {
 func (poller *poller) close() {
 	poller.mutex.Lock()
 	defer poller.mutex.Unlock()
-	_ = errors.Join(poller.gate.Close(), poller.yieldEvent.Close(), unix.Close(poller.descriptor))
+	_ = errors.Join(poller.gate.Close(), poller.yielder.event.Close(), unix.Close(poller.descriptor))
 	poller.descriptor = -1
 }
 
@@ -220,22 +217,4 @@ func (poller *poller) checkGate(uintptr) (hasEvents bool) {
 
 func (poller *poller) unpark() {
 	_ = poller.gate.SetReadDeadline(time.Unix(1, 0)) // It fails only after close.
-}
-
-// waitForRuntimePoll returns after the scheduler has polled the network, which it does only when it has nothing to run.
-// runtime.Gosched alone would starve the goroutines that wait for a socket.
-func (poller *poller) waitForRuntimePoll() {
-	poller.isWaiting = false
-	_ = poller.yieldEvent.raw.Read(poller.onYield) // The event outlives the loop, and has no deadline.
-}
-
-// signalYieldEvent never reads the event: the runtime's poller is edge-triggered, and the counter has 64 bits.
-func (poller *poller) signalYieldEvent(descriptor uintptr) (isDone bool) {
-	if poller.isWaiting {
-		return true
-	}
-	poller.isWaiting = true
-	increment := uint64(1)
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
-	return errno != 0
 }

@@ -16,9 +16,6 @@ const (
 )
 
 const (
-	// yieldInterval is the longest that a busy loop keeps the goroutines of the runtime's poller waiting.
-	yieldInterval = time.Millisecond
-
 	futexWaitPrivate = 128
 	futexWakePrivate = 129
 )
@@ -69,8 +66,7 @@ func (loop *Loop) waitForTurn() {
 		return
 	}
 	interval := loop.getPollInterval()
-	isBusy := !loop.poller.hasWaited || loop.jobs.getOldest(JobBytes) != nil
-	if interval == 0 && isBusy && loop.now-loop.yieldedAt >= yieldInterval {
+	if interval == 0 && !loop.poller.hasWaited && loop.now-loop.yieldedAt >= yieldInterval {
 		loop.yieldProcessor()
 	}
 	switch {
@@ -129,7 +125,7 @@ func (loop *Loop) sleepUntil(deadline Instant) {
 // yieldProcessor lets every other goroutine run, unless a processor is left for them.
 func (loop *Loop) yieldProcessor() {
 	if int(loop.group.activeCount.Load()) >= runtime.GOMAXPROCS(0) {
-		loop.poller.waitForRuntimePoll()
+		loop.poller.yielder.waitForRuntimePoll()
 		runtime.Gosched()
 		loop.readClock()
 	}
