@@ -21,7 +21,8 @@ The map's layout did not change. A new group always listed all its slots, so the
 - **Only upward.** Lowering the width would free no machine, because the wide groups remain.
 - **A batch of fragments has one profile.** It now describes the first fragment, and the others follow from their groups. Each payload's length is still checked against its group's code.
 - **The storage ratio in `status`** divided fragment bytes by one code's ratio, and so also counted start shards as video. The store has no byte counts per group.
-  Each node now samples about 4,096 index entries whenever its number of fragments has changed by 2%. For 10 s after a start it assumes the upload width:
+  Each node now samples about 1,024 index entries whenever its number of fragments has changed by 5%. With 4,096 and 2%, that took 0.94% of the CPU in a profile of the small mix; the new share was not measured.
+  For 10 s after a start it assumes the upload width:
   after 11 of 27 nodes were refilled, the cluster below showed 1.97 instead of 2.02, probably for that reason.
 
 ## Measured

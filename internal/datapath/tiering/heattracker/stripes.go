@@ -17,9 +17,9 @@ import (
 const (
 	sampleInterval = 10 * time.Second
 	// sampledEntryCount is the size of the sample, over all groups of the node.
-	sampledEntryCount = 4096
+	sampledEntryCount = 1024
 	// maxFragmentCountDrift is the relative change of the number of fragments that calls for a new sample.
-	maxFragmentCountDrift = 0.02
+	maxFragmentCountDrift = 0.05
 )
 
 type stripeSample struct {
