@@ -95,6 +95,7 @@ type Served[Request, Response any] struct {
 	responder  rpc.Responder
 	loop       *eventloop.Loop
 	cancelTask eventloop.Task
+	jobKind    eventloop.JobKind
 	// response and err are the results of the job of RunHandler.
 	response *Response
 	err      error
@@ -121,8 +122,12 @@ func (served *Served[Request, Response]) runCancelTask(loop *eventloop.Loop) {
 }
 
 // RunHandler runs the function that Handle has registered for the method as a job, and sends its result.
+//
+// The responses of short jobs share the writes of a turn. Any other job sends its own, which saves two hand-offs, and
+// encrypts a large payload on the core that has just read it.
 func (served *Served[Request, Response]) RunHandler(loop *eventloop.Loop, kind eventloop.JobKind) {
 	served.cancelTask = nil
+	served.jobKind = kind
 	loop.StartJob((*handlerJob[Request, Response])(served), kind)
 }
 
@@ -131,8 +136,13 @@ type handlerJob[Request, Response any] Served[Request, Response]
 func (job *handlerJob[Request, Response]) RunOffLoop() {
 	network := job.handler.network
 	job.response, job.err = getFunction(network, job.handler.method)(network.ctx, job.Origin, &job.Request)
+	if job.jobKind != eventloop.JobShort {
+		job.responder.SendResponse(nil, job.response, job.err)
+	}
 }
 
 func (job *handlerJob[Request, Response]) RunOnLoop(loop *eventloop.Loop) {
-	job.responder.SendResponse(loop, job.response, job.err)
+	if job.jobKind == eventloop.JobShort {
+		job.responder.SendResponse(loop, job.response, job.err)
+	}
 }

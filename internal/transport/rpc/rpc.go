@@ -138,8 +138,8 @@ type Handler func(ctx context.Context, request Incoming) ([]byte, error)
 
 // Responder ends a request that a Dispatcher has taken.
 type Responder interface {
-	// SendResponse must be called once, on loop, also after a cancellation. Unless err is set, it takes over message,
-	// which EncodeMessage must accept, and the references of its payloads.
+	// SendResponse must be called once, also after a cancellation. loop is the caller's, or nil on a worker. Unless err
+	// is set, it takes over message, which EncodeMessage must accept, and the references of its payloads.
 	SendResponse(loop *eventloop.Loop, message any, err error)
 }
 
