@@ -3,6 +3,7 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -58,6 +59,8 @@ type Options struct {
 	GetDurableEpoch func() clustermap.Epoch
 	// GetConfirmedEpoch is as in repair.Options.
 	GetConfirmedEpoch func() clustermap.Epoch
+	// Gate takes the samples of Loops. If it is nil, nothing is refused for a lack of cores.
+	Gate *admission.Gate
 	// GetSchedulingDelay returns how long runnable work waits for a core.
 	GetSchedulingDelay func() time.Duration
 
@@ -128,7 +131,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	promauto.With(options.Registerer).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "coralreel_cache_used_bytes", Help: "Memory of the cached chunks, with their overhead."},
 		func() float64 { return float64(node.Cache.GetUsedBytes()) })
-	node.Gate = admission.NewGate()
+	node.Gate = cmp.Or(options.Gate, admission.NewGate())
+	node.Gate.RegisterMetrics(options.Registerer)
 	fetcher := fetch.NewFetcher(ctx, fetch.Options{
 		Network: network, Freshness: tracker, Gate: node.Gate, HasReplica: node.Local.HasReplica, IsDeleted: node.feed.IsDeleted,
 		Logger: options.Logger, Registerer: options.Registerer,

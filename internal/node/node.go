@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
+	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/scheduling"
@@ -104,8 +105,9 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}); err != nil {
 		return err
 	}
+	gate := admission.NewGate()
 	process.loops, err = eventloop.NewGroup(eventloop.Options{
-		MaxLoopCount: runtime.GOMAXPROCS(0), HasSockets: true,
+		MaxLoopCount: runtime.GOMAXPROCS(0), HasSockets: true, ObserveSample: gate.ObserveSample,
 		GetPollInterval: process.scheduling.GetPollInterval,
 	})
 	if err != nil {
@@ -139,7 +141,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		MaxStorageRatio: configuration.Heat.MaxStorageRatio,
 		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
-		GetSchedulingDelay: process.scheduling.GetDelay, Loops: process.loops,
+		GetSchedulingDelay: process.scheduling.GetDelay, Loops: process.loops, Gate: gate,
 		Logger: process.logger, Registerer: process.metrics,
 	})
 	if err != nil {

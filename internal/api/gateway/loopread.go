@@ -20,6 +20,9 @@ func (server *Server) serveReadOnLoop(
 	read.tag = computeEntityTag(&read.id)
 	var rangeStorage [1]byteRange
 	status, ranges, err := planRead(rangeStorage[:0], request, &read.tag, read.id.GetSizeBytes())
+	if isRefused := read.refuseIfOverloaded(ranges); isRefused {
+		return httpserver.ReadAnswered
+	}
 	if err != nil || len(ranges) != 1 || ranges[0].end-ranges[0].start > httpserver.MaxLoopBodyBytes {
 		return httpserver.ReadDeclined
 	}

@@ -28,14 +28,15 @@ const (
 
 // metrics holds resolved counters, so that a request needs no label lookup.
 type metrics struct {
-	requests      [kindCount][statusClassCount]prometheus.Counter
-	failures      [kindCount]*prometheus.CounterVec
-	servedBytes   prometheus.Counter
-	uploadedBytes prometheus.Counter
-	cacheHits     prometheus.Counter
-	cacheMisses   prometheus.Counter
-	abortedReads  prometheus.Counter
-	stalls        prometheus.Counter
+	requests        [kindCount][statusClassCount]prometheus.Counter
+	failures        [kindCount]*prometheus.CounterVec
+	servedBytes     prometheus.Counter
+	uploadedBytes   prometheus.Counter
+	cacheHits       prometheus.Counter
+	cacheMisses     prometheus.Counter
+	abortedReads    prometheus.Counter
+	overloadedReads prometheus.Counter // A series of failures.
+	stalls          prometheus.Counter
 
 	readLatency, responseDuration *latencyHistogram
 }
@@ -81,6 +82,7 @@ func newMetrics(registerer prometheus.Registerer, connections *httpserver.Server
 			created.requests[kind][classIndex] = requests.WithLabelValues(label, strconv.Itoa(minStatusClass+classIndex)+"xx")
 		}
 	}
+	created.overloadedReads = created.failures[kindRead].WithLabelValues(wire.StatusOverloaded.String())
 	return created
 }
 

@@ -93,7 +93,9 @@ func (server *Server) routeRequest(writer http.ResponseWriter, request *http.Req
 		status := getErrorStatus(err)
 		server.metrics.countRequest(kind, status)
 		server.metrics.countFailure(kind, err)
-		httputil.WriteProblem(writer, status, err.Error())
+		body := httputil.EncodeProblem(status, err.Error(), func(name, value string) { writer.Header().Set(name, jitterField(name, value, err)) })
+		writer.WriteHeader(status)
+		_, _ = writer.Write(body) // A write error means that the client has disconnected.
 		return
 	}
 	server.metrics.countRequest(kind, result.status)

@@ -26,6 +26,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
@@ -65,6 +66,8 @@ type Options struct {
 	HasReplica func(id videoid.ID) bool
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
 	CheckRegions func(ctx context.Context) error
+	// Gate admits reads, uploads and connections. By default it admits all.
+	Gate *admission.Gate
 	// AccessLog may be nil.
 	AccessLog *accesslog.Log
 	// StartRead is read.Reader.StartRead. If it is nil, every miss uses Backend.OpenStream.
@@ -88,6 +91,7 @@ type Server struct {
 	connections  *httpserver.Server
 	routeTable   routeTableCache
 	slowReads    slowReadLog
+	refusal      encodedRefusal
 	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
 	uploadAttempts sync.Map
 }
@@ -95,6 +99,7 @@ type Server struct {
 // NewServer returns a Server that is ready to Serve.
 func NewServer(options Options) *Server {
 	options.MaxUploadBytes = cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes)
+	options.Gate = cmp.Or(options.Gate, admission.NewGate())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.IsDeleteToken == nil {
 		options.IsDeleteToken = options.IsAdminToken
@@ -107,6 +112,7 @@ func NewServer(options Options) *Server {
 	}
 	server := &Server{
 		options:      options,
+		refusal:      encodeRefusal(),
 		cacheControl: fmt.Sprintf("public, max-age=%d, immutable", int64(options.CacheMaxAge.Seconds())),
 	}
 	server.slowReads.options = &server.options
@@ -123,11 +129,12 @@ func NewServer(options Options) *Server {
 			"Access-Control-Allow-Origin":   {"*"},
 			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},
 		},
-		OnRefusal:      func(status int) { server.metrics.countRequest(kindOther, status) },
-		MaxConnections: cmp.Or(options.MaxConnections, defaultMaxConnections),
-		Timeouts:       options.Timeouts,
-		TLSConfig:      options.TLSConfig,
-		Logger:         options.Logger,
+		GetAcceptInterval: options.Gate.GetAcceptInterval,
+		OnRefusal:         func(status int) { server.metrics.countRequest(kindOther, status) },
+		MaxConnections:    cmp.Or(options.MaxConnections, defaultMaxConnections),
+		Timeouts:          options.Timeouts,
+		TLSConfig:         options.TLSConfig,
+		Logger:            options.Logger,
 	})
 	server.metrics = newMetrics(options.Registerer, server.connections)
 	return server

@@ -26,6 +26,9 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	if err := server.admitUpload(); err != nil {
+		return response{}, err
+	}
 	if attemptKey := request.Header.Get(httputil.UploadAttemptField); attemptKey != "" {
 		server.uploadAttempts.Store(attemptKey, body)
 		defer server.uploadAttempts.CompareAndDelete(attemptKey, body)

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// Gate is the admission controller of one node. It is safe for concurrent use, and only RunOperation blocks.
+// Gate is the admission controller of one node. It is safe for concurrent use, and never blocks.
 type Gate struct {
-	retries health.HedgeBudget
+	coreGate
+	retryBudget
 
 	mutex sync.Mutex
 	// Popular videos have their own window, so that they wait for no cold one.
@@ -25,12 +25,8 @@ type Gate struct {
 }
 
 // NewGate returns a Gate with no work in progress.
-func NewGate() *Gate { return &Gate{coldWindow: newWindow(), hotWindow: newWindow()} }
-
-// AdmitRequest reports whether to start work of class that has waited queueTime for a core. It takes no lock, and
-// precedes every lookup and call. A client does not wait for longer than maxQueueDelay.
-func (gate *Gate) AdmitRequest(class Class, queueTime time.Duration) bool {
-	return class == ClassControl || queueTime < maxQueueDelay
+func NewGate() *Gate {
+	return &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow()}
 }
 
 // ReserveBytes asks for the bytes of ticket.Operation. If it returns false, ticket.Task runs later, also after an
@@ -80,26 +76,6 @@ func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error)
 	}
 }
 
-// RunOperation is ReserveBytes and ReleaseBytes for a goroutine. It calls fetch once operation is granted, or returns
-// wire.ErrOverloaded or the error of ctx.
-func (gate *Gate) RunOperation(ctx context.Context, class Class, operation Operation, fetch func() error) (err error) {
-	ticket := &Ticket{Class: class, Operation: operation, decided: make(chan struct{})}
-	if isGranted := gate.ReserveBytes(ticket); !isGranted {
-		select {
-		case <-ticket.decided:
-		case <-ctx.Done():
-			gate.ReleaseBytes(ticket, 0, ctx.Err())
-			return context.Cause(ctx)
-		}
-	}
-	if ticket.Err != nil {
-		return ticket.Err
-	}
-	startedAt := time.Now()
-	defer func() { gate.ReleaseBytes(ticket, time.Since(startedAt), err) }()
-	return fetch()
-}
-
 // HasRoom reports whether a client's operation would be granted at once, after others of precedingBytes.
 func (gate *Gate) HasRoom(class Class, precedingBytes int64) bool {
 	gate.mutex.Lock()
@@ -114,15 +90,6 @@ func (gate *Gate) IsCongested(class Class) bool {
 	defer gate.mutex.Unlock()
 	return gate.selectWindow(class).isCongested(time.Now())
 }
-
-// CountRequest counts a first attempt, which earns a fraction of a retry.
-func (gate *Gate) CountRequest() { gate.retries.AddRequest() }
-
-// TrySpendRetry reports whether the node's one budget allows a hedge or a retry, and if so counts it.
-func (gate *Gate) TrySpendRetry() bool { return gate.retries.TrySpend() }
-
-// RefundRetry returns the cost of a hedge that has beaten the late request, so one slow peer never exhausts the budget.
-func (gate *Gate) RefundRetry() { gate.retries.RefundHedge() }
 
 func (gate *Gate) selectWindow(class Class) *window {
 	if class <= ClassHot {
@@ -180,9 +147,5 @@ func deliverDecisions(window *window, now time.Time) {
 // deliverDecision returns ticket to its owner, who may reuse it at once.
 func deliverDecision(ticket *Ticket, err error) {
 	ticket.Err = err
-	if ticket.decided != nil {
-		close(ticket.decided)
-		return
-	}
 	ticket.Loop.Post(ticket.Task)
 }

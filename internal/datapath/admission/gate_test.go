@@ -11,8 +11,33 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-func runCold(ctx context.Context, gate *Gate, operation Operation, fetch func() error) error {
-	return gate.RunOperation(ctx, GetClass(operation.Priority, false), operation, fetch)
+// runCold calls fetch once gate grants operation, or returns wire.ErrOverloaded or context.Canceled.
+func runCold(ctx context.Context, gate *Gate, operation Operation, fetch func() error) (err error) {
+	loops, err := eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1})
+	if err != nil {
+		return err
+	}
+	defer loops.Close()
+	decided := make(chan struct{})
+	ticket := &Ticket{
+		Class: GetClass(operation.Priority, false), Operation: operation,
+		Loop: loops.SelectLoop(), Task: eventloop.TaskFunc(func(*eventloop.Loop) { close(decided) }),
+	}
+	if isGranted := gate.ReserveBytes(ticket); !isGranted {
+		select {
+		case <-decided:
+		case <-ctx.Done():
+			gate.ReleaseBytes(ticket, 0, ctx.Err())
+			return context.Canceled
+		}
+	}
+	if ticket.Err != nil {
+		return ticket.Err
+	}
+	startedAt := time.Now()
+	err = fetch()
+	gate.ReleaseBytes(ticket, time.Since(startedAt), err)
+	return err
 }
 
 // newLimitedGate returns a Gate whose limit for cold videos has just fallen to limitBytes.

@@ -78,7 +78,6 @@ type Ticket struct {
 	window         *window
 	queuedAt       time.Time
 	previous, next *Ticket
-	decided        chan struct{} // Replaces Task in Gate.RunOperation.
 }
 
 // ticketQueue is a first-in, first-out list that allocates nothing.

@@ -71,6 +71,11 @@ func (resolution *resolution) startFlights(loop *eventloop.Loop) {
 	resolver := resolution.resolver
 	request := &resolution.served.Request
 	requested := &request.Range
+	class := admission.GetClass(request.Priority, request.IsHot)
+	if resolver.shouldRefuse(class, requested) {
+		resolution.sendResponse(loop, wire.ErrOverloaded)
+		return
+	}
 	resolution.demandEnd = requested.GetEnd()
 	switch {
 	case requested.Count == 0:
@@ -82,12 +87,18 @@ func (resolution *resolution) startFlights(loop *eventloop.Loop) {
 	}
 	// On a full link every resolver is late, and a second rebuild would add to the cause.
 	if resolution.replacesResolver && !resolver.flights.HasChunk(requested.ID, requested.First) &&
-		resolver.Gate.IsCongested(admission.GetClass(request.Priority, request.IsHot)) {
+		resolver.Gate.IsCongested(class) {
 		resolution.sendResponse(loop, wire.ErrOverloaded)
 		return
 	}
 	resolution.served.SetCancelTask((*cancelTask)(resolution))
 	resolution.joinNextFlight(loop)
+}
+
+// shouldRefuse reports whether a request starts a rebuild for a new view, for which this node lacks the cores.
+func (resolver *Resolver) shouldRefuse(class admission.Class, requested *wire.ChunkRange) bool {
+	return class == admission.ClassNewCold && resolver.Gate.IsRefusing(class) &&
+		!resolver.flights.HasChunk(requested.ID, requested.First) && !resolver.Gate.AdmitRequest(class, requested.ID.GetHash())
 }
 
 func (resolution *resolution) joinNextFlight(loop *eventloop.Loop) {

@@ -124,6 +124,10 @@ func (resolver *Resolver) dispatchRead(loop *eventloop.Loop, served *servedRead)
 		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusDeleted}, nil)
 		return
 	}
+	if request.RemainingTime > 0 && request.RemainingTime < loop.GetQueueTime() { // Its client has had its 503.
+		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusOverloaded}, nil)
+		return
+	}
 	switch parent := resolver.chooseParent(served.Origin, request); {
 	case parent != clustermap.NoNode:
 		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusRedirect, Target: parent}, nil)

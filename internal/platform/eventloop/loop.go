@@ -20,6 +20,9 @@ const (
 	// maxClientsPerTurn bounds the wait of a peer's ping behind a backlog of clients to a few milliseconds.
 	maxClientsPerTurn     = 256
 	eventsPerClockReading = 16
+	// Newer clients overtake one that has waited for lateQueueTime, until maxQueueTime, which is within a player's timeout.
+	lateQueueTime = 30 * time.Millisecond
+	maxQueueTime  = 1500 * time.Millisecond
 )
 
 // Instant is the monotonic time since the start of a Group.
@@ -131,12 +134,22 @@ func (loop *Loop) hasReadyClients() bool { return loop.poller != nil && !loop.po
 func (loop *Loop) handleClients() {
 	turnReadySince := loop.readySince
 	for count := 0; count < maxClientsPerTurn && loop.hasReadyClients(); count++ {
-		client := loop.poller.clients.popFirst()
+		client := loop.takeReadyClient()
 		client.socket.queuedOn.CompareAndSwap(loop, nil)
 		loop.readySince = client.readySince
 		loop.runTask((*socketEvent)(client.socket))
 	}
 	loop.readySince = turnReadySince
+}
+
+// takeReadyClient serves the newest client first while the oldest is late anyway. In arrival order, a backlog would
+// make every client late.
+func (loop *Loop) takeReadyClient() readyClient {
+	clients := &loop.poller.clients
+	if queueTime := loop.now - clients.getFirst().readySince; queueTime > lateQueueTime && queueTime < maxQueueTime {
+		return clients.popLast()
+	}
+	return clients.popFirst()
 }
 
 func (loop *Loop) runPostedTasks() (hasRunTasks bool) {

@@ -25,3 +25,10 @@ func (queue *queue[Element]) popFirst() Element {
 	}
 	return first
 }
+
+func (queue *queue[Element]) popLast() Element {
+	lastIndex := len(queue.elements) - 1
+	last := queue.elements[lastIndex]
+	queue.elements = slices.Delete(queue.elements, lastIndex, lastIndex+1)
+	return last
+}

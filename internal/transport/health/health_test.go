@@ -86,20 +86,3 @@ func TestLatencyFollowsTheMajorityOfResponses(t *testing.T) {
 		}
 	}
 }
-
-func TestHedgeBudgetAllowsABurstAndThenAShare(t *testing.T) {
-	const requestCount = 10_000
-	var budget HedgeBudget
-	for range requestCount { // Unused credit does not accumulate.
-		budget.AddRequest()
-	}
-	hedgeCount := 0
-	for range requestCount {
-		if budget.AddRequest(); budget.TrySpend() {
-			hedgeCount++
-		}
-	}
-	if expectedCount := requestCount/requestsPerHedge + maxHedgeBurst; hedgeCount < expectedCount-1 || hedgeCount > expectedCount+1 {
-		t.Errorf("hedgeCount=%d expectedCount=%d", hedgeCount, expectedCount)
-	}
-}

@@ -1,0 +1,90 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/platform/eventloop"
+)
+
+// runTurn lets duration pass, in which a loop serves hitCount hits after queueTime.
+func runTurn(gate *Gate, duration, queueTime time.Duration, hitCount int) {
+	time.Sleep(duration)
+	gate.hitCount.Add(int64(hitCount))
+	gate.ObserveSample(eventloop.Sample{MinQueueTime: queueTime})
+}
+
+func TestOnlyALastingBacklogOfHitsRefusesWork(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hitsPerSecond, turnCount int
+		turnDuration, queueTime  time.Duration
+		expectsRefusals          bool
+	}{
+		"the peak":                  {4000, 1000, 5 * time.Millisecond, targetQueueTime, false},
+		"a pause":                   {4000, 1, 900 * time.Millisecond, 900 * time.Millisecond, false},
+		"a backlog of 150 ms":       {4000, 30, 5 * time.Millisecond, 150 * time.Millisecond, false},
+		"a starved, lightly loaded": {200, 1000, 200 * time.Millisecond, 200 * time.Millisecond, false},
+		"a bulk transfer":           {0, 1000, 5 * time.Millisecond, time.Second, false},
+		"a backlog of 500 ms":       {4000, 100, 5 * time.Millisecond, 150 * time.Millisecond, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := NewGate()
+			for range 400 {
+				runTurn(gate, 5*time.Millisecond, time.Millisecond, testCase.hitsPerSecond/200)
+			}
+			for range testCase.turnCount {
+				runTurn(gate, testCase.turnDuration, testCase.queueTime, int(float64(testCase.hitsPerSecond)*testCase.turnDuration.Seconds()))
+			}
+			for class := range ClassCount {
+				isRefusable := class == ClassHot || class == ClassNewCold || class == ClassUpload
+				if gate.IsRefusing(class) != (isRefusable && testCase.expectsRefusals) {
+					t.Errorf("%s: class=%v isRefusing=%t", name, class, gate.IsRefusing(class))
+				}
+			}
+			if interval := gate.GetAcceptInterval(); interval > 0 != testCase.expectsRefusals {
+				t.Errorf("%s: acceptInterval=%v", name, interval)
+			}
+			time.Sleep(2 * sampleLifetime)
+			if gate.IsRefusing(ClassUpload) {
+				t.Errorf("%s: an idle node refuses uploads", name)
+			}
+		})
+	}
+}
+
+// The model is one core with a queue. At a load of 1, hits take 35% of it, misses 20%, rebuilds 25% and uploads 15%.
+func TestLoadIsRefusedInOrderOfPriorityAndRecovers(t *testing.T) {
+	const turnDuration = 5 * time.Millisecond
+	coreShares := [ClassCount]float64{ClassControl: 0.35, ClassHot: 0.2, ClassNewCold: 0.25, ClassUpload: 0.15}
+	synctest.Test(t, func(t *testing.T) {
+		gate, random := NewGate(), rand.New(rand.NewPCG(1, 1))
+		var queueTime time.Duration
+		runLoad := func(load float64, duration time.Duration) (admittedShares [ClassCount]float64, maxQueueTime time.Duration) {
+			turnCount := int(duration / turnDuration)
+			for range turnCount {
+				for class, share := range coreShares {
+					if gate.AdmitRequest(Class(class), random.Uint64()) {
+						queueTime += time.Duration(load * share * float64(turnDuration))
+						admittedShares[class] += 1 / float64(turnCount)
+					}
+				}
+				queueTime = max(queueTime-turnDuration, 0)
+				maxQueueTime = max(maxQueueTime, queueTime)
+				runTurn(gate, turnDuration, queueTime, 50)
+			}
+			return admittedShares, maxQueueTime
+		}
+		for _, phase := range []struct{ load, minHotShare, minColdShare, minUploadShare float64 }{
+			{1, 0.999, 0.999, 0.999}, {1.2, 0.999, 0.9, 0.02}, {1.6, 0.95, 0.2, 0.01}, {2.4, 0.2, 0.01, 0.01}, {0.8, 0.999, 0.999, 0.999},
+		} {
+			runLoad(phase.load, 5*time.Second)
+			shares, maxQueueTime := runLoad(phase.load, 20*time.Second)
+			if shares[ClassHot] < phase.minHotShare || shares[ClassNewCold] < phase.minColdShare ||
+				shares[ClassUpload] < phase.minUploadShare || maxQueueTime > 40*time.Millisecond {
+				t.Errorf("phase=%+v admittedShares=%.3f maxQueueTime=%v", phase, shares, maxQueueTime)
+			}
+		}
+	})
+}
