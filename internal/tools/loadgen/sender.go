@@ -36,7 +36,7 @@ func (s *sender) sendRequest() {
 	}
 	*o = operation{
 		client: s.client, region: s.client.regions[request.regionIndex], video: request.video,
-		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: true,
+		isUpload: request.kind == KindUpload, isRange: request.isPrefix || request.prefixBytes > 0, canHedge: !s.Workload.HasRetries,
 		isViral:  request.subset == KindViral || request.subset == KindViralStart,
 		deadline: s.client.createdAt.Add(s.getScheduledTime() + s.timeout), onDone: o.onDone, watchdog: o.watchdog,
 	}
