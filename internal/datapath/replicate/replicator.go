@@ -56,10 +56,11 @@ type Options struct {
 // Replicator copies and encodes videos from verified bytes.
 type Replicator struct {
 	Options
-	encoding     *semaphore.Weighted
-	maxPassBytes int
-	buffers      buffer.Reserve
-	restores     singleflight.Group
+	encoding                    *semaphore.Weighted
+	maxPassBytes                int
+	buffers                     buffer.Reserve
+	restores                    singleflight.Group
+	promotionLimit, repairLimit restoreLimit
 	// failingSince maps a first primary to the time since which all its restores have failed.
 	failingSince   sync.Map
 	promotionCount prometheus.Counter
@@ -69,6 +70,7 @@ type Replicator struct {
 func NewReplicator(options Options) *Replicator {
 	replicator := &Replicator{
 		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: MaxBatchBytes}, maxPassBytes: maxPassBytes,
+		promotionLimit: newRestoreLimit(), repairLimit: newRestoreLimit(),
 		promotionCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "coralreel_promotions_total", Help: "Cold videos that this owner promoted in its region.",
 		}),

@@ -50,8 +50,11 @@ func (replicator *Replicator) RestoreReplicas(ctx context.Context, request *wire
 	restores.SetLimit(maxConcurrentRestores)
 	for index, id := range request.IDs {
 		restores.Go(func() error {
-			_, errs[index], _ = replicator.restores.Do(fmt.Sprint(request.IsPromotion, id), func() (any, error) {
-				return nil, replicator.restoreVideo(ctx, id, request)
+			errs[index] = replicator.selectLimit(request).runPending(ctx, func() error {
+				_, err, _ := replicator.restores.Do(fmt.Sprint(request.IsPromotion, id), func() (any, error) {
+					return nil, replicator.restoreVideo(ctx, id, request)
+				})
+				return err
 			})
 			return nil
 		})
@@ -92,7 +95,8 @@ func (replicator *Replicator) restoreVideo(ctx context.Context, id videoid.ID, r
 		}
 		return write()
 	}
-	if err := replicator.copyVideo(id, fetch, runWrite); err != nil {
+	err = replicator.selectLimit(request).runCopying(ctx, id, func() error { return replicator.copyVideo(id, fetch, runWrite) })
+	if err != nil {
 		return err
 	}
 	view := replicator.Network.GetView()
