@@ -53,7 +53,8 @@ func main() {
 }
 
 func listAllGuards() []guard {
-	return slices.Concat(listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listIndexGuards())
+	return slices.Concat(
+		listGuards(), listStoreGuards(), listPinGuards(), listDeletionGuards(), listReadGuards(), listIndexGuards())
 }
 
 // hasOwnTests holds for the packages that the simulation of the data path does not run.
