@@ -36,13 +36,17 @@ const (
 
 // coreController derives one pressure from the queue time of the event loops. It is the only measure of a lack of cores.
 type coreController struct {
-	sampledAt     time.Duration
-	hitsPerSecond float64
-	pressure      float64 // The integral of the relative error, from 0 to toleratedPressure+stageCount.
+	sampledAt         time.Duration
+	previousQueueTime time.Duration
+	hitsPerSecond     float64
+	pressure          float64 // The integral of the relative error, from 0 to toleratedPressure+stageCount.
 }
 
 // addSample takes a queue time, and the hits since the previous sample, and returns the pressure.
-func (controller *coreController) addSample(now, queueTime time.Duration, hitCount int64) (pressure float64) {
+func (controller *coreController) addSample(now, sampledQueueTime time.Duration, hitCount int64) (pressure float64) {
+	// A queue stands only if it outlasts a sample. Refusals would not shorten a single stall.
+	queueTime := min(sampledQueueTime, controller.previousQueueTime)
+	controller.previousQueueTime = sampledQueueTime
 	interval := now - controller.sampledAt
 	controller.sampledAt = now
 	if interval > sampleLifetime {

@@ -54,6 +54,22 @@ func TestOnlyALastingBacklogOfHitsRefusesWork(t *testing.T) {
 	}
 }
 
+// A quota or a hypervisor takes the core for half of the time, and the loop is idle in between.
+func TestPeriodicStallsOfAnIdleLoopRefuseNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		for periodIndex := range 100 {
+			runTurn(gate, 70*time.Millisecond, 70*time.Millisecond, 105)
+			for range 6 {
+				runTurn(gate, 5*time.Millisecond, 0, 8)
+			}
+			if gate.IsRefusing(ClassUpload) {
+				t.Fatalf("periodIndex=%d refuses uploads", periodIndex)
+			}
+		}
+	})
+}
+
 // The model is one core with a queue. At a load of 1, hits take 35% of it, misses 20%, rebuilds 25% and uploads 15%.
 func TestLoadIsRefusedInOrderOfPriorityAndRecovers(t *testing.T) {
 	const turnDuration = 5 * time.Millisecond
