@@ -36,6 +36,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The owner names the resolver, without a vote](owner-names-the-resolver.md)
 - [One state machine for every fetch](fetch-machine.md)
 - [Flow control, hedges and timeouts of reads](flow-control.md)
+- [One admission controller](admission.md)
+- [Explaining a slow read](slow-reads.md)
 - [Hot serving: the HTTP server, system calls and sendfile](hot-serving.md)
 - [The cost of a small read](read-path.md)
 - [Real-size videos: hot reads, misses, cold reads and uploads](real-size.md)

@@ -25,4 +25,4 @@ Both runs of the first pair were worse than 0.3.0. The last three rows were mean
 and 59% failed: the generator did not send 316,953, and 2 timed out. No node refused one. With nothing left to shed, no policy serves an open loop above the cores' rate.
 
 **Tests.** `TestHotReadsSurviveACPUOverload` is the expected failure.
-The budget has `health.TestHedgeBudgetAllowsABurstAndThenAShare` and `chunkfetch.TestOnlyHedgesThatLoseExhaustTheBudget`.
+The budget has `admission.TestRetryBudgetAllowsABurstAndThenAShare`. [The admission controller](admission.md) has since kept a part of such a load in time.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `chunkfetch.TestFlightOfALeaderThatPanicsIsAbandoned` and `admission.TestOperationThatPanicsLeavesTheWindow`.
+
+The window no longer runs its operations: a fetch holds a [ticket](admission.md), so its test went with `Window.Run`.

@@ -1,0 +1,35 @@
+# One admission controller
+
+**Problem.** After 20 s at four times the peak, clients that retry kept a cluster overloaded at 80% of it. The shedder refused a cold read only after a call, and nothing limited uploads or connections.
+
+## What a refusal can gain
+
+A small hit is two system calls, and so is its refusal, which a client then repeats three times. So refusing small hits adds load. What is left is to refuse everything else,
+and, once hits alone exceed the cores, to choose which of them are late. A request that is never read, and a SYN that is dropped, are the only free refusals.
+
+## Steps
+
+`bench/goodput.sh`, small videos, with all nodes on one core and the generator on three, of a machine whose load was 60 to 170. Each figure is one run, so only large differences count.
+The peak was about 9,000 reads/s. Goodput is in reads/s.
+
+| Build | Twice the peak | Four times | Afterwards, at 80% |
+| --- | --- | --- | --- |
+| `ecc8f5a`, with 9 nodes and a nominal peak of 8,000 | 1,580 | 185 | No recovery after either |
+| 12 nodes from here on. The pressure's four stages, and the newest request first | 12,512 of 20,000 | 78 of 40,000; the generator lagged by 2.6 s | 1 s after twice the peak; not within 10 s after four times |
+| The generator no longer hedges | | 3,983 of 36,000 | Hot reads within 10 s |
+| A connection is closed after a request that waited 1 s; the sockets' own changes | 15,170 of 18,000 | 1,933 | **No recovery** |
+| The listen backlog shrinks to 32 while connections are paced; a proportional term | | **10,784** | No failure after 3 s |
+
+**Wrong guesses.**
+
+- Accepting 50 connections a second seemed harmless. In 20 s that is 1,000 per node, and each one's late request takes a turn every 1.5 s. Hence the closing.
+- Connections were to wait in the kernel's backlog for free. Its 4,096 entries filled with clients that had left, and every new one timed out behind them. That was a new lasting overload.
+- One late sample was taken for a queue. A node at 6% of a core that lost the core for half of each 100 ms then refused 98% of its uploads. Now the smaller of two consecutive samples counts.
+- An integral alone oscillated: in the model of `TestLoadIsRefusedInOrderOfPriorityAndRecovers` the queue time reached 44 ms, and with the proportional term it stays under 40.
+
+## Not built
+
+- **Refusing at the owner only,** as [designed](event-loop.md). By calculation, four attempts with a call each cost most of the rebuild that they avoid. The third stage refuses without a call, and so without knowing whether the video is cold.
+- **One limit for cores and links.** The windows measure links by the latency of rebuilds, which the loops cannot see. They stay, as state machines over tickets.
+- **A signal for large videos.** A parked loop does not see its own wake-up delay, and a few large reads a second fill a core. `TCP_INFO`'s `last_data_recv` would give a request's true wait.
+  Closed-loop clients on a starved machine look the same, so that needs a rule which refuses them nothing, probably by pacing the later chunks of responses.
