@@ -29,6 +29,8 @@ type failover struct {
 	hasHedged        bool
 
 	refusedBy *endpoint // The endpoint whose Retry-After was the latest failure, or nil.
+	// hasUnchargedRetry is set during a retry that costs the budget only if it is refused too.
+	hasUnchargedRetry bool
 }
 
 func (c *Client) newFailover(set *endpointSet) (*failover, error) {
@@ -102,6 +104,9 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		retryAfter = min(statusError.RetryAfter, maxRetryAfter)
 		f.retryAfterCount++
 		f.refusedBy = f.getEndpoint()
+		if f.hasUnchargedRetry {
+			f.client.retries.reserveRetry(time.Now())
+		}
 	} else {
 		f.getEndpoint().recordFailure()
 	}
@@ -109,7 +114,9 @@ func (f *failover) prepareRetry(ctx context.Context, failure error) error {
 		return f.wrapExhausted(failure)
 	}
 	var budgetDelay time.Duration
-	if retryAfter > 0 {
+	// A node that alone refuses must not exhaust the budget, however many operations it had accepted.
+	f.hasUnchargedRetry = retryAfter > 0 && f.retryAfterCount == 1 && f.client.retries.hasRoom(time.Now())
+	if retryAfter > 0 && !f.hasUnchargedRetry {
 		var isReserved bool
 		budgetDelay, isReserved = f.client.retries.reserveRetry(time.Now())
 		if !isReserved {

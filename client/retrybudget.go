@@ -27,6 +27,13 @@ func (budget *retryBudget) countOperation() {
 	budget.fullAt = budget.fullAt.Add(-retryInterval / operationsPerRetry)
 }
 
+// hasRoom reports whether reserveRetry would return no delay.
+func (budget *retryBudget) hasRoom(now time.Time) bool {
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	return budget.fullAt.Sub(now) <= (retryBurstCount-1)*retryInterval
+}
+
 // reserveRetry returns how long a retry must wait, unless that exceeds maxBudgetDelay.
 func (budget *retryBudget) reserveRetry(now time.Time) (delay time.Duration, isReserved bool) {
 	budget.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,8 +47,8 @@ func TestNodeThatAloneRefusesIsAvoided(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const operationCount = 90
 		id, _ := videotest.GenerateVideo(1, 0, 10)
-		c, log := newSimulatedClient(t, 3, func(index int, writer http.ResponseWriter, _ *http.Request) {
-			if index == 0 {
+		c, log := newSimulatedClient(t, 3, func(_ int, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Hostname() == "a.invalid" {
 				httputil.WriteProblem(writer, http.StatusServiceUnavailable, "too few holders")
 				return
 			}
@@ -60,6 +61,45 @@ func TestNodeThatAloneRefusesIsAvoided(t *testing.T) {
 		}
 		if refusedCount := len(log.times) - operationCount; refusedCount != 1 {
 			t.Errorf("refusedCount=%d, expected 1", refusedCount)
+		}
+	})
+}
+
+// A node that reaches no peer refuses all of its waiting requests when it declares the peers down.
+func TestNodeThatAloneRefusesExhaustsNoRetryBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const operationCount = 1500
+		id, _ := videotest.GenerateVideo(1, 0, 10)
+		mayRefuse, maySucceed := make(chan struct{}), make(chan struct{})
+		c, _ := newSimulatedClient(t, 3, func(_ int, writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Hostname() == "a.invalid" {
+				<-mayRefuse
+				httputil.WriteProblem(writer, http.StatusServiceUnavailable, "too few holders")
+				return
+			}
+			<-maySucceed
+			writer.WriteHeader(http.StatusNoContent)
+		})
+		var failureCount atomic.Int32
+		var operations sync.WaitGroup
+		for range operationCount {
+			operations.Go(func() {
+				if c.Delete(t.Context(), id.String()) != nil {
+					failureCount.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		refusedAt := time.Now()
+		// One at a time, because concurrent timers in a bubble crash the race detector (https://go.dev/issue/78156).
+		for range operationCount / 3 {
+			mayRefuse <- struct{}{}
+			synctest.Wait()
+		}
+		close(maySucceed)
+		operations.Wait()
+		if failoverDuration := time.Since(refusedAt); failureCount.Load() > 0 || failoverDuration > 0 {
+			t.Errorf("failureCount=%d failoverDuration=%v", failureCount.Load(), failoverDuration)
 		}
 	})
 }
