@@ -2,6 +2,7 @@ package scheduling
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,4 +35,22 @@ func TestMonitorOutlastsDescriptorShortage(t *testing.T) {
 	countRequestsUntil("a sample fails", hasFailed.Load)
 	restoreLimit()
 	countRequestsUntil("the delay is measured again", isMeasured)
+}
+
+func TestMonitorReportsGoroutinesThatWaitForAProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, cancel := context.WithCancel(t.Context())
+	var monitor Monitor
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	goroutines.Go(func() { monitor.Run(ctx, func(err error) { t.Error(err) }) })
+	for range 3 {
+		goroutines.Go(func() {
+			for ctx.Err() == nil {
+				monitor.CountRequest() // Each waits for the time slices of the others.
+			}
+		})
+	}
+	testsupport.WaitUntil(t, time.Minute, "the delay exceeds 2 ms", func() bool { return monitor.GetDelay() > 2*time.Millisecond })
 }

@@ -58,3 +58,18 @@ func TestIntervalFollowsTheContentionForCores(t *testing.T) {
 		t.Errorf("interval=%v with less than one request per poll", interval)
 	}
 }
+
+func TestSharedIntervalNeedsContentionAndSpareTime(t *testing.T) {
+	const initialInterval = 2 * intervalDecrease
+	for name, testCase := range map[string]struct{ running, waiting, expectedChange time.Duration }{
+		"contention":     {200 * time.Millisecond, 150 * time.Millisecond, intervalIncrease},
+		"free cores":     {200 * time.Millisecond, 50 * time.Millisecond, -intervalDecrease},
+		"a busy process": {800 * time.Millisecond, time.Second, -intervalDecrease},
+	} {
+		state := pollPolicy{sharedInterval: initialInterval}
+		interval := state.computeInterval(usage{running: testCase.running, waiting: testCase.waiting}, 500, time.Second)
+		if interval != initialInterval+testCase.expectedChange {
+			t.Errorf("%s: interval=%v expectedInterval=%v", name, interval, initialInterval+testCase.expectedChange)
+		}
+	}
+}
