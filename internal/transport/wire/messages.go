@@ -186,6 +186,9 @@ type WriteReplicaRequest struct {
 	ChunkIndex int
 	Data       []byte                 `msg:",zerocopy,limit=536870912"`
 	Forward    []clustermap.NodeIndex // Nodes of the receiver's region that perform the step too.
+	// Release 0.4.0 sends constants in these two positions.
+	ReservedList []clustermap.NodeIndex
+	ReservedByte uint8
 	// IsNewVideo has a target refuse the replica if a demotion has overtaken it. Release 0.4.0 ignores it.
 	IsNewVideo bool
 

@@ -4787,8 +4787,8 @@ func (z *Vote) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Step))
 	o = msgp.AppendBytes(o, (z.UploadKey)[:])
 	o = msgp.AppendBytes(o, (z.ID)[:])
@@ -4798,6 +4798,11 @@ func (z *WriteReplicaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Forward {
 		o = msgp.AppendInt32(o, int32(z.Forward[za0003]))
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReservedList)))
+	for za0004 := range z.ReservedList {
+		o = msgp.AppendInt32(o, int32(z.ReservedList[za0004]))
+	}
+	o = msgp.AppendUint8(o, z.ReservedByte)
 	o = msgp.AppendBool(o, z.IsNewVideo)
 	return
 }
@@ -4895,6 +4900,43 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReservedList")
+			return
+		}
+		if zb0006 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ReservedList) >= int(zb0006) {
+			z.ReservedList = (z.ReservedList)[:zb0006]
+		} else {
+			z.ReservedList = make([]clustermap.NodeIndex, zb0006)
+		}
+		for za0004 := range z.ReservedList {
+			{
+				var zb0007 int32
+				zb0007, bts, err = msgp.ReadInt32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReservedList", za0004)
+					return
+				}
+				z.ReservedList[za0004] = clustermap.NodeIndex(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReservedByte, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReservedByte")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.IsNewVideo, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsNewVideo")
@@ -4917,7 +4959,7 @@ func (z *WriteReplicaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReplicaRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (78 * (msgp.ByteSize)) + msgp.IntSize + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Forward) * (msgp.Int32Size)) + msgp.ArrayHeaderSize + (len(z.ReservedList) * (msgp.Int32Size)) + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 )
 
@@ -105,16 +106,19 @@ func (response *ReadShardsResponse) Release() {
 
 // AppendTo implements PayloadMessage.
 func (request *WriteReplicaRequest) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 7)
+	appendArrayHeader(vector, 9)
 	vector.Fields = msgp.AppendUint8(vector.Fields, uint8(request.Step))
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.UploadKey[:])
 	vector.Fields = msgp.AppendBytes(vector.Fields, request.ID[:])
 	vector.Fields = msgp.AppendInt(vector.Fields, request.ChunkIndex)
 	appendPayload(vector, request.Data, request.Owner)
-	appendArrayHeader(vector, len(request.Forward))
-	for _, node := range request.Forward {
-		vector.Fields = msgp.AppendInt32(vector.Fields, int32(node))
+	for _, nodes := range [...][]clustermap.NodeIndex{request.Forward, request.ReservedList} {
+		appendArrayHeader(vector, len(nodes))
+		for _, node := range nodes {
+			vector.Fields = msgp.AppendInt32(vector.Fields, int32(node))
+		}
 	}
+	vector.Fields = msgp.AppendUint8(vector.Fields, request.ReservedByte)
 	vector.Fields = msgp.AppendBool(vector.Fields, request.IsNewVideo)
 }
 

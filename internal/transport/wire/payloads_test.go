@@ -88,3 +88,14 @@ func checkReferenceCounts(t *testing.T, message PayloadMessage, encoded []byte) 
 		t.Fatalf("type=%T isKept=%t: the buffer was not freed by its last release", message, isKept)
 	}
 }
+
+func TestWriteOfPreviousReleaseDecodes(t *testing.T) {
+	encoded := msgp.AppendUint8(msgp.AppendArrayHeader(nil, 8), uint8(WriteStepWhole))
+	encoded = msgp.AppendBytes(msgp.AppendBytes(encoded, make([]byte, 16)), make([]byte, 78))
+	encoded = msgp.AppendBytes(msgp.AppendInt(encoded, 0), []byte("video"))
+	encoded = msgp.AppendUint8(msgp.AppendArrayHeader(msgp.AppendArrayHeader(encoded, 0), 0), 1)
+	var request WriteReplicaRequest
+	if _, err := request.UnmarshalMsg(encoded); err != nil || string(request.Data) != "video" || request.IsNewVideo {
+		t.Errorf("request=%+v err=%v", request, err)
+	}
+}
