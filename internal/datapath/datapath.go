@@ -86,14 +86,15 @@ type Node struct {
 	Gate     *admission.Gate
 	*read.Reader
 
-	ctx      context.Context
-	failures *failurelog.Log
-	feed     *deletion.Feed
-	lookups  *deletion.Lookups
-	resolver *rebuild.Resolver
-	uploader *upload.Uploader
-	reporter *heatreport.Reporter
-	repairer *repair.Repairer
+	ctx         context.Context
+	failures    *failurelog.Log
+	feed        *deletion.Feed
+	lookups     *deletion.Lookups
+	resolver    *rebuild.Resolver
+	uploadPacer *admission.Pacer // Background work has another, so that each keeps a minimum rate.
+	uploader    *upload.Uploader
+	reporter    *heatreport.Reporter
+	repairer    *repair.Repairer
 }
 
 // Open assembles a Node that works until ctx ends.
@@ -153,6 +154,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.uploader, err = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures}); err != nil {
 		return nil, err
 	}
+	node.uploadPacer = admission.NewPacer(options.GetSchedulingDelay)
 	pacer := admission.NewPacer(options.GetSchedulingDelay)
 	replicator := replicate.NewReplicator(replicate.Options{
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Logger: options.Logger, Registerer: options.Registerer,
@@ -295,7 +297,7 @@ func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.
 	if err := node.CheckMembership(); err != nil {
 		return videoid.ID{}, err
 	}
-	return node.uploader.Upload(ctx, body, mediaType)
+	return node.uploader.Upload(ctx, node.uploadPacer.PaceUpload(ctx, body), mediaType)
 }
 
 // Delete returns once the video's tombstone is durable.
