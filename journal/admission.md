@@ -18,11 +18,19 @@ The peak was about 9,000 reads/s. Goodput is in reads/s.
 | 12 nodes from here on. The pressure's four stages, and the newest request first | 12,512 of 20,000 | 78 of 40,000; the generator lagged by 2.6 s | 1 s after twice the peak; not within 10 s after four times |
 | The generator no longer hedges | | 3,983 of 36,000 | Hot reads within 10 s |
 | A connection is closed after a request that waited 1 s; the sockets' own changes | 15,170 of 18,000 | 1,933 | **No recovery** |
-| The listen backlog shrinks to 32 while connections are paced; a proportional term | | **10,784** | No failure after 3 s |
+| The listen backlog shrinks to 32 while connections are paced; a proportional term | | 10,784 | No failure after 3 s |
+| **Chosen:** no pacing of connections, no closing, and the full backlog | | 7,402 | Every limit after 4 s |
+
+**The fourth stage, which paced connections, lost** although it had the highest goodput. It is in commit `a75d974`. The kernel drops a health check's SYN like any other:
+with 6,000 closed-loop readers on a third of a core, HAProxy marked the node down for 11 of 16 s, and 4,535 hot reads timed out, where 0.4.0 had failed none.
+
+**Large uploads** wait for the pacer of background work, at 12 times their bytes. With 40 of them beside 200 hot reads a second, on two cores of the same busy machine, two alternating runs each:
+77% and 82% of hot reads were in time without it, and 94% twice with it. Hot p99 fell from 374 and 509 ms to 332 and 211 ms, which still misses 50 ms.
+The scheduling delay is sampled every 500 ms, so the first second is probably unpaced.
 
 **Wrong guesses.**
 
-- Accepting 50 connections a second seemed harmless. In 20 s that is 1,000 per node, and each one's late request takes a turn every 1.5 s. Hence the closing.
+- Accepting 50 connections a second seemed harmless. In 20 s that is 1,000 per node, and each one's late request takes a turn every 1.5 s. That led to the closing.
 - Connections were to wait in the kernel's backlog for free. Its 4,096 entries filled with clients that had left, and every new one timed out behind them. That was a new lasting overload.
 - One late sample was taken for a queue. A node at 6% of a core that lost the core for half of each 100 ms then refused 98% of its uploads. Now the smaller of two consecutive samples counts.
 - An integral alone oscillated: in the model of `TestLoadIsRefusedInOrderOfPriorityAndRecovers` the queue time reached 44 ms, and with the proportional term it stays under 40.

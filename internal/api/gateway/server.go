@@ -66,7 +66,7 @@ type Options struct {
 	HasReplica func(id videoid.ID) bool
 	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
 	CheckRegions func(ctx context.Context) error
-	// Gate admits reads, uploads and connections. By default it admits all.
+	// Gate admits reads and uploads. By default it admits all.
 	Gate *admission.Gate
 	// AccessLog may be nil.
 	AccessLog *accesslog.Log
@@ -129,12 +129,11 @@ func NewServer(options Options) *Server {
 			"Access-Control-Allow-Origin":   {"*"},
 			"Access-Control-Expose-Headers": {"Accept-Ranges, Content-Length, Content-Range, ETag, Location, Retry-After"},
 		},
-		GetAcceptInterval: options.Gate.GetAcceptInterval,
-		OnRefusal:         func(status int) { server.metrics.countRequest(kindOther, status) },
-		MaxConnections:    cmp.Or(options.MaxConnections, defaultMaxConnections),
-		Timeouts:          options.Timeouts,
-		TLSConfig:         options.TLSConfig,
-		Logger:            options.Logger,
+		OnRefusal:      func(status int) { server.metrics.countRequest(kindOther, status) },
+		MaxConnections: cmp.Or(options.MaxConnections, defaultMaxConnections),
+		Timeouts:       options.Timeouts,
+		TLSConfig:      options.TLSConfig,
+		Logger:         options.Logger,
 	})
 	server.metrics = newMetrics(options.Registerer, server.connections)
 	return server

@@ -27,10 +27,9 @@ const (
 
 // A stage is one unit of pressure above toleratedPressure, in which the refused share of its work rises from 0 to 1.
 const (
-	stageUploads     = iota
-	stageRebuilds    // New views of cold videos, at their resolver, which knows that they are cold.
-	stageMisses      // New views of all uncached videos, at their gateway, before any call.
-	stageConnections // New connections wait in the kernel.
+	stageUploads  = iota
+	stageRebuilds // New views of cold videos, at their resolver, which knows that they are cold.
+	stageMisses   // New views of all uncached videos, at their gateway, before any call.
 	stageCount
 )
 

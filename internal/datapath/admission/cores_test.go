@@ -43,9 +43,6 @@ func TestOnlyALastingBacklogOfHitsRefusesWork(t *testing.T) {
 					t.Errorf("%s: class=%v isRefusing=%t", name, class, gate.IsRefusing(class))
 				}
 			}
-			if interval := gate.GetAcceptInterval(); interval > 0 != testCase.expectsRefusals {
-				t.Errorf("%s: acceptInterval=%v", name, interval)
-			}
 			time.Sleep(2 * sampleLifetime)
 			if gate.IsRefusing(ClassUpload) {
 				t.Errorf("%s: an idle node refuses uploads", name)

@@ -12,12 +12,8 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
-const (
-	// rankPeriod is the time in which the rank of a key passes through all values.
-	rankPeriod = 4 * time.Second
-	// maxAcceptInterval still lets some clients connect at the highest pressure.
-	maxAcceptInterval = 20 * time.Millisecond
-)
+// rankPeriod is the time in which the rank of a key passes through all values.
+const rankPeriod = 4 * time.Second
 
 // coreGate is the part of a Gate that admits requests by the pressure on the cores.
 type coreGate struct {
@@ -82,17 +78,12 @@ func (gate *coreGate) getClassRefusedShare(class Class) float64 {
 	return getRefusedShare(gate.getExcessPressure(), stage)
 }
 
-// GetAcceptInterval returns how long to wait before accepting the next client's connection.
-func (gate *coreGate) GetAcceptInterval() time.Duration {
-	return time.Duration(getRefusedShare(gate.getExcessPressure(), stageConnections) * float64(maxAcceptInterval))
-}
-
 // RegisterMetrics exports the pressure and the refusals.
 func (gate *coreGate) RegisterMetrics(registerer prometheus.Registerer) {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "coralreel_admission_pressure",
-		Help: "Lack of cores. Above 0 the node refuses uploads, above 1 cold views, above 2 uncached views, and above 3 it delays connections.",
+		Help: "Lack of cores. Above 0 the node refuses uploads, above 1 cold views, and above 2 uncached views.",
 	}, gate.getExcessPressure)
 	for class := range ClassCount {
 		if _, isRefusable := getStage(class); isRefusable {

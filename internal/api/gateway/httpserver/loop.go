@@ -15,9 +15,6 @@ import (
 const (
 	// MaxLoopBodyBytes bounds a response of Options.ServeReadOnLoop, and so the copy that a stalled client holds.
 	MaxLoopBodyBytes = 32 << 10
-	// An overloaded node closes a connection after answering a request that has waited for excessQueueTime. It has more
-	// connections than it can serve, and each would take a turn from timely requests again and again.
-	excessQueueTime = time.Second
 	// maxPipelinedCount bounds the requests of one connection in one turn.
 	maxPipelinedCount = 16
 )
@@ -63,9 +60,6 @@ func (connection *connection) HandleSocket(loop *eventloop.Loop) {
 func (connection *connection) serveOnLoop(loop *eventloop.Loop) ReadOutcome {
 	serve := connection.server.options.ServeReadOnLoop
 	connection.request.QueueTime = loop.GetQueueTime()
-	if connection.request.QueueTime >= excessQueueTime && connection.server.options.GetAcceptInterval() > 0 {
-		connection.writer.isClosing = true
-	}
 	if connection.headerBytes == 0 || serve == nil {
 		return ReadDeclined
 	}

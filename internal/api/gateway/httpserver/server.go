@@ -75,8 +75,6 @@ type Options struct {
 	Handler http.Handler
 	// IsHotRead reports, without I/O, whether to serve a request although its connection exceeds MaxConnections.
 	IsHotRead func(request *http.Request) bool
-	// GetAcceptInterval, if set, returns how long the next connection stays in the kernel, where it costs no handshake.
-	GetAcceptInterval func() time.Duration
 	// CommonHeader is part of every response.
 	CommonHeader http.Header
 	// OnRefusal is called for each error response that no handler produced.
@@ -119,9 +117,6 @@ func New(options Options) *Server {
 		Linger:   cmp.Or(options.Timeouts.Linger, 5*time.Second),
 		Stall:    cmp.Or(options.Timeouts.Stall, 200*time.Millisecond),
 	}
-	if options.GetAcceptInterval == nil {
-		options.GetAcceptInterval = func() time.Duration { return 0 }
-	}
 	if options.TLSConfig != nil {
 		options.TLSConfig = options.TLSConfig.Clone()
 		options.TLSConfig.NextProtos = []string{"http/1.1"}
@@ -140,14 +135,12 @@ func (server *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, scanInterval, server.scanConnections) })
-	pacer := acceptPacer{server: server, listener: listener}
 	listener = congestion.WrapListener(listener)
 	for isFailing := false; ; {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
 			server.startConnection(accepted)
-			pacer.waitForNextAccept()
 		case server.isShuttingDown.Load():
 			return nil
 		case !isTemporary(err):
