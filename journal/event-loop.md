@@ -115,11 +115,22 @@ These are alternating runs on 4 cores of a shared AMD EPYC guest.
 
 **Wrong guess:** that every response should return through its loop. A large one then needs a second job to encrypt it.
 
+## Shorter batches at high rates
+
+Small rebuilds waited up to 36 ms for their batch at every rate, although cold p99 is the first limit that a busy cluster misses. The interval now shrinks to 12 ms, as far as a batch still has about 24 rebuilds.
+A limit on a batch's length was rejected by reading: the last batch of each period of the rotation would still wait for the whole interval, and so set the p99.
+
+| 5,000 cold reads a second, on 4 overloaded cores | 36 ms | By the rate |
+| --- | --- | --- |
+| p50, ms | 120, 130, 129 | 110, 116, 122 |
+| p99, ms | 182, 770, 762 | 211, 203, 270 |
+| CPU µs per read | 471, 511, 528 | 473, 515, 525 |
+
 ## The owner does not rebuild
 
 The design's last step let the owner of a small cold video rebuild it, which saves the call to a resolver. It was not built into the product, for two reasons.
 
-In `bench/floor` it was no cheaper in either series above. A calculation shows why. A batch takes 14 calls whatever its size, and leaves every 36 ms. The rotation puts a region's rebuilds into one batch, and ten owners would make ten.
+In `bench/floor` it was no cheaper in either series above. A calculation shows why. A batch takes 14 calls whatever its size. Both rows assume an interval of 36 ms. The rotation puts a region's rebuilds into one batch, and ten owners would make ten.
 
 | Calls per cold read, with 30 nodes and 5% cold reads | 88,000 reads/s | 184,000 reads/s |
 | --- | --- | --- |

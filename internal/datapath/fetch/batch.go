@@ -18,6 +18,10 @@ const (
 	maxBatchInterval = 50 * time.Millisecond
 	// minBusyRebuildCount rebuilds without an idle interval predict that further ones follow the next.
 	minBusyRebuildCount = 3
+	// fullRebuildCount is two batches that are so long that waiting for more would save almost no calls.
+	fullRebuildCount = 48
+	// maxIntervalDivisor keeps the interval above the wait between two polls.
+	maxIntervalDivisor = 3
 )
 
 // shardMessage is one request for shards, with the calls of one fetch or of a batch.
@@ -116,13 +120,20 @@ func (fetch *Fetch) StartShardRead(tag int, node clustermap.NodeIndex, request *
 	message.sendMessage(fetch.loop, options)
 }
 
+// computeBatchInterval takes the rebuildCount of this node's previous period in the rotation. The interval shrinks at
+// high rates, where the waits for cores use up the rest of a cold read's latency limit.
+func computeBatchInterval(roundTrip time.Duration, rebuildCount int) time.Duration {
+	interval := min(time.Duration(batchIntervalShare*float64(roundTrip)), maxBatchInterval)
+	return max(interval*fullRebuildCount/time.Duration(max(rebuildCount, fullRebuildCount)), interval/maxIntervalDivisor)
+}
+
 // OpenBatch implements driver. After a quiet period the first batch waits only briefly, so it adds little latency.
 func (fetch *Fetch) OpenBatch() time.Duration {
 	next := &fetch.fetcher.batches[fetch.loop.GetIndex()]
 	now := fetch.loop.GetTime()
 	if next.sendAt == 0 {
 		roundTrip := fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup())
-		next.interval = min(time.Duration(batchIntervalShare*float64(roundTrip)), maxBatchInterval)
+		next.interval = computeBatchInterval(roundTrip, next.rebuildCount)
 		delay := next.interval
 		if next.rebuildCount < minBusyRebuildCount {
 			delay /= 32

@@ -78,3 +78,12 @@ func TestReadsShareMessagesAndWaitAtMostAnInterval(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchIntervalShrinksAtHighRates(t *testing.T) {
+	for rebuildCount, expectedMilliseconds := range map[int]int64{0: 36, 48: 36, 96: 18, 1_000_000: 12} {
+		interval := computeBatchInterval(80*time.Millisecond, rebuildCount)
+		if interval.Milliseconds() != expectedMilliseconds {
+			t.Errorf("rebuildCount=%d: interval=%v, expected %d ms", rebuildCount, interval, expectedMilliseconds)
+		}
+	}
+}
