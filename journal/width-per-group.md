@@ -39,3 +39,4 @@ All 140 then read back after a region and two more machines were wiped, and agai
 `TestMixedWidthSeeds` raises the width twice among the random faults. One of 2,750 new seeds failed: a listing was refused after a drain, the loss of a region plus two machines, and a restart.
 The same failure occurred at a single width, in one of 3,200 seeds. The previous holder had ended the move before the new one had compared its videos, which then needed a quorum.
 It now waits for that comparison (`TestMoveWaitsUntilReceiverCountsTowardListings`).
+The first fix judged the previous holder by the receiver's rule, which requires saved state. So a holder with a full disk, a usual reason for a drain, did not wait.

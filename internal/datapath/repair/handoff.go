@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -91,26 +92,38 @@ func (handoff *handoff) isNewHolderSynced(ctx context.Context) bool {
 // a region plus two machines prevents.
 func (handoff *handoff) isNeededForListings(ctx context.Context) bool {
 	isComplete := func(summary wire.Summary) bool { return !summary.LacksVideos }
-	return !handoff.checkNewHolder(ctx, handoff.view.GetCandidateSlots(handoff.group), isComplete) &&
-		handoff.checkSummary(ctx, handoff.view.Self, HasAllVideos)
+	if handoff.checkNewHolder(ctx, handoff.view.GetCandidateSlots(handoff.group), isComplete) {
+		return false
+	}
+	// A listing counts this node even if it cannot save its state, as on a full disk.
+	summary, _, err := handoff.fetchSummary(ctx, handoff.view.Self)
+	return err != nil || HasAllVideos(summary)
 }
 
-// checkNewHolder is checkSummary for the node to which this node's slot is moving, or true unless that is one of slots.
+// checkNewHolder reports whether the node to which this node's slot is moving has saved its state, and has a current
+// summary that is accepted. It reports true unless that slot is one of slots.
 func (handoff *handoff) checkNewHolder(ctx context.Context, slots clustermap.SlotSet, isAccepted func(wire.Summary) bool) bool {
 	for slot, holders := range handoff.view.Groups[handoff.group].Slots {
 		if holders.Previous == handoff.view.Self && slots.Has(slot) {
-			return handoff.checkSummary(ctx, holders.Node, isAccepted)
+			summary, hasUnsavedState, err := handoff.fetchSummary(ctx, holders.Node)
+			return err == nil && !hasUnsavedState && isAccepted(summary) && !summary.IsStale
 		}
 	}
 	return true
 }
 
-// checkSummary reports whether node has saved its state, and has a current summary of the group that is accepted.
-func (handoff *handoff) checkSummary(ctx context.Context, node clustermap.NodeIndex, isAccepted func(wire.Summary) bool) bool {
+// fetchSummary returns the summary that node has of the group.
+func (handoff *handoff) fetchSummary(ctx context.Context, node clustermap.NodeIndex,
+) (summary wire.Summary, hasUnsavedState bool, err error) {
 	request := &wire.SummarizeRequest{Groups: []uint32{handoff.group}}
 	response, err := peer.Call(ctx, handoff.view, node, wire.Summarize, request, peer.Options{Timeout: callTimeout})
-	return err == nil && !response.HasUnsavedState && len(response.Summaries) == 1 &&
-		isAccepted(response.Summaries[0]) && !response.Summaries[0].IsStale
+	if err != nil {
+		return wire.Summary{}, false, err
+	}
+	if len(response.Summaries) != 1 {
+		return wire.Summary{}, false, fmt.Errorf("fetch summary: summaryCount=%d, expected 1", len(response.Summaries))
+	}
+	return response.Summaries[0], response.HasUnsavedState, nil
 }
 
 // mayFailedVolumeHaveLastReplica reports whether this node's candidate slot is moving away, and a video may exist only on a volume
