@@ -13,6 +13,9 @@ A forced demotion is repeated if it has skipped a candidate that is only busy. A
 
 **Wrong guess.** The commit waited for the writes at first. The coordinator then skipped that candidate after its grace period, and never sent it the release.
 
+**Side effect.** An import that a concurrent import of the same video overtook was refused by every target, and failed although the video was durable.
+It now inspects the holders again after such a refusal (`TestImportSucceedsIfAnotherImportOvertakesIt`).
+
 **Limit.** A candidate that is absent during the whole demotion still releases its replica later, by itself.
 
 **Test.** `TestDemotionLeavesNoReplicaOfLateTarget`.

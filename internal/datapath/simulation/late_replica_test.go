@@ -43,6 +43,22 @@ func TestDemotionLeavesNoReplicaOfLateTarget(t *testing.T) {
 	}
 }
 
+// Another import stores and demotes the video after this one has found it absent, so every target refuses the replica.
+func TestImportSucceedsIfAnotherImportOvertakesIt(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		gateway, lateGateway := cluster.getSpareNode(0), cluster.getSpareNode(1)
+		cluster.delaySteps(2*time.Second, func(current step) bool { return isResponse(current, wire.Inspect, lateGateway) })
+		id, content := videotest.GenerateVideo(1, 0, streamedVideoBytes)
+		lateErrs := make(chan error)
+		go func() { lateErrs <- cluster.importVideo(lateGateway, &video{id: id, content: content}) }()
+		subject := cluster.storeNewVideo(gateway, streamedVideoBytes, true)
+		cluster.requireSuccess(cluster.demoteVideo(gateway, subject))
+		cluster.requireSuccess(<-lateErrs)
+		cluster.requireReplicaCount(subject, 0)
+		cluster.finishScenario()
+	})
+}
+
 func (cluster *cluster) storeNewVideo(gateway *node, sizeBytes int, isImport bool) (subject *video) {
 	if !isImport {
 		subject, err := cluster.uploadVideo(gateway, 1, sizeBytes)

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/peer"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const inspectionTimeout = 4 * time.Second
@@ -64,6 +65,13 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 	})
 	if errors.Is(err, errEmptyBody) {
 		_, err = verifyBody()
+	}
+	// The targets refuse a video that a concurrent import has demoted. Only a verified body gets that far.
+	if errors.Is(err, wire.ErrCommitted) {
+		_, presenceErr := checkAbsent(ctx, uploader.Network.GetView(), id)
+		if errors.Is(presenceErr, ErrAlreadyStored) {
+			return nil
+		}
 	}
 	return err
 }
