@@ -64,17 +64,20 @@ func normalizeKey(key string) string {
 }
 
 // ParseOverrides parses KEY=VALUE arguments. The last value of a key takes precedence.
-func ParseOverrides(overrides []string) (Values, error) {
+func ParseOverrides(overrides []string) (Values, error) { return ParseAssignments("--set", overrides) }
+
+// ParseAssignments parses assignments of the form KEY=VALUE. Its errors begin with sourceName.
+func ParseAssignments(sourceName string, assignments []string) (Values, error) {
 	values := Values{}
-	for _, override := range overrides {
-		key, value, hasValue := strings.Cut(override, "=")
+	for _, assignment := range assignments {
+		key, value, hasValue := strings.Cut(assignment, "=")
 		if !hasValue {
-			return nil, fmt.Errorf("--set %q: expected KEY=VALUE", override)
+			return nil, fmt.Errorf("%s %q: expected KEY=VALUE", sourceName, assignment)
 		}
 		values[normalizeKey(key)] = strings.TrimSpace(value)
 	}
 	if err := values.validate(); err != nil {
-		return nil, fmt.Errorf("--set: %w", err)
+		return nil, fmt.Errorf("%s: %w", sourceName, err)
 	}
 	return values, nil
 }

@@ -28,7 +28,7 @@ type SettingChange struct {
 
 // ParseSettings parses assignments of the form KEY=VALUE, by the rules of the configuration.
 func ParseSettings(assignments []string) (Settings, error) {
-	values, err := config.ParseOverrides(assignments)
+	values, err := config.ParseAssignments("cluster set", assignments)
 	if err != nil {
 		return Settings{}, err
 	}
