@@ -41,6 +41,7 @@ A TLS connection cannot use `sendfile`.
   for 24 videos and 886 to 997 for 200, in another series. With 256 MiB configured, the process had 600 MB. The nodes' cache replaced it: about 400 MB, less code, and
   pages that outlive a renewal, which `sendfile` needs to pay off. A chunk's generation is the time of its last request to a node.
   Its cost is that a stalled client pins a segment of 2 MiB, which lowers the hit rate, but not the memory bound.
+  The first version lacked the nodes' [reservations for send buffers](sendfile-pinned-huge-pages.md), so 2,864 paused downloads kept 3.8 GiB of evicted pages beside a cache of 64 MiB.
 - **A GET path without the library** would approach the own route's 62 to 84 µs, but would be a second implementation of SigV4 and of policies. Instead, a plain GET
   jumps from the library's first object route to its last, so all its checks still run.
 - **A cache of verified signatures** was not built. It would help a benchmark that repeats URLs, and not viewers who each have their own.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 const (
@@ -133,15 +134,16 @@ func (r *Reader) WriteTo(destination io.Writer) (totalBytes int64, err error) {
 	}
 }
 
-// ShareFile returns the location of data for sendfile, if data is a suffix of the popular chunk that WriteTo is writing.
-func (r *Reader) ShareFile(data []byte) (descriptor int, offset int64, isShared bool) {
+// FindChunk returns data as a chunk, which is in the cache if data is a suffix of a cached chunk that WriteTo is
+// writing. The caller must not release it.
+func (r *Reader) FindChunk(data []byte) cache.Chunk {
 	chunk := r.current.chunk
 	start := len(chunk.Data) - len(data)
 	if len(data) == 0 || start < 0 || &chunk.Data[start] != &data[0] {
-		return 0, 0, false
+		return cache.Chunk{Data: data}
 	}
 	chunk.Data = data
-	return chunk.ShareFile()
+	return chunk
 }
 
 // SupportsBodyWriteTo makes fasthttp use WriteTo.

@@ -85,6 +85,10 @@ func NewStore(options Options) (*Store, error) {
 		Name: "coralreel_s3_video_cache_bytes",
 		Help: "Bytes in the gateway's cache of chunks.",
 	}, func() float64 { return float64(videoCache.chunks.GetUsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_s3_video_cache_shared_bytes",
+		Help: "Bytes of the cache's segments that send buffers reference, evicted ones included.",
+	}, func() float64 { return float64(videoCache.chunks.GetSharedBytes()) })
 	return s, nil
 }
 

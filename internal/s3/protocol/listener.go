@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -9,13 +8,12 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sys/unix"
 
 	"github.com/coralreel/coralreel/internal/s3/extents"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 const (
@@ -53,6 +51,9 @@ type timeoutConnection struct {
 	isUsed bool
 	// body is that of the latest download without TLS.
 	body *extents.Reader
+	// sentBytes counts the writes that have returned.
+	sentBytes    atomic.Int64
+	reservations cache.SocketReservations
 }
 
 func getConnection(request *fasthttp.RequestCtx) *timeoutConnection {
@@ -105,41 +106,12 @@ func (c *timeoutConnection) Write(buffer []byte) (totalBytes int, err error) {
 		}
 		byteCount, err := c.writeBytes(buffer[totalBytes:])
 		totalBytes += byteCount
-		if byteCount == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return totalBytes, err
+		}
+		if byteCount == 0 {
+			c.discardUnsentAtClose()
 			return totalBytes, err
 		}
 	}
-}
-
-// writeBytes sends a cached chunk without a copy. The buffered writer of fasthttp passes so large a slice on unchanged.
-func (c *timeoutConnection) writeBytes(data []byte) (int, error) {
-	if c.body != nil {
-		if descriptor, offset, isShared := c.body.ShareFile(data); isShared {
-			return c.sendFile(descriptor, offset, len(data))
-		}
-	}
-	return c.Conn.Write(data)
-}
-
-// sendFile differs from that of package net in its explicit offset, which lets connections share a descriptor.
-func (c *timeoutConnection) sendFile(descriptor int, offset int64, length int) (sentBytes int, err error) {
-	socket, err := c.Conn.(syscall.Conn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var sendErr error
-	err = socket.Write(func(socketDescriptor uintptr) (isDone bool) {
-		for sentBytes < length && sendErr == nil {
-			switch byteCount, err := unix.Sendfile(int(socketDescriptor), descriptor, &offset, length-sentBytes); {
-			case byteCount > 0:
-				sentBytes += byteCount
-			case errors.Is(err, unix.EAGAIN):
-				return false
-			case !errors.Is(err, unix.EINTR):
-				sendErr = os.NewSyscallError("sendfile", cmp.Or(err, io.ErrShortWrite))
-			}
-		}
-		return true
-	})
-	return sentBytes, cmp.Or(err, sendErr)
 }
