@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -163,9 +162,6 @@ func newKeyRevokeCommand(flags *globalFlags) *cobra.Command {
 func deleteAccessKey(ctx context.Context, names *index.Index, accessKeyID string) error {
 	_, deletionErr := names.Submit(ctx, index.Request{DeleteAccessKey: &index.DeleteAccessKey{ID: accessKeyID}})
 	buckets, err := names.ListBuckets(ctx)
-	for _, bucket := range buckets {
-		_, removalErr := access.Accounts{Index: names}.RemoveGrants(ctx, accessKeyID, bucket.Name)
-		err = cmp.Or(err, removalErr)
-	}
-	return errors.Join(deletionErr, err)
+	removalErr := access.Accounts{Index: names}.RemoveGrantsFromBuckets(ctx, accessKeyID, buckets)
+	return errors.Join(deletionErr, err, removalErr)
 }

@@ -128,6 +128,18 @@ func (a Accounts) RemoveGrants(ctx context.Context, accessKeyID, bucketName stri
 	return isStillNamed, err
 }
 
+// RemoveGrantsFromBuckets continues after an error, and returns the first. A bucket that is deleted has no grants.
+func (a Accounts) RemoveGrantsFromBuckets(ctx context.Context, accessKeyID string, buckets []*index.Bucket) error {
+	var firstErr error
+	for _, bucket := range buckets {
+		_, err := a.RemoveGrants(ctx, accessKeyID, bucket.Name)
+		if !errors.Is(err, index.ErrNoSuchBucket) {
+			firstErr = cmp.Or(firstErr, err)
+		}
+	}
+	return firstErr
+}
+
 // editPolicy changes a policy atomically, so that a concurrent edit cannot restore a right that was removed.
 func (a Accounts) editPolicy(ctx context.Context, bucketName string, edit func(*policyDocument) error) (err error) {
 	for range maxEditAttempts {

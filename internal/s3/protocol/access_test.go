@@ -83,6 +83,17 @@ func TestGrants(t *testing.T) {
 	f.expectEqual("with s3:*", []any{isStillNamed, countBuckets(), f.listRights(user, "own/")}, []any{true, 1, "copy delete list read write"})
 }
 
+func TestRevocationSkipsADeletedBucket(t *testing.T) {
+	f := startFixture(t)
+	f.putObject(newPut("clip", "content"))
+	user := f.createAccessKey("USER")
+	accounts := access.Accounts{Index: f.names, RootAccessKey: "root"}
+	f.requireSuccess(accounts.AddGrant(t.Context(), access.Grant{AccessKeyID: "USER", Bucket: testBucket, CanRead: true}))
+	f.requireSuccess(accounts.RemoveGrantsFromBuckets(t.Context(), "USER", []*index.Bucket{{Name: "deleted"}, {Name: testBucket}}))
+	_, err := f.readObject(user, s3.GetObjectInput{Key: new("clip")})
+	f.expectCode(err, "AccessDenied")
+}
+
 func TestPolicyWithAnIgnoredPartIsRefused(t *testing.T) {
 	f := startFixture(t)
 	for _, fields := range []string{
