@@ -9,10 +9,18 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
 )
 
-// testVersion1Journal rebuilds a journal of format version 1, which has an ID and a video in base64 on each line.
-// Every later release must pass this test with the same file.
 func testVersion1Journal(t testing.TB, f *fixture) {
-	lines, err := os.ReadFile("testdata/journal-v1.txt")
+	checkStoredJournal(t, f, "testdata/journal-v1.txt")
+}
+
+func testVersion2Journal(t testing.TB, f *fixture) {
+	checkStoredJournal(t, f, "testdata/journal-v2.txt")
+}
+
+// checkStoredJournal rebuilds the journal at path, which has an ID and a video in base64 on each line.
+// Every later release must pass this check with the same files.
+func checkStoredJournal(t testing.TB, f *fixture, path string) {
+	lines, err := os.ReadFile(path)
 	requireSuccess(t, err)
 	store := indextest.NewStore()
 	for line := range strings.FieldsSeq(string(lines)) {

@@ -24,6 +24,7 @@ var conformanceCases = map[string]func(testing.TB, *fixture){
 	"Secrets":                   testSecrets,
 	"SaturatedReadPool":         testSaturatedReadPool,
 	"Version1Journal":           testVersion1Journal,
+	"Version2Journal":           testVersion2Journal,
 	"Listing":                   testListing,
 	"UploadListing":             testUploadListing,
 	"Collection":                testCollection,

@@ -15,8 +15,8 @@ import (
 
 var (
 	replaySuite   = replay.NewSuite("./internal/s3/index")
-	seedFlag      = flag.Uint64("seed", 1, "the seed of each directed test, and the first seed of each simulation")
-	seedCountFlag = flag.Uint64("seeds", 8, "the number of seeds of each simulation")
+	seedFlag      = flag.Uint64("seed", 0, "the seed of each directed test, and the first seed of each simulation")
+	seedCountFlag = flag.Uint64("seeds", 9, "the number of seeds of each simulation")
 )
 
 func TestMain(m *testing.M) {
