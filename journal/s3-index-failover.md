@@ -40,6 +40,8 @@ Each change alone:
 | The conformance suite at a load of 185, 4 runs in 12 | A busy server exceeded the connection timeout of 2 s | That timeout applies only if the URL has another host |
 | A benchmark on overloaded cores | PostgreSQL closed the connection during a bulk insert, probably because 3 s passed between two statements. A rebuild has the same transactions | They have a limit of 2 minutes |
 | Review | A marker that the cluster had lost blocked every start, write and rebuild | `replace-markers`, and an option of `rebuild`. Ignoring it automatically would accept an outdated database while the marker's holders are unreachable |
+| An unfenced primary resumed after the promotion of its synchronous standby | A starting gateway hung without a message, in the commit that marks the database as outdated | That commit has a timeout |
+| The same, with a gateway that was paused together with it | No claim of the lease could commit, so nothing checked the markers. The gateway stayed healthy, and served an overwritten object | A failed claim checks the markers. That only bounds the stale reads, so the runbook still requires fencing |
 
 ## Exact replay
 

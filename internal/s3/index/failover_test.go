@@ -111,6 +111,47 @@ func TestFailoverIsDetectedBeforeThePoll(t *testing.T) {
 	})
 }
 
+// formerPrimary confirms no commit, because its synchronous standby was promoted.
+type formerPrimary struct{ sqldb.Database }
+
+func (d formerPrimary) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
+	err := d.Database.RunTransaction(ctx, body)
+	<-ctx.Done()
+	return errors.Join(err, ctx.Err())
+}
+
+func TestFirstPollRefusesAFormerPrimary(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		reader := f.failOver(func() tableDump {
+			defer f.putObject("key", "text")
+			return dumpTables(t, f.database)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*readTimeout)
+		defer cancel()
+		requireError(t, f.openReader(formerPrimary{reader.database}).pollHead(ctx), ErrStaleDatabase)
+		requireSuccess(t, ctx.Err())
+	})
+}
+
+func TestFailedClaimEndsReadsFromAFormerPrimary(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		f.putObject("key", "old")
+		database := f.openDatabase()
+		reader := f.openReader(formerPrimary{database})
+		reader.requireText("key", "old")
+		backup := dumpTables(t, database)
+		f.putObject("key", "new")
+		requireSuccess(t, f.Close())
+		restoreTables(t, database, backup)
+		err := newWriter(reader.Index).runTerm(t.Context(), reader.getHead().lease)
+		requireError(t, err, context.DeadlineExceeded)
+		_, err = reader.Lookup(t.Context(), testBucket, "key")
+		requireError(t, err, ErrStaleDatabase)
+	})
+}
+
 // silentDatabase never answers a query that contains statementPart, and starts while isSilent is set.
 type silentDatabase struct {
 	sqldb.Database

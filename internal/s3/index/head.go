@@ -81,6 +81,9 @@ func (s *storage) verifyMarkers(ctx context.Context, markerIDs []string) error {
 // markStaleIf makes every gateway refuse the database if isStale holds for its current head. The transaction
 // keeps both statements on one server during a failover.
 func (s *storage) markStaleIf(ctx context.Context, isStale func(head) bool) error {
+	// A commit never ends on a former primary whose synchronous standby was promoted, and Open has no deadline.
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	var staleErr error
 	err := s.database.RunTransaction(ctx, func(q sqldb.Querier) error {
 		current, err := readHead(ctx, q)

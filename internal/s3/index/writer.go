@@ -80,8 +80,12 @@ func (w *writer) forwardRequests(ctx context.Context) error {
 func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 	isElected, err := w.claimLease(ctx, previousLease)
 	w.pollTrigger.Fire()
-	if err != nil || !isElected {
-		return err
+	if err != nil {
+		// A former primary answers polls, but confirms no claim, so no term would ever check its markers.
+		return errors.Join(err, runWithTimeout(ctx, readTimeout, w.verifyPolledMarkers))
+	}
+	if !isElected {
+		return nil
 	}
 	w.metrics.isWriter.Set(1)
 	defer w.metrics.isWriter.Set(0)
@@ -98,6 +102,10 @@ func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 		return cause
 	}
 	return err
+}
+
+func (w *writer) verifyPolledMarkers(ctx context.Context) error {
+	return w.verifyMarkers(ctx, w.getHead().listMarkerIDs())
 }
 
 // awaitPrimaryLoss ends a term whose statements wait for a silent primary. They have batchTimeout, and until it
