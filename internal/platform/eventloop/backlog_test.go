@@ -1,37 +1,27 @@
 package eventloop
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-// Each client takes 100 µs, and sends its next request at once.
 func TestLateClientsYieldToTimelyOnesUntilTheirLimit(t *testing.T) {
-	const serviceTime, requestCount = 100 * time.Microsecond, 100_000
-	for _, testCase := range []struct {
-		clientCount    int
-		maxWait        time.Duration
-		minTimelyShare float64
-	}{{200, 20 * time.Millisecond, 1}, {1500, maxQueueTime, 0.5}, {6000, maxOverloadQueueTime, 0.5}} {
-		loop := &Loop{poller: &poller{}}
-		var maxWait time.Duration
-		timelyCount := 0
-		for index := range 2 * requestCount {
-			loop.poller.clients.pushLast(readyClient{readySince: loop.now})
-			if loop.poller.clients.getLength() < testCase.clientCount {
-				loop.poller.clients.pushLast(readyClient{readySince: loop.now})
-			}
-			wait := loop.now - loop.takeReadyClient().readySince
-			loop.now += serviceTime
-			if index >= requestCount {
-				maxWait = max(maxWait, wait)
-				if wait <= lateQueueTime {
-					timelyCount++
-				}
-			}
+	for _, testCase := range []struct{ queueTimes, expectedOrder []time.Duration }{
+		{[]time.Duration{lateQueueTime, 2, 1}, []time.Duration{lateQueueTime, 2, 1}},
+		{[]time.Duration{2 * lateQueueTime, 2, 1}, []time.Duration{1, 2, 2 * lateQueueTime}},
+		{[]time.Duration{maxQueueTime, 2 * lateQueueTime, 1}, []time.Duration{maxQueueTime, 1, 2 * lateQueueTime}},
+	} {
+		loop := &Loop{poller: &poller{}, now: time.Hour}
+		for _, queueTime := range testCase.queueTimes {
+			loop.poller.clients.pushLast(readyClient{readySince: loop.now - queueTime})
 		}
-		if maxWait > testCase.maxWait+time.Millisecond || float64(timelyCount) < testCase.minTimelyShare*requestCount {
-			t.Errorf("testCase=%+v maxWait=%v timelyCount=%d", testCase, maxWait, timelyCount)
+		var order []time.Duration
+		for loop.hasReadyClients() {
+			order = append(order, loop.now-loop.takeReadyClient().readySince)
+		}
+		if !slices.Equal(order, testCase.expectedOrder) {
+			t.Errorf("order=%v expectedOrder=%v", order, testCase.expectedOrder)
 		}
 	}
 }

@@ -20,6 +20,9 @@ const (
 	// maxClientsPerTurn bounds the wait of a peer's ping behind a backlog of clients to a few milliseconds.
 	maxClientsPerTurn     = 256
 	eventsPerClockReading = 16
+	// Newer clients overtake one that has waited for lateQueueTime, until maxQueueTime. A proxy repeats a read after 500 ms.
+	lateQueueTime = 30 * time.Millisecond
+	maxQueueTime  = 400 * time.Millisecond
 )
 
 // Instant is the monotonic time since the start of a Group.
@@ -49,7 +52,6 @@ type Loop struct {
 	spareTasks []Task // the storage of the next posted
 	jobs       jobList
 	sampler    sampler
-	backlog    backlogMeter
 	yieldedAt  Instant
 
 	state    atomic.Uint32 // also the futex of sleepUntil
@@ -138,6 +140,16 @@ func (loop *Loop) handleClients() {
 		loop.runTask((*socketEvent)(client.socket))
 	}
 	loop.readySince = turnReadySince
+}
+
+// takeReadyClient serves the newest client first while the oldest is late anyway. In arrival order, a backlog would
+// make every client late.
+func (loop *Loop) takeReadyClient() readyClient {
+	clients := &loop.poller.clients
+	if queueTime := loop.now - clients.getFirst().readySince; queueTime > lateQueueTime && queueTime < maxQueueTime {
+		return clients.popLast()
+	}
+	return clients.popFirst()
 }
 
 func (loop *Loop) runPostedTasks() (hasRunTasks bool) {
