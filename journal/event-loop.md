@@ -141,6 +141,16 @@ The two meet at about 210,000 reads/s. A cell of more than 24 nodes per region h
 
 An untried alternative sends an old small video straight to the rotation's resolver, which would learn of replicas from the owner's answer to its batch. That saves a call at every rate, but a promoted video would wait for a batch.
 
+## Cold reads miss their targets
+
+Two clusters of 30 nodes took turns under `coralreel bench --workload cold` for 10 s, and shared 4 cores of a busy guest with the generator. 83 to 94% of the reads rebuilt. The figures include polling and background work.
+
+| | Release 0.4.0 | With the loop | Target |
+| --- | --- | --- | --- |
+| Small, at 3,000 a second: CPU µs per read | 805, 830, 662 | 612, 562, 509 | 0.36 times; it is 0.68 to 0.77 |
+| Their p99, ms | 186, 344, 158 | 141, 141, 130 | |
+| Real size, at 25 a second: MB per CPU-second | 194, 256, 247 | 185, 231, 250 | 1.45 times; it is 0.90 to 1.01 |
+
 ## Where the time goes now
 
 These are shares of `perf` samples of the nodes and controllers, from one run each on 4 cores of a shared guest.
