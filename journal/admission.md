@@ -19,7 +19,14 @@ The peak was about 9,000 reads/s. Goodput is in reads/s.
 | The generator no longer hedges | | 3,983 of 36,000 | Hot reads within 10 s |
 | A connection is closed after a request that waited 1 s; the sockets' own changes | 15,170 of 18,000 | 1,933 | **No recovery** |
 | The listen backlog shrinks to 32 while connections are paced; a proportional term | | 10,784 | No failure after 3 s |
-| **Chosen:** no pacing of connections, no closing, and the full backlog | | 7,402 | Every limit after 4 s |
+| No pacing of connections, no closing, and the full backlog (`c415b2e`) | | 7,402 | Every limit after 4 s |
+| A client is overtaken for 350 ms, and for 1.5 s only in a longer backlog (`c5be565`) | | 5,594 | After 3 s |
+| **Chosen:** it is overtaken for 400 ms | 13,106 | **408** | After 1 s and 5 s |
+
+**The limit on overtaking is a trade-off, and the choice gives up the goodput at four times the peak.** With 16,000 connections to one core, every request reaches 400 ms, so the order is that of arrival again.
+But the shipped HAProxy closes and repeats a read after 500 ms. Through it, with 1,500 closed-loop readers on a fifth of a core, 0.4.0 served 10,000 reads/s, the limit of 1.5 s 5,000 to 10,000,
+the adaptive one 17,000 in one run and about 2,000 in another, and 400 ms 10,000 to 17,000. With 3,500 readers every build that was tried, 0.4.0 included, fell to about 1,000.
+The next step is a proxy that repeats no read of a node that answers others, or a loop that shortens the limit when it sees queued clients hang up.
 
 **The fourth stage, which paced connections, lost** although it had the highest goodput. It is in commit `a75d974`. The kernel drops a health check's SYN like any other:
 with 6,000 closed-loop readers on a third of a core, HAProxy marked the node down for 11 of 16 s, and 4,535 hot reads timed out, where 0.4.0 had failed none.
