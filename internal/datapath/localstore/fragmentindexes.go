@@ -60,11 +60,17 @@ func (local *Store) ScanFragmentIndexes(group uint32) {
 	}
 }
 
+// HasOnlyFragmentsOf reports whether the node is known to have no fragment of another slot of group.
+func (local *Store) HasOnlyFragmentsOf(group uint32, slot int) bool {
+	indexes, isKnown := local.getFragmentIndexes(group)
+	return isKnown && indexes.Without(slot) == 0
+}
+
 // DigestSlotFragments returns, per bucket, the digest of the videos whose fragment of slot this node has.
 // It reads the index only if the node may have fragments of another slot.
 func (local *Store) DigestSlotFragments(group uint32, slot int) ([]wire.Digest, error) {
 	digests := local.DigestBuckets(group, wire.InventoryFragments)
-	if indexes, isKnown := local.getFragmentIndexes(group); isKnown && indexes.Without(slot) == 0 {
+	if local.HasOnlyFragmentsOf(group, slot) {
 		return digests, nil
 	}
 	clear(digests)

@@ -72,21 +72,11 @@ func sumDigests(inventory blobstore.Inventory, group uint32, kind blobstore.Kind
 // DigestBuckets returns one digest per bucket of an inventory, without I/O.
 func (local *Store) DigestBuckets(group uint32, inventory wire.Inventory) []wire.Digest {
 	digests := make([]wire.Digest, videoid.BucketCount)
-	kind := blobstore.KindTombstone
-	switch inventory {
-	case wire.InventoryHot:
-		local.visitHotVideos(group, func(id videoid.ID) {
-			digests[id.GetBucket()].Count++
-			digests[id.GetBucket()].Sum += id.GetHash()
-		})
+	if inventory == wire.InventoryHot {
+		local.visitHotVideos(group, func(id videoid.ID) { digests[id.GetBucket()].AddVideo(id) })
 		return digests
-	case wire.InventoryCommitMarkers:
-		kind = blobstore.KindCommitMarker
-	case wire.InventoryFragments:
-		kind = blobstore.KindFragment
-	case wire.InventoryTombstones:
 	}
-	for bucket, digest := range local.Blobs.GetDigests(group, kind) {
+	for bucket, digest := range local.Blobs.GetDigests(group, getStoredKind(inventory)) {
 		digests[bucket] = wire.Digest{Count: digest.Count, Sum: digest.Sum}
 	}
 	return digests

@@ -95,6 +95,8 @@ func Open(options Options) (*Store, error) {
 	peer.Handle(options.Network, wire.ReadTombstones, local.handleReadTombstones)
 	peer.Handle(options.Network, wire.Summarize, local.handleSummarize)
 	peer.Handle(options.Network, wire.DigestBuckets, local.handleDigestBuckets)
+	peer.Handle(options.Network, wire.SketchInventories, local.handleSketchInventories)
+	peer.Handle(options.Network, wire.FindVideos, local.handleFindVideos)
 	peer.Handle(options.Network, wire.ListRecords, local.handleListRecords)
 	peer.Handle(options.Network, wire.ListVideos, local.handleListVideos)
 	peer.Handle(options.Network, wire.CrossCheck, local.handleCrossCheck)

@@ -11,6 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 const (
@@ -31,9 +32,10 @@ type bucketKey struct {
 
 // source is one version of a group's inventory. Any of its nodes can list it.
 type source struct {
-	group uint32
-	kind  blobstore.Kind
-	nodes []clustermap.NodeIndex
+	group   uint32
+	kind    blobstore.Kind
+	nodes   []clustermap.NodeIndex
+	digests []wire.Digest // By bucket, at the time of the scan.
 }
 
 // bucket is an inventory bucket whose digest differs from that of a source.

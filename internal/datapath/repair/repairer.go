@@ -72,8 +72,6 @@ type Repairer struct {
 	isBackfilling atomic.Bool // runBackfill is working on the backlog.
 	sums          *partialsum.Rebuilder
 	decodedBytes  *semaphore.Weighted
-	// comparedBuckets maps a group to its last [videoid.BucketCount]bucketComparison.
-	comparedBuckets sync.Map
 
 	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger wait.Trigger
 

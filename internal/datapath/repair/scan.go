@@ -212,7 +212,7 @@ func (scan *groupScan) findBuckets(ctx context.Context, kind blobstore.Kind, own
 			digests, err = fetchBucketDigests(ctx, scan.round.view, records)
 			return err
 		}))
-		version := &source{group: scan.group, kind: kind, nodes: nodes}
+		version := &source{group: scan.group, kind: kind, nodes: nodes, digests: digests}
 		for index, digest := range digests {
 			if !needsComparison(ownDigests[index], digest) {
 				continue

@@ -2,11 +2,13 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/inventory"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -24,9 +26,6 @@ const (
 	// maxExpiringCount bounds the tombstones that a node drops per tombstoneRetention.
 	maxExpiringCount = 16 << 10
 )
-
-// bucketComparison is the state of a bucket in which none of this node's fragments had one of a peer's tombstones.
-type bucketComparison struct{ tombstones, ownFragments wire.Digest }
 
 // pullAllTombstones stores each tombstone of a peer, and returns the digest of those that it compared.
 func (repairer *Repairer) pullAllTombstones(ctx context.Context, view peer.View, group uint32, source answer) (wire.Digest, error) {
@@ -49,37 +48,64 @@ func (repairer *Repairer) pullTombstonesOfLiveRecords(ctx context.Context, view 
 	if isUndeleted(local.GetDigest(group, blobstore.KindFragment), source.summary.CommitMarkers) {
 		return source.summary.Tombstones, nil
 	}
+	markers := comparison{group: group, node: source.node, inventory: wire.InventoryCommitMarkers, own: wire.InventoryFragments}
+	markers.needsListing = !hasOnlyFragments
 	tombstones := comparison{group: group, node: source.node, inventory: wire.InventoryTombstones, isMissing: localstore.HasLiveRecord}
 	tombstoneDigests, err := fetchBucketDigests(ctx, view, tombstones)
 	if err != nil {
 		return wire.Digest{}, err
 	}
-	markerDigests, err := fetchBucketDigests(ctx, view, comparison{group: group, node: source.node, inventory: wire.InventoryCommitMarkers})
+	markerDigests, err := fetchBucketDigests(ctx, view, markers)
 	if err != nil {
 		return wire.Digest{}, err
 	}
-	stored, _ := repairer.comparedBuckets.Load(group)
-	previous, _ := stored.([videoid.BucketCount]bucketComparison)
-	var current [videoid.BucketCount]bucketComparison
-	var compared, expected wire.Digest
-	var buckets uint64
+	var skippedDigests []wire.Digest
+	var buckets inventory.BucketSet
 	for index, fragments := range local.DigestBuckets(group, wire.InventoryFragments) {
-		digest := tombstoneDigests[index]
-		current[index] = bucketComparison{digest, fragments}
-		if digest.Count == 0 || isUndeleted(fragments, markerDigests[index]) || hasOnlyFragments && current[index] == previous[index] {
-			compared.Count, compared.Sum = compared.Count+digest.Count, compared.Sum+digest.Sum
+		if tombstoneDigests[index].Count == 0 || isUndeleted(fragments, markerDigests[index]) {
+			skippedDigests = append(skippedDigests, tombstoneDigests[index])
 		} else {
-			buckets, expected = buckets|1<<index, wire.Digest{Count: expected.Count + digest.Count, Sum: expected.Sum + digest.Sum}
+			buckets = buckets.With(index)
 		}
 	}
-	listed, err := repairer.listMissing(ctx, view, tombstones, buckets, repairer.Local.ApplyPulledTombstones)
-	for index, fragments := range local.DigestBuckets(group, wire.InventoryFragments) {
-		if listed != expected || fragments != current[index].ownFragments {
-			current[index] = bucketComparison{}
+	difference, _, err := repairer.reconcileBuckets(ctx, view, markers, markerDigests, buckets)
+	if err != nil {
+		return wire.Digest{}, err
+	}
+	if difference.IsExact {
+		return repairer.pullTombstonesOfVideos(ctx, view, tombstones, difference.Surplus)
+	}
+	listed, err := repairer.listMissing(ctx, view, tombstones, buckets, local.ApplyPulledTombstones)
+	return wire.SumDigests(append(skippedDigests, listed)), err
+}
+
+// pullTombstonesOfVideos stores the peer's tombstones of ids. It returns the digest of the peer's tombstones afterwards,
+// which shows whether the peer has handed any off meanwhile.
+func (repairer *Repairer) pullTombstonesOfVideos(ctx context.Context, view peer.View, tombstones comparison, ids []videoid.ID,
+) (wire.Digest, error) {
+	options := newInventoryReader(view, tombstones.group).Options
+	for batch := range slices.Chunk(ids, maxFlagBatch) {
+		response, err := peer.Call(ctx, view, tombstones.node, wire.ReadTombstones, &wire.IDList{IDs: batch}, options)
+		if err != nil {
+			return wire.Digest{}, err
+		}
+		if len(response.Answers) != len(batch) {
+			return wire.Digest{}, fmt.Errorf("pull tombstones: answerCount=%d videoCount=%d", len(response.Answers), len(batch))
+		}
+		var deletedIDs []videoid.ID
+		for index, answer := range response.Answers {
+			if answer.Status == wire.StatusDeleted {
+				deletedIDs = append(deletedIDs, batch[index])
+			} else if answer.Status != wire.StatusOK {
+				return wire.Digest{}, fmt.Errorf("pull tombstones: video=%s status=%s", batch[index].GetLabel(), answer.Status)
+			}
+		}
+		if err := repairer.selectMissing(tombstones, deletedIDs, repairer.Local.ApplyPulledTombstones); err != nil {
+			return wire.Digest{}, err
 		}
 	}
-	repairer.comparedBuckets.Store(group, current)
-	return wire.Digest{Count: compared.Count + listed.Count, Sum: compared.Sum + listed.Sum}, err
+	digests, err := fetchBucketDigests(ctx, view, tombstones)
+	return wire.SumDigests(digests), err
 }
 
 // runTombstoneExpiry drops the tombstones of the slots that are no candidates.

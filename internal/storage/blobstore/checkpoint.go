@@ -216,14 +216,17 @@ func (index *index) loadCheckpoint() error {
 		return err
 	}
 	index.isResident = true
-	return index.database.scanRange([]byte{prefixEntry}, []byte{prefixEntry + 1}, math.MaxInt, func(key, value []byte) error {
-		id := videoid.ID(key[1:])
-		entry, err := locations(nil).appendDecoded(value)
-		if index.isResident {
-			index.storeEntry(&id, entry)
+	for _, number := range slices.Sorted(maps.Keys(index.groups)) {
+		index.groups[number].locators, err = index.readLocators(number, func(id *videoid.ID, entry locations) {
+			if index.isResident {
+				index.storeEntry(id, entry)
+			}
+		})
+		if err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 func (index *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
@@ -240,7 +243,9 @@ func (index *index) loadKey(prefix byte, key, value []byte) (isValid bool) {
 		for encoded := range slices.Chunk(value, encodedDigestBytes) {
 			digests[encoded[0]%BucketCount] = Digest{Count: binary.LittleEndian.Uint32(encoded[1:]), Sum: binary.LittleEndian.Uint64(encoded[5:])}
 		}
-		index.getOrAddGroup(binary.BigEndian.Uint32(key)).digests[key[4]] = digests
+		group := index.getOrAddGroup(binary.BigEndian.Uint32(key))
+		group.digests[key[4]] = digests
+		group.locators = nil
 	case prefix == prefixAborts && len(key) == 4 && len(value) == 4:
 		index.getOrAddGroup(binary.BigEndian.Uint32(key)).abortMarkerCount = binary.LittleEndian.Uint32(value)
 	case prefix == prefixReplica && len(key) == videoid.EncodedBytes && len(value) == 4:

@@ -206,6 +206,35 @@ func (database *database) checkOpen() error {
 
 // scanRange visits at most limit keys of [lower, upper) in order. The slices are valid during the visit.
 func (database *database) scanRange(lower, upper []byte, limit int, visit func(key, value []byte) error) error {
+	return database.withIterator(lower, upper, func(iterator *pebble.Iterator) (err error) {
+		for isValid := iterator.First(); isValid && err == nil && limit > 0; isValid, limit = iterator.Next(), limit-1 {
+			err = visit(iterator.Key(), iterator.Value())
+		}
+		return err
+	})
+}
+
+// scanFromEach visits the keys below upper from each of starts, which ascend, until visit returns false.
+func (database *database) scanFromEach(starts [][]byte, upper []byte, visit func(startIndex int, key []byte) bool) error {
+	if len(starts) == 0 {
+		return nil
+	}
+	return database.withIterator(starts[0], upper, func(iterator *pebble.Iterator) error {
+		for index, start := range starts {
+			isValid := iterator.SeekGE(start)
+			for isValid && visit(index, iterator.Key()) {
+				isValid = iterator.Next()
+			}
+			if iterator.Error() != nil { // Close returns it, but the next seek would clear it.
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// withIterator calls use, unless the database is empty or closed.
+func (database *database) withIterator(lower, upper []byte, use func(*pebble.Iterator) error) error {
 	database.mutex.RLock()
 	defer database.mutex.RUnlock()
 	if database.pebble == nil {
@@ -215,9 +244,7 @@ func (database *database) scanRange(lower, upper []byte, limit int, visit func(k
 	if err != nil {
 		return markCorruption(err)
 	}
-	for isValid := iterator.First(); isValid && err == nil && limit > 0; isValid, limit = iterator.Next(), limit-1 {
-		err = visit(iterator.Key(), iterator.Value())
-	}
+	err = use(iterator)
 	return errors.Join(err, markCorruption(iterator.Close()))
 }
 

@@ -197,6 +197,7 @@ func describeContent(t storetest.T, store blobstore.Store) *content {
 		for kind := range blobstore.Kind(blobstore.KindCount) {
 			result.Digests[group][kind] = store.GetDigests(group, kind)
 		}
+		storetest.ExpectPrefixes(t, store, group, entries)
 	}
 	return result
 }

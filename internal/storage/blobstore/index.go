@@ -74,7 +74,7 @@ type groupState struct {
 	version  uint64
 	digests  [KindCount]*[BucketCount]Digest // nil for a kind that the group never had
 	changes  []change                        // newer than the database, oldest first; elements are never modified
-	locators *locatorTable                   // nil while the index is resident, and until it is loaded
+	locators *locatorTable                   // nil until it is loaded
 
 	abortMarkerCount uint32
 }

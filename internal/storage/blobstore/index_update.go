@@ -69,7 +69,7 @@ func (index *index) replaceEntry(id *videoid.ID, old, updated locations) {
 	index.storeEntry(id, updated)
 	if group.locators != nil {
 		group.locators.replaceEntry(id, old, updated)
-	} else if !index.isResident {
+	} else {
 		index.needsLocators = true
 	}
 }
@@ -99,7 +99,7 @@ func (index *index) retainChangedEntries() {
 
 func (index *index) getOrAddGroup(number uint32) *groupState {
 	if index.groups[number] == nil {
-		index.groups[number] = &groupState{}
+		index.groups[number] = &groupState{locators: newLocatorTable()}
 	}
 	return index.groups[number]
 }

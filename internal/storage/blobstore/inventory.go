@@ -57,18 +57,14 @@ func (store *DiskStore) listRange(group uint32, after, before videoid.ID, limit 
 // listEntries returns up to limit entries from each healthy volume, sorted by ID.
 func (set *volumeSet) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
 	var merged []videoEntry
-	for _, volume := range set.listHealthy() {
-		if err := volume.checkReadable(); err != nil {
-			return nil, err
-		}
-		listed, err := volume.index.listEntries(group, after, before, limit)
+	err := set.visitReadableIndexes(func(index *index) error {
+		listed, err := index.listEntries(group, after, before, limit)
 		if err == nil {
 			merged = mergeEntries(merged, listed)
-		} else if err := volume.ignoreFailure(err); err != nil {
-			return nil, err
 		}
-	}
-	return merged, nil
+		return err
+	})
+	return merged, err
 }
 
 func mergeEntries(left, right []videoEntry) []videoEntry {

@@ -3,6 +3,7 @@ package blobstore
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -135,6 +136,18 @@ type Entry struct {
 	Fragments   uint64 // one bit per fragment index
 }
 
+// CountRecords returns the number of the entry's records of one kind.
+func (entry Entry) CountRecords(kind Kind) int {
+	switch {
+	case kind == KindFragment:
+		return bits.OnesCount64(entry.Fragments)
+	case kind == KindReplica && entry.HasReplica, kind == KindCommitMarker && entry.IsCommitted,
+		kind == KindTombstone && entry.IsDeleted:
+		return 1
+	}
+	return 0
+}
+
 // Digest summarizes the videos of one bucket that have a record of one kind.
 // A video with two fragments counts once.
 type Digest struct {
@@ -220,6 +233,11 @@ type Store interface {
 	ListEntries(group uint32, after videoid.ID, limit int) ([]Entry, error)
 	// ListBucket returns the entries of one bucket in byte order.
 	ListBucket(group uint32, bucket int) ([]Entry, error)
+	// AppendPrefixes appends the prefix of each record of one kind in a bucket, in no order, and returns the digest of
+	// exactly those records. It reads no disk, except just after a start.
+	AppendPrefixes(prefixes []videoid.Prefix, group uint32, bucket int, kind Kind) ([]videoid.Prefix, Digest, error)
+	// FindVideos returns the videos of a group that have one of prefixes and any record, in byte order.
+	FindVideos(group uint32, prefixes []videoid.Prefix) ([]videoid.ID, error)
 	// ListReplicas returns the entries of all videos with a replica in byte order, as GetReplicaEntry does.
 	ListReplicas() ([]Entry, error)
 	// ListReplayedTombstones returns the latest tombstones that each volume found after its checkpoint when it was opened.

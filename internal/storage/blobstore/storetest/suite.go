@@ -218,6 +218,7 @@ func checkInventory(suite *suiteCase) {
 	if err != nil || len(replicas) != 150 || !slices.Equal(replicas[50:100], expected) || !slices.Equal(paged, expected) || !slices.Equal(bucketed, expected) {
 		suite.Fatalf("listings differ: replicaCount=%d pagedCount=%d bucketedCount=%d err=%v", len(replicas), len(paged), len(bucketed), err)
 	}
+	ExpectPrefixes(suite, suite.Store, 1, expected)
 	if suite.GetDigests(1, blobstore.KindFragment) != expectedDigests || !slices.Equal(suite.ListGroups(), []uint32{0, 1, 2}) {
 		suite.Fatalf("digests or groups differ: groups=%v", suite.ListGroups())
 	}

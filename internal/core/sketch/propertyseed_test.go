@@ -1,0 +1,3 @@
+package sketch
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"

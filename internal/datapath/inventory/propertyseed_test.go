@@ -1,0 +1,3 @@
+package inventory
+
+import _ "github.com/coralreel/coralreel/internal/testutil/propertyseed"
