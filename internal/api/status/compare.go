@@ -3,7 +3,6 @@ package status
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,15 +18,15 @@ import (
 )
 
 const (
-	// For one status, a node inspects at most maxReplicatedVideos videos with a replica and maxCommittedVideos others on which the
-	// verdict depends, and maxCountedVideos that only make the counts exact. Each costs an ID to every holder, and 0.5 kB at width 9.
+	// Where the verdict depends on them, a node inspects for one status about maxDifferingVideos videos in which holders
+	// differ. Of whole buckets it inspects at most maxReplicatedVideos videos with a replica and maxCommittedVideos others.
+	// maxCountedVideos more only make the counts exact. Each costs an ID to every holder, and 0.5 kB at width 9.
+	maxDifferingVideos  = 100_000
 	maxReplicatedVideos = 500_000
 	maxCommittedVideos  = 50_000
 	maxCountedVideos    = 5_000
 	// Comparing the records of up to maxCheapVideos videos costs less than another round of bucket digests.
 	maxCheapVideos = 32
-	// maxDigestRoundCount bounds the rounds that wait for an instant at which no write is in progress in a bucket.
-	maxDigestRoundCount = 4
 	// maxSubtractionRoundCount bounds the calls of compareReplicatedVideos for one group. Inspecting up to
 	// maxCheapCommittedVideos videos is preferred to another one.
 	maxSubtractionRoundCount = 6
@@ -45,13 +44,14 @@ const (
 
 // assessment is what one node's comparisons for one status share.
 type assessment struct {
-	// The budgets are the remainders of maxReplicatedVideos, maxCommittedVideos and maxCountedVideos.
-	replicatedBudget, committedBudget, countBudget atomic.Int64
-	runningGroups                                  *semaphore.Weighted
+	// The budgets are the remainders of the four limits on inspected videos.
+	differingBudget, replicatedBudget, committedBudget, countBudget atomic.Int64
+	runningGroups                                                   *semaphore.Weighted
 }
 
 func newAssessment() *assessment {
 	shared := &assessment{runningGroups: semaphore.NewWeighted(maxConcurrentGroups)}
+	shared.differingBudget.Store(maxDifferingVideos)
 	shared.replicatedBudget.Store(maxReplicatedVideos)
 	shared.committedBudget.Store(maxCommittedVideos)
 	shared.countBudget.Store(maxCountedVideos)
@@ -195,7 +195,8 @@ func (comparison *comparison) compareBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if pending, err = comparison.compareSurplusVideos(ctx, pending, &digests); err != nil {
+	pending, err = comparison.compareDifferences(ctx, pending, &digests)
+	if err != nil {
 		return err
 	}
 	countReplicated := func(bucket int) int {
@@ -269,22 +270,15 @@ func countVideos(digests []holderDigests, record recordSet) (videoCount int) {
 
 // compareDigests estimates each bucket, and returns those that need their records compared.
 func (comparison *comparison) compareDigests(ctx context.Context) (pending bucketSet, digests bucketDigests, err error) {
-	pending = math.MaxUint64
-	estimates := make([]estimate, videoid.BucketCount)
-	for range maxDigestRoundCount {
-		if digests, err = comparison.fetchBucketDigests(ctx, replicaRecord|markerRecord|fragmentRecord); err != nil {
-			return 0, digests, err
-		}
-		previous, unprovedCount := pending, 0
-		for bucket := range previous.All() {
-			if estimates[bucket] = comparison.assessDigests(digests[bucket]); !estimates[bucket].needsRecords(comparison.promotedCount) {
-				pending = pending.Without(bucket)
-			} else if estimates[bucket].isUnproved || estimates[bucket].hasUninspectedReplicas {
-				unprovedCount += estimates[bucket].hotCount + estimates[bucket].committedCount
-			}
-		}
-		if comparison.estimates = estimates; unprovedCount <= maxCheapVideos || pending == previous || !comparison.hasSpareRound(ctx) {
-			break
+	digests, err = comparison.fetchBucketDigests(ctx, replicaRecord|markerRecord|fragmentRecord)
+	if err != nil {
+		return 0, digests, err
+	}
+	comparison.estimates = make([]estimate, videoid.BucketCount)
+	for bucket := range digests {
+		comparison.estimates[bucket] = comparison.assessDigests(digests[bucket])
+		if comparison.estimates[bucket].needsRecords(comparison.promotedCount) {
+			pending = pending.With(bucket)
 		}
 	}
 	return pending, digests, nil
@@ -324,7 +318,7 @@ func (comparison *comparison) compareReplicatedVideos(ctx context.Context, bucke
 		return 0, nil
 	}
 	request := wire.ListRecordsRequest{Inventory: wire.InventoryHot, Buckets: uint64(buckets), IncludesPromoted: comparison.promotedCount > 0}
-	ids, err := comparison.listVideos(ctx, nil, listing{request: request})
+	ids, err := comparison.listVideos(ctx, request, func(index int) bool { return comparison.canListVideos(comparison.holders[index]) })
 	if err != nil {
 		return 0, err
 	}
@@ -353,11 +347,7 @@ func (comparison *comparison) subtractVideos(ctx context.Context, ids []videoid.
 	if err := calls.Wait(); err != nil {
 		return nil, digests, err
 	}
-	for _, video := range videos {
-		for index, holding := range video.holdings {
-			digests[video.id.GetBucket()][index].removeVideo(video.id, holding, records)
-		}
-	}
+	digests.removeVideos(videos, records)
 	return videos, digests, nil
 }
 
@@ -367,11 +357,18 @@ func (comparison *comparison) compareCommittedVideos(ctx context.Context, bucket
 		return nil
 	}
 	request := wire.ListRecordsRequest{Inventory: wire.InventoryCommitMarkers, Buckets: uint64(buckets)}
-	ids, err := comparison.listVideos(ctx, comparison.inspected, listing{request: request})
+	ids, err := comparison.listVideos(ctx, request, func(index int) bool {
+		member := comparison.holders[index]
+		return comparison.canListVideos(member) && !member.hasStalledDisk // Only replicas are listed from memory.
+	})
 	if err != nil {
 		return err
 	}
-	videos, err := comparison.inspectVideos(ctx, ids)
+	isInspected := map[videoid.ID]bool{}
+	for _, video := range comparison.inspected {
+		isInspected[video.id] = true
+	}
+	videos, err := comparison.inspectVideos(ctx, slices.DeleteFunc(ids, func(id videoid.ID) bool { return isInspected[id] }))
 	if err != nil {
 		return err
 	}
@@ -394,24 +391,25 @@ func (comparison *comparison) assessInspectedVideos(ctx context.Context) (health
 	videos, startedAt, isConfirmed := comparison.inspected, time.Now(), false
 	for delay := minReinspectionDelay; ; delay *= 2 {
 		var unsettled groupHealth
-		var unsettledIDs []videoid.ID
+		var unsettledVideos []inspectedVideo
 		for _, video := range videos {
 			layout := comparison.getLayout(video)
 			switch {
 			case layout == nil:
 			case delay <= maxReinspectionDelay && (!isConfirmed || comparison.assessVideo(layout).atRiskCount > 0) && comparison.mayBeInProgress(layout):
 				unsettled.add(comparison.assessVideo(layout), 1)
-				unsettledIDs = append(unsettledIDs, video.id)
+				unsettledVideos = append(unsettledVideos, video)
 			default:
 				health.add(comparison.assessVideo(layout), 1)
 			}
 		}
-		if len(unsettledIDs) == 0 {
+		if len(unsettledVideos) == 0 {
 			return health, nil
 		}
 		wait.Sleep(ctx, delay)
 		elapsed := time.Since(startedAt)
-		if videos, err = comparison.inspectVideos(ctx, unsettledIDs); err != nil {
+		videos = unsettledVideos
+		if err := comparison.reinspectVideos(ctx, videos); err != nil {
 			if !isConfirmed {
 				unsettled.possiblyAtRiskCount, unsettled.unreadableCount, unsettled.isUnproved = unsettled.atRiskCount, 0, unsettled.unreadableCount > 0
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -26,6 +27,9 @@ func delegateComparisons(ctx context.Context, view peer.View, reports nodeReport
 		}
 		requests[delegate].Groups = append(requests[delegate].Groups, group)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go monitorHolders(ctx, view, groups)
 	assessments := map[uint32]wire.GroupAssessment{}
 	options := peer.Options{Timeout: timeout + callTimeout, HandlerTime: rpc.BackgroundHandlerTime, WaitsUntilDown: true}
 	for reply := range peer.Broadcast(ctx, view, wire.CompareGroups, requests, options) {
@@ -36,6 +40,24 @@ func delegateComparisons(ctx context.Context, view peer.View, reports nodeReport
 		}
 	}
 	return assessments
+}
+
+// monitorHolders pings the holders of groups until ctx ends. If one stops during a comparison, this node so finds that
+// out when the delegate does, and its own attempt does not wait for that holder again.
+func monitorHolders(ctx context.Context, view peer.View, groups []wire.ComparedGroup) {
+	const pingInterval = 250 * time.Millisecond
+	requests := map[clustermap.NodeIndex]*wire.PingRequest{}
+	for _, group := range groups {
+		for _, member := range group.Holders {
+			if member.Summary != nil {
+				requests[member.Node] = &wire.PingRequest{}
+			}
+		}
+	}
+	for wait.Sleep(ctx, pingInterval) {
+		for range peer.Broadcast(ctx, view, wire.Ping, requests, getCollectOptions()) {
+		}
+	}
 }
 
 // selectDelegate returns the holder with the lowest of groupCounts, or this node if no holder qualifies.
@@ -115,6 +137,7 @@ func encodeHealth(health groupHealth, hasFailed bool) wire.GroupAssessment {
 		PossiblyAtRiskCount: health.possiblyAtRiskCount, PossiblyLostCount: health.possiblyLostCount,
 		CriticalMachines: health.criticalMachines, SilentCandidates: health.silentCandidates,
 		IsUnproved: health.isUnproved, HasUninspectedReplicas: health.hasUninspectedReplicas, HasFailed: hasFailed,
+		DeletedCount: health.deletedCount, Blocked: health.blocked, LacksVideoQuorum: health.lacksVideoQuorum,
 	}
 }
 
@@ -125,5 +148,6 @@ func decodeHealth(encoded wire.GroupAssessment) groupHealth {
 		possiblyAtRiskCount: encoded.PossiblyAtRiskCount, possiblyLostCount: encoded.PossiblyLostCount,
 		criticalMachines: encoded.CriticalMachines, silentCandidates: encoded.SilentCandidates,
 		isUnproved: encoded.IsUnproved, hasUninspectedReplicas: encoded.HasUninspectedReplicas,
+		deletedCount: encoded.DeletedCount, blocked: encoded.Blocked, lacksVideoQuorum: encoded.LacksVideoQuorum,
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/inventory"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -19,17 +19,36 @@ import (
 // maxInspectedPerCall keeps an inspection on a cold index well within inventoryTimeout.
 const maxInspectedPerCall = 4096
 
-// bucketSet has bit i set if it includes inventory bucket i.
-type bucketSet = clustermap.SlotSet
+type bucketSet = inventory.BucketSet
 
 // bucketDigests has the digests of a group by bucket, and then by holder.
 type bucketDigests [videoid.BucketCount][]holderDigests
+
+// removeVideos subtracts videos from the digests of records.
+func (digests *bucketDigests) removeVideos(videos []inspectedVideo, records recordSet) {
+	for _, video := range videos {
+		for index, holding := range video.holdings {
+			digests[video.id.GetBucket()][index].removeVideo(video.id, holding, records)
+		}
+	}
+}
 
 // inventoryReader asks the holders of a group that gave a summary for the details of their inventories.
 type inventoryReader struct {
 	*groupHolders
 	view          peer.View
 	roundDuration time.Duration // Of the latest fetchBucketDigests.
+}
+
+func (reader *inventoryReader) getReader() inventory.Reader {
+	return inventory.Reader{View: reader.view, Group: reader.number, Options: getInventoryOptions()}
+}
+
+func (reader *inventoryReader) getSource(held holderRecord) inventory.Source {
+	inventories := map[recordSet]wire.Inventory{
+		replicaRecord: wire.InventoryHot, markerRecord: wire.InventoryCommitMarkers, fragmentRecord: wire.InventoryFragments,
+	}
+	return inventory.Source{Node: reader.holders[held.holderIndex].node, Inventory: inventories[held.record]}
 }
 
 // hasSpareRound reports whether the deadline of ctx leaves time for a round of calls that only saves inspections.
@@ -60,9 +79,6 @@ func (reader *inventoryReader) fetchBucketDigests(ctx context.Context, records r
 	for bucket := range digests {
 		digests[bucket] = make([]holderDigests, len(reader.holders))
 	}
-	inventories := map[recordSet]wire.Inventory{
-		replicaRecord: wire.InventoryHot, markerRecord: wire.InventoryCommitMarkers, fragmentRecord: wire.InventoryFragments,
-	}
 	return digests, reader.callHolders(ctx, func(index int, member holder) error {
 		var unreliable recordSet
 		if member.hasStalledDisk { // Unlike a summary, these digests include the records of that disk.
@@ -74,23 +90,16 @@ func (reader *inventoryReader) fetchBucketDigests(ctx context.Context, records r
 			digests[bucket][index].unreliable = unreliable
 		}
 		var calls errgroup.Group
-		for record, inventory := range inventories {
+		for _, record := range []recordSet{replicaRecord, markerRecord, fragmentRecord} {
 			if records&record == 0 || record != fragmentRecord && !reader.canListVideos(member) {
 				continue
 			}
 			calls.Go(func() error {
-				request := &wire.DigestBucketsRequest{Group: reader.number, Inventory: inventory}
-				response, err := peer.Call(ctx, reader.view, member.node, wire.DigestBuckets, request, getInventoryOptions())
-				if err != nil {
-					return err
-				}
-				if len(response.Digests) != len(digests) {
-					return fmt.Errorf("fetch digests: bucketCount=%d expectedBucketCount=%d", len(response.Digests), len(digests))
-				}
-				for bucket, digest := range response.Digests {
+				column, err := reader.getReader().FetchBucketDigests(ctx, reader.getSource(holderRecord{index, record}))
+				for bucket, digest := range column {
 					*digests[bucket][index].getDigest(record) = digest
 				}
-				return nil
+				return err
 			})
 		}
 		return calls.Wait()
@@ -102,52 +111,25 @@ func (reader *inventoryReader) canListVideos(member holder) bool {
 	return reader.clusterMap.GetCandidateSlots(reader.number).Has(member.slot) || member.summary.HotCount+member.summary.CommitMarkers.Count > 0
 }
 
-// listing is a request for the holders of a group.
-type listing struct {
-	request        wire.ListRecordsRequest
-	skipsPrimaries bool
-}
-
-func (reader *inventoryReader) isListedBy(current listing, member holder) bool {
-	if current.request.Inventory == wire.InventoryHot {
-		return reader.canListVideos(member) && (!current.skipsPrimaries || member.hotTarget == 0)
-	}
-	// Only replicas are listed from memory.
-	return !member.hasStalledDisk && (current.request.Inventory == wire.InventoryFragments || reader.canListVideos(member))
-}
-
-// listVideos returns the videos that any holder lists for any of listings, except those of excluded.
-func (reader *inventoryReader) listVideos(ctx context.Context, excluded []inspectedVideo, listings ...listing) ([]videoid.ID, error) {
+// listVideos returns the videos that any of the selected holders lists for request.
+func (reader *inventoryReader) listVideos(ctx context.Context, request wire.ListRecordsRequest, isSelected func(holderIndex int) bool,
+) ([]videoid.ID, error) {
 	var mutex sync.Mutex
 	isListed := map[videoid.ID]bool{}
-	addVideos := func(ids []videoid.ID) {
+	addVideos := func(ids []videoid.ID) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, id := range ids {
 			isListed[id] = true
 		}
-	}
-	err := reader.callHolders(ctx, func(_ int, member holder) error {
-		for _, current := range listings {
-			if !reader.isListedBy(current, member) {
-				continue
-			}
-			for buckets := current.request.Buckets; buckets != 0; {
-				page := current.request
-				page.Group, page.Buckets = reader.number, buckets
-				list, err := peer.Call(ctx, reader.view, member.node, wire.ListRecords, &page, getInventoryOptions())
-				if err != nil {
-					return err
-				}
-				addVideos(list.IDs)
-				buckets &= list.RemainingBuckets
-			}
-		}
 		return nil
-	})
-	for _, video := range excluded {
-		delete(isListed, video.id)
 	}
+	err := reader.callHolders(ctx, func(index int, member holder) error {
+		if !isSelected(index) {
+			return nil
+		}
+		return reader.getReader().ListVideos(ctx, member.node, request, addVideos)
+	})
 	return slices.Collect(maps.Keys(isListed)), err
 }
 
@@ -162,26 +144,42 @@ func (reader *inventoryReader) inspectVideos(ctx context.Context, ids []videoid.
 	for position, id := range ids {
 		videos[position] = inspectedVideo{id: id, holdings: make([]wire.Holding, len(reader.holders))}
 	}
-	return videos, reader.callHolders(ctx, func(index int, member holder) error {
-		position := 0
-		for batch := range slices.Chunk(ids, maxInspectedPerCall) {
-			response, err := peer.Call(ctx, reader.view, member.node, wire.Inspect, &wire.InspectRequest{IDs: batch}, getInventoryOptions())
-			if err != nil {
-				return err
-			}
-			if len(response.Holdings) != len(batch) {
-				return fmt.Errorf("inspect videos: holdingCount=%d videoCount=%d", len(response.Holdings), len(batch))
-			}
-			for _, holding := range response.Holdings {
-				if holding.Status == wire.StatusStale {
-					return wire.ErrStale
-				}
-				videos[position].holdings[index] = holding
-				position++
-			}
+	return videos, reader.callHolders(ctx, func(index int, _ holder) error { return reader.fetchHoldings(ctx, index, videos) })
+}
+
+// reinspectVideos updates videos. A holder that has stopped keeps its last answer, as its digests do.
+func (reader *inventoryReader) reinspectVideos(ctx context.Context, videos []inspectedVideo) error {
+	return reader.callHolders(ctx, func(index int, member holder) error {
+		err := reader.fetchHoldings(ctx, index, videos)
+		if ctx.Err() == nil && !reader.view.IsResponsive(member.node) && wire.GetStatus(err) != wire.StatusStale {
+			return nil
 		}
-		return nil
+		return err
 	})
+}
+
+// fetchHoldings sets the holdings of one holder in videos.
+func (reader *inventoryReader) fetchHoldings(ctx context.Context, holderIndex int, videos []inspectedVideo) error {
+	for batch := range slices.Chunk(videos, maxInspectedPerCall) {
+		request := &wire.InspectRequest{IDs: make([]videoid.ID, len(batch))}
+		for position := range batch {
+			request.IDs[position] = batch[position].id
+		}
+		response, err := peer.Call(ctx, reader.view, reader.holders[holderIndex].node, wire.Inspect, request, getInventoryOptions())
+		if err != nil {
+			return err
+		}
+		if len(response.Holdings) != len(batch) {
+			return fmt.Errorf("inspect videos: holdingCount=%d videoCount=%d", len(response.Holdings), len(batch))
+		}
+		for position, holding := range response.Holdings {
+			if holding.Status == wire.StatusStale {
+				return wire.ErrStale
+			}
+			batch[position].holdings[holderIndex] = holding
+		}
+	}
+	return nil
 }
 
 // getLayout returns nil for a video that is deleted, or that has neither a replica nor a commit marker.

@@ -44,8 +44,10 @@ func probeLinks(ctx context.Context, view peer.View, members []clustermap.NodeIn
 	probed := probeSample(ctx, view, sample)
 	reports := <-collected
 	classifyLinks := func() []Link {
-		for node := range reports {
-			probed.wasReached[view.Region][view.Nodes[node].Region] = true
+		for _, node := range members {
+			if _, isReachable := reports[node]; isReachable {
+				probed.wasReached[view.Region][view.Nodes[node].Region] = true
+			}
 		}
 		return probed.classifyLinks(view.Regions)
 	}

@@ -163,6 +163,9 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 	peer.Handle(node.Network, wire.CompareGroups, func(ctx context.Context, origin peer.Origin, request *wire.CompareGroupsRequest) (*wire.CompareGroupsResponse, error) {
 		return compareGroups(ctx, node.Network.GetView(), origin.Epoch, request)
 	})
+	peer.Handle(node.Network, wire.SurveyCell, func(ctx context.Context, origin peer.Origin, _ *wire.Empty) (*wire.CellSurvey, error) {
+		return surveyOwnCell(ctx, node.Network.GetView(), origin.Epoch)
+	})
 	peer.Handle(node.Network, wire.DescribeNode, func(context.Context, peer.Origin, *wire.Empty) (*wire.Document, error) {
 		report, err := describeNode(node, metrics)
 		if err != nil {

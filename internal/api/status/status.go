@@ -99,33 +99,34 @@ type Region struct {
 
 // CollectStatus asks every node for its report and its inventories.
 func CollectStatus(ctx context.Context, initialView peer.View) Cluster {
-	initialView = initialView.TrackEpochs()
 	collected := make(chan nodeReports, 1)
 	var probes sync.WaitGroup
 	var links []Link
 	probes.Go(func() { links = probeLinks(ctx, initialView, initialView.ListMembers(), collected) })
-	reports := collectReports(ctx, initialView, initialView.ListMembers())
+	surveyed := surveyCluster(ctx, initialView)
+	view, reports, healths := surveyed.view, surveyed.reports, surveyed.healths
 	collected <- reports
-	view, reports, mapErr := extendToNewestMap(ctx, initialView, reports)
 	members := view.ListMembers()
 	cluster := Cluster{
 		ClusterID: view.ClusterID, Epoch: uint64(view.Epoch), ReportedBy: view.Nodes[view.Self].Name,
 		StripeWidth: view.UploadWidth, IsDemotionPaused: view.IsDemotionPaused, FormatVersion: view.FormatVersion,
 	}
-	if mapErr != nil {
+	if surveyed.mapErr != nil {
 		cluster.UnassessedGroups = 1 // The map that could not be fetched may have other groups or holders.
 	}
-	cluster.CollectedAt = time.Now()
+	cluster.CollectedAt = surveyed.reportedAt
 	for _, report := range reports { // A newer map may have more groups.
 		cluster.UnassessedGroups = max(cluster.UnassessedGroups, report.GroupCount-len(view.Groups))
 	}
-	healths := assessGroups(ctx, view, reports, listGroups(view.Map), nil)
+	isMapCurrent := cluster.UnassessedGroups == 0
 	resolveUpperBounds(healths)
 	isMachineCritical := cluster.addGroups(view, healths)
 	probes.Wait()
 	cluster.Links = links
 	cluster.UploadGroups, cluster.UnwritableGroups = countUploadGroups(view.Map, reports, healths)
-	cluster.addNodes(view.Map, members, reports, isMachineCritical)
+	cluster.addNodes(view.Map, members, reports, func(machine int) bool {
+		return isMapCurrent && cluster.AtRiskVideos == 0 && !isMachineCritical[machine]
+	})
 	cluster.markUnrestartableNodes()
 	cluster.Cells = summarizeCells(view.Map, members, reports)
 	cluster.StorageRatio = computeStorageRatio(view.Map, cluster.Totals)
@@ -143,11 +144,10 @@ func (cluster *Cluster) hasWholeFaultBudget() bool {
 }
 
 func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clustermap.NodeIndex, reports nodeReports,
-	isMachineCritical map[int]bool) {
+	isSafeToStop func(machine int) bool) {
 	for _, name := range clusterMap.Regions {
 		cluster.Regions = append(cluster.Regions, Region{Name: name})
 	}
-	isDurable := cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == 0
 	viewRates := map[string]float64{}
 	for _, member := range members {
 		node := clusterMap.Nodes[member]
@@ -166,7 +166,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 		report.HottestVideos = nil
 		cluster.Nodes = append(cluster.Nodes, Node{
 			Name: node.Name, Region: region.Name, Machine: clusterMap.Machines[node.Machine], AdminURL: node.AdminURL, State: node.State.String(),
-			IsReachable: isReachable, IsSafeToStop: isDurable && !isMachineCritical[node.Machine], Report: report.Report,
+			IsReachable: isReachable, IsSafeToStop: isSafeToStop(node.Machine), Report: report.Report,
 			IsSlow: isReachable && reports.isSlow(clusterMap, member),
 			Cell:   node.Cell, Version: report.Version, IsUnconfirmedCopy: report.IsUnconfirmedCopy,
 			NewestFormatVersion: report.NewestFormatVersion,
@@ -178,6 +178,7 @@ func (cluster *Cluster) addNodes(clusterMap *clustermap.Map, members []clusterma
 
 func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMachineCritical map[int]bool) {
 	isMachineCritical = map[int]bool{}
+	isCellUnassessed := map[int]bool{}
 	for group, health := range healths {
 		cluster.HotVideos += health.hotCount
 		cluster.CommittedVideos += health.committedCount
@@ -190,8 +191,10 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 		}
 		if health.isUnproved || !view.IsWithinFaultBudget(uint32(group), health.silentCandidates) {
 			cluster.UnassessedGroups++
+			isCellUnassessed[view.Groups[group].Cell] = true
 		} else if health.lacksVideoQuorum {
 			cluster.UnassessedGroups++
+			isCellUnassessed[view.Groups[group].Cell] = true
 			cluster.incompleteGroupCount++
 		}
 		for _, machine := range health.criticalMachines {
@@ -201,6 +204,11 @@ func (cluster *Cluster) addGroups(view peer.View, healths []groupHealth) (isMach
 			if holders.Previous != clustermap.NoNode {
 				cluster.MovingSlots++
 			}
+		}
+	}
+	for index := range view.Nodes {
+		if node := &view.Nodes[index]; isCellUnassessed[node.Cell] {
+			isMachineCritical[node.Machine] = true
 		}
 	}
 	cluster.Videos = cluster.HotVideos + cluster.CommittedVideos

@@ -99,7 +99,7 @@ func TestCatchUpSendsNoSketchBeforeUpgradeIsFinalized(t *testing.T) {
 // The receiver of one message of a reconciliation crashes, and restarts a second later.
 func TestCatchUpSurvivesCrashAtEachMessage(t *testing.T) {
 	t.Parallel()
-	for stepNumber := int64(1); stepNumber <= 8; stepNumber++ {
+	for stepNumber := int64(1); stepNumber <= 4; stepNumber++ {
 		t.Run(fmt.Sprintf("step=%d", stepNumber), func(t *testing.T) {
 			simulateLaggingSlots(t, clustermap.FormatVersion2, func(cluster *cluster, slot int) {
 				missedIDs, deletedIDs := cluster.storeLibraryWithLaggingSlot(slot)

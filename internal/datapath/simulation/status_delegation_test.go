@@ -15,7 +15,8 @@ import (
 )
 
 func isComparisonRequest(current step) bool {
-	return isRequest(current, wire.DigestBuckets) || isRequest(current, wire.ListRecords) || isRequest(current, wire.Inspect)
+	return isRequest(current, wire.DigestBuckets) || isRequest(current, wire.ListRecords) || isRequest(current, wire.Inspect) ||
+		isRequest(current, wire.SketchInventories) || isRequest(current, wire.FindVideos)
 }
 
 func TestStatusComparesRecordsOnHolderOrOnGateway(t *testing.T) {
@@ -133,7 +134,7 @@ func TestDemotionDuringStatusCausesNoInspectionOfColdLibrary(t *testing.T) {
 		demoteVideos()
 		var hasListed, hasDemoted atomic.Bool
 		cluster.failSteps(func(current step) bool {
-			if current.method == uint8(wire.ListRecords) && current.process.node == gateway {
+			if (current.method == uint8(wire.ListRecords) || isReconciliationStep(current)) && current.process.node == gateway {
 				hasListed.Store(true)
 			}
 			if isRequest(current, wire.Inspect) && hasListed.Load() {

@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -28,13 +26,11 @@ func TestPauseDuringStatusDelaysItByDownTimeout(t *testing.T) {
 		baseline := measureStatus()
 		pauseHolder := sync.OnceValue(func() func() { return cluster.pauseNode(paused) })
 		time.AfterFunc(baseline*3/4, func() { pauseHolder() })
-		var violation error
 		if delay := measureStatus() - baseline; delay > downTimeout+time.Second/2 {
-			violation = fmt.Errorf("delay=%s baseline=%s downTimeout=%s", delay, baseline, downTimeout)
+			t.Errorf("delay=%s baseline=%s downTimeout=%s", delay, baseline, downTimeout)
 		}
 		resume := pauseHolder()
 		resume()
-		knownbug.ExpectFailure(t, violation)
 	})
 }
 

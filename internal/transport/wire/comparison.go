@@ -5,7 +5,7 @@ import "github.com/coralreel/coralreel/internal/core/clustermap"
 //go:generate go tool msgp -io=false -tests=false -o comparison_gen.go
 
 //msgp:limit arrays:1048576
-//msgp:vartuple ComparedHolder ComparedGroup CompareGroupsRequest GroupAssessment CompareGroupsResponse
+//msgp:vartuple ComparedHolder ComparedGroup CompareGroupsRequest GroupAssessment CompareGroupsResponse CellSurvey
 //msgp:replace clustermap.SlotSet with:uint64
 //msgp:replace clustermap.NodeIndex with:int32
 
@@ -42,7 +42,21 @@ type GroupAssessment struct {
 	SilentCandidates                            clustermap.SlotSet
 	IsUnproved, HasUninspectedReplicas          bool
 	HasFailed                                   bool // A call failed, so another attempt may prove more.
+
+	// Only a CellSurvey sets the fields below.
+	DeletedCount     int
+	Blocked          clustermap.SlotSet
+	LacksVideoQuorum bool
 }
 
 // CompareGroupsResponse holds one assessment per requested group.
 type CompareGroupsResponse struct{ Assessments []GroupAssessment }
+
+// SurveyCell makes the receiver collect the status of its cell. It needs clustermap.FormatVersion2.
+const SurveyCell Method[Empty, CellSurvey] = 86
+
+// CellSurvey answers SurveyCell.
+type CellSurvey struct {
+	Reports     []byte            // A JSON object with the answers to DescribeNode, by node index.
+	Assessments []GroupAssessment // One per group of the cell, ascending.
+}

@@ -13,6 +13,102 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CellSurvey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Reports)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Assessments)))
+	for za0001 := range z.Assessments {
+		o, err = z.Assessments[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Assessments", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CellSurvey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reports")
+			return
+		}
+		if zb0002 > zee09d1b8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Reports == nil || uint32(cap(z.Reports)) < zb0002 {
+			z.Reports = make([]byte, zb0002)
+		} else {
+			z.Reports = z.Reports[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Reports, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Assessments")
+			return
+		}
+		if zb0003 > zee09d1b8limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Assessments) >= int(zb0003) {
+			z.Assessments = (z.Assessments)[:zb0003]
+		} else {
+			z.Assessments = make([]GroupAssessment, zb0003)
+		}
+		for za0001 := range z.Assessments {
+			bts, err = z.Assessments[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Assessments", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CellSurvey) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Reports) + msgp.ArrayHeaderSize
+	for za0001 := range z.Assessments {
+		s += z.Assessments[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CompareGroupsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -384,8 +480,8 @@ func (z *ComparedHolder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupAssessment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt(o, z.HotCount)
 	o = msgp.AppendInt(o, z.CommittedCount)
 	o = msgp.AppendInt(o, z.DegradedCount)
@@ -401,6 +497,9 @@ func (z *GroupAssessment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsUnproved)
 	o = msgp.AppendBool(o, z.HasUninspectedReplicas)
 	o = msgp.AppendBool(o, z.HasFailed)
+	o = msgp.AppendInt(o, z.DeletedCount)
+	o = msgp.AppendUint64(o, uint64(z.Blocked))
+	o = msgp.AppendBool(o, z.LacksVideoQuorum)
 	return
 }
 
@@ -530,6 +629,34 @@ func (z *GroupAssessment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeletedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocked")
+				return
+			}
+			z.Blocked = clustermap.SlotSet(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LacksVideoQuorum, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksVideoQuorum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -544,6 +671,6 @@ func (z *GroupAssessment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupAssessment) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.CriticalMachines) * (msgp.IntSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.CriticalMachines) * (msgp.IntSize)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }

@@ -116,6 +116,11 @@ func listGuards() []guard {
 			"TestFragmentHolderKeepsTombstoneUntilEveryCandidateHasIt",
 		},
 		{
+			"a fragment holder asks for the tombstones of its surplus fragments", "internal/datapath/repair/tombstones.go",
+			"tombstones, difference.Surplus)", "tombstones, difference.Missing)",
+			"TestCatchUpListsNoBucket",
+		},
+		{
 			"a delete is acknowledged only when durable", "internal/datapath/deletion/deleter.go",
 			"view.AreReplicasDurable(id.GetGroup(), stored)", "stored != 0",
 			"TestDeleteInIsolatedRegionIsRefused",
