@@ -73,15 +73,17 @@ func (repairer *Repairer) pullTombstonesOfLiveRecords(ctx context.Context, view 
 		return wire.Digest{}, err
 	}
 	if difference.IsExact {
-		return repairer.pullTombstonesOfVideos(ctx, view, tombstones, difference.Surplus)
+		return repairer.pullTombstonesOfVideos(ctx, view, tombstones, difference.Surplus, wire.SumDigests(tombstoneDigests))
 	}
 	listed, err := repairer.listMissing(ctx, view, tombstones, buckets, local.ApplyPulledTombstones)
 	return wire.SumDigests(append(skippedDigests, listed)), err
 }
 
-// pullTombstonesOfVideos stores the peer's tombstones of ids. It returns the digest of the peer's tombstones afterwards,
-// which shows whether the peer has handed any off meanwhile.
+// pullTombstonesOfVideos stores the peer's tombstones of ids. It returns earlier, the digest of the peer's tombstones
+// from before ids were selected, because a later tombstone was not compared. It returns an empty digest if the peer may
+// have handed off or lost any meanwhile.
 func (repairer *Repairer) pullTombstonesOfVideos(ctx context.Context, view peer.View, tombstones comparison, ids []videoid.ID,
+	earlier wire.Digest,
 ) (wire.Digest, error) {
 	options := newInventoryReader(view, tombstones.group).Options
 	for batch := range slices.Chunk(ids, maxFlagBatch) {
@@ -105,7 +107,12 @@ func (repairer *Repairer) pullTombstonesOfVideos(ctx context.Context, view peer.
 		}
 	}
 	digests, err := fetchBucketDigests(ctx, view, tombstones)
-	return wire.SumDigests(digests), err
+	later := wire.SumDigests(digests)
+	_, isCurrentHolder := view.FindSlot(tombstones.group, tombstones.node)
+	if later == earlier || isCurrentHolder && later.Count > earlier.Count {
+		return earlier, err
+	}
+	return wire.Digest{}, err
 }
 
 // runTombstoneExpiry drops the tombstones of the slots that are no candidates.

@@ -117,8 +117,13 @@ func listGuards() []guard {
 		},
 		{
 			"a fragment holder asks for the tombstones of its surplus fragments", "internal/datapath/repair/tombstones.go",
-			"tombstones, difference.Surplus)", "tombstones, difference.Missing)",
+			"tombstones, difference.Surplus,", "tombstones, difference.Missing,",
 			"TestCatchUpListsNoBucket",
+		},
+		{
+			"a fragment holder counts only the tombstones that it has compared", "internal/datapath/repair/tombstones.go",
+			"return earlier, err", "return later, err",
+			"TestCatchUpComparesTombstoneThatFirstSourceReceivesLate",
 		},
 		{
 			"a delete is acknowledged only when durable", "internal/datapath/deletion/deleter.go",
