@@ -86,6 +86,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
 - [Repair rounds and deletion probes that cost by what changed](idle-repair.md)
+- [Finding differing videos by set reconciliation](set-reconciliation.md)
 - [What the store's reads and writes cost](store-costs.md)
 
 ## Operations
@@ -322,7 +323,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Rebalancing took over 100 plans](slow-rebalancing.md)
 - [Separate faults emptied every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)
-- [Open: the first nodes of a wiped region exceed repair's cross-region bound](first-node-of-wiped-region.md)
+- [The first nodes of a wiped region exceed repair's cross-region bound](first-node-of-wiped-region.md)
 - [Paused nodes confirmed deletions that they had missed](paused-senders-confirmed-gap.md)
 - [Paused players kept evicted huge pages in memory](sendfile-pinned-huge-pages.md)
 - [Paused players on HTTPS were outside every memory budget](paused-tls-players.md)

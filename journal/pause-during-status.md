@@ -15,4 +15,4 @@ A later run said `HEALTHY` 4.8 s into a pause, and once took 9.4 s. There, uploa
 **Fixed in part.** A video that lacks the record of a silent holder, and is not at risk, is no longer inspected again, because it stays degraded whatever is written. That saves 2.3 s where the paused node is its primary.
 The cost is that an upload in progress may then make its holders unsafe to stop for one status.
 
-**Tests.** `TestStatusDoesNotReinspectVideoThatPausedHolderDegrades`. `TestPauseDuringStatusDelaysItByDownTimeout` is the expected failure.
+**Tests.** `TestStatusDoesNotReinspectVideoThatPausedHolderDegrades`. `TestPauseDuringStatusDelaysItByDownTimeout` passes since [set reconciliation](set-reconciliation.md) brought the pings back. Real nodes under uploads were not measured again, so the issue stays open.
