@@ -57,7 +57,7 @@ func (cluster *cluster) requireCatchUp(lagging *node, missedIDs, deletedIDs []vi
 		}
 	}
 	if actualCount := cluster.countFragments(lagging, deletedIDs); actualCount != 0 {
-		cluster.t.Fatalf("node=%s serves with fragments of deletedCount=%d videos", lagging.name, actualCount)
+		cluster.fail(nil, "node=%s serves with fragments of deletedCount=%d videos", lagging.name, actualCount)
 	}
 	cluster.waitForFragments(lagging, missedIDs, len(missedIDs), 2*time.Minute)
 }

@@ -118,7 +118,7 @@ func listGuards() []guard {
 		{
 			"a fragment holder asks for the tombstones of its surplus fragments", "internal/datapath/repair/tombstones.go",
 			"tombstones, difference.Surplus,", "tombstones, difference.Missing,",
-			"TestCatchUpListsNoBucket",
+			"TestCatchUpComparesTombstoneThatFirstSourceReceivesLate",
 		},
 		{
 			"a fragment holder counts only the tombstones that it has compared", "internal/datapath/repair/tombstones.go",
