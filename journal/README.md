@@ -314,12 +314,12 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: a holder that answers other calls is hedged late](answering-holder-is-hedged-late.md)
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
-- [Open: a video is not demoted if its fragments take over 10 s to read](verification-outlasts-lease.md)
+- [A video was not demoted if its fragments took over 10 s to read](verification-outlasts-lease.md)
 - [An upgrade undid a `demote`](upgrade-undoes-demotion.md)
 - [Open: an upload fails late when disks have just stalled](late-refusal-in-repeated-stall.md)
 - [Open: cells fill unevenly if uploads enter at few nodes](cells-fill-by-gateway.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
-- [Open: promoted replicas move without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
+- [Promoted replicas moved without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
 - [Rebalancing took over 100 plans](slow-rebalancing.md)
 - [Separate faults emptied every cache](audit-adds-up-separate-faults.md)
 - [Open: starved nodes stay congested after the load has ended](lasting-congestion.md)

@@ -1,10 +1,12 @@
-# Open: promoted replicas move without the repair rate's limit
+# Promoted replicas moved without the repair rate's limit
 
 **Found by** an independent test of repair. At a limit of 1 MiB/s, a drained node moved about 40 MiB of pinned videos in 3 s, and a wiped node wrote as many in 7 s.
 Hot and cold videos kept the limit. In 0.3.0 the drain is the same, while the wiped node kept the limit.
 
 **Cause.** Promotion restores these replicas, and has no share in repair's limiter.
 
-**Not fixed, and no fix was tried.** In that limiter's queue, a watched or pinned video would stay cold behind the whole repair of its node.
+**Fix.** The handoff of promoted replicas, and their restoration after a loss, wait for that limiter. A new holder leaves the replicas to a previous holder that can still send them.
+
+**Cost.** A pinned video can wait behind the repair of its node. That delay was not measured.
 
 **Test.** `TestDrainMovesPromotedReplicasAtTheRepairRate`.
