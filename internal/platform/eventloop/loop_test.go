@@ -129,7 +129,7 @@ func TestActiveLoopsFollowTheLoad(t *testing.T) {
 		busyLoops     float64
 		duration      time.Duration
 		expectedCount int
-	}{{0.6, time.Minute, 1}, {2, time.Second, 3}, {0.9, time.Minute, 3}, {0.1, 9 * time.Second, 3}, {0, time.Minute, 1}} {
+	}{{0.6, time.Minute, 1}, {2, time.Second, 3}, {0.9, time.Minute, 3}, {0.1, retirementDelay - scaleInterval, 3}, {0, 2 * scaleInterval, 1}} {
 		for range phase.duration / scaleInterval {
 			now += scaleInterval
 			subject.busyTime = time.Duration(phase.busyLoops * float64(scaleInterval))

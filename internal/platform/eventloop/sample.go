@@ -13,7 +13,7 @@ const (
 	activationShare = 0.7
 	// A loop retires after retirementDelay in which the others would have been busy for less than retirementShare.
 	retirementShare = 0.4
-	retirementDelay = 10 * time.Second
+	retirementDelay = 2 * time.Second
 )
 
 // Sample describes the turns of one loop since its previous sample.
@@ -98,7 +98,7 @@ func (scaler *scaler) computeActiveCount(now Instant, activeCount int) int {
 		activeCount++
 	case busyLoops >= retirementShare*float64(activeCount-1):
 	case now-scaler.neededAt >= retirementDelay:
-		activeCount--
+		return activeCount - 1 // The next loop needs no delay of its own.
 	default:
 		return activeCount
 	}
