@@ -32,17 +32,25 @@ func (process *Process) MeasureLiveMemoryMiB() int {
 	return (process.parseField(metrics, "go_memstats_heap_alloc_bytes ") + process.parseField(metrics, "go_memstats_stack_inuse_bytes ")) >> 20
 }
 
-// WaitUntilIdle returns once the running process has stopped reading from its sockets and files.
+// WaitUntilIdle returns once no node reads its files for the process. All nodes must run. The kernel does not count the
+// bytes that a process receives with recvfrom, so the reads of their senders stand for them.
 func (process *Process) WaitUntilIdle() {
 	process.cluster.t.Helper()
 	WaitUntil(process.cluster.t, process.Name+" is idle", func() error {
-		firstBytes := process.readKernelCounter("io", "rchar:")
+		firstBytes := process.cluster.sumReadBytes()
 		time.Sleep(idleWindow)
-		if readBytes := process.readKernelCounter("io", "rchar:") - firstBytes; readBytes > maxIdleReadBytes {
+		if readBytes := process.cluster.sumReadBytes() - firstBytes; readBytes > maxIdleReadBytes {
 			return fmt.Errorf("readBytes=%d in idleWindow=%v", readBytes, idleWindow)
 		}
 		return nil
 	})
+}
+
+func (cluster *Cluster) sumReadBytes() (readBytes int) {
+	for _, node := range cluster.Nodes {
+		readBytes += node.readKernelCounter("io", "rchar:")
+	}
+	return readBytes
 }
 
 func (process *Process) readKernelCounter(fileName, label string) int {
