@@ -40,3 +40,8 @@ The likely cause is granularity: the simulator has one budget per region, while 
 A table whose entries all had more than one view refused every new video, so after two scans a watched video got no heat.
 Admitting every key would let a third scan evict popular videos. Refused keys now count their views in a second table of a sixteenth of the size, which always evicts its coldest sampled entry,
 and move to the main table once they are hotter than an entry there. It is allocated at the first refusal, and is not saved, so the snapshot's format and size are unchanged.
+
+## The sample stalled reads
+A node samples its stripes again when its fragments have grown by 5%, which in the small mix happens on all nodes at once, about every 20 s.
+In three runs at 88,000 reads/s, every second window had a hot p99 above 50 ms, and up to 104. A profile by half-seconds showed one burst of 0.55 CPU-seconds, all of it in the sample's listings.
+The periodic repair round was suspected first, because it has the same interval. A sample now pauses after each group, for 100 times as long as that group took.

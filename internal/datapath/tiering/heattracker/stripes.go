@@ -1,11 +1,13 @@
 package heattracker
 
 import (
+	"context"
 	"math"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 )
@@ -20,6 +22,8 @@ const (
 	sampledEntryCount = 1024
 	// maxFragmentCountDrift is the relative change of the number of fragments that calls for a new sample.
 	maxFragmentCountDrift = 0.05
+	// samplePauseFactor keeps a sample to 1% of a core. The nodes of a cell grow together, so they all sample at once.
+	samplePauseFactor = 100
 )
 
 type stripeSample struct {
@@ -38,7 +42,7 @@ func (tracker *Tracker) EstimateStripedVideoBytes(usage blobstore.Usage) int64 {
 }
 
 // updateStripeSample reads the index, so a stalled disk can block it.
-func (tracker *Tracker) updateStripeSample() {
+func (tracker *Tracker) updateStripeSample(ctx context.Context) {
 	fragmentCount := tracker.Local.Blobs.GetUsage().FragmentCount
 	var sampledCount int64
 	if sample := tracker.stripeSample.Load(); sample != nil {
@@ -51,9 +55,14 @@ func (tracker *Tracker) updateStripeSample() {
 	groups := view.GetNodeGroups(view.Self)
 	var videoBytes, payloadBytes float64
 	for _, group := range groups {
+		startedAt := time.Now()
 		groupVideoBytes, groupPayloadBytes := tracker.sampleGroup(view, group, sampledEntryCount/len(groups)+1)
 		videoBytes += groupVideoBytes
 		payloadBytes += groupPayloadBytes
+		pause := min(samplePauseFactor*time.Since(startedAt), sampleInterval/time.Duration(len(groups)))
+		if pause > 0 && !wait.Sleep(ctx, pause) {
+			return
+		}
 	}
 	if payloadBytes > 0 {
 		tracker.stripeSample.Store(&stripeSample{fragmentCount, videoBytes / payloadBytes})

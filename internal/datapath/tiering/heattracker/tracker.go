@@ -100,7 +100,7 @@ func (tracker *Tracker) GetEvaluationInterval() time.Duration {
 func (tracker *Tracker) Run(ctx context.Context) {
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
-	sampling.Go(func() { wait.RunOnTicks(ctx, sampleInterval, tracker.updateStripeSample) })
+	sampling.Go(func() { wait.RunOnTicks(ctx, sampleInterval, func() { tracker.updateStripeSample(ctx) }) })
 	wait.RunOnTicks(ctx, tracker.GetEvaluationInterval(), func() { tracker.runMaintenance(tracker.Local.Blobs.GetUsage()) })
 	tracker.saveSnapshot()
 }
