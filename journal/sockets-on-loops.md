@@ -37,6 +37,9 @@ The host was noisy in the first and third run of the first two columns, and in t
 | Small mix at 140,000 reads/s | | | Failed three times, at 60 to 66 µs |
 | Real-size mix at 600 reads/s: GB per CPU-second | 1.3, 1.4, 1.3 | | 1.2, 1.6, 1.6 |
 
+Three steady runs of `ba90167` with a node killed took 62.0, 66.3 and 64.7 µs, on a host so busy that release 0.4.0 missed its limits in all three of its own, at 76 µs or more.
+These missed them too, partly through [a periodic burst of other work](storage-ratio-budget.md#the-sample-stalled-reads).
+
 The peers' step was not measured alone. The target of 34 µs is missed. In one profile of the mix on a busy machine, system calls were 48%: sends to viewers 13%, and sends to peers 14%.
 The coalescer had probably taken most of what a loop saves on a hit already.
 
