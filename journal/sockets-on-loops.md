@@ -39,6 +39,7 @@ The host was noisy in the first and third run of the first two columns, and in t
 
 Three steady runs of `ba90167` with a node killed took 62.0, 66.3 and 64.7 µs, on a host so busy that release 0.4.0 missed its limits in all three of its own, at 76 µs or more.
 These missed them too, partly through [a periodic burst of other work](storage-ratio-budget.md#the-sample-stalled-reads).
+Without that burst, and on a quieter host, `27f1b14` took 59.0, 58.3 and 60.6 µs against that release's 79.4, 72.5 and 75.2. No window's hot p99 exceeded 9.3 ms.
 
 The peers' step was not measured alone. The target of 34 µs is missed. In one profile of the mix on a busy machine, system calls were 48%: sends to viewers 13%, and sends to peers 14%.
 The coalescer had probably taken most of what a loop saves on a hit already.
