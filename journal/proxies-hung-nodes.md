@@ -28,6 +28,6 @@ With a region cut off, 10 of 10 uploads got `201`, where all had got `503`. The 
 
 **Cost.** nginx lists the other region twice.
 
-**Tests.** `TestHAProxyMovesNewReadsOffAHungRegion` and `TestNginxSendsNoUploadToAnIsolatedNode` show the last two fixes, with `TestHAProxyMovesASlowReadOnlyOnceAmongNodesThatAnswer`
+**Tests.** `TestHAProxyMovesNewReadsOffAHungRegion` and `TestNginxSendsNoUploadToAnIsolatedNode` show the last two fixes, with `TestHAProxyKeepsASlowReadOnANodeThatAnswers`
 and `TestNginxSendsAWholeUploadAfterEachResultOfItsChecks`. The others have
 `TestHAProxyServesAReadAtItsConnectionLimit`, `TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion`, `TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion` and `TestHAProxyAvoidsAnIsolatedNode`.

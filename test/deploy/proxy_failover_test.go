@@ -184,7 +184,7 @@ func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
 	}
 }
 
-func TestHAProxyMovesASlowReadOnlyOnceAmongNodesThatAnswer(t *testing.T) {
+func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 	t.Parallel()
 	var readCount atomic.Int64
 	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
@@ -194,10 +194,10 @@ func TestHAProxyMovesASlowReadOnlyOnceAmongNodesThatAnswer(t *testing.T) {
 		}
 	}).startPlainHAProxy(os.DevNull)
 	go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/healthz") })
-	// On a busy machine a node may answer nothing for 500 ms, which rightly moves the read again.
-	testcluster.WaitUntil(t, "a slow read reaches two nodes", func() error {
+	// On a busy machine a node may answer nothing for 300 ms, which rightly moves the read.
+	testcluster.WaitUntil(t, "a slow read reaches one node", func() error {
 		readCount.Store(0)
-		if _, err := fetchBody(proxyURL + mockVideoPath); err != nil || readCount.Load() != 2 {
+		if _, err := fetchBody(proxyURL + mockVideoPath); err != nil || readCount.Load() != 1 {
 			return errors.Join(err, fmt.Errorf("readCount=%d", readCount.Load()))
 		}
 		return nil
