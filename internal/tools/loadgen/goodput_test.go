@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,10 @@ func TestOverloadReportsGoodputRecoveryAndWaits(t *testing.T) {
 			expectedRow += " " + wait.String()
 		}
 		if !strings.Contains(report, expectedRow) || strings.Contains(report, "hot from 10s") {
+			t.Errorf("expectedRow=%q report=%s", expectedRow, report)
+		}
+		expectedRow = fmt.Sprintf("all hot of 50 ms or more %d ", (lateUntil-QuietLength)/(10*time.Millisecond))
+		if !strings.Contains(report, expectedRow) || strings.Contains(report, "all hot of 200 ms") {
 			t.Errorf("expectedRow=%q report=%s", expectedRow, report)
 		}
 	}

@@ -127,8 +127,8 @@ func (r *recorder) addMeasurement(request arrival, kind Kind, outcome *measureme
 	}
 	series.Latency.addLatency(outcome.latency)
 	series.Bytes += outcome.lengthBytes
-	if outcome.waits != nil && outcome.isLate(kind) {
-		series.LateWaits.addWaits(outcome.waits)
+	if outcome.waits != nil {
+		series.Waits[findLatencyBucket(convertToMilliseconds(outcome.latency))].addWaits(outcome.waits)
 	}
 }
 

@@ -40,12 +40,12 @@ type Result struct {
 
 // Series holds the requests of one kind that one region scheduled in one window.
 type Series struct {
-	Kind        string    `json:"kind"`
-	Region      string    `json:"region"`
-	WindowIndex int       `json:"window"`
-	Bytes       int64     `json:"bytes"` // of successful requests
-	Latency     Histogram `json:"latency"`
-	LateWaits   Waits     `json:"late_waits,omitzero"` // of the traced reads that missed their limit
+	Kind        string         `json:"kind"`
+	Region      string         `json:"region"`
+	WindowIndex int            `json:"window"`
+	Bytes       int64          `json:"bytes"` // of successful requests
+	Latency     Histogram      `json:"latency"`
+	Waits       WaitsByLatency `json:"waits,omitzero"` // of the traced reads
 }
 
 // Failure counts the requests that failed for one cause.
@@ -198,7 +198,9 @@ func groupSeries(list []Series, clearLabels func(*Series)) []Series {
 		}
 		sum := &sums[len(sums)-1]
 		sum.Bytes += series.Bytes
-		sum.LateWaits.addWaits(&series.LateWaits)
+		for bucket := range sum.Waits {
+			sum.Waits[bucket].addWaits(&series.Waits[bucket])
+		}
 		sum.Latency.addHistogram(&series.Latency)
 	}
 	return sums

@@ -40,6 +40,7 @@ type Summary struct {
 // KindSummary describes the requests of one kind.
 type KindSummary struct {
 	Distribution
+	Waits   WaitsByLatency          `json:"waits,omitzero"`
 	Regions map[string]Distribution `json:"regions"`
 	// Windows holds, for each window with requests, the region with the highest p99.
 	Windows []WindowSummary `json:"windows"`
@@ -50,7 +51,7 @@ type WindowSummary struct {
 	WindowIndex int    `json:"window"`
 	Region      string `json:"region"`
 	Distribution
-	LateWaits Waits `json:"late_waits,omitzero"`
+	Waits WaitsByLatency `json:"waits,omitzero"`
 }
 
 // Distribution describes a set of requests.
@@ -115,14 +116,14 @@ func Summarize(result *Result) Summary {
 func summarizeKinds(list []Series) map[string]KindSummary {
 	kinds := map[string]KindSummary{}
 	for _, series := range groupSeries(list, func(series *Series) { series.Region, series.WindowIndex = "", 0 }) {
-		kinds[series.Kind] = KindSummary{Distribution: newDistribution(series), Regions: map[string]Distribution{}}
+		kinds[series.Kind] = KindSummary{Distribution: newDistribution(series), Waits: series.Waits, Regions: map[string]Distribution{}}
 	}
 	for _, series := range groupSeries(list, func(series *Series) { series.WindowIndex = 0 }) {
 		kinds[series.Kind].Regions[series.Region] = newDistribution(series)
 	}
 	for _, series := range groupSeries(list, func(*Series) {}) {
 		kind := kinds[series.Kind]
-		window := WindowSummary{series.WindowIndex, series.Region, newDistribution(series), series.LateWaits}
+		window := WindowSummary{series.WindowIndex, series.Region, newDistribution(series), series.Waits}
 		if lastIndex := len(kind.Windows) - 1; lastIndex < 0 || kind.Windows[lastIndex].WindowIndex != window.WindowIndex {
 			kind.Windows = append(kind.Windows, window)
 		} else if window.P99 > kind.Windows[lastIndex].P99 {

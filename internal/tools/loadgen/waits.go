@@ -3,6 +3,7 @@ package loadgen
 import (
 	"bytes"
 	"fmt"
+	"sort"
 	"strconv"
 	"time"
 )
@@ -32,6 +33,24 @@ func (waits *Waits) addWaits(other *Waits) {
 	waits.Queue += other.Queue
 	waits.Peer += other.Peer
 	waits.Disk += other.Disk
+}
+
+// latencyBucketStarts includes every latency limit, so that a bucket is either late or in time.
+var latencyBucketStarts = [...]Milliseconds{0, 10, 20, 50, 200}
+
+// WaitsByLatency has the sum of Waits for each of latencyBucketStarts.
+type WaitsByLatency [len(latencyBucketStarts)]Waits
+
+func findLatencyBucket(latency Milliseconds) int {
+	return sort.Search(len(latencyBucketStarts)-1, func(bucket int) bool { return latency < latencyBucketStarts[bucket+1] })
+}
+
+// sumFrom adds the buckets that start at minLatency or later.
+func (buckets *WaitsByLatency) sumFrom(minLatency Milliseconds) (sum Waits) {
+	for _, waits := range buckets[findLatencyBucket(minLatency):] {
+		sum.addWaits(&waits)
+	}
+	return sum
 }
 
 // tracedAttempt is an attempt whose response had Server-Timing.
@@ -82,23 +101,37 @@ func (attempt *tracedAttempt) splitLatency(scheduledAt, latency time.Duration) *
 	}
 }
 
-// formatWaitRows explains each window in which a kind of read missed its limit. It returns nil if there is none.
+// formatWaitRows explains the hot reads from each latency on, and each window in which a kind of read missed
+// its limit. It returns nil if no such read was traced.
 func formatWaitRows(result *Result) (rows []string) {
+	hotWaits := result.Summary.Kinds[KindHot.String()].Waits
+	for _, minLatency := range latencyBucketStarts {
+		label := fmt.Sprintf("all hot of %.0f ms or more", float64(minLatency))
+		rows = appendWaitRow(rows, label, hotWaits.sumFrom(minLatency))
+	}
 	for _, kind := range []Kind{KindHot, KindCold, KindViral, KindHeld} {
+		limit := getLatencyLimit(kind)
 		for _, window := range result.Summary.Kinds[kind.String()].Windows {
-			waits := window.LateWaits
-			if window.P99 < getLatencyLimit(kind) || waits.ReadCount == 0 {
+			if window.P99 < limit {
 				continue
 			}
-			row := fmt.Sprintf("%s from %s, %s\t%d", kind, time.Duration(window.WindowIndex)*WindowLength, window.Region, waits.ReadCount)
-			for _, sum := range []Milliseconds{waits.Generator, waits.Network, waits.Queue, waits.Peer, waits.Disk} {
-				row += "\t" + (sum / Milliseconds(waits.ReadCount)).String()
-			}
-			rows = append(rows, row)
+			label := fmt.Sprintf("late %s from %s, %s", kind, time.Duration(window.WindowIndex)*WindowLength, window.Region)
+			rows = appendWaitRow(rows, label, window.Waits.sumFrom(limit))
 		}
 	}
 	if rows == nil {
 		return nil
 	}
-	return append([]string{"mean of the late reads\ttraced\tgenerator\tnetwork\tqueue\tpeer\tdisk"}, rows...)
+	return append([]string{"mean time\ttraced\tgenerator\tnetwork\tqueue\tpeer\tdisk"}, rows...)
+}
+
+func appendWaitRow(rows []string, label string, waits Waits) []string {
+	if waits.ReadCount == 0 {
+		return rows
+	}
+	row := fmt.Sprintf("%s\t%d", label, waits.ReadCount)
+	for _, sum := range []Milliseconds{waits.Generator, waits.Network, waits.Queue, waits.Peer, waits.Disk} {
+		row += "\t" + (sum / Milliseconds(waits.ReadCount)).String()
+	}
+	return append(rows, row)
 }
