@@ -128,38 +128,70 @@ func getIDPrefix(id *videoid.ID) uint64 { return binary.BigEndian.Uint64(id[:]) 
 
 // listEntries returns the first limit entries with after < ID < before. Both bounds delimit one group.
 func (index *index) listEntries(group uint32, after, before videoid.ID, limit int) ([]videoEntry, error) {
-	changes := map[videoid.ID]locations{}
-	index.mutex.RLock()
-	if state := index.groups[group]; state != nil {
-		for position := range state.changes {
-			if changed := &state.changes[position]; compareIDs(&after, &changed.id) < 0 && compareIDs(&changed.id, &before) < 0 {
-				changes[changed.id] = changed.entry
-			}
-		}
-	}
-	index.mutex.RUnlock()
-
+	changes := index.listLatestChanges(group, &after, &before, limit)
 	var entries []videoEntry
+	takeChange := func() {
+		if len(changes[0].entry) > 0 {
+			entries = append(entries, videoEntry{changes[0].id, changes[0].entry})
+		}
+		changes = changes[1:]
+	}
 	lower, upper := append(encodeVideoKey(prefixEntry, &after), 0), encodeVideoKey(prefixEntry, &before)
 	// Each change can hide one stored entry.
 	err := index.database.scanRange(lower, upper, limit+len(changes), func(key, value []byte) error {
 		id := videoid.ID(key[1:])
-		if _, isChanged := changes[id]; isChanged {
+		for len(changes) > 0 && compareIDs(&changes[0].id, &id) < 0 {
+			takeChange()
+		}
+		if len(changes) > 0 && changes[0].id == id {
+			takeChange()
 			return nil
 		}
 		entry, err := locations(nil).appendDecoded(value)
 		entries = append(entries, videoEntry{id, entry})
 		return err
 	})
-	for id, entry := range changes {
-		if len(entry) > 0 {
-			entries = append(entries, videoEntry{id, entry})
-		}
-	}
-	if len(changes) > 0 {
-		slices.SortFunc(entries, func(a, b videoEntry) int { return compareIDs(&a.id, &b.id) })
+	for len(changes) > 0 {
+		takeChange()
 	}
 	return entries[:min(limit, len(entries))], err
+}
+
+// listLatestChanges returns the latest change of each video with after < ID < before, in byte order. It omits the videos
+// after the first limit whose entries are not empty, so that a short page does not sort all changes of the group.
+func (index *index) listLatestChanges(group uint32, after, before *videoid.ID, limit int) (latest []*change) {
+	var changes []change
+	index.mutex.RLock()
+	if state := index.groups[group]; state != nil {
+		changes = state.changes
+	}
+	index.mutex.RUnlock()
+	sortAndTruncate := func() {
+		slices.SortStableFunc(latest, func(a, b *change) int { return compareIDs(&a.id, &b.id) })
+		latest = slices.CompactFunc(latest, func(a, b *change) bool { return a.id == b.id })
+		entryCount := 0
+		for position, changed := range latest {
+			if entryCount == limit {
+				before = &changed.id
+				latest = latest[:position]
+				return
+			}
+			entryCount += min(len(changed.entry), 1)
+		}
+	}
+	sortedCount := limit
+	for position := len(changes) - 1; position >= 0; position-- {
+		changed := &changes[position]
+		if compareIDs(&changed.id, before) < 0 && compareIDs(after, &changed.id) < 0 {
+			latest = append(latest, changed)
+		}
+		if len(latest)/2 > sortedCount {
+			sortAndTruncate()
+			sortedCount = max(len(latest), limit)
+		}
+	}
+	sortAndTruncate()
+	return latest
 }
 
 func (index *index) listGroups() []uint32 {
