@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"iter"
-	"maps"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -19,29 +18,42 @@ const overloadRetryDelay = 250 * time.Millisecond
 func scatterFragments(
 	ctx context.Context, view peer.View, batch peer.Batch[wire.PutFragmentsRequest, wire.StatusList, wire.Status],
 ) iter.Seq2[peer.Target, wire.Status] {
-	statuses, stored := map[peer.Target]wire.Status{}, make([]clustermap.SlotSet, len(batch.IDs))
+	stored := make([]clustermap.SlotSet, len(batch.IDs))
 	if isSufficient := batch.IsSufficient; isSufficient != nil {
 		batch.IsSufficient = func(index int, acknowledged, pending clustermap.SlotSet) bool {
 			return isSufficient(index, stored[index]|acknowledged, pending)
 		}
 	}
-	for deadline := time.Now().Add(stepTimeout); ; {
-		refused := map[int]clustermap.SlotSet{}
-		for target, status := range batch.Scatter(ctx, view, GetBulkOptions()) {
-			switch statuses[target] = status; status {
-			case wire.StatusOK:
-				stored[target.Index] = stored[target.Index].With(target.Slot)
-			case wire.StatusOverloaded:
-				refused[target.Index] = refused[target.Index].With(target.Slot)
-			default:
+	return func(yield func(peer.Target, wire.Status) bool) {
+		for deadline := time.Now().Add(stepTimeout); ; {
+			refused := map[int]clustermap.SlotSet{}
+			for target, status := range batch.Scatter(ctx, view, GetBulkOptions()) {
+				if status == wire.StatusOK {
+					stored[target.Index] = stored[target.Index].With(target.Slot)
+				}
+				if status == wire.StatusOverloaded {
+					refused[target.Index] = refused[target.Index].With(target.Slot)
+				} else if !yield(target, status) {
+					return
+				}
 			}
+			isLastAttempt := time.Now().After(deadline) || ctx.Err() != nil
+			for index, slots := range refused {
+				if !isLastAttempt && (batch.IsSufficient == nil || !batch.IsSufficient(index, 0, slots)) {
+					continue
+				}
+				delete(refused, index)
+				for slot := range slots.All() {
+					if !yield(peer.Target{Index: index, Slot: slot}, wire.StatusOverloaded) {
+						return
+					}
+				}
+			}
+			if len(refused) == 0 {
+				return
+			}
+			wait.Sleep(ctx, overloadRetryDelay)
+			batch.GetSlots = func(index int) clustermap.SlotSet { return refused[index] }
 		}
-		maps.DeleteFunc(refused, func(index int, slots clustermap.SlotSet) bool {
-			return batch.IsSufficient != nil && batch.IsSufficient(index, 0, slots)
-		})
-		if len(refused) == 0 || time.Now().After(deadline) || !wait.Sleep(ctx, overloadRetryDelay) {
-			return maps.All(statuses)
-		}
-		batch.GetSlots = func(index int) clustermap.SlotSet { return refused[index] }
 	}
 }
