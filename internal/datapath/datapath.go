@@ -181,7 +181,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		BytesPerSecond: options.RepairBytesPerSecond, ScrubInterval: options.ScrubInterval, GetConfirmedEpoch: options.GetConfirmedEpoch,
 		Freshness: tracker, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	peer.Handle(network, wire.Ping, node.handlePing)
+	peer.HandleOnLoop(network, wire.Ping, node.handlePing)
 	peer.Handle(network, wire.VerifyReplicas, node.handleVerifyReplicas)
 	node.closeCacheIfRemoved()
 	node.announceReplayedTombstones()
@@ -246,14 +246,15 @@ func (node *Node) HandleVolumeChange() {
 	node.repairer.RequestSync()
 }
 
-func (node *Node) handlePing(_ context.Context, _ peer.Origin, request *wire.PingRequest) (*wire.PingResponse, error) {
-	if request.RequestsSync {
+func (node *Node) handlePing(loop *eventloop.Loop, served *peer.Served[wire.PingRequest, wire.PingResponse]) {
+	response := &wire.PingResponse{}
+	if served.Request.RequestsSync {
 		node.repairer.RequestSync()
 	}
-	if request.ChecksDisks {
-		return &wire.PingResponse{DiskStatus: wire.GetStatus(node.Local.CheckWritable())}, nil
+	if served.Request.ChecksDisks {
+		response.DiskStatus = wire.GetStatus(node.Local.CheckWritable())
 	}
-	return &wire.PingResponse{}, nil
+	served.SendResponse(loop, response, nil)
 }
 
 // announceReplayedTombstones repeats the deletions whose announcements a crash may have lost.

@@ -14,7 +14,7 @@ const stallPollInterval = 50 * time.Millisecond
 func (local *Store) RunUnlessStalled(write func() error) error {
 	outcome, poll := make(chan error, 1), time.NewTimer(diskmonitor.StallTimeout)
 	defer poll.Stop()
-	go func() { outcome <- write() }()
+	local.Network.Workers.Go(func() { outcome <- write() })
 	for {
 		select {
 		case err := <-outcome:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
 // measurementCounter counts the calls of ListDisks, each of which costs a statfs per nearly full volume.
@@ -23,7 +24,9 @@ func (store *measurementCounter) ListDisks() []blobstore.Disk {
 func TestSlowWriteDoesNotPollFreeSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &measurementCounter{Store: memorystore.New(memorystore.Options{})}
-		err := (&Store{Options: Options{Blobs: store}}).RunUnlessStalled(func() error {
+		network := &peer.Network{}
+		defer network.Workers.Close()
+		err := (&Store{Options: Options{Blobs: store, Network: network}}).RunUnlessStalled(func() error {
 			time.Sleep(time.Minute)
 			return nil
 		})

@@ -19,6 +19,8 @@ const (
 	promisedRefusalDelay = 5 * time.Second
 	// maxRefusalDelay is how long after the end of its body a failed upload waits for its candidates or its tombstones.
 	maxRefusalDelay = 4500 * time.Millisecond
+	// spareCandidateDelay exceeds the usual round trip between regions. A longer round trip only costs three more pings.
+	spareCandidateDelay = 150 * time.Millisecond
 )
 
 // ErrOutcomeUnknown reports a failed upload that may be stored. It must not reach the client as a refusal.
@@ -26,7 +28,7 @@ var ErrOutcomeUnknown = errors.New("the video may be stored until this node reac
 
 // checkCandidates precedes the issue of an ID, so that an earlier fault gives a refusal and no unknown outcome. It pings
 // the candidates, unless enough targets have just staged the chunks.
-func (transfer *transfer) checkCandidates(ctx context.Context) error {
+func (transfer *transfer) checkCandidates() error {
 	transfer.mutex.Lock()
 	staged := transfer.active &^ transfer.skipped
 	transfer.mutex.Unlock()
@@ -34,13 +36,13 @@ func (transfer *transfer) checkCandidates(ctx context.Context) error {
 	if transfer.isDurable(staged) || !transfer.uploader.Network.GetView().IsUnchangedSince(transfer.group, transfer.view.Epoch) {
 		return nil
 	}
-	// As in awaitDurability, a candidate has reconnectionTimeout to reconnect, and the end of ctx stops no timely upload.
+	// As in awaitDurability, a candidate has reconnectionTimeout to reconnect, and a disconnect stops no timely upload.
 	timeout := reconnectionTimeout
 	if elapsed := time.Since(transfer.source.readAt); elapsed < promisedRefusalDelay { // On a full link, the appends alone take longer.
 		timeout = min(timeout, maxRefusalDelay-elapsed)
 	}
 	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
-		failures, isDurable := transfer.pingCandidates(context.WithoutCancel(ctx))
+		failures, isDurable := transfer.pingCandidates()
 		if isDurable {
 			return nil
 		}
@@ -51,34 +53,56 @@ func (transfer *transfer) checkCandidates(ctx context.Context) error {
 	}
 }
 
-// pingCandidates reports whether the candidates that answer, and have a writable volume, are durable.
-// It returns the others with the transfer's failures.
-func (transfer *transfer) pingCandidates(ctx context.Context) (failures peer.Failures, isDurable bool) {
-	view, failures, requests := transfer.view, transfer.getFailures(), map[clustermap.NodeIndex]*wire.PingRequest{}
-	var expected, answered clustermap.SlotSet
+// pingCandidates reports whether the candidates that answer, and have a writable volume, are durable. It returns the
+// others with the transfer's failures. It asks those that are no targets only after a failure or spareCandidateDelay.
+func (transfer *transfer) pingCandidates() (failures peer.Failures, isDurable bool) {
+	view, failures := transfer.view, transfer.getFailures()
+	var expected, asked, answered clustermap.SlotSet
 	for slot := range view.GetCandidateSlots(transfer.group).All() {
 		node := transfer.getNode(slot)
 		if _, hasFailed := failures[node]; !hasFailed || view.IsResponsive(node) {
-			requests[node], expected = &wire.PingRequest{ChecksDisks: true}, expected.With(slot)
+			expected = expected.With(slot)
 		}
 	}
-	for reply := range peer.Broadcast(ctx, view, wire.Ping, requests, peer.Options{Timeout: minWriteTimeout, WaitsUntilDown: true}) {
-		status := peer.GetCallStatus(reply.Err)
-		if reply.Err == nil {
-			status = reply.Response.DiskStatus
+	outcomes := make(chan outcome, expected.Count())
+	askSlots := func(slots clustermap.SlotSet) {
+		for slot := range (slots &^ asked).All() {
+			transfer.startDiskCheck(slot, outcomes)
 		}
-		if slot, _ := view.FindSlot(transfer.group, reply.Node); status != wire.StatusOK {
-			expected = expected.Without(slot)
-			failures.SetStatus(reply.Node, status)
-		} else {
-			answered = answered.With(slot)
+		asked |= slots
+	}
+	askSlots(expected & transfer.targets)
+	spareTimer := time.NewTimer(spareCandidateDelay)
+	defer spareTimer.Stop()
+	for !transfer.isDurable(answered) && transfer.isDurable(expected) {
+		if len(failures) > 0 {
+			askSlots(expected)
 		}
-		if transfer.isDurable(answered) || !transfer.isDurable(expected) {
-			break
+		select {
+		case <-spareTimer.C:
+			askSlots(expected)
+		case received := <-outcomes:
+			if received.status == wire.StatusOK {
+				answered = answered.With(received.slot)
+			} else {
+				expected = expected.Without(received.slot)
+				failures.SetStatus(transfer.getNode(received.slot), received.status)
+			}
 		}
 	}
 	failures.AddUnresponsive(view, transfer.group, view.GetCandidateSlots(transfer.group)&^answered)
 	return failures, transfer.isDurable(answered)
+}
+
+func (chosen destination) startDiskCheck(slot int, outcomes chan<- outcome) {
+	request, options := &wire.PingRequest{ChecksDisks: true}, peer.Options{Timeout: minWriteTimeout}
+	peer.Start(chosen.view, chosen.getNode(slot), wire.Ping, request, options, func(response *wire.PingResponse, err error) {
+		if err != nil {
+			outcomes <- outcome{slot, peer.GetCallStatus(err)}
+		} else {
+			outcomes <- outcome{slot, response.DiskStatus}
+		}
+	})
 }
 
 // confirmRefusal reports whether the candidates that store the tombstone of id by deadline are durable. A candidate

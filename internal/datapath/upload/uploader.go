@@ -127,7 +127,7 @@ func (uploader *Uploader) openSource(body io.Reader) *chunkSource {
 func (transfer *transfer) publishVideo(ctx context.Context, mediaType videoid.MediaType) (videoid.ID, error) {
 	var id videoid.ID
 	err := transfer.storeVideo(ctx, func() (videoid.ID, error) {
-		if err := transfer.checkCandidates(ctx); err != nil {
+		if err := transfer.checkCandidates(); err != nil {
 			return id, err
 		}
 		id = transfer.uploader.Signer.Issue(videoid.Fields{
