@@ -46,7 +46,7 @@ func (b *objectBackend) findCopySource(
 	return source, backend.EvaluateCopySourcePreconditions(object.ETag, object.ModifiedAt, conditions)
 }
 
-// CopyObject moves no bytes: the copy refers to the extents of its source.
+// CopyObject moves no bytes: the copy refers to the extents of its source, so STANDARD_IA demotes both.
 func (b *objectBackend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (
 	output s3response.CopyObjectOutput, err error,
 ) {
@@ -95,6 +95,9 @@ func (b *objectBackend) attemptCopy(
 	result, err := b.submitRequest(index.Request{PutObject: put})
 	if err != nil {
 		return nil, err
+	}
+	if object.StorageClass == coldStorageClass {
+		b.Extents.DemoteVideos(source.Extents)
 	}
 	output := &s3response.CopyObjectResult{
 		ETag: &object.ETag, LastModified: &result.ModifiedAt, ChecksumType: types.ChecksumType(object.Checksum.Type),

@@ -14,10 +14,11 @@ import (
 type operation struct {
 	// parameters are names in the query. Those that start with "x-amz-" are in lower case.
 	parameters namePatterns
-	// headers are those of guardedHeaders that the operation applies.
+	// headers are those of guardedHeaders that the operation applies, and in a change those with "x-amz-" that are
+	// not also parameters.
 	headers namePatterns
-	// isRead permits parameters that S3 does not define, which players and CDNs add. In a change, such a parameter
-	// could be a subresource that is newer than this list.
+	// isRead permits parameters and headers that S3 does not define, which players and CDNs add. In a change, such a
+	// name could be a subresource or an option that is newer than this list.
 	isRead bool
 }
 
@@ -52,6 +53,7 @@ const (
 	listParameters   = " delimiter encoding-type prefix x-amz-optional-object-attributes "
 	conditionHeaders = " if-match if-none-match "
 	digestHeaders    = " content-digest repr-digest "
+	copyHeaders      = " x-amz-copy-source x-amz-copy-source-if-* x-amz-source-expected-bucket-owner "
 )
 
 var (
@@ -67,20 +69,20 @@ var (
 
 	putObject      = newChange(objectParameters+checksumParameters, conditionHeaders+digestHeaders)
 	postObject     = newChange("", "")
-	copyObject     = newChange(objectParameters, conditionHeaders)
-	deleteObject   = newChange("versionId", "if-match")
-	deleteObjects  = newChange("delete", "")
+	copyObject     = newChange(objectParameters, conditionHeaders+copyHeaders)
+	deleteObject   = newChange("versionId", "if-match x-amz-if-match-last-modified-time x-amz-if-match-size")
+	deleteObjects  = newChange("delete", checksumParameters)
 	createUpload   = newChange(objectParameters+"uploads", conditionHeaders) // Clients repeat them in the completion.
 	uploadPart     = newChange(objectParameters+checksumParameters+"partNumber uploadId", digestHeaders)
-	uploadPartCopy = newChange("partNumber uploadId", "")
-	completeUpload = newChange(checksumParameters+"uploadId", conditionHeaders)
-	abortUpload    = newChange("uploadId", "")
+	uploadPartCopy = newChange("partNumber uploadId", objectParameters+copyHeaders+"x-amz-copy-source-range")
+	completeUpload = newChange(checksumParameters+"uploadId", objectParameters+conditionHeaders+"x-amz-mp-object-size")
+	abortUpload    = newChange("uploadId", "x-amz-if-match-initiated-time")
 
 	createBucket    = newChange("x-amz-acl", "")
 	deleteBucket    = newChange("", "")
-	changePolicy    = newChange("policy", "")
-	changeCORS      = newChange("cors", "")
-	accessLifecycle = newChange("lifecycle", "")
+	changePolicy    = newChange("policy", checksumParameters)
+	changeCORS      = newChange("cors", checksumParameters)
+	accessLifecycle = newChange("lifecycle", checksumParameters)
 )
 
 var (
@@ -88,6 +90,11 @@ var (
 	commonParameters = parsePatterns(`x-amz-algorithm x-amz-credential x-amz-date x-amz-expires
 		x-amz-signature x-amz-signedheaders x-amz-content-sha256 x-amz-expected-bucket-owner x-amz-request-payer
 		x-amz-security-token x-amz-te x-amz-user-agent`)
+	// commonHeaders frame a body, or are added by SDKs and CDNs to operations on which they have no effect in S3.
+	commonHeaders = parsePatterns(`x-amz-api-version x-amz-bypass-governance-retention x-amz-cf-*
+		x-amz-checksum-algorithm x-amz-checksum-mode x-amz-checksum-type x-amz-decoded-content-length
+		x-amz-metadata-directive x-amz-object-annotation-directive x-amz-sdk-* x-amz-source-account x-amz-source-arn
+		x-amz-tagging-directive x-amz-trailer x-amz-transition-default-minimum-object-size`)
 	// subresources select another operation than the read that the library has chosen.
 	subresources = parsePatterns(`abac accelerate acl analytics annotation* attributes cors
 		default-storage-class delete encryption intelligent-tiering inventory legal-hold lifecycle location logging
@@ -139,11 +146,27 @@ func (o *operation) validateHeader(header *fasthttp.RequestHeader) error {
 		case len(value) > 0 && guardedHeaders.containsName(lowerName) && !o.headers.containsName(lowerName):
 			return newNotImplementedError("This " + string(header.Method()) + " with " + string(name))
 		case o.isRead:
+		case len(value) > 0 && o.ignoresOption(lowerName):
+			return newNotImplementedError("This " + string(header.Method()) + " with " + string(name))
 		case !isOptionAllowed(lowerName, string(value)), lowerName == "if-match" && string(value) == `""`:
 			return newNotImplementedError("This value of " + string(name))
 		}
 	}
 	return nil
+}
+
+// ignoresOption reports whether lowerName is an x-amz-* header or form field that o neither applies nor validates.
+func (o *operation) ignoresOption(lowerName string) bool {
+	if !strings.HasPrefix(lowerName, "x-amz-") {
+		return false
+	}
+	for _, patterns := range []namePatterns{commonParameters, commonHeaders, o.parameters, o.headers} {
+		if patterns.containsName(lowerName) {
+			return false
+		}
+	}
+	_, isRestricted := findAllowedValues(lowerName)
+	return !isRestricted
 }
 
 // appendLowerCase converts only ASCII letters. Unlike bytes.ToLower, it need not allocate.

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -199,4 +200,58 @@ func TestNoSuchUploadNamesTheUpload(t *testing.T) {
 	f.allowAnonymousAccess()
 	actual := f.sendRequest(http.MethodPut, "/videos/clip?partNumber=1&uploadId=absent", "")
 	f.expectReply(actual, http.StatusNotFound, "<UploadId>absent</UploadId>")
+}
+
+func TestIgnoredHeaderOfAChangeIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.allowAnonymousAccess()
+	f.putObject(newPut("clip", "original"))
+	for _, request := range []string{
+		"PUT X-Amz-Future-Option: a", "PUT X-Amz-If-Match-Size: 1", "PUT X-Amz-Copy-Source-Range: bytes=0-1",
+		"PUT X-Amz-Mp-Object-Size: 1", "PUT X-Amz-Version-Id: 3", "PUT X-Amz-Expiration: 1",
+		"DELETE X-Amz-Version-Id: 3", "DELETE X-Amz-If-Match-Initiated-Time: 1",
+	} {
+		method, field, _ := strings.Cut(request, " ")
+		actualStatus := f.sendRequest(method, "/videos/clip", "", field).status
+		f.expectEqual("status of "+request, actualStatus, http.StatusNotImplemented)
+	}
+	actual := f.sendRequest(http.MethodGet, "/videos/clip", "", "X-Amz-Future-Option: a")
+	f.expectReply(actual, http.StatusOK, "original")
+	actual = f.sendRequest(http.MethodPut, "/videos/clip", "", "X-Amz-Cf-Id: a", "X-Amz-Api-Version: 2006-03-01")
+	f.expectReply(actual, http.StatusOK, "")
+
+	for name, expectedStatus := range map[string]int{
+		"x-amz-future-option": http.StatusNotImplemented, "x-amz-meta-a": http.StatusNoContent,
+	} {
+		const fieldStart = "--b\r\nContent-Disposition: form-data; name="
+		form := fieldStart + "key\r\n\r\nform\r\n" + fieldStart + name + "\r\n\r\na\r\n" +
+			fieldStart + "file; filename=a\r\n\r\ncontent\r\n--b--\r\n"
+		actual := f.sendRequest(http.MethodPost, "/videos", form, "Content-Type: multipart/form-data; boundary=b")
+		f.expectReply(actual, expectedStatus, "")
+	}
+}
+
+func TestCopyToTheColdClassDemotesItsExtents(t *testing.T) {
+	f := startFixture(t)
+	var demotionCount atomic.Int32
+	f.cluster.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/release") {
+			demotionCount.Add(1)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+	f.putObject(newPut("clip", generateContent(testExtentBytes+1)))
+	input := &s3.CopyObjectInput{Bucket: new(testBucket), Key: new("copy"), CopySource: new("videos/clip")}
+	_, err := f.root.CopyObject(t.Context(), input)
+	f.requireSuccess(err)
+	input.StorageClass = types.StorageClassStandardIa
+	input.IfNoneMatch = new("*")
+	_, err = f.root.CopyObject(t.Context(), input)
+	f.expectCode(err, "PreconditionFailed")
+	f.expectEqual("demotionCount of a hot and a refused copy", demotionCount.Load(), int32(0))
+	input.IfNoneMatch = nil
+	_, err = f.root.CopyObject(t.Context(), input)
+	f.requireSuccess(err)
+	f.expectEqual("demotionCount", demotionCount.Load(), int32(2))
 }

@@ -123,6 +123,11 @@ func validateForm(ctx context.Context) error {
 	case fields["if-match"] != "" || fields["if-none-match"] != "":
 		return newNotImplementedError("A condition in a form")
 	}
+	for name, value := range fields {
+		if value != "" && putObject.ignoresOption(name) {
+			return newNotImplementedError(name + " in a form")
+		}
+	}
 	// The signature of a form covers neither the query nor the header.
 	for name := range listOptions(ctx, nil) {
 		if name == storageClassOption || strings.HasPrefix(name, metadataPrefix) {
@@ -139,15 +144,20 @@ func validateKey(key string) error {
 	return nil
 }
 
-func isOptionAllowed(name, value string) bool {
+func findAllowedValues(name string) (allowedValues []string, isRestricted bool) {
 	for _, option := range restrictedOptions {
 		prefix, isPrefix := strings.CutSuffix(option.name, "*")
 		if name == option.name || isPrefix && strings.HasPrefix(name, prefix) {
-			isEqual := func(allowedValue string) bool { return strings.EqualFold(allowedValue, value) }
-			return value == "" || slices.ContainsFunc(option.allowedValues, isEqual)
+			return option.allowedValues, true
 		}
 	}
-	return true
+	return nil, false
+}
+
+func isOptionAllowed(name, value string) bool {
+	allowedValues, isRestricted := findAllowedValues(name)
+	isEqual := func(allowedValue string) bool { return strings.EqualFold(allowedValue, value) }
+	return !isRestricted || value == "" || slices.ContainsFunc(allowedValues, isEqual)
 }
 
 // validateMetadata ensures that values from a query or a form can be returned as headers.
