@@ -3,11 +3,13 @@ package e2e
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -93,7 +95,9 @@ func TestS3ObjectsSurviveFaultsAndAreCollected(t *testing.T) {
 	c.runDev("restart", "s3-0")
 	c.waitUntil(readObjects)
 	c.runDev("down")
-	c.runDev("up", "--detach")
+	_, err = c.tryCommand("dev", "up", "--detach", "--s3", "--s3-set", "extent_bytes=1")
+	c.expect(strings.Contains(fmt.Sprint(err), "extent_bytes=1 is below"), "err=%v", err)
+	c.runDev("up", "--detach") // The refused value is not stored.
 	c.waitUntil(readObjects)
 
 	_, err = gateway.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: bucket, Delete: &types.Delete{Objects: objects}})

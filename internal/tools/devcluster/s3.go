@@ -151,6 +151,27 @@ func (c *Cluster) applyS3Options(ctx context.Context, m *manifest, options S3Opt
 	return c.killProcesses(ctx, gateways)
 }
 
+// saveS3Options returns a function that undoes a later applyS3Options, and reports that as an error. So the options
+// with which gateways fail to start do not affect the next Up.
+func (c *Cluster) saveS3Options(ctx context.Context, saved *manifest) func(*manifest) error {
+	savedOptions := saved.S3
+	savedCount := len(selectKind(saved.Processes, kindGateway))
+	if savedOptions == nil { // A rebuild of the index needs one gateway's configuration.
+		savedOptions, savedCount = &s3Manifest{Settings: map[string]string{}}, 1
+	}
+	return func(m *manifest) error {
+		gateways := selectKind(m.Processes, kindGateway)
+		if reflect.DeepEqual(savedOptions, m.S3) && len(gateways) == savedCount {
+			return nil
+		}
+		err := c.killProcesses(ctx, gateways)
+		isAdded := func(p *process) bool { return slices.Contains(gateways[savedCount:], p) }
+		m.Processes = slices.DeleteFunc(m.Processes, isAdded)
+		m.S3 = savedOptions
+		return errors.Join(errors.New("the values of the --s3-* flags were not stored"), err)
+	}
+}
+
 // writeGatewayFiles writes the secrets that come from the authority, and each gateway's configuration.
 func (c *Cluster) writeGatewayFiles(m *manifest, gateways []*process) error {
 	authority, err := secrets.LoadAuthority(provision.GetAuthorityDirectory(c.layout.getDeploymentDirectory()))

@@ -75,14 +75,19 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.updateManifest(ctx, func(m *manifest) error { return c.applyS3Options(ctx, m, options.S3) }); err != nil {
+	var restoreS3Options func(*manifest) error
+	err = c.updateManifest(ctx, func(m *manifest) error {
+		restoreS3Options = c.saveS3Options(ctx, m)
+		return c.applyS3Options(ctx, m, options.S3)
+	})
+	if err != nil {
 		return nil, err
 	}
 	if err := c.updateManifest(ctx, func(m *manifest) error { return c.applySettings(ctx, m, settings) }); err != nil {
 		return nil, err
 	}
 	if err := c.startAll(ctx); errors.Is(err, errGatewayStart) && ctx.Err() == nil {
-		return nil, err
+		return nil, errors.Join(err, c.updateManifest(ctx, restoreS3Options))
 	} else if err != nil {
 		ctx := context.WithoutCancel(ctx)
 		return nil, errors.Join(err, c.updateManifest(ctx, func(m *manifest) error { return c.killProcesses(ctx, m.Processes) }))
