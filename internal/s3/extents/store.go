@@ -3,18 +3,20 @@
 package extents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
@@ -38,8 +40,9 @@ type Store struct {
 	logger       *slog.Logger
 	uploads      *semaphore.Weighted
 	downloads    *semaphore.Weighted
-	buffers      sync.Pool // of *[bufferBytes]byte
-	spoolBudget  *semaphore.Weighted
+	buffers      buffer.Pool
+	spool        spool
+	spoolLog     rate.Sometimes
 	cache        chunkCache
 	cachedBytes  prometheus.Counter
 	fetchedBytes prometheus.Counter
@@ -72,11 +75,11 @@ func NewStore(options Options) (*Store, error) {
 	s := &Store{
 		client:       options.Client,
 		extentBytes:  options.ExtentBytes,
-		logger:       options.Logger,
+		logger:       cmp.Or(options.Logger, slog.Default()),
 		uploads:      semaphore.NewWeighted(maxUploadCount),
 		downloads:    semaphore.NewWeighted(maxDownloadCount),
-		buffers:      sync.Pool{New: func() any { return new([bufferBytes]byte) }},
-		spoolBudget:  semaphore.NewWeighted(options.SpoolBytes),
+		spool:        spool{capacityBytes: options.SpoolBytes, createFile: createUnlinkedFile},
+		spoolLog:     rate.Sometimes{Interval: time.Minute},
 		cache:        videoCache,
 		cachedBytes:  readBytes.WithLabelValues("cache"),
 		fetchedBytes: readBytes.WithLabelValues("node"),
@@ -89,6 +92,10 @@ func NewStore(options Options) (*Store, error) {
 		Name: "coralreel_s3_video_cache_shared_bytes",
 		Help: "Bytes of the cache's segments that send buffers reference, evicted ones included.",
 	}, func() float64 { return float64(videoCache.chunks.GetSharedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_s3_spool_bytes",
+		Help: "Bytes in the temporary files of the extents in transfer.",
+	}, func() float64 { return float64(s.spool.usedBytes.Load()) })
 	return s, nil
 }
 

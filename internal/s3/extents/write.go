@@ -7,19 +7,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
 const (
 	// bufferBytes is the size below which an extent is buffered in memory instead of streamed.
 	bufferBytes = 1 << 20
-	// pipelinedExtentCount lets an extent stream while its predecessors wait for their fsyncs or their demotion.
-	pipelinedExtentCount = 3
+	// A buffer starts at initialBufferBytes, and grows by bufferGrowthFactor.
+	initialBufferBytes = bufferBytes / 64
+	bufferGrowthFactor = 8
+	// concurrentExtentCount bounds the uploads of one body. Each is limited by the round trip between regions.
+	concurrentExtentCount = 4
+	// uploadQueueTimeout is how long an upload above maxUploadCount waits for another to end.
+	uploadQueueTimeout = 10 * time.Second
 )
 
 // bodyWriter is the state of one WriteBody.
@@ -27,7 +34,7 @@ type bodyWriter struct {
 	store   *Store
 	body    io.Reader
 	isCold  bool
-	buffer  []byte
+	buffer  *buffer.Buffer
 	isAtEOF bool
 
 	ctx     context.Context // ends when an upload fails
@@ -39,17 +46,18 @@ type bodyWriter struct {
 // Unless body ends with io.EOF, it deletes them and returns the error of body.
 // Only the calling goroutine reads body.
 func (s *Store) WriteBody(body io.Reader, isCold bool) ([]index.Extent, error) {
-	if !s.uploads.TryAcquire(1) {
+	queueing, cancel := context.WithTimeout(context.Background(), uploadQueueTimeout)
+	err := s.uploads.Acquire(queueing, 1)
+	cancel()
+	if err != nil {
 		return nil, ErrBusy
 	}
 	defer s.uploads.Release(1)
-	buffer := s.buffers.Get().(*[bufferBytes]byte)
-	defer s.buffers.Put(buffer)
 
-	w := &bodyWriter{store: s, body: body, isCold: isCold, buffer: buffer[:]}
+	w := &bodyWriter{store: s, body: body, isCold: isCold, buffer: s.buffers.Get(initialBufferBytes)}
+	defer func() { w.buffer.Release() }()
 	w.uploads, w.ctx = errgroup.WithContext(context.Background())
-	w.uploads.SetLimit(pipelinedExtentCount)
-	var err error
+	w.uploads.SetLimit(concurrentExtentCount)
 	for err == nil && !w.isAtEOF {
 		err = w.writeExtent()
 	}
@@ -66,8 +74,8 @@ func (s *Store) WriteBody(body io.Reader, isCold bool) ([]index.Extent, error) {
 }
 
 // readBody records the end of the body in isAtEOF, instead of returning it.
-func (w *bodyWriter) readBody(buffer []byte) (int, error) {
-	byteCount, err := w.body.Read(buffer)
+func (w *bodyWriter) readBody(destination []byte) (int, error) {
+	byteCount, err := w.body.Read(destination)
 	if err == io.EOF {
 		w.isAtEOF = true
 		return byteCount, nil
@@ -75,16 +83,30 @@ func (w *bodyWriter) readBody(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-func (w *bodyWriter) writeExtent() error {
+// fillBuffer returns the next bufferBytes of the body, or its rest.
+func (w *bodyWriter) fillBuffer() ([]byte, error) {
 	bufferedBytes := 0
-	for bufferedBytes < len(w.buffer) && !w.isAtEOF {
-		byteCount, err := w.readBody(w.buffer[bufferedBytes:])
+	for bufferedBytes < bufferBytes && !w.isAtEOF {
+		if full := w.buffer; bufferedBytes == len(full.Bytes()) {
+			w.buffer = w.store.buffers.Get(bufferedBytes * bufferGrowthFactor)
+			copy(w.buffer.Bytes(), full.Bytes())
+			full.Release()
+		}
+		byteCount, err := w.readBody(w.buffer.Bytes()[bufferedBytes:])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		bufferedBytes += byteCount
 	}
-	buffered := w.buffer[:bufferedBytes]
+	return w.buffer.Bytes()[:bufferedBytes], nil
+}
+
+func (w *bodyWriter) writeExtent() error {
+	buffered, err := w.fillBuffer()
+	if err != nil {
+		return err
+	}
+	bufferedBytes := len(buffered)
 	switch {
 	case !w.isAtEOF:
 		return w.streamExtent()
@@ -99,29 +121,36 @@ func (w *bodyWriter) writeExtent() error {
 
 // streamExtent uploads the full buffer, followed by the body up to the size of an extent.
 func (w *bodyWriter) streamExtent() error {
-	pipe := newSpooledPipe(w.store.spoolBudget)
-	stopWatching := context.AfterFunc(w.ctx, func() { pipe.source.CloseWithError(context.Cause(w.ctx)) })
-	defer stopWatching()
-	written := make(chan struct{})
-	defer close(written)
+	pipe := newSpooledPipe(&w.store.spool)
 	w.startUpload(func() (client.Video, error) {
+		stopWatching := context.AfterFunc(w.ctx, func() { pipe.closeReader(context.Cause(w.ctx)) })
+		defer stopWatching()
 		video, err := w.store.uploadStream(pipe)
-		pipe.source.CloseWithError(err)
-		<-written
-		pipe.deleteCopy()
+		if _, copyErr := pipe.getCopy(); copyErr != nil && w.ctx.Err() == nil {
+			w.store.reportFailedCopy(copyErr)
+		}
+		pipe.closeReader(err)
 		return video, err
 	})
-	_, err := pipe.Write(w.buffer)
+	data := w.buffer.Bytes()
+	_, err := pipe.Write(data)
 	for remainingBytes := w.store.extentBytes - bufferBytes; err == nil && remainingBytes > 0 && !w.isAtEOF; {
 		var byteCount int
-		byteCount, err = w.readBody(w.buffer[:min(remainingBytes, videoid.ChunkBytes)])
+		byteCount, err = w.readBody(data[:min(remainingBytes, videoid.ChunkBytes)])
 		remainingBytes -= int64(byteCount)
 		if err == nil {
-			_, err = pipe.Write(w.buffer[:byteCount])
+			_, err = pipe.Write(data[:byteCount])
 		}
 	}
-	pipe.sink.CloseWithError(err) // An error aborts the upload, so the node publishes nothing.
+	pipe.closeWriter(err)
 	return err
+}
+
+func (s *Store) reportFailedCopy(err error) {
+	if s.spool.capacityBytes > 0 {
+		const warning = "an extent had no copy in TMPDIR, so its upload could not be repeated on another node"
+		s.spoolLog.Do(func() { s.logger.Warn(warning, "error", err) })
+	}
 }
 
 // uploadVideo cannot be canceled, because that could lose the ID of a video that is already durable.
@@ -131,7 +160,7 @@ func (s *Store) uploadVideo(source io.Reader) (client.Video, error) {
 
 // uploadStream repeats an upload that fails after its first byte. Before that, the client tries other nodes itself.
 func (s *Store) uploadStream(pipe *spooledPipe) (client.Video, error) {
-	video, err := s.uploadVideo(pipe)
+	video, err := s.uploadVideo(&verifyingReader{pipe: pipe, source: pipe})
 	if !errors.Is(err, client.ErrUnavailable) || !pipe.hasStarted.Load() {
 		return video, err
 	}
