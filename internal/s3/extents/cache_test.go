@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 // mockNode is a transport without sockets, so that tests run on a simulated clock.
@@ -128,4 +130,49 @@ func TestNodeSeesAPopularVideoOncePerLifetime(t *testing.T) {
 			n.Errorf("err=%v after the deletion", err)
 		}
 	})
+}
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
+
+func TestWaitingDownloadPinsNoChunk(t *testing.T) {
+	for _, isZeroCopy := range []bool{false, true} {
+		for blockedIndex := range 4 {
+			runWithNode(t, 64<<20, func(n *mockNode) {
+				extents := []index.Extent{n.addExtent(2 * videoid.ChunkBytes), n.addExtent(2 * videoid.ChunkBytes)}
+				for range 2 {
+					n.checkRange(0, 4*videoid.ChunkBytes, extents...)
+				}
+				reader, err := n.store.OpenRange(extents, 0, 4*videoid.ChunkBytes)
+				testsupport.RequireSuccess(n, err)
+				defer reader.Close()
+				reader.IsZeroCopy = isZeroCopy
+				var actual bytes.Buffer
+				_, err = reader.WriteTo(writerFunc(func(data []byte) (int, error) {
+					if actual.Len() != blockedIndex*videoid.ChunkBytes {
+						return actual.Write(data)
+					}
+					_, isPinned := reader.FindChunk(data)
+					if isPinned {
+						data = reader.UnpinChunk(len(data))
+					}
+					synctest.Wait()
+					n.store.cache.chunks.Clear()
+					pinnedBytes := n.store.cache.chunks.GetUsedBytes()
+					// The first chunk of an extent is always copied.
+					if pinnedBytes != 0 || isPinned != (isZeroCopy && blockedIndex%2 == 1) {
+						n.Errorf("isZeroCopy=%t blockedIndex=%d: isPinned=%t pinnedBytes=%d",
+							isZeroCopy, blockedIndex, isPinned, pinnedBytes)
+					}
+					return actual.Write(data)
+				}))
+				expected := slices.Concat(n.contents[extents[0].VideoID], n.contents[extents[1].VideoID])
+				if err != nil || !bytes.Equal(actual.Bytes(), expected) {
+					n.Errorf("wrong content, err=%v", err)
+				}
+			})
+		}
+	}
 }

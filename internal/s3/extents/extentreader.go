@@ -21,7 +21,9 @@ type extentReader struct {
 	// chunk is verified, and cut at the end of the range. unread is a suffix of its Data.
 	chunk  cache.Chunk
 	unread []byte
-	err    error
+	// isPinned says that chunk is in the cache, and prevents the eviction of its segment.
+	isPinned bool
+	err      error
 
 	stream           *client.Reader // of whole chunks
 	streamGeneration cache.Generation
@@ -56,7 +58,8 @@ func (e *extentReader) loadChunk() {
 
 func (e *extentReader) fetchChunk(chunkIndex int64) (chunk cache.Chunk, err error) {
 	if e.stream == nil {
-		if chunk, isFresh := e.store.cache.getChunk(e.id, int(chunkIndex)); isFresh {
+		chunk, e.isPinned = e.store.cache.getChunk(e.id, int(chunkIndex))
+		if e.isPinned {
 			e.store.cachedBytes.Add(float64(len(chunk.Data)))
 			return chunk, nil
 		}
@@ -74,6 +77,19 @@ func (e *extentReader) fetchChunk(chunkIndex int64) (chunk cache.Chunk, err erro
 		e.store.cache.addChunk(e.id, int(chunkIndex), chunk.Data, e.streamGeneration)
 	}
 	return chunk, err
+}
+
+// unpinChunk replaces a cached chunk with a private copy of its unread bytes.
+func (e *extentReader) unpinChunk() {
+	if !e.isPinned {
+		return
+	}
+	owner := e.store.buffers.Get(len(e.unread))
+	copy(owner.Bytes(), e.unread)
+	e.chunk.Release()
+	e.unread = owner.Bytes()
+	e.chunk = cache.NewBufferedChunk(e.unread, owner)
+	e.isPinned = false
 }
 
 // releaseResources must be the last call, and the only one of its kind.

@@ -20,7 +20,14 @@ const (
 
 // Reader streams a range of an object. Every byte is verified against its extent's ID.
 // It is not safe for concurrent use.
+//
+// A cached chunk pins a segment of 2 MiB, so a few hundred slow viewers could pin the whole cache. A Reader therefore
+// copies the chunk before it waits for its consumer.
 type Reader struct {
+	// IsZeroCopy says that the destination of WriteTo calls UnpinChunk before it waits, and that it buffers less than
+	// half a chunk. WriteTo then passes it cached chunks while its buffer is empty.
+	IsZeroCopy bool
+
 	store     *Store
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -87,6 +94,7 @@ func (r *Reader) fillBuffer() error {
 		r.next = make(chan extentReader, 1)
 		go func(extent extentReader, next chan<- extentReader) {
 			extent.loadFirstChunk()
+			extent.unpinChunk()
 			next <- extent
 		}(r.takeExtent(), r.next)
 	}
@@ -112,6 +120,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	if err := r.fillBuffer(); err != nil {
 		return 0, err
 	}
+	r.current.unpinChunk()
 	byteCount := copy(buffer, r.current.unread)
 	r.current.unread = r.current.unread[byteCount:]
 	return byteCount, nil
@@ -119,13 +128,18 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 
 // WriteTo implements io.WriterTo, which saves a copy of every byte.
 func (r *Reader) WriteTo(destination io.Writer) (totalBytes int64, err error) {
+	isFlushed := false
 	for {
 		if err := r.fillBuffer(); errors.Is(err, io.EOF) {
 			return totalBytes, nil
 		} else if err != nil {
 			return totalBytes, err
 		}
+		if !r.IsZeroCopy || !isFlushed {
+			r.current.unpinChunk()
+		}
 		byteCount, err := destination.Write(r.current.unread)
+		isFlushed = byteCount == videoid.ChunkBytes
 		r.current.unread = r.current.unread[byteCount:]
 		totalBytes += int64(byteCount)
 		if err != nil {
@@ -134,16 +148,22 @@ func (r *Reader) WriteTo(destination io.Writer) (totalBytes int64, err error) {
 	}
 }
 
-// FindChunk returns data as a chunk, which is in the cache if data is a suffix of a cached chunk that WriteTo is
-// writing. The caller must not release it.
-func (r *Reader) FindChunk(data []byte) cache.Chunk {
-	chunk := r.current.chunk
+// FindChunk returns data as a chunk, if it is a suffix of a cached chunk that WriteTo is writing.
+// The caller must not release it.
+func (r *Reader) FindChunk(data []byte) (chunk cache.Chunk, isPinned bool) {
+	chunk = r.current.chunk
 	start := len(chunk.Data) - len(data)
-	if len(data) == 0 || start < 0 || &chunk.Data[start] != &data[0] {
-		return cache.Chunk{Data: data}
+	if !r.current.isPinned || len(data) == 0 || start < 0 || &chunk.Data[start] != &data[0] {
+		return cache.Chunk{}, false
 	}
 	chunk.Data = data
-	return chunk
+	return chunk, true
+}
+
+// UnpinChunk invalidates the argument of the Write in progress, and returns a copy of its last byteCount bytes.
+func (r *Reader) UnpinChunk(byteCount int) []byte {
+	r.current.unpinChunk()
+	return r.current.unread[len(r.current.unread)-byteCount:]
 }
 
 // SupportsBodyWriteTo makes fasthttp use WriteTo.

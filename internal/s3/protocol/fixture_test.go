@@ -43,6 +43,7 @@ type fixture struct {
 	*testing.T
 	cluster  *clienttest.Cluster
 	names    *index.Index
+	extents  *extents.Store
 	registry *prometheus.Registry
 	server   *Server
 	address  string
@@ -81,6 +82,7 @@ func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
 	})
 	f.requireSuccess(err)
 	t.Cleanup(extentStore.Close)
+	f.extents = extentStore
 	server, err := NewServer(Options{
 		Index:          f.names,
 		Extents:        extentStore,

@@ -104,7 +104,8 @@ func (b *objectBackend) openSelection(
 	for {
 		body, openErr := b.Extents.OpenRange(selected.Extents, selected.offset, selected.length)
 		if !errors.Is(openErr, client.ErrDeleted) {
-			if !request.IsTLS() {
+			if openErr == nil && !request.IsTLS() {
+				body.IsZeroCopy = true
 				getConnection(request).body = body
 			}
 			return body, openErr

@@ -99,12 +99,21 @@ func (c *timeoutConnection) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func (c *timeoutConnection) Write(buffer []byte) (totalBytes int, err error) {
+func (c *timeoutConnection) Write(data []byte) (int, error) {
+	if c.body != nil {
+		if chunk, isPinned := c.body.FindChunk(data); isPinned {
+			return c.writePinnedChunk(chunk)
+		}
+	}
+	return c.writeBytes(data)
+}
+
+func (c *timeoutConnection) writeBytes(data []byte) (totalBytes int, err error) {
 	for {
 		if err := c.SetWriteDeadline(time.Now().Add(c.idleTimeout)); err != nil {
 			return totalBytes, err
 		}
-		byteCount, err := c.writeBytes(buffer[totalBytes:])
+		byteCount, err := c.copyBytes(data[totalBytes:])
 		totalBytes += byteCount
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return totalBytes, err

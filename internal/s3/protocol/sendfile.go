@@ -10,18 +10,34 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
-// pageReleasePeriod is how often a connection with reservations checks which of them its client has acknowledged.
-const pageReleasePeriod = time.Second
+const (
+	// pageReleasePeriod is how often a connection with reservations checks which of them its client has acknowledged.
+	pageReleasePeriod = time.Second
+	// pinTimeout bounds the wait for a client during which a chunk prevents the eviction of its segment.
+	pinTimeout = 10 * time.Millisecond
+)
 
-// writeBytes sends a cached chunk without a copy. The buffered writer of fasthttp passes so large a slice on unchanged.
-// The send buffer then keeps the chunk's huge page in memory, also after its eviction, which a reservation bounds.
-func (c *timeoutConnection) writeBytes(data []byte) (int, error) {
-	if c.body == nil {
-		return c.copyBytes(data)
+// writePinnedChunk sends a chunk of c.body. The buffered writer of fasthttp passes so large a slice on unchanged.
+func (c *timeoutConnection) writePinnedChunk(chunk cache.Chunk) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(pinTimeout)); err != nil {
+		return 0, err
 	}
-	chunk := c.body.FindChunk(data)
+	sentBytes, err := c.sendChunk(chunk)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return sentBytes, err
+	}
+	byteCount, err := c.writeBytes(c.body.UnpinChunk(len(chunk.Data) - sentBytes))
+	return sentBytes + byteCount, err
+}
+
+// sendChunk avoids a copy if it can. The send buffer then keeps the chunk's huge page in memory, also after its
+// eviction, which a reservation bounds.
+func (c *timeoutConnection) sendChunk(chunk cache.Chunk) (int, error) {
+	data := chunk.Data
 	descriptor, offset, isShared := chunk.ShareFile()
 	if !isShared {
 		return c.copyBytes(data)

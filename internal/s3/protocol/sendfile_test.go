@@ -17,10 +17,14 @@ import (
 )
 
 func (f *fixture) getSharedBytes() float64 {
+	return f.getGauge("coralreel_s3_video_cache_shared_bytes")
+}
+
+func (f *fixture) getGauge(name string) float64 {
 	families, err := f.registry.Gather()
 	f.requireSuccess(err)
 	for _, family := range families {
-		if family.GetName() == "coralreel_s3_video_cache_shared_bytes" {
+		if family.GetName() == name {
 			return family.GetMetric()[0].GetGauge().GetValue()
 		}
 	}
@@ -67,6 +71,20 @@ func TestPagesAreReservedUntilTheyLeaveTheSendBuffer(t *testing.T) {
 			testsupport.WaitUntil(t, time.Minute, "no page is reserved", func() bool { return f.getSharedBytes() == 0 })
 		})
 	}
+}
+
+func TestPausedDownloadUnpinsItsChunk(t *testing.T) {
+	f := startFixture(t)
+	f.allowAnonymousAccess()
+	content := generateContent(7 << 20) // This exceeds the send buffer.
+	f.putObject(newPut("clip", content))
+	connection := f.startPausedDownload(content)
+	defer connection.Close()
+	f.extents.Close() // Only pinned chunks remain.
+	testsupport.WaitUntil(t, time.Minute, "no chunk is pinned", func() bool {
+		return f.getGauge("coralreel_s3_video_cache_bytes") == 0
+	})
+	f.expectReply(f.readReply(http.ReadResponse(bufio.NewReader(connection), nil)), http.StatusOK, content)
 }
 
 func TestWriteTimeoutDiscardsTheSendBuffer(t *testing.T) {
