@@ -149,6 +149,7 @@ func (p *gatewayProcess) newServer(names *index.Index) (*protocol.Server, error)
 		RootSecret:     rootSecret,
 		MinPartBytes:   p.settings.MinPartBytes,
 		MaxConnections: p.settings.MaxConnections,
+		Domain:         p.settings.Domain,
 		GetReadURLKey:  func() string { return *p.readURLKey.Load() },
 		Logger:         p.logger,
 		Registerer:     p.registry,

@@ -51,15 +51,15 @@ type fixture struct {
 }
 
 // startFixture marks the test as parallel, and creates testBucket.
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, edits ...func(*Options)) *fixture {
 	t.Parallel()
-	f := startGateway(t, defaultIdleTimeout)
+	f := startGateway(t, defaultIdleTimeout, edits...)
 	_, err := f.root.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(testBucket)})
 	f.requireSuccess(err)
 	return f
 }
 
-func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
+func startGateway(t *testing.T, idleTimeout time.Duration, edits ...func(*Options)) *fixture {
 	f := &fixture{T: t, cluster: clienttest.Start(t, 2), registry: prometheus.NewRegistry()}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	storeClient, err := client.New(client.Options{Endpoints: f.cluster.Endpoints, Token: clienttest.Token, MaxAttempts: 3})
@@ -83,7 +83,7 @@ func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
 	f.requireSuccess(err)
 	t.Cleanup(extentStore.Close)
 	f.extents = extentStore
-	server, err := NewServer(Options{
+	serverOptions := Options{
 		Index:          f.names,
 		Extents:        extentStore,
 		RootAccessKey:  "root",
@@ -93,7 +93,11 @@ func startGateway(t *testing.T, idleTimeout time.Duration) *fixture {
 		GetReadURLKey:  func() string { return testReadURLKey },
 		Logger:         logger,
 		Registerer:     f.registry,
-	})
+	}
+	for _, editOptions := range edits {
+		editOptions(&serverOptions)
+	}
+	server, err := NewServer(serverOptions)
 	f.requireSuccess(err)
 	server.idleTimeout = idleTimeout
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,7 +36,7 @@ const (
 	HealthPath = "/_health"
 )
 
-// Options configure a Server. All but TLSConfig are required.
+// Options configure a Server. All but Domain and TLSConfig are required.
 type Options struct {
 	Index          *index.Index
 	Extents        *extents.Store
@@ -45,6 +44,8 @@ type Options struct {
 	RootSecret     string
 	MinPartBytes   int64
 	MaxConnections int
+	// Domain, in lower case, enables addresses of the form BUCKET.DOMAIN.
+	Domain string
 	// GetReadURLKey returns the key that signs the private URLs of redirects, or "" if there is none.
 	GetReadURLKey func() string
 	TLSConfig     *tls.Config
@@ -100,6 +101,7 @@ func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
 		s3api.WithKeepAlive(),
 		s3api.WithAllowAnyRegion(),
 		s3api.WithDisableACL(),
+		s3api.WithHostStyle(options.Domain),
 		s3api.WithListBucketsScope(auth.ListBucketsScopeAccessible),
 		s3api.WithConcurrencyLimiter(options.MaxConnections, options.MaxConnections),
 		s3api.WithMiddleware("/", s.serveRequest))
@@ -131,7 +133,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 // routeRequest serves the requests that the library lacks, and passes the others to it.
 func (s *Server) routeRequest(c fiber.Ctx) error {
 	uri := c.Request().URI()
-	path := string(uri.PathOriginal())
+	path := getPathStylePath(uri, s.backend.Domain)
 	bucketName, key := splitPath(path)
 	switch {
 	case strings.HasPrefix(path, access.ReadPathPrefix):
@@ -142,13 +144,6 @@ func (s *Server) routeRequest(c fiber.Ctx) error {
 		return s.runOperation(c, "BucketLifecycle", func() error { return s.serveLifecycle(c, bucketName) })
 	}
 	return c.Next()
-}
-
-// splitPath decodes the path before it splits it, as the library does.
-func splitPath(escapedPath string) (bucketName, key string) {
-	path, _ := url.PathUnescape(escapedPath) // The library refuses a malformed path.
-	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	return bucketName, key
 }
 
 // runOperation answers an error of serve as the library answers its own.

@@ -20,7 +20,10 @@ const (
 	lowestMinPartBytes = 1 << 20
 )
 
-var accessKeyPattern = regexp.MustCompile(`^[\w.-]{3,128}$`)
+var (
+	accessKeyPattern = regexp.MustCompile(`^[\w.-]{3,128}$`)
+	domainPattern    = regexp.MustCompile(`^([a-z0-9-]+\.)*[a-z][a-z0-9-]*$`)
+)
 
 // Duration is a time.Duration that TOML spells as a string, such as "15m".
 type Duration struct{ time.Duration }
@@ -49,6 +52,8 @@ type Settings struct {
 	MetricsListenAddress string `toml:"metrics_listen_address"`
 	TLSCertificateFile   string `toml:"tls_certificate_file"`
 	TLSKeyFile           string `toml:"tls_key_file"`
+	// Domain enables virtual-hosted addresses of the form BUCKET.DOMAIN.
+	Domain string `toml:"domain"`
 	// IsPlaintext permits a ListenAddress other than loopback without TLS.
 	IsPlaintext    bool `toml:"plaintext"`
 	MaxConnections int  `toml:"max_connections"`
@@ -84,6 +89,7 @@ func Load(path string) (*Settings, error) {
 		ShutdownTimeout:      Duration{20 * time.Second},
 	}
 	err := config.DecodeFile(path, s)
+	s.Domain = strings.Trim(strings.ToLower(s.Domain), ". ")
 	if err := cmp.Or(err, s.validateValues()); err != nil {
 		return nil, fmt.Errorf("read configuration: path=%q: %w", path, err)
 	}
@@ -117,6 +123,8 @@ func (s *Settings) validateValues() error {
 			"root_access_key=%q must have 3 to 128 letters, digits, dots, hyphens or underscores",
 			s.RootAccessKey,
 		)
+	case s.Domain != "" && !domainPattern.MatchString(s.Domain):
+		return fmt.Errorf("domain=%q must be a DNS name without a scheme or port, such as s3.example.com", s.Domain)
 	case s.MinPartBytes < lowestMinPartBytes || s.MinPartBytes > AmazonMinPartBytes:
 		return fmt.Errorf(
 			"min_part_bytes=%d is outside %d to %d",
