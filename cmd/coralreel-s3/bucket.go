@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/s3/protocol"
 )
 
 func newBucketCommand(flags *globalFlags) *cobra.Command {
@@ -134,16 +135,20 @@ func newSignCommand(flags *globalFlags) *cobra.Command {
 
 func newRedirectCommand(flags *globalFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "redirect BUCKET URL|off",
-		Short:   "Redirect signed reads of large objects to the nodes, or to their proxy, at URL",
-		Example: "  coralreel-s3 bucket redirect videos https://videos.example.com\n  coralreel-s3 bucket redirect videos off",
+		Use:     "redirect BUCKET nodes|URL|off",
+		Short:   "Redirect signed reads of large objects to a node that stores them, or to the proxy at URL",
+		Example: "  coralreel-s3 bucket redirect videos nodes\n  coralreel-s3 bucket redirect videos https://videos.example.com",
 		Args:    cobra.ExactArgs(2),
 	}
 	return flags.setIndexAction(
 		command,
 		func(command *cobra.Command, arguments []string, names *index.Index) (err error) {
 			update := &index.UpdateBucket{Name: parseBucketName(arguments[0]), Fields: index.FieldRedirectURL}
-			if target := strings.TrimSpace(arguments[1]); !strings.EqualFold(target, "off") {
+			switch target := strings.TrimSpace(arguments[1]); strings.ToLower(target) {
+			case "off":
+			case protocol.RedirectToNodes:
+				update.Settings.RedirectURL = protocol.RedirectToNodes
+			default:
 				update.Settings.RedirectURL, err = endpointurl.Parse(target, false)
 			}
 			if err != nil {

@@ -25,6 +25,7 @@ const (
 	maxUploadCount   = 1024
 	maxDownloadCount = 4096
 
+	findNodeTimeout = 2 * time.Second
 	// changeTimeout bounds a call of DeleteVideos or DemoteVideos.
 	changeTimeout     = 30 * time.Second
 	changeConcurrency = 8
@@ -101,6 +102,13 @@ func NewStore(options Options) (*Store, error) {
 
 // Close frees the cache once every Reader is closed.
 func (s *Store) Close() { s.cache.chunks.Close() }
+
+// FindNode returns the URL of a healthy node, preferably one that stores extent.
+func (s *Store) FindNode(extent index.Extent) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), findNodeTimeout)
+	defer cancel()
+	return s.client.FindEndpoint(ctx, extent.VideoID)
+}
 
 // DeleteVideos deletes extents that were never submitted to the index. After a failure, fsck finds them.
 func (s *Store) DeleteVideos(extents []index.Extent) {

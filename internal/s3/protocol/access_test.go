@@ -14,6 +14,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
+	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
 func (f *fixture) createAccessKey(id string) *s3.Client {
@@ -245,4 +246,38 @@ func TestDenyAppliesToItsPrincipalsOnly(t *testing.T) {
 		{"Effect": "Deny", "principal": {"AWS": ["root", "USER"]}, "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/*"}`))
 	f.expectEqual("rights of the denied key", f.listRights(user, "v/"), "write")
 	f.expectEqual("rights of the other key", f.listRights(other, "v/"), "copy read write")
+}
+
+func TestRedirectToNodesAvoidsAFailedNode(t *testing.T) {
+	f := startFixture(t)
+	_, err := f.names.Submit(t.Context(), index.Request{UpdateBucket: &index.UpdateBucket{
+		Name: testBucket, Fields: index.FieldRedirectURL, Settings: index.BucketSettings{RedirectURL: RedirectToNodes},
+	}})
+	f.requireSuccess(err)
+	content := generateContent(minRedirectBytes + 1)
+	f.putObject(newPut("clip", content))
+	path := f.signReadPath("clip", "clip", time.Hour)
+	setHealthyNode := func(url string) {
+		f.cluster.SetFault(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+			if request.URL.Path != "/healthz" {
+				next.ServeHTTP(writer, request)
+			} else if "http://"+request.Host != url {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+	}
+	for _, url := range f.cluster.Endpoints {
+		setHealthyNode(url)
+		var redirect reply
+		// After a timeout of the health check, the gateway serves the object itself.
+		testsupport.WaitUntil(t, time.Minute, "the read is redirected", func() bool {
+			redirect = f.sendRequest(http.MethodGet, path, "")
+			return redirect.status != http.StatusOK
+		})
+		f.expectReply(redirect, http.StatusTemporaryRedirect, "", "Cache-Control: no-store")
+		actualURL, _, _ := strings.Cut(redirect.header.Get("Location"), readurl.PathPrefix)
+		f.expectEqual("node", actualURL, url)
+	}
+	setHealthyNode("")
+	f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, content)
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// minRedirectBytes is the size above which a second request costs less than to pass the bytes through the gateway.
-const minRedirectBytes = 1 << 20
+const (
+	// RedirectToNodes, as a bucket's RedirectURL, selects a node that stores the video.
+	RedirectToNodes = "nodes"
+	// minRedirectBytes is the size above which a second request costs less than to pass the bytes through the gateway.
+	minRedirectBytes = 1 << 20
+)
 
 // findRedirect returns a private URL with which a node answers read as the gateway would, or "".
 func (b *objectBackend) findRedirect(
@@ -35,8 +39,15 @@ func (b *objectBackend) findRedirect(
 	if !isExpressible || err != nil || key == "" {
 		return ""
 	}
+	baseURL := bucket.RedirectURL
+	if baseURL == RedirectToNodes {
+		baseURL, err = b.Extents.FindNode(object.Extents[0])
+		if err != nil {
+			return "" // The gateway's own read reports the failure, if it fails too.
+		}
+	}
 	token := readurl.EncodeToken(key, readurl.Grant{ID: id, ExpiresAt: expiresAt, MediaType: mediaType})
-	return bucket.RedirectURL + readurl.PathPrefix + token + url.PathEscape(filepath.Ext(read.key))
+	return baseURL + readurl.PathPrefix + token + url.PathEscape(filepath.Ext(read.key))
 }
 
 // restrictsCaching reports whether object allows less than the Cache-Control of a node: public, and by default for

@@ -65,6 +65,9 @@ func (s *Server) sendObject(c fiber.Ctx, bucket *index.Bucket, signedPath access
 			c.Status(http.StatusTemporaryRedirect)
 			c.Set("Location", location)
 			setCacheControl(c, signedPath, selected.Object)
+			if bucket.RedirectURL == RedirectToNodes {
+				c.Set(cacheControlHeader, "no-store") // The node may fail.
+			}
 			return nil
 		}
 		body, err = s.backend.openSelection(c.RequestCtx(), read, &selected)
