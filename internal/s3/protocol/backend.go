@@ -25,7 +25,7 @@ type objectBackend struct {
 	backend.BackendUnsupported
 	Options
 	failureLog       rate.Sometimes
-	selectedPolicies *lru.Cache[policySelector, []byte]
+	selectedPolicies *lru.Cache[policySelector, selectedPolicy]
 }
 
 // policySelector needs no invalidation, because the index replaces a bucket's row instead of changing it.
@@ -35,10 +35,17 @@ type policySelector struct {
 	action    auth.Action
 }
 
+// selectedPolicy has the statements that can apply to a policySelector.
+type selectedPolicy struct {
+	document []byte
+	// allowedPrefixes is empty unless the selector has an action.
+	allowedPrefixes []string
+}
+
 func newObjectBackend(options Options) *objectBackend {
 	const maxPolicyCount = 1024
 	b := &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
-	b.selectedPolicies, _ = lru.New[policySelector, []byte](maxPolicyCount) // It fails only for a size below 1.
+	b.selectedPolicies, _ = lru.New[policySelector, selectedPolicy](maxPolicyCount) // It fails only for a size below 1.
 	return b
 }
 

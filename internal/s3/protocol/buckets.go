@@ -104,10 +104,15 @@ func (b *objectBackend) ListBuckets(
 	return output, b.convertError(err)
 }
 
-// GetBucketAcl precedes every operation on a bucket. An empty ACL makes the root key its owner, and grants nothing.
+// GetBucketAcl runs between the authentication and the authorization of every operation on a bucket.
+// An empty ACL makes the root key its owner, and grants nothing.
 func (b *objectBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
-	_, err := b.findBucket(*input.Bucket)
-	return nil, cmp.Or(err, b.validateExpectedOwner(getRequest(ctx)))
+	bucket, err := b.findBucket(*input.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	b.authorizePlainGet(ctx, bucket)
+	return nil, b.validateExpectedOwner(getRequest(ctx))
 }
 
 // validateExpectedOwner also reads the query, which the library does not.
@@ -141,17 +146,31 @@ func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byt
 	if len(bucket.Policy) == 0 || isPolicyQuery(getRequest(ctx)) {
 		return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
 	}
-	action, _ := ctx.Value(onlyActionKey{}).(auth.Action)
-	key := policySelector{bucket, strings.Clone(getAccessKey(ctx)), action}
-	policy, isCached := b.selectedPolicies.Get(key)
-	if !isCached {
-		policy, err = access.SelectStatements(bucket.Policy, key.accessKey, action)
-		if err != nil {
-			return nil, b.convertError(err)
-		}
-		b.selectedPolicies.Add(key, policy)
+	policy, err := b.selectPolicy(ctx, bucket)
+	if err != nil {
+		return nil, b.convertError(err)
 	}
-	return policy, validateConditionValues(getRequest(ctx), policy)
+	return policy.document, validateConditionValues(getRequest(ctx), policy.document)
+}
+
+func (b *objectBackend) selectPolicy(ctx context.Context, bucket *index.Bucket) (policy selectedPolicy, err error) {
+	selector := policySelector{bucket: bucket, accessKey: strings.Clone(getAccessKey(ctx))}
+	if ctx.Value(plainGetKey{}) != nil {
+		selector.action = auth.GetObjectAction
+	}
+	policy, isCached := b.selectedPolicies.Get(selector)
+	if isCached {
+		return policy, nil
+	}
+	policy.document, err = access.SelectStatements(bucket.Policy, selector.accessKey, selector.action)
+	if err != nil {
+		return selectedPolicy{}, err
+	}
+	if selector.action != "" {
+		policy.allowedPrefixes = access.ListAllowedPrefixes(policy.document)
+	}
+	b.selectedPolicies.Add(selector, policy)
+	return policy, nil
 }
 
 // validateConditionValues refuses a request that the library could permit although a condition of policy forbids it.

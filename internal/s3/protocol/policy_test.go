@@ -1,10 +1,12 @@
 package protocol
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -101,4 +103,44 @@ func TestGrantNamesADeletedKeyOfThePolicy(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "REVOKED") {
 		t.Errorf("err=%v, expected one that names the deleted key", err)
 	}
+}
+
+// HeadObject needs the same action as GetObject, and is always authorized by the library.
+func TestPlainGetIsAuthorizedLikeHead(t *testing.T) {
+	f := startFixture(t)
+	users := []*s3.Client{f.createAccessKey("USER"), f.createAccessKey("OTHER"), f.newClient("USER", "wrong-secret")}
+	buildStatement := func(effect, action, pattern, condition string) string {
+		return `{"Effect": "` + effect + `", "Principal": {"AWS": "USER"}, "Action": "s3:` + action +
+			`", "Resource": "arn:aws:s3:::videos/` + pattern + `"` + condition + `}`
+	}
+	getStatus := func(_ any, err error) int {
+		responseError, _ := errors.AsType[*awshttp.ResponseError](err)
+		return responseError.HTTPStatusCode()
+	}
+	grant := buildStatement("Allow", "GetObject", "v/*", "")
+	allowedCount := 0
+	for _, statements := range []string{
+		grant,
+		grant + "," + buildStatement("Deny", "Get*", "v/private/*", ""),
+		buildStatement("Allow", "GetObject", "v/*", `, "Condition": {"Bool": {"aws:SecureTransport": "true"}}`),
+		buildStatement("Allow", "PutObject", "*", ""),
+		buildStatement("Allow", "GetObject", "v/", ""),
+		buildStatement("Allow", "GetObject", "v/*/b*", ""),
+	} {
+		f.requireSuccess(f.putPolicy(statements))
+		for userIndex, user := range users {
+			for _, key := range []string{"v/a", "v/private/a", "v/*", "V/a", "va", "w/../v/a", "videos/v/a"} {
+				bucket := new(testBucket)
+				actual := getStatus(user.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: &key}))
+				expected := getStatus(user.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: bucket, Key: &key}))
+				if actual != expected {
+					t.Errorf("userIndex=%d key=%s policy=%s: actual=%d expected=%d", userIndex, key, statements, actual, expected)
+				}
+				if actual == http.StatusNotFound {
+					allowedCount++
+				}
+			}
+		}
+	}
+	f.expectEqual("allowedCount", allowedCount, 3+2)
 }

@@ -1,15 +1,19 @@
 package protocol
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/gofiber/fiber/v3"
-	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/s3api/utils"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
-// onlyActionKey stores the auth.Action of a request that is known to need no other.
-type onlyActionKey struct{}
+// plainGetKey stores the "BUCKET/KEY" of a request that needs no other action than s3:GetObject.
+type plainGetKey struct{}
 
 // addGetObjectShortcut lets a plain GetObject skip the library's other routes, each of which costs several nested calls.
 // It then runs the library's own handler of that operation, with all its authentication and authorization.
@@ -22,7 +26,7 @@ func addGetObjectShortcut(app *fiber.App) {
 	routeRequest := routes[0].Handlers[0]
 	routes[0].Handlers[0] = func(c fiber.Ctx) error {
 		if isPlainGetObject(c) {
-			c.Locals(onlyActionKey{}, auth.GetObjectAction)
+			c.Locals(plainGetKey{}, getResource(c))
 			return serveGetObject(c)
 		}
 		return routeRequest(c)
@@ -37,4 +41,26 @@ func isPlainGetObject(c fiber.Ctx) bool {
 		}
 	}
 	return request.IsGet() && c.Params("*") != "" && request.Request.Header.Peek("X-Amz-Copy-Source") == nil
+}
+
+// getResource derives the bucket and the key as the library's GetObject does.
+func getResource(c fiber.Ctx) string {
+	bucketName := c.Params("bucket")
+	return bucketName + "/" + strings.TrimPrefix(c.Path(), "/"+bucketName+"/")
+}
+
+// authorizePlainGet spares the library from parsing the policy for an authenticated GetObject below a prefix that the
+// policy allows without any condition or Deny. In that operation, IsRoot has no other effect than to skip the policy.
+func (b *objectBackend) authorizePlainGet(ctx context.Context, bucket *index.Bucket) {
+	resource, isPlainGet := ctx.Value(plainGetKey{}).(string)
+	accessKey := getAccessKey(ctx)
+	if !isPlainGet || accessKey == "" || accessKey == b.RootAccessKey || len(bucket.Policy) == 0 {
+		return
+	}
+	policy, _ := b.selectPolicy(ctx, bucket) // GetBucketPolicy reports an error.
+	for _, prefix := range policy.allowedPrefixes {
+		if strings.HasPrefix(resource, prefix) {
+			getRequest(ctx).SetUserValue(string(utils.ContextKeyIsRoot), true)
+		}
+	}
 }
