@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/time/rate"
 
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
@@ -24,6 +25,7 @@ var indexContext = context.Background()
 type objectBackend struct {
 	backend.BackendUnsupported
 	Options
+	buffers          buffer.Pool
 	failureLog       rate.Sometimes
 	selectedPolicies *lru.Cache[policySelector, selectedPolicy]
 }

@@ -3,7 +3,6 @@ package protocol
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"io"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -73,10 +71,10 @@ func (b *objectBackend) storeBody(body io.Reader, declared index.Checksum, stora
 	if err != nil {
 		return index.Part{}, s3err.GetAPIError(s3err.ErrInvalidChecksumAlgorithm)
 	}
-	digest := md5.New()
+	digest := newETagWriter(&b.buffers)
 	storedExtents, err := b.Extents.WriteBody(io.TeeReader(verifier, digest), storageClass == coldStorageClass)
 	summary := index.Summary{
-		ETag:         backend.GenerateEtag(digest),
+		ETag:         digest.getETag(),
 		StorageClass: storageClass,
 		Checksum:     index.Checksum{Algorithm: algorithm, Type: fullObjectType, Value: verifier.Sum()},
 	}

@@ -22,6 +22,7 @@ func TestInvalidSettingsNameTheirCause(t *testing.T) {
 		`listen_address = "7480"`:     "listen_address",
 		`tls_key_file = "a"`:          "tls_certificate_file",
 		`min_part_bytes = 1000`:       "min_part_bytes=1000",
+		`domain = "https://s3.test"`:  "without a scheme",
 		`extent_bytes = 0`:            "extent_bytes=0",
 		`collection_delay = "0s"`:     "positive duration",
 		`collection_delay = 900`:      "positive duration",
