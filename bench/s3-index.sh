@@ -20,20 +20,14 @@ name_count=$2
 uploaded_count=$((name_count < 10007 ? name_count : 10007))
 write_count=${WRITE_COUNT:-100000}
 directory=$(mktemp -d)
-chmod 711 "$directory"
+# shellcheck source=bench/postgres.sh
+source "$(dirname "$0")/postgres.sh"
 cd "$directory"
 export CORALREEL_DIR=$directory/cluster
 
-# PostgreSQL refuses to run as root.
-control_postgres() {
-	local programs=(/usr/lib/postgresql/*/bin/pg_ctl) prefix=()
-	((EUID != 0)) || prefix=(runuser -u nobody --)
-	"${prefix[@]}" "${programs[-1]}" --silent --pgdata "$directory/postgres/data" "$@"
-}
-
 stop_servers() {
 	"$binaries/coralreel" dev down >/dev/null || true
-	[[ ! -d postgres ]] || control_postgres stop --mode immediate || true
+	stop_postgres
 	rm -rf "$directory"
 }
 trap stop_servers EXIT
@@ -94,11 +88,7 @@ rm "$CORALREEL_DIR"/data/s3/index.db*
 time_command sqlite rebuild
 rm "$CORALREEL_DIR"/data/s3/index.db*
 
-mkdir postgres
-((EUID != 0)) || chown nobody postgres
-control_postgres initdb --options '--auth=trust --username=postgres --locale=C'
-control_postgres start --log "$directory/postgres/log" --options "-k $directory/postgres/data -c listen_addresses="
-database="postgres:///postgres?user=postgres&host=$directory/postgres/data"
+database=$(start_postgres)
 sed -i "s|^database = .*|database = '${database//&/\\&}'|" "$CORALREEL_S3_CONFIG"
 time_command postgres rebuild
 "$binaries/coralreel" dev up --s3 --s3-database "$database" --detach >/dev/null

@@ -64,8 +64,11 @@ func (l *library) drawIndex() int {
 	return min(int(rank), l.objectCount) - 1
 }
 
-func checkETag(actual *string, content []byte, suffix string) error {
-	expected := fmt.Sprintf(`"%x%s"`, md5.Sum(content), suffix)
+func computeETag(content []byte, suffix string) string {
+	return fmt.Sprintf(`"%x%s"`, md5.Sum(content), suffix)
+}
+
+func checkETag(actual *string, expected string) error {
 	if actual == nil || *actual != expected {
 		return fmt.Errorf("the ETag differs from expectedETag=%s", expected)
 	}

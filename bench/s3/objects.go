@@ -40,11 +40,14 @@ func (b *benchmark) uploadObjects(
 func (b *benchmark) putObjects(ctx context.Context, m *measurement) error {
 	return b.uploadObjects(ctx, m, func(ctx context.Context, key string, content []byte) error {
 		input := &s3.PutObjectInput{Bucket: &b.bucket, Key: &key, Body: bytes.NewReader(content)}
+		// MD5 after the request would add a quarter to the time of a large one.
+		expectedETag := make(chan string, 1)
+		go func() { expectedETag <- computeETag(content, "") }()
 		output, err := b.client.PutObject(ctx, input)
 		if err != nil {
 			return err
 		}
-		return checkETag(output.ETag, content, "")
+		return checkETag(output.ETag, <-expectedETag)
 	})
 }
 
@@ -90,7 +93,7 @@ func (b *benchmark) uploadParts(ctx context.Context, key string, content []byte)
 	if err != nil {
 		return err
 	}
-	return checkETag(output.ETag, digests, fmt.Sprintf("-%d", len(parts)))
+	return checkETag(output.ETag, computeETag(digests, fmt.Sprintf("-%d", len(parts))))
 }
 
 // listObjects reads the whole bucket on one connection, and expects each key once, in order and with its size.
