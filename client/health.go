@@ -21,6 +21,7 @@ const (
 // endpointHealth tells a hung endpoint from one that is slow to answer a cold read.
 type endpointHealth struct {
 	respondedAt atomic.Pointer[time.Time] // nil if it never responded
+	healthyAt   atomic.Pointer[time.Time] // nil unless it passed a check of FindEndpoint
 	isProbing   atomic.Bool
 }
 

@@ -5,18 +5,31 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
+// healthCheckLifetime bounds the time for which FindEndpoint can return an endpoint that has failed.
+const healthCheckLifetime = 250 * time.Millisecond
+
 // FindEndpoint returns the endpoint to which a viewer of a video should be redirected: the one that the client
-// would read it from, and that has just passed its health check. Each call counts as a view.
+// would read it from, and that passed a health check within the last 250 ms. Each call counts as a view.
 func (c *Client) FindEndpoint(ctx context.Context, id string) (baseURL string, err error) {
 	parsedID, err := parseID(id)
 	if err != nil {
 		return "", err
 	}
+	route := c.findRoute(ctx, parsedID, true)
+	if f, err := c.newFailover(route); err == nil {
+		healthyAt := f.getEndpoint().health.healthyAt.Load()
+		if healthyAt != nil && time.Since(*healthyAt) < healthCheckLifetime {
+			return f.getEndpoint().baseURL, nil
+		}
+		route = route.withPreferred(append([]int{f.index}, f.preferred...))
+	}
 	check := request{method: http.MethodGet, path: healthPath, isHedged: true}
-	err = c.executeRequest(ctx, c.findRoute(ctx, parsedID, true), check, func(a *attempt) error {
+	err = c.executeRequest(ctx, route, check, func(a *attempt) error {
 		baseURL = a.endpoint.baseURL
+		a.endpoint.health.healthyAt.Store(new(time.Now()))
 		_, _ = io.Copy(io.Discard, io.LimitReader(a, maxProblemBytes)) // This only keeps the connection reusable.
 		return nil
 	})

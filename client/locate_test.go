@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
@@ -35,6 +36,7 @@ func TestFindEndpointReturnsAHealthyHolder(t *testing.T) {
 				t.Errorf("actualURL=%s expectedURL=%s err=%v", actualURL, urls[holderIndex], err)
 			}
 			drainingURLs = append(drainingURLs, actualURL)
+			time.Sleep(healthCheckLifetime)
 		}
 		drainingURLs = urls
 		if _, err := c.FindEndpoint(t.Context(), id.String()); !errors.Is(err, ErrUnavailable) {

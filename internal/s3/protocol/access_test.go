@@ -269,15 +269,14 @@ func TestRedirectToNodesAvoidsAFailedNode(t *testing.T) {
 	for _, url := range f.cluster.Endpoints {
 		setHealthyNode(url)
 		var redirect reply
-		// After a timeout of the health check, the gateway serves the object itself.
-		testsupport.WaitUntil(t, time.Minute, "the read is redirected", func() bool {
+		testsupport.WaitUntil(t, time.Minute, "the read is redirected to "+url, func() bool {
 			redirect = f.sendRequest(http.MethodGet, path, "")
-			return redirect.status != http.StatusOK
+			return strings.HasPrefix(redirect.header.Get("Location"), url+readurl.PathPrefix)
 		})
 		f.expectReply(redirect, http.StatusTemporaryRedirect, "", "Cache-Control: no-store")
-		actualURL, _, _ := strings.Cut(redirect.header.Get("Location"), readurl.PathPrefix)
-		f.expectEqual("node", actualURL, url)
 	}
 	setHealthyNode("")
-	f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, content)
+	testsupport.WaitUntil(t, time.Minute, "the gateway serves the object", func() bool {
+		return f.sendRequest(http.MethodGet, path, "").body == content
+	})
 }
