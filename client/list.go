@@ -8,28 +8,56 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
 )
+
+// The first page of a listing has initialPageSize, and the others have maxPageSize. If one of those fails, as
+// on slow links between regions or on a node of 0.4.0, the rest of the listing uses initialPageSize.
+const (
+	initialPageSize = 1000
+	maxPageSize     = 50000
+)
+
+// Part is one of Count disjoint parts of a library, with an Index from 0. The zero value is the whole library.
+type Part = videoid.Part
 
 // List iterates over all durable videos, fetching a page at a time. An error is
 // the last element. It needs the admin token.
 func (c *Client) List(ctx context.Context) iter.Seq2[Video, error] {
-	return c.listPages(ctx, videosPath)
+	return c.ListPart(ctx, Part{})
 }
 
 // ListDeleted is List for the deleted videos.
 func (c *Client) ListDeleted(ctx context.Context) iter.Seq2[Video, error] {
-	return c.listPages(ctx, "/v1/tombstones")
+	return c.ListDeletedPart(ctx, Part{})
 }
 
-func (c *Client) listPages(ctx context.Context, path string) iter.Seq2[Video, error] {
+// ListPart is List for one part of the library, so that processes can share the work.
+func (c *Client) ListPart(ctx context.Context, part Part) iter.Seq2[Video, error] {
+	return c.listPages(ctx, videosPath, part)
+}
+
+// ListDeletedPart is ListPart for the deleted videos.
+func (c *Client) ListDeletedPart(ctx context.Context, part Part) iter.Seq2[Video, error] {
+	return c.listPages(ctx, "/v1/tombstones", part)
+}
+
+func (c *Client) listPages(ctx context.Context, path string, part Part) iter.Seq2[Video, error] {
 	return func(yield func(Video, error) bool) {
 		adminEndpoints, err := c.findAdminEndpoints(ctx)
 		if err != nil {
 			yield(Video{}, fmt.Errorf("list videos: discover admin endpoints: %w", err))
 			return
 		}
-		for cursor := ""; ; {
-			page, err := c.fetchPage(ctx, adminEndpoints, path, cursor)
+		query, maxLimit := pageQuery{path: path, part: part, limit: initialPageSize}, maxPageSize
+		for {
+			page, err := c.fetchPage(ctx, adminEndpoints, query)
+			if err != nil && query.limit > initialPageSize {
+				query.limit, maxLimit = initialPageSize, initialPageSize
+				continue
+			}
 			if err != nil {
 				yield(Video{}, fmt.Errorf("list videos: %w", err))
 				return
@@ -39,11 +67,18 @@ func (c *Client) listPages(ctx context.Context, path string) iter.Seq2[Video, er
 					return
 				}
 			}
-			if cursor = page.nextCursor; cursor == "" {
+			if page.nextCursor == "" {
 				return
 			}
+			query.cursor, query.limit = page.nextCursor, maxLimit
 		}
 	}
+}
+
+type pageQuery struct {
+	path, cursor string
+	part         Part
+	limit        int
 }
 
 type listPage struct {
@@ -51,10 +86,12 @@ type listPage struct {
 	nextCursor string
 }
 
-func (c *Client) fetchPage(ctx context.Context, adminEndpoints *endpointSet, path, cursor string) (page listPage, err error) {
-	listing := request{method: http.MethodGet, path: path + "?cursor=" + url.QueryEscape(cursor), header: c.newAuthorizedHeader()}
+func (c *Client) fetchPage(ctx context.Context, adminEndpoints *endpointSet, query pageQuery) (page listPage, err error) {
+	parameters := url.Values{"cursor": {query.cursor}, "limit": {strconv.Itoa(query.limit)}, "part": {query.part.String()}}
+	listing := request{method: http.MethodGet, path: query.path + "?" + parameters.Encode(), header: c.newAuthorizedHeader()}
 	err = c.executeRequest(ctx, adminEndpoints, listing, func(a *attempt) (err error) {
-		if page, err = readPage(a); err == nil && cursor != "" && page.nextCursor == cursor {
+		page, err = readPage(a, query.part)
+		if err == nil && query.cursor != "" && page.nextCursor == query.cursor {
 			return a.wrapError(errors.New("next_cursor equals the requested cursor"))
 		}
 		return err
@@ -62,7 +99,7 @@ func (c *Client) fetchPage(ctx context.Context, adminEndpoints *endpointSet, pat
 	return page, err
 }
 
-func readPage(a *attempt) (listPage, error) {
+func readPage(a *attempt, part Part) (listPage, error) {
 	var document struct {
 		IDs        []string `json:"ids"`
 		NextCursor string   `json:"next_cursor"`
@@ -70,11 +107,14 @@ func readPage(a *attempt) (listPage, error) {
 	if err := a.decodeJSON(&document); err != nil {
 		return listPage{}, err
 	}
-	page := listPage{videos: make([]Video, len(document.IDs)), nextCursor: document.NextCursor}
-	for index, id := range document.IDs {
-		var err error
-		if page.videos[index], err = ParseID(id); err != nil {
-			return listPage{}, a.wrapError(err)
+	page := listPage{videos: make([]Video, 0, len(document.IDs)), nextCursor: document.NextCursor}
+	for _, text := range document.IDs {
+		id, err := videoid.Parse(text)
+		if err != nil {
+			return listPage{}, a.wrapError(fmt.Errorf("%w in a page: %w", ErrInvalidID, err))
+		}
+		if part.Contains(id) { // During an upgrade, a node of 0.4.0 lists every part.
+			page.videos = append(page.videos, describeVideo(id))
 		}
 	}
 	return page, nil

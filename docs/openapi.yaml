@@ -48,7 +48,8 @@ paths:
       summary: List all durable videos
       parameters: &pageParameters
         - {name: cursor, in: query, description: The next_cursor of the previous page, allowEmptyValue: true, schema: {type: string}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
+        - {name: part, in: query, description: "INDEX/COUNT, with an INDEX from 0", schema: {type: string, default: 0/1}}
       responses: &pageResponses
         "200":
           description: One page

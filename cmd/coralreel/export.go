@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/archive"
 )
 
@@ -16,10 +17,11 @@ const unknownTotalBytes = -1
 type archiveFlags struct {
 	*clientFlags
 	concurrency int
+	part        *client.Part
 }
 
 func addArchiveFlags(command *cobra.Command, defaultConcurrency int) *archiveFlags {
-	flags := &archiveFlags{clientFlags: addReportFlags(command)}
+	flags := &archiveFlags{clientFlags: addReportFlags(command), part: addPartFlag(command)}
 	command.Flags().IntVarP(&flags.concurrency, "concurrency", "j", defaultConcurrency, "number of simultaneous transfers")
 	command.Args = cobra.ExactArgs(1)
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -43,7 +45,8 @@ downloads the missing and the damaged ones, and moves those of deleted videos to
 DIRECTORY/deleted, which may be emptied. The export is complete only if the exit
 code is 0. It does not hold the cluster key: back up the authority directory too.`,
 		Example: `  coralreel export /backup/library
-  coralreel export /backup/library --concurrency 64 --json`,
+  coralreel export /backup/library --concurrency 64 --json
+  coralreel export /backup/part-3 --part 3/16`,
 	}
 	flags := addArchiveFlags(command, defaultBatchConcurrency)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -64,7 +67,7 @@ func (flags *archiveFlags) runTransfer(command *cobra.Command, directory string,
 	transfer func(archive.Options) (archive.Summary, error)) error {
 	progress := newTransferProgress(command.ErrOrStderr(), flags.isJSON, command.Name(), totalBytes)
 	summary, err := transfer(archive.Options{
-		Directory: directory, Concurrency: flags.concurrency, OnProgress: progress.addBytes,
+		Directory: directory, Part: *flags.part, Concurrency: flags.concurrency, OnProgress: progress.addBytes,
 		OnFailure: func(failure error) { fmt.Fprintln(progress.wrapOutput(command.ErrOrStderr()), "coralreel:", failure) },
 	})
 	progress.Close()

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/client"
 )
 
 func newListCommand() *cobra.Command {
@@ -19,18 +21,25 @@ the exit code is 0.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error { return runList(command, flags) }
+	part := addPartFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error { return runList(command, flags, *part) }
 	return command
 }
 
-func runList(command *cobra.Command, flags *clientFlags) error {
+func addPartFlag(command *cobra.Command) *client.Part {
+	part := new(client.Part)
+	command.Flags().TextVar(part, "part", client.Part{}, "handle only part `INDEX/COUNT` of the library; INDEX starts at 0")
+	return part
+}
+
+func runList(command *cobra.Command, flags *clientFlags, part client.Part) error {
 	cluster, err := flags.newClient(true)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
 	output := bufio.NewWriter(command.OutOrStdout())
-	for video, err := range cluster.List(command.Context()) {
+	for video, err := range cluster.ListPart(command.Context(), part) {
 		if err != nil {
 			return errors.Join(err, output.Flush())
 		}

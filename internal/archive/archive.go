@@ -10,6 +10,8 @@
 //	DIRECTORY/incomplete/                 downloads in progress
 //	DIRECTORY/incomplete/added/           like tombstones/, for each ID that a complete manifest does not count yet
 //
+// The manifest of an export of one part of the library also has "part": "INDEX/COUNT".
+//
 // Version 1 has no tombstones/. The names in its deleted/ are the only deletions that it knows.
 //
 // An ID holds the size and the root digest of its video, so a file's name verifies its content.
@@ -50,12 +52,13 @@ const (
 
 // Manifest describes an export. Its counts are zero unless it is complete.
 type Manifest struct {
-	Format     string `json:"format"`
-	Version    int    `json:"version"`
-	IsComplete bool   `json:"complete"`
-	Videos     int64  `json:"videos"`
-	SizeBytes  int64  `json:"size_bytes"`
-	Tombstones int64  `json:"tombstones"`
+	Format     string       `json:"format"`
+	Version    int          `json:"version"`
+	IsComplete bool         `json:"complete"`
+	Videos     int64        `json:"videos"`
+	SizeBytes  int64        `json:"size_bytes"`
+	Tombstones int64        `json:"tombstones"`
+	Part       videoid.Part `json:"part,omitzero"`
 	// readErr is why the manifest had to be inferred.
 	readErr error
 }

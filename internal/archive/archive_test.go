@@ -42,20 +42,20 @@ func newMockCluster(videoCount int) (*mockCluster, []videoid.ID) {
 	return cluster, slices.SortedFunc(maps.Keys(cluster.videos), videoid.Compare)
 }
 
-func (cluster *mockCluster) List(context.Context) iter.Seq2[client.Video, error] {
+func (cluster *mockCluster) ListPart(_ context.Context, part client.Part) iter.Seq2[client.Video, error] {
 	return func(yield func(client.Video, error) bool) {
 		for _, id := range slices.SortedFunc(maps.Keys(cluster.videos), videoid.Compare) {
-			if !yield(client.Video{ID: id.String()}, cluster.listErr) {
+			if part.Contains(id) && !yield(client.Video{ID: id.String()}, cluster.listErr) {
 				return
 			}
 		}
 	}
 }
 
-func (cluster *mockCluster) ListDeleted(context.Context) iter.Seq2[client.Video, error] {
+func (cluster *mockCluster) ListDeletedPart(_ context.Context, part client.Part) iter.Seq2[client.Video, error] {
 	return func(yield func(client.Video, error) bool) {
 		for id, failure := range cluster.failures {
-			if errors.Is(failure, client.ErrDeleted) && !yield(client.Video{ID: id.String()}, nil) {
+			if errors.Is(failure, client.ErrDeleted) && part.Contains(id) && !yield(client.Video{ID: id.String()}, nil) {
 				return
 			}
 		}

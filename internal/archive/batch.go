@@ -20,7 +20,9 @@ const maxConsecutiveFailures = 256
 
 // Options control an export or an import. The callbacks are never called concurrently.
 type Options struct {
-	Directory   string
+	Directory string
+	// Part selects the videos and the tombstones of this run.
+	Part        videoid.Part
 	Concurrency int
 	// OnProgress receives the size of each finished video.
 	OnProgress func(sizeBytes int64)

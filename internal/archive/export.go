@@ -22,10 +22,10 @@ import (
 
 // Source is the cluster of an export, as *client.Client provides it.
 type Source interface {
-	// List yields the videos in the byte order of their IDs.
-	List(ctx context.Context) iter.Seq2[client.Video, error]
-	// ListDeleted yields the deleted videos.
-	ListDeleted(ctx context.Context) iter.Seq2[client.Video, error]
+	// ListPart yields the videos in the byte order of their IDs.
+	ListPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error]
+	// ListDeletedPart yields the deleted videos.
+	ListDeletedPart(ctx context.Context, part client.Part) iter.Seq2[client.Video, error]
 	// Download writes only verified bytes.
 	Download(ctx context.Context, id string, destination io.Writer) (int64, error)
 	Stat(ctx context.Context, id string) (client.Video, error)
@@ -49,7 +49,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	}
 	defer lock.Close()
 	exporter := exporter{Options: options, source: source}
-	if exporter.earlier, err = readEarlierManifest(options.Directory); err != nil {
+	if exporter.earlier, err = readEarlierManifest(options.Directory, options.Part); err != nil {
 		return Summary{}, err
 	}
 	if err := exporter.checkSource(ctx); err != nil {
@@ -59,7 +59,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 		return Summary{}, err
 	}
 	// Tombstones come first, so that even an interrupted export restores no video that was deleted before it.
-	summary, err := copyTombstones(ctx, options, parseIDs(source.ListDeleted(ctx)),
+	summary, err := copyTombstones(ctx, options, parseIDs(source.ListDeletedPart(ctx, options.Part)),
 		func(_ context.Context, id videoid.ID) error { return exporter.writeTombstone(id) })
 	if err != nil {
 		return summary, err
@@ -77,7 +77,7 @@ func Export(ctx context.Context, source Source, options Options) (Summary, error
 	}
 	return summary, writeManifest(options.Directory, Manifest{
 		IsComplete: true, Videos: summary.Copied + summary.Present, SizeBytes: summary.CopiedBytes + summary.PresentBytes,
-		Tombstones: summary.Tombstones,
+		Tombstones: summary.Tombstones, Part: options.Part,
 	})
 }
 
@@ -96,15 +96,20 @@ func lockDirectory(directory string) (io.Closer, error) {
 	return handle, nil
 }
 
-// readEarlierManifest returns a zero Manifest for an empty directory.
-func readEarlierManifest(directory string) (Manifest, error) {
+// readEarlierManifest returns an incomplete Manifest for an empty directory. It refuses an export of another part.
+func readEarlierManifest(directory string, part videoid.Part) (Manifest, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil || !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" && entry.Name()[0] != '.' }) {
-		return Manifest{}, err
+		return Manifest{Part: part}, err
 	}
 	manifest, err := ReadManifest(directory)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Manifest{}, fmt.Errorf("an export needs an empty directory or an earlier export: %w", err)
+	case manifest.readErr != nil: // Files of another part stay in the export, like all that the cluster does not list.
+		manifest.Part = part
+	case manifest.Part != part:
+		return Manifest{}, fmt.Errorf("export %q has part=%s, not %s: each part needs its own directory", directory, manifest.Part, part)
 	}
 	return manifest, nil
 }
@@ -191,7 +196,7 @@ func (exporter exporter) startCopies(batch *batch) error {
 		return nil
 	}
 	var previous videoid.ID
-	for id, err := range parseIDs(exporter.source.List(batch.ctx)) {
+	for id, err := range parseIDs(exporter.source.ListPart(batch.ctx, exporter.Part)) {
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync"
@@ -34,16 +35,23 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 		return Summary{}, err
 	}
 	importer := &importer{directory: options.Directory, destination: destination}
+	var otherTombstoneCount int64
+	tombstones := selectPart(listTombstones(options.Directory, manifest.Version), options.Part, func(id videoid.ID) error {
+		otherTombstoneCount++
+		return importer.countID(id)
+	})
+	videos := selectPart(listVideos(options.Directory, orderDescending), options.Part, importer.countVideo)
 	importer.checkKey = sync.OnceValue(func() error { return importer.importSample(ctx) })
-	deletions, err := copyTombstones(ctx, options, listTombstones(options.Directory, manifest.Version), importer.importTombstone)
+	deletions, err := copyTombstones(ctx, options, tombstones, importer.importTombstone)
 	if hasStoppedEarly(err) {
 		return deletions, err
 	}
 	if manifest.Version == 1 { // It does not count its deletions.
 		manifest.Tombstones = deletions.Tombstones
 	}
-	summary, err := copyAll(ctx, options, listVideos(options.Directory, orderDescending), importer.importVideo)
+	summary, err := copyAll(ctx, options, videos, importer.importVideo)
 	summary.Tombstones, summary.Failed = deletions.Tombstones, summary.Failed+deletions.Failed
+	tombstoneCount := summary.Tombstones + otherTombstoneCount
 	var problem string
 	switch videoCount := importer.manifestIDCount.Load() - manifest.Tombstones; {
 	case hasStoppedEarly(err):
@@ -54,14 +62,31 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 		problem = fmt.Sprintf("has no valid manifest (%v), so it may lack videos", manifest.readErr)
 	case !manifest.IsComplete:
 		problem = "did not finish, so it may lack videos"
-	case summary.Tombstones < manifest.Tombstones:
-		problem = fmt.Sprintf("has %d tombstones, but its manifest says %d", summary.Tombstones, manifest.Tombstones)
+	case tombstoneCount < manifest.Tombstones:
+		problem = fmt.Sprintf("has %d tombstones, but its manifest says %d", tombstoneCount, manifest.Tombstones)
 	case videoCount < manifest.Videos:
 		problem = fmt.Sprintf("has %d videos, but its manifest says %d", videoCount, manifest.Videos)
 	default:
 		return summary, nil
 	}
 	return summary, fmt.Errorf("export %q %s; those that it has are imported", options.Directory, problem)
+}
+
+// selectPart yields the IDs of part. It passes the others to countOther, so that every part notices a missing file.
+func selectPart(ids iter.Seq2[videoid.ID, error], part videoid.Part, countOther func(videoid.ID) error) iter.Seq2[videoid.ID, error] {
+	return func(yield func(videoid.ID, error) bool) {
+		for id, err := range ids {
+			if err == nil && !part.Contains(id) {
+				err = countOther(id)
+				if err == nil || errors.Is(err, client.ErrDeleted) {
+					continue
+				}
+			}
+			if !yield(id, err) {
+				return
+			}
+		}
+	}
 }
 
 type importer struct {
@@ -81,16 +106,20 @@ func (importer *importer) importTombstone(ctx context.Context, id videoid.ID) er
 }
 
 func (importer *importer) importVideo(ctx context.Context, id videoid.ID) (isNew bool, err error) {
-	// The import of the tombstone may have failed.
-	if isDeleted, err := hasFile(getTombstonePath(importer.directory, id)); isDeleted || err != nil {
-		return false, cmp.Or(err, client.ErrDeleted)
-	}
-	if err := importer.countID(id); err != nil {
+	if err := importer.countVideo(id); err != nil {
 		return false, err
 	}
 	path := getVideoPath(importer.directory, id)
 	isNew, err = importFile(ctx, importer.destination, id, path)
 	return isNew, importer.classifyError(err, path)
+}
+
+// countVideo returns client.ErrDeleted for a video with a tombstone, whose import may have failed.
+func (importer *importer) countVideo(id videoid.ID) error {
+	if isDeleted, err := hasFile(getTombstonePath(importer.directory, id)); isDeleted || err != nil {
+		return cmp.Or(err, client.ErrDeleted)
+	}
+	return importer.countID(id)
 }
 
 func (importer *importer) countID(id videoid.ID) error {

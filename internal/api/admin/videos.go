@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,12 +20,11 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
-	"github.com/coralreel/coralreel/internal/transport/peer"
 )
 
 const (
 	defaultPageSize = 1000
-	maxPageSize     = 10000
+	maxPageSize     = 50000
 	// MaxPromotionVideos bounds one request for promotion.
 	MaxPromotionVideos = 256
 	maxPromotionBytes  = 1 << 20
@@ -114,33 +114,42 @@ func (server server) explainVideo(ctx context.Context, id videoid.ID) (any, erro
 }
 
 func (server server) serveList(writer http.ResponseWriter, request *http.Request) {
-	server.servePage(writer, request, status.ListVideos)
+	server.servePage(writer, request, false)
 }
 
 func (server server) serveTombstoneList(writer http.ResponseWriter, request *http.Request) {
-	server.servePage(writer, request, status.ListTombstones)
+	server.servePage(writer, request, true)
 }
 
-func (server server) servePage(writer http.ResponseWriter, request *http.Request,
-	list func(context.Context, peer.View, videoid.ID, int) (status.Page, error)) {
-	var after videoid.ID
-	if cursor := request.URL.Query().Get("cursor"); cursor != "" {
+func parsePageQuery(parameters url.Values) (query status.PageQuery, err error) {
+	if cursor := parameters.Get("cursor"); cursor != "" {
 		position, err := base64.RawURLEncoding.DecodeString(cursor)
-		if err != nil || len(position) != len(after) {
-			httputil.WriteProblem(writer, http.StatusBadRequest, "cursor must be empty, or the next_cursor of the previous page")
-			return
+		if err != nil || len(position) != len(query.After) {
+			return query, errors.New("cursor must be empty, or the next_cursor of the previous page")
 		}
-		after = videoid.ID(position)
+		query.After = videoid.ID(position)
 	}
-	limit := defaultPageSize
-	if text := request.URL.Query().Get("limit"); text != "" {
-		var err error
-		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPageSize {
-			httputil.WriteProblem(writer, http.StatusBadRequest, fmt.Sprintf("limit=%q must be an integer from 1 to %d", text, maxPageSize))
-			return
+	query.Limit = defaultPageSize
+	if text := parameters.Get("limit"); text != "" {
+		query.Limit, err = strconv.Atoi(text)
+		if err != nil || query.Limit < 1 || query.Limit > maxPageSize {
+			return query, fmt.Errorf("limit=%q must be an integer from 1 to %d", text, maxPageSize)
 		}
 	}
-	page, err := list(request.Context(), server.Node.Network.GetView(), after, limit)
+	if text := parameters.Get("part"); text != "" {
+		err = query.Part.UnmarshalText([]byte(text))
+	}
+	return query, err
+}
+
+func (server server) servePage(writer http.ResponseWriter, request *http.Request, listsDeleted bool) {
+	query, err := parsePageQuery(request.URL.Query())
+	if err != nil {
+		httputil.WriteProblem(writer, http.StatusBadRequest, err.Error())
+		return
+	}
+	query.ListsDeleted = listsDeleted
+	page, err := status.ListVideos(request.Context(), server.Node.Network.GetView(), query)
 	if err != nil {
 		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 		return

@@ -14,8 +14,22 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// maxGroupsPerPage bounds the calls for one page of a sparse library.
-const maxGroupsPerPage = 256
+const (
+	// maxGroupsPerPage bounds the calls for one page of a sparse library.
+	maxGroupsPerPage = 256
+	// Each batch of groups is at most maxBatchGrowth times the previous one.
+	maxBatchGrowth = 8
+	// smallListCount is a number of videos whose transfer costs less than a round trip between regions.
+	smallListCount = 1000
+)
+
+// PageQuery selects up to Limit videos of Part that sort after After.
+type PageQuery struct {
+	After        videoid.ID
+	Limit        int
+	Part         videoid.Part
+	ListsDeleted bool
+}
 
 // Page is part of the library, in ID order. It may be short, or even empty, before the last page.
 type Page struct {
@@ -24,46 +38,40 @@ type Page struct {
 	Next *videoid.ID
 }
 
-// ListVideos returns up to limit videos that sort after the given position. It fails rather than
-// leave out an acknowledged video.
-func ListVideos(ctx context.Context, view peer.View, after videoid.ID, limit int) (Page, error) {
-	return listPage(ctx, view, after, limit, false)
-}
-
-// ListTombstones is ListVideos for the deleted videos.
-func ListTombstones(ctx context.Context, view peer.View, after videoid.ID, limit int) (Page, error) {
-	return listPage(ctx, view, after, limit, true)
-}
-
-func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, listsDeleted bool) (Page, error) {
-	var page Page
+// ListVideos fails rather than leave out an acknowledged video.
+//
+// It lists the groups in batches, whose length follows from the largest group so far. So a dense library reads
+// one or two groups for a page, and a sparse one takes few round trips.
+func ListVideos(ctx context.Context, view peer.View, query PageQuery) (Page, error) {
 	view = view.TrackEpochs()
-	firstGroup := int(after.GetGroup())
-	endGroup := min(firstGroup+maxGroupsPerPage, len(view.Groups))
-	// The groups are listed in batches of growing batchCount, so a dense library reads one group and a sparse one
-	// takes few round trips.
-	for group, batchCount := firstGroup, 1; group < endGroup; group, batchCount = group+batchCount, 4*batchCount {
-		groupPages := make([]Page, min(batchCount, endGroup-group))
-		var calls errgroup.Group
-		for offset := range groupPages {
-			calls.Go(func() (err error) {
-				groupPages[offset], err = listGroup(ctx, view, uint32(group+offset), after, limit-len(page.IDs), listsDeleted)
-				return err
-			})
-		}
-		if err := calls.Wait(); err != nil {
+	var groups []uint32
+	nextGroup := query.Part.FindGroupFrom(int(query.After.GetGroup()))
+	for nextGroup < len(view.Groups) && len(groups) < maxGroupsPerPage {
+		groups = append(groups, uint32(nextGroup))
+		nextGroup = query.Part.FindGroupFrom(nextGroup + 1)
+	}
+	var page Page
+	for batchCount, maxVideoCount := 1, 1; len(groups) > 0; {
+		groupQuery, remainingCount := query, query.Limit-len(page.IDs)
+		groupQuery.Limit = min(remainingCount, smallListCount+2*remainingCount/batchCount)
+		groupPages, err := listBatch(ctx, view, groups[:batchCount], groupQuery)
+		if err != nil {
 			return Page{}, err
 		}
 		for _, groupPage := range groupPages {
-			if page.IDs = append(page.IDs, groupPage.IDs...); len(page.IDs) >= limit {
-				return Page{IDs: page.IDs[:limit], Next: &page.IDs[limit-1]}, nil
+			page.IDs = append(page.IDs, groupPage.IDs...)
+			maxVideoCount = max(maxVideoCount, len(groupPage.IDs))
+			if len(page.IDs) >= query.Limit {
+				return Page{IDs: page.IDs[:query.Limit], Next: &page.IDs[query.Limit-1]}, nil
 			}
 			if groupPage.Next != nil {
 				return Page{IDs: page.IDs, Next: groupPage.Next}, nil
 			}
 		}
+		groups = groups[batchCount:]
+		neededCount := max(query.Limit-len(page.IDs), smallListCount)/maxVideoCount + 1
+		batchCount = min(neededCount, maxBatchGrowth*batchCount, len(groups))
 	}
-	nextGroup := max(firstGroup, endGroup)
 	if nextGroup >= len(view.Groups) {
 		// New groups change no other group, and may be in any cell. The holders of their videos have a map with them.
 		view.PingMembers(ctx, callTimeout)
@@ -73,43 +81,76 @@ func listPage(ctx context.Context, view peer.View, after videoid.ID, limit int, 
 		}
 	}
 	if nextGroup < len(view.Groups) {
-		page.Next = new(slices.MaxFunc([]videoid.ID{after, videoid.GetBucketStart(uint32(nextGroup), 0)}, videoid.Compare))
+		page.Next = new(slices.MaxFunc([]videoid.ID{query.After, videoid.GetBucketStart(uint32(nextGroup), 0)}, videoid.Compare))
 	}
 	return page, nil
 }
 
+func listBatch(ctx context.Context, view peer.View, groups []uint32, query PageQuery) ([]Page, error) {
+	pages := make([]Page, len(groups))
+	var calls errgroup.Group
+	for index, group := range groups {
+		calls.Go(func() (err error) {
+			pages[index], err = listGroup(ctx, view, group, query)
+			return err
+		})
+	}
+	return pages, calls.Wait()
+}
+
 // listGroup merges the lists of the group's candidates. An acknowledged video has a replica, a commit marker
 // or a tombstone on at least one of them, if no more than a region plus two machines are missing.
-func listGroup(ctx context.Context, view peer.View, group uint32, after videoid.ID, limit int, listsDeleted bool) (page Page, err error) {
+func listGroup(ctx context.Context, view peer.View, group uint32, query PageQuery) (page Page, err error) {
+	limit := query.Limit
 	request := &wire.ListVideosRequest{Group: group, Limit: limit}
-	if after.GetGroup() == group {
-		request.After = after
+	if query.After.GetGroup() == group {
+		request.After = query.After
 	}
-	isDeleted, answers := map[videoid.ID]bool{}, map[clustermap.NodeIndex]*wire.ListVideosResponse{}
+	var merged []wire.ListedVideo
+	answers := map[clustermap.NodeIndex]*wire.ListVideosResponse{}
 	for _, reply := range queryCandidates(ctx, view, request) {
 		if reply.Err != nil {
 			continue
 		}
 		answers[reply.Node] = reply.Response
 		videos := reply.Response.Videos
-		for _, video := range videos {
-			isDeleted[video.ID] = isDeleted[video.ID] || video.IsDeleted
-		}
+		merged = mergeLists(merged, videos)
 		// Beyond the end of a full list, that holder's videos are still unknown.
 		if len(videos) == limit && (page.Next == nil || videoid.Compare(videos[limit-1].ID, *page.Next) < 0) {
-			page.Next = &videos[limit-1].ID
+			page.Next = new(videos[limit-1].ID)
 		}
 	}
 	if missing := findMissingSlots(view.Map, group, answers); !view.IsWithinFaultBudget(group, missing) {
 		return Page{}, explainMissingSlots(view, group, missing, answers)
 	}
-	for id, hasTombstone := range isDeleted {
-		if hasTombstone == listsDeleted && (page.Next == nil || videoid.Compare(id, *page.Next) <= 0) {
-			page.IDs = append(page.IDs, id)
+	for _, video := range merged {
+		if video.IsDeleted == query.ListsDeleted && (page.Next == nil || videoid.Compare(video.ID, *page.Next) <= 0) {
+			page.IDs = append(page.IDs, video.ID)
 		}
 	}
-	slices.SortFunc(page.IDs, videoid.Compare)
 	return page, nil
+}
+
+// mergeLists returns the union of two lists in ID order. A video is deleted if either list says so.
+func mergeLists(left, right []wire.ListedVideo) []wire.ListedVideo {
+	if len(left) == 0 || slices.Equal(left, right) {
+		return right
+	}
+	merged := make([]wire.ListedVideo, 0, max(len(left), len(right)))
+	for len(left) > 0 && len(right) > 0 {
+		switch order := videoid.Compare(left[0].ID, right[0].ID); {
+		case order < 0:
+			merged = append(merged, left[0])
+			left = left[1:]
+		case order > 0:
+			merged = append(merged, right[0])
+			right = right[1:]
+		default:
+			merged = append(merged, wire.ListedVideo{ID: left[0].ID, IsDeleted: left[0].IsDeleted || right[0].IsDeleted})
+			left, right = left[1:], right[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
 }
 
 // explainMissingSlots names the silent holders of missing, because the others may be waiting for them.

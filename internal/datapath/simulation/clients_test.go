@@ -163,7 +163,7 @@ func (cluster *cluster) listVideos(gateway *node, pageSize int) (ids []videoid.I
 	cluster.withLock(func() { expectedVideos = slices.Clone(cluster.acknowledged) })
 	if err := cluster.runOperation("list", gateway, func(running *process) error {
 		for after := new(videoid.ID); after != nil; {
-			page, err := status.ListVideos(running.ctx, running.dataPath.Network.GetView(), *after, pageSize)
+			page, err := status.ListVideos(running.ctx, running.dataPath.Network.GetView(), status.PageQuery{After: *after, Limit: pageSize})
 			if err != nil {
 				return err
 			}

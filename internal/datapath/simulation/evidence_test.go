@@ -7,7 +7,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/placement"
-	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 )
@@ -67,7 +66,7 @@ func TestNodesWithAbsentVolumesFormNoQuorum(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectNoBytes(cluster, cluster.getHolder(0), deleted)
 		running := cluster.getProcess(cluster.getHolder(0))
-		if page, err := status.ListVideos(running.ctx, running.dataPath.Network.GetView(), videoid.ID{}, 10); err == nil {
+		if page, err := status.ListVideos(running.ctx, running.dataPath.Network.GetView(), status.PageQuery{Limit: 10}); err == nil {
 			t.Errorf("the listing succeeded with idCount=%d", len(page.IDs))
 		}
 		if cluster.collectStatus(cluster.getHolder(0)).IsFaultBudgetWhole {

@@ -78,7 +78,7 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 			switch group := subject.id.GetGroup(); {
 			case subject.isDeleteRequested:
 			case int(group) < len(assessedMap.Groups):
-				cluster.checkVerdictLocked(&actual, assessedMap.Groups[group].Slots, subject, recordsByNode)
+				cluster.checkVerdictLocked(&actual, assessedMap, subject, recordsByNode)
 			case actual.IsFaultBudgetWhole: // A later map has added the group, so none of its holders has reported.
 				cluster.failLocked(subject, "the status of epoch=%d lacks group=%d, but has a whole fault budget", actual.Epoch, group)
 			}
@@ -87,8 +87,10 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 	return actual
 }
 
-func (cluster *cluster) checkVerdictLocked(actual *status.Cluster, slots []clustermap.Slot, subject *video,
+func (cluster *cluster) checkVerdictLocked(actual *status.Cluster, assessedMap *clustermap.Map, subject *video,
 	recordsByNode map[clustermap.NodeIndex]recordSet) {
+	group := assessedMap.Groups[subject.id.GetGroup()]
+	slots := group.Slots
 	var machines layout
 	for _, holders := range slots {
 		for _, holder := range []clustermap.NodeIndex{holders.Node, holders.Previous} {
@@ -122,6 +124,10 @@ func (cluster *cluster) checkVerdictLocked(actual *status.Cluster, slots []clust
 	for _, member := range cluster.nodes {
 		isSafeToStop := slices.ContainsFunc(actual.Nodes, func(reported status.Node) bool { return reported.Name == member.name && reported.IsSafeToStop })
 		isOnMachine := func(held machineRecords) bool { return held.machine == member.machine }
+		isInOtherCell := int(member.index) < len(assessedMap.Nodes) && assessedMap.Nodes[member.index].Cell != group.Cell
+		if isInOtherCell && !slices.ContainsFunc(machines, isOnMachine) {
+			continue // It neither holds the video nor can receive its repair.
+		}
 		if isSafeToStop && !slices.DeleteFunc(slices.Clone(machines), isOnMachine).survivesFailures(isReadable) {
 			cluster.failLocked(subject, "the status calls node=%s safe to stop, but this video needs it: records=%v", member.name, recordsByNode)
 		}

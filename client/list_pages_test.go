@@ -1,0 +1,42 @@
+package client
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
+)
+
+// The node ignores the part and refuses large pages, like one of 0.4.0. Each page has the video of one group.
+func TestListPartContinuesWithSmallPagesAfterAFailure(t *testing.T) {
+	var ids, limits []string
+	for group := range uint32(4) {
+		id, _ := videotest.GenerateVideo(uint64(group), group, 1)
+		ids = append(ids, id.String())
+	}
+	transport := handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+		parameters := request.URL.Query()
+		limits = append(limits, parameters.Get("limit"))
+		if parameters.Get("limit") != "1000" || parameters.Get("part") != "1/2" {
+			writer.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		index, _ := strconv.Atoi(parameters.Get("cursor"))
+		_ = json.NewEncoder(writer).Encode(map[string]any{"ids": ids[index : index+1], "next_cursor": []string{"1", "2", "3", ""}[index]})
+	})
+	endpoints := []string{"https://a.invalid"}
+	c := newTestClient(t, endpoints, Options{AdminEndpoints: endpoints, Transport: transport})
+	var listedIDs []string
+	for video, err := range c.ListPart(t.Context(), Part{Index: 1, Count: 2}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		listedIDs = append(listedIDs, video.ID)
+	}
+	if !slices.Equal(listedIDs, []string{ids[1], ids[3]}) || !slices.Equal(limits, []string{"1000", "50000", "1000", "1000", "1000"}) {
+		t.Errorf("listedIDs=%q limits=%q", listedIDs, limits)
+	}
+}
