@@ -35,6 +35,11 @@ func (node *Node) VerifyVideo(ctx context.Context, id videoid.ID) error {
 	return errUnverified
 }
 
+// ConfirmNotDeleted returns nil only if no delete of the video was acknowledged before the call.
+func (node *Node) ConfirmNotDeleted(ctx context.Context, id videoid.ID) error {
+	return node.lookups.ConfirmNotDeleted(ctx, id)
+}
+
 // hasIntactRecords tries the likely tier first. Replicas are released only after the stripe
 // is committed, so a concurrent demotion cannot hide both.
 func (node *Node) hasIntactRecords(ctx context.Context, id videoid.ID) bool {

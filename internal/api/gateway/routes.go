@@ -47,6 +47,8 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{readMethods, kindOther, server.handleVerification}, true
 	case isVideoPath && "/"+subpath == demotionSuffix && server.options.DemoteVideo != nil:
 		return route{[]string{http.MethodPost}, kindOther, server.handleDemotion}, true
+	case isVideoPath && "/"+subpath == confirmationSuffix && server.options.ConfirmNotDeleted != nil:
+		return route{[]string{http.MethodPost}, kindOther, server.handleConfirmation}, true
 	case isVideoPath && !hasSubpath:
 		return route{append(readMethods, http.MethodDelete), kindDelete, server.handleDelete}, true
 	case path == readURLsPath:

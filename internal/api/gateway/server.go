@@ -49,6 +49,8 @@ type Options struct {
 	IsDeleteToken, IsGatewayToken func(token string) bool
 	// DemoteVideo moves a video to the cold tier, unless it is pinned. If it is nil, that path does not exist.
 	DemoteVideo func(ctx context.Context, id videoid.ID) error
+	// ConfirmNotDeleted fails unless a read quorum has no tombstone of a video. If it is nil, that path does not exist.
+	ConfirmNotDeleted func(ctx context.Context, id videoid.ID) error
 	// UploadURLKey signs upload URLs and is equal on every node. It may be the cluster key.
 	// Without it, upload URLs are neither issued nor accepted.
 	UploadURLKey []byte

@@ -13,10 +13,11 @@ import (
 
 func TestScopedTokens(t *testing.T) {
 	fixture := startFixture(t, Options{
-		UploadURLKey:   []byte("key"),
-		IsDeleteToken:  func(token string) bool { return token == "delete-token" },
-		IsGatewayToken: func(token string) bool { return token == "gateway-token" },
-		DemoteVideo:    func(context.Context, videoid.ID) error { return nil },
+		UploadURLKey:      []byte("key"),
+		IsDeleteToken:     func(token string) bool { return token == "delete-token" },
+		IsGatewayToken:    func(token string) bool { return token == "gateway-token" },
+		DemoteVideo:       func(context.Context, videoid.ID) error { return nil },
+		ConfirmNotDeleted: func(context.Context, videoid.ID) error { return nil },
 	})
 	for contentType, allowedKinds := range map[string]struct{ upload, demotion, deletion string }{
 		"video/mp4":                  {"upload", "", "delete"},
@@ -36,6 +37,7 @@ func TestScopedTokens(t *testing.T) {
 			sendAs(kind, allowedKinds.upload, http.MethodPost, videosPath, "first")
 			path := sendAs(allowedKinds.upload, allowedKinds.upload, http.MethodPost, videosPath, kind).Header.Get("Location")
 			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+demotionSuffix, "")
+			sendAs(kind, allowedKinds.demotion, http.MethodPost, path+confirmationSuffix, "")
 			sendAs(kind, allowedKinds.deletion, http.MethodDelete, path, "")
 		}
 	}

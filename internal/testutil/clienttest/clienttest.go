@@ -55,6 +55,7 @@ func Start(t testing.TB, nodeCount int) *Cluster {
 	routes.HandleFunc("GET /v1/videos/{id}", cluster.handleRead)
 	routes.HandleFunc("GET /v1/videos/{id}/manifest", cluster.handleManifest)
 	routes.HandleFunc("GET /v1/videos/{id}/verification", requireToken(cluster.handleVerification))
+	routes.HandleFunc("POST /v1/videos/{id}/confirmation", requireToken(cluster.handleVerification))
 	routes.Handle("POST /v1/videos", requireToken(cluster.handleUpload))
 	routes.Handle("DELETE /v1/videos/{id}", requireToken(cluster.handleDelete))
 	routes.Handle("GET /v1/videos", requireToken(cluster.handleList))
