@@ -3,6 +3,8 @@ package index
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,11 +19,11 @@ import (
 const (
 	// minBatchPeriod limits the rate of journal videos where the store answers faster than across regions.
 	minBatchPeriod = 10 * time.Millisecond
-	// markerDeletionTimeout keeps a marker whose group cannot store a tombstone from blocking all writes.
-	markerDeletionTimeout = 5 * time.Second
 	// retainedOutcomeCount covers submitTimeout at minBatchPeriod.
 	retainedOutcomeCount = 2048
 )
+
+var errNoLongerPending = errors.New("the batch is no longer pending")
 
 // commitNextBatch commits the queued requests, or waits briefly if there are none.
 func (w *writer) commitNextBatch(ctx context.Context) error {
@@ -34,8 +36,12 @@ func (w *writer) commitNextBatch(ctx context.Context) error {
 		w.writerTrigger.Wait(ctx, requestPollPeriod)
 		return nil
 	}
-	// Once this batch has deleted a marker, an earlier deletion by another history cannot be detected.
-	if err := w.verifyMarkers(ctx, w.state.MarkerIDs); err != nil {
+	if w.state.OwnerID != w.serverID {
+		return w.takeOverIndex(ctx)
+	}
+	// A copy of a SQLite file writes without a takeover. Once this batch has deleted a marker, an earlier
+	// deletion by such a copy cannot be detected.
+	if err := w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat); err != nil {
 		return err
 	}
 	pending, previousRows, err := w.prepareBatch(ctx)
@@ -53,21 +59,39 @@ func (w *writer) commitNextBatch(ctx context.Context) error {
 // recoverPendingBatch starts a term. A segment of this epoch would supersede all earlier ones, so the
 // markers must show first that the database has every acknowledged batch.
 func (w *writer) recoverPendingBatch(ctx context.Context) error {
-	if err := w.verifyMarkers(ctx, w.state.listMarkerIDs()); err != nil || !w.state.hasPendingBatch() {
+	if err := w.confirmMarkers(ctx); err != nil {
 		return err
 	}
-	var encoded []byte
-	if _, err := sqldb.QueryRow(ctx, w.database, "SELECT batch FROM s3_pending", nil, &encoded); err != nil {
+	// A rebuilt database takes over only with its first request, so that a rehearsal fences nothing.
+	if (head{headState: w.state, serverID: w.serverID}).awaitsTakeover() {
+		if err := w.takeOverIndex(ctx); err != nil {
+			return err
+		}
+	}
+	if !w.state.hasPendingBatch() {
+		return nil
+	}
+	pending, err := readPendingBatch(ctx, w.database, w.state.Pending)
+	if err != nil {
 		return err
 	}
-	var pending batch
-	if err := decodeValue(encoded, &pending); err != nil {
+	// While the store refuses deletions, each term would otherwise upload another copy of the segment.
+	if _, err := w.deleteVideos(ctx, pending.RetiredMarkerIDs); err != nil {
 		return err
-	}
-	if pending.Outcome.Position != w.state.Pending {
-		return errFenced
 	}
 	return w.completeBatch(ctx, pending, map[string]row{})
+}
+
+func readPendingBatch(ctx context.Context, q sqldb.Querier, expected position) (pending batch, err error) {
+	var encoded []byte
+	isFound, err := sqldb.QueryRow(ctx, q, "SELECT batch FROM s3_pending", nil, &encoded)
+	if isFound && err == nil {
+		err = decodeValue(encoded, &pending)
+	}
+	if err == nil && pending.Outcome.Position != expected {
+		return batch{}, fmt.Errorf("%w: sequence=%d", errNoLongerPending, expected.Sequence)
+	}
+	return pending, err
 }
 
 // changeState runs body in a transaction that fails unless this process is still the writer, and the
@@ -133,11 +157,10 @@ func insertPendingBatch(ctx context.Context, q sqldb.Querier, pending batch) err
 
 // completeBatch performs steps 2 and 3.
 func (w *writer) completeBatch(ctx context.Context, pending batch, previousRows map[string]row) error {
-	segment, newMarkerID, undeletedMarkerIDs, err := w.storeBatch(ctx, pending)
+	segment, newMarkerID, err := w.storeBatch(ctx, pending)
 	if err != nil {
 		return err
 	}
-	pending.Changes.UnusedVideoIDs = append(pending.Changes.UnusedVideoIDs, undeletedMarkerIDs...)
 	defer w.pollTrigger.Fire()
 	return w.changeState(ctx, func(q sqldb.Querier) (headState, error) {
 		if err := applyChanges(ctx, q, pending.Changes, previousRows); err != nil {
@@ -151,9 +174,7 @@ func (w *writer) completeBatch(ctx context.Context, pending batch, previousRows 
 }
 
 // storeBatch is step 2.
-func (w *writer) storeBatch(
-	ctx context.Context, pending batch,
-) (segment journal.Video, newMarkerID string, undeletedMarkerIDs []string, err error) {
+func (w *writer) storeBatch(ctx context.Context, pending batch) (segment journal.Video, newMarkerID string, err error) {
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.Go(func() (err error) {
 		header := w.state.buildHeader(journal.KindSegment, w.state.Pending)
@@ -162,8 +183,8 @@ func (w *writer) storeBatch(
 			return err
 		}
 		w.metrics.journalBytes.Add(float64(segment.SizeBytes))
-		// If a database that was rebuilt from this journal has begun a batch, it has deleted the markers.
-		return w.verifyMarkers(ctx, w.state.MarkerIDs)
+		// A database that was rebuilt during a slow upload lacks this segment, and may have taken over.
+		return w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat)
 	})
 	requests.Go(func() error {
 		marker, err := w.uploadJournalVideo(ctx, w.state.buildHeader(journal.KindMarker, w.state.Pending), nil)
@@ -171,14 +192,13 @@ func (w *writer) storeBatch(
 		return err
 	})
 	requests.Go(func() error {
-		deletionContext, cancel := context.WithTimeout(ctx, markerDeletionTimeout)
-		defer cancel()
-		// Collection retries a failed deletion.
-		undeletedMarkerIDs, _ = w.deleteVideos(deletionContext, pending.RetiredMarkerIDs)
-		return nil
+		if _, err := w.deleteVideos(ctx, pending.RetiredMarkerIDs); err != nil {
+			return fmt.Errorf("delete the retired marker: %w", err)
+		}
+		return w.confirmMarkers(ctx)
 	})
 	err = requests.Wait()
-	return segment, newMarkerID, undeletedMarkerIDs, err
+	return segment, newMarkerID, err
 }
 
 func publishOutcome(ctx context.Context, q sqldb.Querier, published outcome) error {

@@ -105,11 +105,12 @@ func encryptSecrets(request Request, key *journal.Key) Request {
 func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
 	last := x.validation.Load()
 	if bucket := last.buckets[name]; bucket != nil && x.options.IsGateway {
-		if last.getAge() < max(cacheValidity, time.Duration(bucket.StaleSeconds)*time.Second) {
+		isInherited := len(last.inheritedKeys) > 0 && last.hasInheritedKey(getSingleKeyRange(kindBucket+name))
+		if !isInherited && last.getAge() < max(last.maxAge, time.Duration(bucket.StaleSeconds)*time.Second) {
 			return bucket, nil
 		}
 	}
-	current, err := x.getConfiguration(ctx)
+	current, err := x.validateRows(ctx, getSingleKeyRange(kindBucket+name))
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +119,7 @@ func (x *Index) GetBucket(ctx context.Context, name string) (*Bucket, error) {
 
 // ListBuckets returns all buckets in the order of their names.
 func (x *Index) ListBuckets(ctx context.Context) ([]*Bucket, error) {
-	current, err := x.getConfiguration(ctx)
+	current, err := x.validateRows(ctx, getPrefixRange(kindBucket))
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +128,7 @@ func (x *Index) ListBuckets(ctx context.Context) ([]*Bucket, error) {
 
 // GetAccessKey returns an access key from memory, or ErrNoSuchAccessKey.
 func (x *Index) GetAccessKey(ctx context.Context, id string) (*AccessKey, error) {
-	current, err := x.getConfiguration(ctx)
+	current, err := x.validateRows(ctx, getSingleKeyRange(kindAccessKey+id))
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +137,7 @@ func (x *Index) GetAccessKey(ctx context.Context, id string) (*AccessKey, error)
 
 // ListAccessKeys returns all access keys in the order of their IDs.
 func (x *Index) ListAccessKeys(ctx context.Context) ([]*AccessKey, error) {
-	current, err := x.getConfiguration(ctx)
+	current, err := x.validateRows(ctx, getPrefixRange(kindAccessKey))
 	if err != nil {
 		return nil, err
 	}

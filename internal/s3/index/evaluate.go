@@ -30,6 +30,7 @@ type evaluation struct {
 	position           position
 	time               time.Time
 	orphanCutoffMillis int64
+	serverID           int64
 
 	responses    []response
 	writtenRows  map[string]row
@@ -48,6 +49,7 @@ func evaluateBatch(stored snapshot, submissions []submission, state headState) (
 		position:           state.Pending,
 		time:               time.UnixMilli(state.Pending.UnixMillis),
 		orphanCutoffMillis: state.OrphanCutoffMillis,
+		serverID:           state.OwnerID,
 		writtenRows:        map[string]row{},
 		objectCounts:       map[int64]int64{},
 		partKeys:           map[string][]string{},
@@ -77,6 +79,8 @@ func (e *evaluation) evaluateSubmission(submitted submission, result *Result) er
 	switch {
 	case e.time.After(submitted.Deadline):
 		return errDeadlinePassed
+	case submitted.ServerID != e.serverID:
+		return errServerChanged
 	case slices.ContainsFunc(newVideoIDs, e.isBeforeOrphanCutoff):
 		return ErrExtentExpired
 	case request.PutObject != nil:

@@ -111,7 +111,7 @@ func (x *Index) expireRows(ctx context.Context, today calendar) error {
 // expireObjects deletes the expired objects among rows of one bucket. It uses the bucket's current
 // rules, and spares an object that was replaced after the scan read it.
 func (x *Index) expireObjects(ctx context.Context, today calendar, rows []row) error {
-	current, err := x.getConfiguration(ctx)
+	current, err := x.validateRows(ctx, getPrefixRange(kindBucket))
 	if err != nil {
 		return err
 	}

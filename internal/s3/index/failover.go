@@ -6,21 +6,27 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/platform/clock"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// After a failover, the primary may be a promoted standby that lacks commits. Its sequence shows that only to a
-// process that saw the lost batch, and the one that acknowledged it may have failed together with the primary.
-// So a gateway accepts no poll and no row from a new server until two conditions hold:
+// A server that answers as the primary may lack acknowledged batches: it is a promoted standby or a backup that
+// lacks commits, or a former primary that nobody has fenced. No database can tell, so the markers in the store
+// decide. Reads follow three rules:
 //
-//  1. The markers exist. The database then has at least step 1 of every acknowledged batch.
-//  2. The batch that was pending is applied, because the lost commit may be its step 3.
+//  1. A poll needs a read lease, which starts before a quorum of the store confirms the markers of that server.
+//     A takeover by another server deletes one of them, and waits until such leases have ended (takeover.go).
+//  2. Until a new server has taken over, the former one may still acknowledge batches. Its leases therefore
+//     cover only one poll, and each read waits for a poll that started after it.
+//  3. The former server may have applied and acknowledged the batch that is pending on the new one. Reads of
+//     that batch's rows wait until it is applied (inherited.go).
 
-// pendingBatchTimeout covers an election and the completion of a batch. After it, reads resume without that
-// batch, because the store may refuse uploads for much longer.
-const pendingBatchTimeout = 10 * time.Second
-
-var errPendingBatch = errors.New("the writer has yet to apply the batch that was pending on a new server")
+const (
+	// readLeaseDuration is how long after the start of a read lease a poll may start.
+	readLeaseDuration      = 2 * time.Second
+	readLeaseRenewalPeriod = 500 * time.Millisecond
+)
 
 // rowVersionColumns selects the fields of a rowVersion from s3_head.
 const rowVersionColumns = sqldb.ServerID + ", database_id, sequence"
@@ -32,36 +38,70 @@ type rowVersion struct {
 	sequence   int64
 }
 
+func (v rowVersion) isSameDatabase(other rowVersion) bool {
+	return other.serverID == v.serverID && other.databaseID == v.databaseID
+}
+
 // checkSuccessor returns an error unless actual is from the same server and database as v, and is no older.
 func (v rowVersion) checkSuccessor(actual rowVersion) error {
-	if actual.serverID != v.serverID || actual.databaseID != v.databaseID || actual.sequence < v.sequence {
+	if !v.isSameDatabase(actual) || actual.sequence < v.sequence {
 		return fmt.Errorf("the database has changed since its verification: actual=%+v verified=%+v", actual, v)
 	}
 	return nil
 }
 
-// verifiedServer is the last server that has met condition 1.
-type verifiedServer struct {
-	id              int64
-	pendingSequence int64
-	verifiedAt      time.Time
+// readLease shows that the database of version had begun every batch that was acknowledged before startedAt.
+type readLease struct {
+	version   rowVersion
+	startedAt clock.Instant
 }
 
-// verifyServer returns an error while current may lack a batch that another process has acknowledged.
-func (x *Index) verifyServer(ctx context.Context, current head) error {
-	if current.serverID != x.server.id {
-		if x.server.id != 0 {
-			x.primaryLosses.Fire()
-		}
-		if err := x.verifyMarkers(ctx, current.listMarkerIDs()); err != nil {
-			return err
-		}
-		x.server = verifiedServer{current.serverID, current.Pending.Sequence, time.Now()}
-	}
-	// A command does not wait, because no gateway may be running to apply the batch.
-	isPending := x.options.IsGateway && current.Applied.Sequence < x.server.pendingSequence
-	if isPending && time.Since(x.server.verifiedAt) < pendingBatchTimeout {
-		return errPendingBatch
+// requireReadLease returns nil once a lease covers the poll that began at startedAt, and has read current.
+func (x *Index) requireReadLease(ctx context.Context, current head, startedAt clock.Instant) error {
+	held := x.readLease.Load()
+	// The gateway of a SQLite database has no other server, and keeps serving in an isolated region.
+	isExpired := x.gatewayLock == nil && (clock.Clock{}).GetElapsed(held.startedAt) >= readLeaseDuration
+	if isExpired || current.awaitsTakeover() || !held.version.isSameDatabase(current.getVersion()) {
+		return x.acquireReadLease(ctx, current, startedAt)
 	}
 	return nil
+}
+
+// acquireReadLease starts a lease at startedAt, which precedes the read of start. A busy writer retires markers
+// faster than they can be confirmed. But it confirms them itself, so a batch that begins after start also counts.
+func (x *Index) acquireReadLease(ctx context.Context, start head, startedAt clock.Instant) error {
+	for current := start; current.Applied.Sequence <= start.getLastSequence(); {
+		err := x.checkMarkers(ctx, current.listMarkerIDs(), x.store.ConfirmNotDeleted)
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, errRetiredMarker) {
+			return err
+		}
+		current, err = readHead(ctx, x.database)
+		if err != nil {
+			return err
+		}
+		if err := start.getVersion().checkSuccessor(current.getVersion()); err != nil {
+			return err
+		}
+	}
+	x.readLease.Store(&readLease{start.getVersion(), startedAt})
+	return nil
+}
+
+// renewReadLeaseRepeatedly keeps polls from waiting for the store.
+func (x *Index) renewReadLeaseRepeatedly(ctx context.Context) {
+	renewLease := func(ctx context.Context) error {
+		startedAt := clock.Clock{}.GetInstant()
+		current, err := readHead(ctx, x.database)
+		if err != nil {
+			return err
+		}
+		return x.acquireReadLease(ctx, current, startedAt)
+	}
+	for wait.Sleep(ctx, readLeaseRenewalPeriod) {
+		// If the lease expires, a poll reports the same error.
+		_ = runWithTimeout(ctx, readTimeout, renewLease)
+	}
 }

@@ -94,7 +94,14 @@ func TestFailoverResumesReadsWithoutWriter(t *testing.T) {
 		reader.requireText("earlier", "text")
 		time.Sleep(cacheValidity)
 		reader.requireText("earlier", "text")
-		requireEqual(t, "duration", time.Since(startedAt), pendingBatchTimeout+cacheValidity)
+		requireEqual(t, "duration", time.Since(startedAt), cacheValidity)
+
+		time.Sleep(time.Minute)
+		_, err := reader.Lookup(t.Context(), testBucket, "key")
+		requireError(t, err, errInheritedBatch)
+		_, err = reader.List(t.Context(), testBucket, ListQuery{Limit: 2})
+		requireError(t, err, errInheritedBatch)
+		reader.listAll(ListQuery{Prefix: "e"}, 1)
 	})
 }
 
@@ -134,7 +141,7 @@ func TestFirstPollRefusesAFormerPrimary(t *testing.T) {
 	})
 }
 
-func TestFailedClaimEndsReadsFromAFormerPrimary(t *testing.T) {
+func TestReadLeaseEndsReadsFromAFormerPrimary(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
 		f.putObject("key", "old")
@@ -145,9 +152,8 @@ func TestFailedClaimEndsReadsFromAFormerPrimary(t *testing.T) {
 		f.putObject("key", "new")
 		requireSuccess(t, f.Close())
 		restoreTables(t, database, backup)
-		err := newWriter(reader.Index).runTerm(t.Context(), reader.getHead().lease)
-		requireError(t, err, context.DeadlineExceeded)
-		_, err = reader.Lookup(t.Context(), testBucket, "key")
+		time.Sleep(readLeaseDuration)
+		_, err := reader.Lookup(t.Context(), testBucket, "key")
 		requireError(t, err, ErrStaleDatabase)
 	})
 }

@@ -28,7 +28,7 @@ func (r row) getSizeBytes() int { return len(r.Key) + len(r.Summary) + len(r.Con
 
 // changeSet is the payload of a segment or a checkpoint page. Applying it twice equals applying it once.
 type changeSet struct {
-	// Rows have distinct keys.
+	// Rows have distinct keys, in ascending order.
 	Rows []row
 	// UnusedVideoIDs are the extents of the batch's requests that no row references.
 	UnusedVideoIDs []string
@@ -58,9 +58,15 @@ type headState struct {
 	Applied position
 	// Pending is the batch in s3_pending, or the zero value. Its segment may or may not be stored.
 	Pending position
-	// The next batch deletes MarkerIDs, and the batch after it SpareMarkerIDs.
+	// The next batch deletes MarkerIDs, and each batch after it one of SpareMarkerIDs.
 	MarkerIDs      []string
 	SpareMarkerIDs []string
+	// OwnerID is the sqldb.ServerID of the last takeover, or 0 in a new or rebuilt database.
+	OwnerID int64
+	// ReplacedMarkerIDs are the markers that an unfinished takeover has to delete.
+	ReplacedMarkerIDs []string
+	// InheritedSequence is that of the batch that was pending during the last takeover.
+	InheritedSequence int64
 	// OrphanCutoffMillis is the time before which fsck may delete any extent that has no row.
 	OrphanCutoffMillis int64
 }
@@ -92,6 +98,8 @@ type response struct {
 type submission struct {
 	ID       uint64
 	Deadline time.Time
+	// ServerID is the only server on which the request may be evaluated.
+	ServerID int64
 	Request  Request
 }
 

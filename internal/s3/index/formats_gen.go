@@ -351,9 +351,9 @@ func (z *checkpointRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 10
 	// string "IndexID"
-	o = append(o, 0x87, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa7, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x49, 0x44)
 	o = msgp.AppendInt64(o, z.IndexID)
 	// string "Epoch"
 	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
@@ -384,6 +384,18 @@ func (z *headState) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.SpareMarkerIDs {
 		o = msgp.AppendString(o, z.SpareMarkerIDs[za0002])
 	}
+	// string "OwnerID"
+	o = append(o, 0xa7, 0x4f, 0x77, 0x6e, 0x65, 0x72, 0x49, 0x44)
+	o = msgp.AppendInt64(o, z.OwnerID)
+	// string "ReplacedMarkerIDs"
+	o = append(o, 0xb1, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x72, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacedMarkerIDs)))
+	for za0003 := range z.ReplacedMarkerIDs {
+		o = msgp.AppendString(o, z.ReplacedMarkerIDs[za0003])
+	}
+	// string "InheritedSequence"
+	o = append(o, 0xb1, 0x49, 0x6e, 0x68, 0x65, 0x72, 0x69, 0x74, 0x65, 0x64, 0x53, 0x65, 0x71, 0x75, 0x65, 0x6e, 0x63, 0x65)
+	o = msgp.AppendInt64(o, z.InheritedSequence)
 	// string "OrphanCutoffMillis"
 	o = append(o, 0xb2, 0x4f, 0x72, 0x70, 0x68, 0x61, 0x6e, 0x43, 0x75, 0x74, 0x6f, 0x66, 0x66, 0x4d, 0x69, 0x6c, 0x6c, 0x69, 0x73)
 	o = msgp.AppendInt64(o, z.OrphanCutoffMillis)
@@ -470,6 +482,37 @@ func (z *headState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OwnerID":
+			z.OwnerID, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnerID")
+				return
+			}
+		case "ReplacedMarkerIDs":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedMarkerIDs")
+				return
+			}
+			if cap(z.ReplacedMarkerIDs) >= int(zb0004) {
+				z.ReplacedMarkerIDs = (z.ReplacedMarkerIDs)[:zb0004]
+			} else {
+				z.ReplacedMarkerIDs = make([]string, zb0004)
+			}
+			for za0003 := range z.ReplacedMarkerIDs {
+				z.ReplacedMarkerIDs[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReplacedMarkerIDs", za0003)
+					return
+				}
+			}
+		case "InheritedSequence":
+			z.InheritedSequence, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InheritedSequence")
+				return
+			}
 		case "OrphanCutoffMillis":
 			z.OrphanCutoffMillis, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -498,7 +541,11 @@ func (z *headState) Msgsize() (s int) {
 	for za0002 := range z.SpareMarkerIDs {
 		s += msgp.StringPrefixSize + len(z.SpareMarkerIDs[za0002])
 	}
-	s += 19 + msgp.Int64Size
+	s += 8 + msgp.Int64Size + 18 + msgp.ArrayHeaderSize
+	for za0003 := range z.ReplacedMarkerIDs {
+		s += msgp.StringPrefixSize + len(z.ReplacedMarkerIDs[za0003])
+	}
+	s += 18 + msgp.Int64Size + 19 + msgp.Int64Size
 	return
 }
 
@@ -927,13 +974,16 @@ func (z *row) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "Deadline"
 	o = append(o, 0xa8, 0x44, 0x65, 0x61, 0x64, 0x6c, 0x69, 0x6e, 0x65)
 	o = msgp.AppendTime(o, z.Deadline)
+	// string "ServerID"
+	o = append(o, 0xa8, 0x53, 0x65, 0x72, 0x76, 0x65, 0x72, 0x49, 0x44)
+	o = msgp.AppendInt64(o, z.ServerID)
 	// string "Request"
 	o = append(o, 0xa7, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74)
 	o, err = z.Request.MarshalMsg(o)
@@ -974,6 +1024,12 @@ func (z *submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Deadline")
 				return
 			}
+		case "ServerID":
+			z.ServerID, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ServerID")
+				return
+			}
 		case "Request":
 			bts, err = z.Request.UnmarshalMsg(bts)
 			if err != nil {
@@ -994,6 +1050,6 @@ func (z *submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *submission) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.TimeSize + 8 + z.Request.Msgsize()
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.TimeSize + 9 + msgp.Int64Size + 8 + z.Request.Msgsize()
 	return
 }

@@ -1,16 +1,22 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 
 	"github.com/coralreel/coralreel/client"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-var errUnreadableMarker = errors.New("a marker is unreadable")
+var (
+	errUnreadableMarker = errors.New("a marker is unreadable")
+	errRetiredMarker    = errors.New("a marker was retired during its check")
+)
 
 // head is the only row of s3_head.
 type head struct {
@@ -30,6 +36,9 @@ type head struct {
 func (h head) getVersion() rowVersion {
 	return rowVersion{h.serverID, h.databaseID, h.Applied.Sequence}
 }
+
+// awaitsTakeover reports whether the batches so far were those of another server.
+func (h head) awaitsTakeover() bool { return h.OwnerID != 0 && h.OwnerID != h.serverID }
 
 // generateID returns a positive random number.
 func generateID() int64 { return rand.Int64() | 1 }
@@ -62,20 +71,44 @@ func writeHeadState(ctx context.Context, q sqldb.Querier, state headState) error
 	return err
 }
 
-// verifyMarkers returns ErrStaleDatabase if one of markerIDs is deleted although the database still names it.
+// verifyMarkers is checkMarkers with both checks. A marker that is lost may have lost its tombstone too.
+// It accepts a marker that the database has retired meanwhile.
 func (s *storage) verifyMarkers(ctx context.Context, markerIDs []string) error {
-	for _, markerID := range markerIDs {
-		err := s.store.Stat(ctx, markerID)
-		if errors.Is(err, client.ErrDeleted) {
-			err = s.markStaleIf(ctx, func(current head) bool { return current.hasMarker(markerID) })
-		} else if err != nil {
-			err = fmt.Errorf("%w (if the cluster has lost it, run `coralreel-s3 replace-markers`): %w", errUnreadableMarker, err)
-		}
-		if err != nil {
-			return fmt.Errorf("verify the database's marker in the store: %w", err)
+	for _, checkVideo := range []videoCheck{s.store.ConfirmNotDeleted, s.store.Stat} {
+		if err := s.checkMarkers(ctx, markerIDs, checkVideo); err != nil && !errors.Is(err, errRetiredMarker) {
+			return err
 		}
 	}
 	return nil
+}
+
+// videoCheck is Store.Stat or Store.ConfirmNotDeleted.
+type videoCheck func(ctx context.Context, videoID string) error
+
+// checkMarkers returns nil if all of markerIDs pass checkVideo. For a deleted one, it returns ErrStaleDatabase
+// if the database still names it, and otherwise errRetiredMarker.
+func (s *storage) checkMarkers(ctx context.Context, markerIDs []string, checkVideo videoCheck) error {
+	errs := make([]error, len(markerIDs))
+	var checks sync.WaitGroup
+	for markerIndex, markerID := range markerIDs {
+		checks.Go(func() { errs[markerIndex] = checkVideo(ctx, markerID) })
+	}
+	checks.Wait()
+	var deletedIDs []string
+	var unreadableErr error
+	for markerIndex, err := range errs {
+		if errors.Is(err, client.ErrDeleted) {
+			deletedIDs = append(deletedIDs, markerIDs[markerIndex])
+		} else if err != nil {
+			unreadableErr = fmt.Errorf("%w (if the cluster has lost it, run `coralreel-s3 replace-markers`): %w",
+				errUnreadableMarker, err)
+		}
+	}
+	if len(deletedIDs) == 0 {
+		return unreadableErr
+	}
+	staleErr := s.markStaleIf(ctx, func(current head) bool { return slices.ContainsFunc(deletedIDs, current.hasMarker) })
+	return cmp.Or(staleErr, unreadableErr, errRetiredMarker)
 }
 
 // markStaleIf makes every gateway refuse the database if isStale holds for its current head. The transaction

@@ -89,8 +89,7 @@ type Index struct {
 	// primaryLosses fires when the primary leaves a poll unanswered, or another server answers it.
 	primaryLosses wait.Trigger
 	polls         singleflight.Group
-	// server belongs to the running poll.
-	server verifiedServer
+	readLease     atomic.Pointer[readLease]
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 
@@ -151,6 +150,7 @@ func newIndex(opened storage, options Options) *Index {
 		cache:         newRowCache(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 		waiters:       map[uint64]chan<- response{},
 	}
+	x.readLease.Store(&readLease{})
 	x.validation.Store(&validation{configuration: &configuration{}})
 	x.metrics = newMetrics(func() float64 { return x.validation.Load().getAge().Seconds() })
 	return x
@@ -198,7 +198,7 @@ func (x *Index) startLoops(ctx context.Context) error {
 	if _, err := readVerifiedHead(ctx, x.database, x.key); err != nil {
 		return err
 	}
-	if err := x.pollHead(ctx); err != nil && !errors.Is(err, errPendingBatch) {
+	if err := x.pollHead(ctx); err != nil {
 		return err
 	}
 	if err := x.metrics.registerAll(x.options.Registerer); err != nil {
@@ -212,6 +212,9 @@ func (x *Index) startLoops(ctx context.Context) error {
 	if x.options.IsGateway {
 		x.startMaintenance(ctx)
 	}
+	if x.gatewayLock == nil {
+		x.goroutines.Go(func() { x.renewReadLeaseRepeatedly(ctx) })
+	}
 	return nil
 }
 
@@ -220,12 +223,6 @@ func (x *Index) Close() error {
 	x.cancel()
 	x.goroutines.Wait()
 	return x.releaseResources()
-}
-
-// CheckHealth returns nil if the index can answer reads.
-func (x *Index) CheckHealth(ctx context.Context) error {
-	_, err := x.getConfiguration(ctx)
-	return err
 }
 
 // wrapUnavailable marks an error of the database or the store as ErrUnavailable.

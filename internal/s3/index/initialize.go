@@ -24,12 +24,13 @@ func Initialize(ctx context.Context, options Options) error {
 	if isElected, err := w.claimLease(ctx, lease{}); err != nil || !isElected {
 		return err
 	}
-	// Two empty batches start the journal, and give the head both of its markers.
-	for range 2 {
-		x.queue.pushBack(encodeValue(&submission{Request: Request{Barrier: &Barrier{}}}))
-		if err := w.commitNextBatch(ctx); err != nil {
-			return err
-		}
+	if err := w.takeOverIndex(ctx); err != nil {
+		return err
+	}
+	// An empty batch starts the journal.
+	x.queue.pushBack(encodeValue(&submission{Request: Request{Barrier: &Barrier{}}}))
+	if err := w.commitNextBatch(ctx); err != nil {
+		return err
 	}
 	return w.resignLease(ctx)
 }

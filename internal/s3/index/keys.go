@@ -38,6 +38,8 @@ var (
 
 func (r keyRange) containsKey(key string) bool { return r.start <= key && key < r.end }
 
+func getSingleKeyRange(rowKey string) keyRange { return keyRange{rowKey, rowKey + "\x00"} }
+
 // getPrefixRange returns the range of the keys that start with prefix, whose first byte is a kind.
 func getPrefixRange(prefix string) keyRange {
 	end := []byte(prefix)

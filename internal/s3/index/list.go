@@ -110,19 +110,25 @@ type listScanner[T any] struct {
 // readNearestPage uses the standby for a listing with a delimiter, which can take one statement for each
 // common prefix, and so too many round trips to a primary in another region.
 func (s *listScanner[T]) readNearestPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
+	s.remainingKeys = getPrefixRange(s.encodePrefix(s.query.Prefix))
+	s.remainingKeys.start = max(s.remainingKeys.start, afterRowKey+"\x00")
+	polled, err := x.validateRows(ctx, s.remainingKeys)
+	if err != nil {
+		return Page[T]{}, err
+	}
+	s.minVersion = polled.version
 	if s.query.Delimiter != "" && x.standby != nil {
-		if page, err := new(*s).readStandbyPage(ctx, x, afterRowKey); err == nil {
+		if page, err := new(*s).readStandbyPage(ctx, x); err == nil {
 			return page, nil
 		}
 	}
-	s.minVersion = x.validation.Load().version
-	return s.readPage(ctx, x.readPool, afterRowKey)
+	return s.readPage(ctx, x.readPool)
 }
 
 // readStandbyPage fails unless the standby has every batch that the primary had at the call.
-func (s *listScanner[T]) readStandbyPage(ctx context.Context, x *Index, afterRowKey string) (Page[T], error) {
+func (s *listScanner[T]) readStandbyPage(ctx context.Context, x *Index) (Page[T], error) {
 	_, required, err := x.readPrimaryRow(ctx, allRows.end)
-	if err != nil {
+	if err := cmp.Or(err, s.minVersion.checkSuccessor(required)); err != nil {
 		return Page[T]{}, err
 	}
 	_, actual := x.standby.readRow(ctx, allRows.end)
@@ -130,15 +136,13 @@ func (s *listScanner[T]) readStandbyPage(ctx context.Context, x *Index, afterRow
 		return Page[T]{}, errors.New("the standby lags behind the primary")
 	}
 	s.minVersion = actual
-	return s.readPage(ctx, x.standby.database, afterRowKey)
+	return s.readPage(ctx, x.standby.database)
 }
 
-func (s *listScanner[T]) readPage(ctx context.Context, q sqldb.Querier, afterRowKey string) (Page[T], error) {
+func (s *listScanner[T]) readPage(ctx context.Context, q sqldb.Querier) (Page[T], error) {
 	if s.query.Limit <= 0 {
 		return Page[T]{}, nil
 	}
-	s.remainingKeys = getPrefixRange(s.encodePrefix(s.query.Prefix))
-	s.remainingKeys.start = max(s.remainingKeys.start, afterRowKey+"\x00")
 	rowLimit := scanPageRowCount + 1
 	if s.query.Delimiter != "" {
 		rowLimit = 16

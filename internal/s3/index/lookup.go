@@ -23,6 +23,11 @@ func (x *Index) Lookup(ctx context.Context, bucketName, key string) (*Object, er
 	if err != nil {
 		return nil, err
 	}
+	if len(x.validation.Load().inheritedKeys) > 0 {
+		if _, err := x.awaitInheritedRows(ctx, getSingleKeyRange(encodeObjectKey(bucket.ID, key))); err != nil {
+			return nil, err
+		}
+	}
 	object := x.cache.objects.getObject(objectName{bucket.ID, key})
 	if object != nil {
 		x.metrics.cacheHits.Inc()
@@ -66,9 +71,12 @@ func (x *Index) readObjectRow(ctx context.Context, rowKey string) (row, rowVersi
 
 // readPrimaryRow fails unless the answer comes from the server that the last poll has verified.
 func (x *Index) readPrimaryRow(ctx context.Context, rowKey string) (row, rowVersion, error) {
-	minVersion := x.validation.Load().version
+	polled, err := x.validateRows(ctx, getSingleKeyRange(rowKey))
+	if err != nil {
+		return row{}, rowVersion{}, err
+	}
 	storedRow, version, err := readVersionedRow(ctx, x.readPool, rowKey, readTimeout)
-	return storedRow, version, cmp.Or(err, minVersion.checkSuccessor(version))
+	return storedRow, version, cmp.Or(err, polled.version.checkSuccessor(version))
 }
 
 // readVersionedRow reads a row and the head in one statement, and so from one snapshot.
@@ -162,8 +170,12 @@ func (x *Index) ListParts(ctx context.Context, name UploadName, afterNumber, lim
 	limit = min(max(limit, 0), MaxPartNumber)
 	keys := getPrefixRange(encodePartPrefix(bucket.ID, name.UploadID))
 	keys.start = encodePartKey(bucket.ID, name.UploadID, min(max(afterNumber, 0), MaxPartNumber)+1)
-	rows, err := readRange(ctx, x.readPool, scanSummariesStatement, keys, limit+1)
+	polled, err := x.validateRows(ctx, keys)
 	if err != nil {
+		return nil, false, err
+	}
+	rows, version, err := readVersionedRange(ctx, x.readPool, scanSummariesStatement, keys, limit+1)
+	if err := cmp.Or(err, polled.version.checkSuccessor(version)); err != nil {
 		return nil, false, wrapUnavailable(err)
 	}
 	// The upload is read last, so that a concurrent completion cannot yield an active upload without parts.

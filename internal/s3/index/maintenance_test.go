@@ -62,11 +62,10 @@ func (s *deletionRefusingStore) Delete(ctx context.Context, videoID string) erro
 func testRefusedDeletions(t testing.TB, f *fixture) {
 	requireSuccess(t, f.Close())
 	store := &deletionRefusingStore{Store: f.videos}
-	store.isRefusing.Store(true)
 	f = f.openProcess(buildOptions(f.options.Database, store))
-	markerID := f.getHead().MarkerIDs[0]
 	f.putObject("key", "first")
 	f.putObject("key", "second")
+	store.isRefusing.Store(true)
 	_, err := f.collectVideos(t.Context(), time.Now().Add(DefaultCollectionDelay))
 	requireError(t, err, client.ErrUnavailable)
 
@@ -74,8 +73,7 @@ func testRefusedDeletions(t testing.TB, f *fixture) {
 	f.collectAllGarbage(2)
 	videoCount, err := f.collectVideos(t.Context(), time.Now().Add(2*DefaultCollectionDelay))
 	requireSuccess(t, err)
-	requireEqual(t, "videoCount", videoCount, 3)
-	requireError(t, store.Stat(t.Context(), markerID), client.ErrDeleted)
+	requireEqual(t, "videoCount", videoCount, 1)
 	f.requireText("key", "second")
 }
 

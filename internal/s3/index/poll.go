@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/platform/clock"
-	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -30,6 +29,10 @@ type validation struct {
 	version rowVersion
 	// startedAt is the start of the poll. The cache and the configuration reflect every batch before it.
 	startedAt clock.Instant
+	// maxAge is how long reads need no other poll.
+	maxAge time.Duration
+	// inheritedKeys are the rows that version may show in a stale state.
+	inheritedKeys []string
 }
 
 func (v *validation) getAge() time.Duration { return clock.Clock{}.GetElapsed(v.startedAt) }
@@ -49,9 +52,7 @@ func (x *Index) newFailureReporter(ctx context.Context, task string) func(error)
 func (x *Index) runPollLoop(ctx context.Context) {
 	reportFailure := x.newFailureReporter(ctx, "poll")
 	for x.pollTrigger.Wait(ctx, x.getPollPeriod()) {
-		if err := x.joinPoll(ctx); !errors.Is(err, errPendingBatch) {
-			reportFailure(err)
-		}
+		reportFailure(x.joinPoll(ctx))
 	}
 }
 
@@ -90,25 +91,29 @@ func (x *Index) joinPoll(ctx context.Context) error {
 	}
 }
 
-// getConfiguration returns once the memory of this process reflects every write that was acknowledged
-// before the call. Each read starts with it.
-func (x *Index) getConfiguration(ctx context.Context) (*configuration, error) {
+// CheckHealth returns nil once the memory of this process reflects every write that was acknowledged before the
+// call, other than those of an inherited batch. Each read starts with it.
+func (x *Index) CheckHealth(ctx context.Context) error {
 	// The first poll may have started before this call, but the second cannot have.
 	const sufficientPollCount = 2
-	for pollCount := 0; ; pollCount++ {
-		current := x.validation.Load()
-		isValid := x.options.IsGateway && current.getAge() < cacheValidity
-		if isValid || pollCount == sufficientPollCount {
-			return current.configuration, nil
+	for range sufficientPollCount {
+		if current := x.validation.Load(); current.getAge() < current.maxAge {
+			return nil
 		}
-		err := x.joinPoll(ctx)
-		for errors.Is(err, errPendingBatch) && wait.Sleep(ctx, busyPollPeriod) {
-			err = x.joinPoll(ctx)
-		}
-		if err != nil {
-			return nil, wrapUnavailable(err)
+		if err := x.joinPoll(ctx); err != nil {
+			return wrapUnavailable(err)
 		}
 	}
+	return nil
+}
+
+// validateRows returns a poll whose configuration and version reflect, for the rows of keys, every write that
+// was acknowledged before the call.
+func (x *Index) validateRows(ctx context.Context, keys keyRange) (*validation, error) {
+	if err := x.CheckHealth(ctx); err != nil {
+		return nil, err
+	}
+	return x.awaitInheritedRows(ctx, keys)
 }
 
 // pollHead reads the new outcomes, invalidates the cache and answers the waiting requests.
@@ -128,14 +133,25 @@ func (x *Index) pollHead(ctx context.Context) error {
 	x.election.observeLease(current.lease, roundTrip, time.Now())
 	x.mutex.Unlock()
 
-	if err := x.verifyServer(ctx, current); err != nil {
+	if err := x.requireReadLease(ctx, current, startedAt); err != nil {
+		return err
+	}
+	result := &validation{version: current.getVersion(), startedAt: startedAt}
+	if x.options.IsGateway && !current.awaitsTakeover() {
+		result.maxAge = cacheValidity
+	}
+	result.inheritedKeys, err = x.readInheritedKeys(ctx, previous, current)
+	if errors.Is(err, errNoLongerPending) {
+		return x.pollHead(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	outcomes, err := x.readOutcomes(ctx, previous, current)
 	if err != nil {
 		return err
 	}
-	newConfiguration, err := x.refreshConfiguration(ctx, current, outcomes)
+	result.configuration, err = x.refreshConfiguration(ctx, current, outcomes)
 	if err != nil {
 		return err
 	}
@@ -144,9 +160,16 @@ func (x *Index) pollHead(ctx context.Context) error {
 	defer x.mutex.Unlock()
 	x.cache.advanceToHead(current, outcomes, time.Now())
 	x.head = current
-	x.validation.Store(&validation{newConfiguration, current.getVersion(), startedAt})
+	x.validation.Store(result)
 	x.metrics.isOutdated.Set(0)
 	x.metrics.sequence.Set(float64(current.Applied.Sequence))
+	x.answerWaiters(outcomes, current.serverID != previous.serverID)
+	return nil
+}
+
+// answerWaiters needs x.mutex. A new server evaluates no request that was meant for the former one, so such a
+// request fails at once: if it takes effect, it precedes every later request.
+func (x *Index) answerWaiters(outcomes []outcome, isNewServer bool) {
 	for _, next := range outcomes {
 		for _, answer := range next.Responses {
 			if waiter := x.waiters[answer.SubmissionID]; waiter != nil {
@@ -155,7 +178,12 @@ func (x *Index) pollHead(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	if isNewServer {
+		for _, waiter := range x.waiters {
+			waiter <- response{Refusal: errServerChanged}
+		}
+		clear(x.waiters)
+	}
 }
 
 func (x *Index) getHead() head {

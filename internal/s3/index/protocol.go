@@ -10,8 +10,8 @@ import (
 // The commit protocol, without its I/O. The writer takes each batch through three steps:
 //
 //  1. A transaction evaluates the requests, and stores the result as the pending batch (beginBatch).
-//  2. The writer uploads the batch as a segment. In parallel it uploads a new marker, and deletes the
-//     markers that the batch retired.
+//  2. The writer uploads the batch as a segment. In parallel it uploads a new marker, deletes the
+//     markers that the batch retired, and then confirms the remaining ones.
 //  3. A transaction applies the batch to the tables, and publishes its outcome (finishBatch).
 //
 // Step 1 fixes the content of the batch, so a fenced writer's late upload, a repeated upload and the
@@ -19,6 +19,10 @@ import (
 // only durable rows: no read returns a name that a rebuild would lose, and no video is released by a
 // change that a rebuild would undo. Every state of the database before step 1 names a marker that
 // step 2 deletes, so a database that lacks an acknowledged batch is recognized.
+
+// markerCount is the number of markers between two batches. One fewer remains while a batch is pending, and a
+// takeover needs two.
+const markerCount = 3
 
 // startEpoch returns the state of a newly elected writer. The time keeps the epoch above that of a
 // writer whose election the database has lost.
@@ -36,8 +40,7 @@ func (s headState) beginBatch(batchID journal.BatchID, submissions []submission,
 		BatchID:    batchID,
 		ParentID:   s.Applied.BatchID,
 	}
-	s.MarkerIDs = s.SpareMarkerIDs
-	s.SpareMarkerIDs = nil
+	s.MarkerIDs, s.SpareMarkerIDs = splitFirstMarker(s.SpareMarkerIDs)
 	for _, submitted := range submissions {
 		if barrier := submitted.Request.Barrier; barrier != nil {
 			s.OrphanCutoffMillis = max(s.OrphanCutoffMillis, barrier.OrphanCutoffMillis)
@@ -50,8 +53,41 @@ func (s headState) beginBatch(batchID journal.BatchID, submissions []submission,
 func (s headState) finishBatch(newMarkerID string) headState {
 	s.Applied = s.Pending
 	s.Pending = position{}
-	s.SpareMarkerIDs = []string{newMarkerID}
+	s.SpareMarkerIDs = slices.Concat(s.SpareMarkerIDs, []string{newMarkerID})
 	return s
+}
+
+// countTakeoverMarkers returns the number of markers that beginTakeover needs.
+func (s headState) countTakeoverMarkers() int {
+	count := markerCount - min(len(s.MarkerIDs), 1)
+	if s.hasPendingBatch() {
+		count--
+	}
+	return count
+}
+
+// beginTakeover returns the state in which newMarkerIDs have replaced the spare markers.
+func (s headState) beginTakeover(newMarkerIDs []string) headState {
+	if len(s.MarkerIDs) == 0 {
+		s.MarkerIDs, newMarkerIDs = splitFirstMarker(newMarkerIDs)
+	}
+	s.ReplacedMarkerIDs = s.SpareMarkerIDs
+	s.SpareMarkerIDs = newMarkerIDs
+	return s
+}
+
+// finishTakeover returns the state in which serverID may begin batches. Their epoch exceeds that of any
+// writer that the former server elected before it was fenced.
+func (s headState) finishTakeover(serverID int64, now time.Time) headState {
+	s.OwnerID = serverID
+	s.ReplacedMarkerIDs = nil
+	s.InheritedSequence = s.Pending.Sequence
+	return s.startEpoch(now)
+}
+
+func splitFirstMarker(markerIDs []string) (first, others []string) {
+	count := min(len(markerIDs), 1)
+	return markerIDs[:count], markerIDs[count:]
 }
 
 func (s headState) hasPendingBatch() bool { return s.Pending != position{} }

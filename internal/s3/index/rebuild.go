@@ -132,8 +132,12 @@ func buildRebuiltState(videos []journal.Video, replay journal.Replay) headState 
 	for _, video := range videos {
 		state.Epoch = max(state.Epoch, video.Epoch+1)
 		// An older marker is in no current copy of the database, and its deletion may still take effect.
-		if video.Kind == journal.KindMarker && video.Sequence >= last.Sequence-1 {
+		switch oldestSequence := last.Sequence - (markerCount - 1); {
+		case video.Kind != journal.KindMarker:
+		case video.Sequence == oldestSequence:
 			state.MarkerIDs = append(state.MarkerIDs, video.ID)
+		case video.Sequence > oldestSequence:
+			state.SpareMarkerIDs = append(state.SpareMarkerIDs, video.ID)
 		}
 	}
 	return state

@@ -14,8 +14,8 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// minJournalVideoCount counts a checkpoint's record and page, the segment at its start and two markers.
-const minJournalVideoCount = 5
+// minJournalVideoCount counts a checkpoint's record and page, the segment at its start and the markers.
+const minJournalVideoCount = 3 + markerCount
 
 // requireEqualRebuild checks that a rebuild reproduces the rows, the usage and the reference counts.
 func (f *fixture) requireEqualRebuild() RebuildReport {

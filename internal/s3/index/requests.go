@@ -213,6 +213,7 @@ const (
 	ErrAccessKeyExists    Refusal = "access key already exists"
 	ErrInvalidRequest     Refusal = "invalid index request"
 
-	// Submit reports errDeadlinePassed as ErrUnavailable.
+	// Submit reports these two as ErrUnavailable.
 	errDeadlinePassed Refusal = "request reached the writer after its deadline"
+	errServerChanged  Refusal = "the primary database has changed since the request"
 )

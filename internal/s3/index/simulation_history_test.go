@@ -29,9 +29,7 @@ type history struct {
 	lastSequence          int64
 	acknowledgedSequences map[string]int64
 	// isBehind holds from the loss of commits until the database has them again. Reads may be stale
-	// until then, and for cacheValidity after recoveredAt. With changesServer, they may be stale only
-	// from pendingBatchTimeout after lostAt.
-	lostAt      time.Time
+	// until then, and for cacheValidity after recoveredAt. With changesServer, no read may be stale.
 	isBehind    bool
 	recoveredAt time.Time
 	lossCount   int
@@ -45,7 +43,7 @@ func (s *simulation) reportViolation(format string, arguments ...any) {
 	}
 }
 
-func (s *simulation) recordHead(current head) {
+func (s *simulation) recordHead(server *databaseServer, current head) {
 	s.mutex.Lock()
 	defer s.checkExtents()
 	defer s.mutex.Unlock()
@@ -60,7 +58,7 @@ func (s *simulation) recordHead(current head) {
 		}
 		return
 	}
-	rows, err := readRange(context.Background(), s.primary, scanRowsStatement, getPrefixRange(kindObject), simulatedKeyCount)
+	rows, err := readRange(context.Background(), server, scanRowsStatement, getPrefixRange(kindObject), simulatedKeyCount)
 	requireSuccess(s.t, err)
 	state := appliedState{current.Applied.BatchID, map[string]Object{}}
 	for _, objectRow := range rows {
@@ -101,9 +99,6 @@ func (s *simulation) checkExtents() {
 func (s *simulation) recordLoss() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isBehind && time.Since(s.recoveredAt) >= cacheValidity {
-		s.lostAt = time.Now()
-	}
 	s.isBehind = true
 	s.lossCount++
 }
@@ -125,8 +120,7 @@ func (s *simulation) beginRead(key string) func(version int64) {
 	return func(version int64) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		isProtected := s.changesServer && time.Since(s.lostAt) < pendingBatchTimeout
-		if (wasBehind || lossCount != s.lossCount) && !isProtected {
+		if (wasBehind || lossCount != s.lossCount) && !s.changesServer {
 			return
 		}
 		s.readCount.Add(1)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/s3/index/indextest"
-	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
@@ -36,6 +35,10 @@ type simulatedLink struct {
 	*simulation
 	linkSeed                     uint64
 	pause, databaseCut, storeCut faultPeriod
+	// During formerPrimaryUse, the process reaches the former primary instead of the current one.
+	formerPrimaryUse faultPeriod
+	// During isolation, the store accepts no write, confirms no video, and learns of no deletion.
+	isolation faultPeriod
 }
 
 // deriveRandom depends on the time rather than on the order of simultaneous calls.
@@ -78,10 +81,25 @@ type databaseServer struct {
 	failoverCount atomic.Int64
 }
 
+// renamedQuerier answers as the server serverID.
+type renamedQuerier struct {
+	sqldb.Querier
+	serverID int64
+}
+
+func (q renamedQuerier) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
+	return q.Querier.Query(ctx, strings.ReplaceAll(statement, sqldb.ServerID, fmt.Sprint(q.serverID)), arguments, visit)
+}
+
 // Query answers as another server after each failover.
 func (d *databaseServer) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
-	statement = strings.ReplaceAll(statement, sqldb.ServerID, fmt.Sprint(1+d.failoverCount.Load()))
-	return d.Database.Query(ctx, statement, arguments, visit)
+	return renamedQuerier{d.Database, 1 + d.failoverCount.Load()}.Query(ctx, statement, arguments, visit)
+}
+
+func (d *databaseServer) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
+	return d.Database.RunTransaction(ctx, func(q sqldb.Querier) error {
+		return body(renamedQuerier{q, 1 + d.failoverCount.Load()})
+	})
 }
 
 // simulatedDatabase is a process's connection to a databaseServer.
@@ -90,30 +108,41 @@ type simulatedDatabase struct {
 	server *databaseServer
 }
 
-func (d simulatedDatabase) callServer(ctx context.Context, label string, action func() error) error {
+func (d simulatedDatabase) callServer(ctx context.Context, label string, action func(*databaseServer) error) error {
 	return d.link.callRemotely(ctx, label, &d.link.databaseCut, func() error {
 		d.server.mutex.Lock()
 		defer d.server.mutex.Unlock()
-		return action()
+		if d.server == d.link.primary && d.link.formerPrimaryUse.getRemainder() > 0 {
+			return action(d.link.formerPrimary)
+		}
+		return action(d.server)
 	})
 }
 
 func (d simulatedDatabase) Execute(ctx context.Context, statement string, arguments ...any) (rowCount int64, err error) {
-	err = d.callServer(ctx, statement, func() (err error) {
-		rowCount, err = d.server.Execute(context.Background(), statement, arguments...)
+	err = d.callServer(ctx, statement, func(server *databaseServer) (err error) {
+		rowCount, err = server.Execute(context.Background(), statement, arguments...)
 		return err
 	})
 	return rowCount, err
 }
 
 func (d simulatedDatabase) Query(ctx context.Context, statement string, arguments []any, visit func(sqldb.ScanFunc) error) error {
-	return d.callServer(ctx, statement, func() error { return d.server.Query(context.Background(), statement, arguments, visit) })
+	return d.callServer(ctx, statement, func(server *databaseServer) error {
+		return server.Query(context.Background(), statement, arguments, visit)
+	})
 }
 
+// RunTransaction succeeds on a former primary only in an isolated region, as if its replication were
+// asynchronous. Otherwise the commit takes effect, but no standby confirms it.
 func (d simulatedDatabase) RunTransaction(ctx context.Context, body func(sqldb.Querier) error) error {
-	return d.callServer(ctx, "transaction", func() error {
-		defer d.link.observeCommit()
-		return d.server.RunTransaction(context.Background(), body)
+	return d.callServer(ctx, "transaction", func(server *databaseServer) error {
+		err := server.RunTransaction(context.Background(), body)
+		d.link.observeCommit(server)
+		if server == d.link.formerPrimary && d.link.isolation.getRemainder() <= 0 {
+			return errors.Join(err, errInjected)
+		}
+		return err
 	})
 }
 
@@ -129,6 +158,9 @@ type simulatedStore struct {
 
 // UploadJournalVideo may fail and still store the video: at once, or up to 20 s later.
 func (s simulatedStore) UploadJournalVideo(ctx context.Context, video []byte) (videoID string, err error) {
+	if s.isIsolated() {
+		return "", errInjected
+	}
 	header, err := s.link.key.DecodeHeader(video)
 	requireSuccess(s.link.t, err)
 	label := fmt.Sprint(header.Kind)
@@ -150,15 +182,33 @@ func (s simulatedStore) UploadJournalVideo(ctx context.Context, video []byte) (v
 	return videoID, err
 }
 
+func (s simulatedStore) isIsolated() bool { return s.link.isolation.getRemainder() > 0 }
+
+// Stat lags behind a deletion for as long as a node may.
 func (s simulatedStore) Stat(ctx context.Context, videoID string) error {
-	return s.link.callRemotely(ctx, "stat", &s.link.storeCut, func() error { return s.Store.Stat(ctx, videoID) })
+	return s.link.callRemotely(ctx, "stat", &s.link.storeCut, func() error {
+		deletedAt, isDeleted := s.link.deletionTimes.Load(videoID)
+		if isDeleted && (s.isIsolated() || time.Since(deletedAt.(time.Time)) < 5*time.Second) {
+			return nil
+		}
+		return s.Store.Stat(ctx, videoID)
+	})
 }
 
-// Delete shares the fate of a marker's simultaneous upload. The detection of a restored database assumes that
-// the store accepts a deletion whenever it accepts an upload.
+func (s simulatedStore) ConfirmNotDeleted(ctx context.Context, videoID string) error {
+	if s.isIsolated() {
+		return errInjected
+	}
+	return s.link.callRemotely(ctx, "confirm", &s.link.storeCut, func() error { return s.Store.Stat(ctx, videoID) })
+}
+
 func (s simulatedStore) Delete(ctx context.Context, videoID string) error {
-	return s.link.callRemotely(context.WithoutCancel(ctx), fmt.Sprint(journal.KindMarker), &s.link.storeCut, func() error {
+	if s.isIsolated() {
+		return errInjected
+	}
+	return s.link.callRemotely(ctx, "delete", &s.link.storeCut, func() error {
 		defer s.link.checkExtents()
+		s.link.deletionTimes.LoadOrStore(videoID, time.Now())
 		return s.Store.Delete(ctx, videoID)
 	})
 }

@@ -34,10 +34,13 @@ type simulation struct {
 	storage
 	videos           *indextest.Store
 	primary, standby *databaseServer
-	gateways         [simulatedGatewayCount]atomic.Pointer[simulatedGateway]
+	// formerPrimary is the primary before the last failover. primary.mutex guards it.
+	formerPrimary *databaseServer
+	gateways      [simulatedGatewayCount]atomic.Pointer[simulatedGateway]
 
 	hasFaults              atomic.Bool
 	unacknowledgedVideoIDs sync.Map
+	deletionTimes          sync.Map
 	tasks                  sync.WaitGroup
 	// backups has the primary after each of its latest commits. primary.mutex guards it.
 	backups []tableDump
@@ -58,10 +61,16 @@ func TestSimulatedFailovers(t *testing.T) {
 	runSeeds(t, databaseFaults{losesCommits: true, changesServer: true})
 }
 
+func TestSimulatedUnfencedFailovers(t *testing.T) {
+	runSeeds(t, databaseFaults{losesCommits: true, changesServer: true, keepsFormerPrimary: true})
+}
+
 type databaseFaults struct {
 	losesCommits bool
 	// changesServer makes each loss the promotion of a standby, instead of a change within the running server.
 	changesServer bool
+	// keepsFormerPrimary lets one gateway continue with the former primary after each promotion.
+	keepsFormerPrimary bool
 }
 
 func runSeeds(t *testing.T, faults databaseFaults) {
@@ -94,10 +103,12 @@ func newSimulation(t *testing.T, seed uint64, faults databaseFaults) *simulation
 	}
 	s.standby = openServer(buildOptions(createSQLitePath(t), s.videos))
 	requireSuccess(t, replaceSchema(t.Context(), s.standby, s.key))
+	s.formerPrimary = openServer(buildOptions(createSQLitePath(t), s.videos))
+	requireSuccess(t, replaceSchema(t.Context(), s.formerPrimary, s.key))
 	s.primary = openServer(s.options)
 	s.states = map[int64]appliedState{}
 	s.acknowledgedSequences = map[string]int64{}
-	s.observeCommit()
+	s.observeCommit(s.primary)
 	return s
 }
 
@@ -268,15 +279,32 @@ func (s *simulation) loseDatabase(_ context.Context, random *rand.Rand) {
 	if random.IntN(4) == 0 {
 		backup = tableDump{"s3_head": nil}
 	}
+	if s.keepsFormerPrimary {
+		// Few lost commits let the new primary continue without a rebuild.
+		backup = s.backups[max(0, len(s.backups)-1-random.IntN(3))]
+		s.keepFormerPrimary(random)
+	}
 	restoreTables(s.t, s.primary, backup)
 	s.backups = nil
 	s.recordLoss()
 	if s.changesServer {
 		s.primary.failoverCount.Add(1)
 	}
-	if random.IntN(2) == 0 {
+	if !s.keepsFormerPrimary && random.IntN(2) == 0 {
 		for gatewayIndex := range s.gateways {
 			s.gateways[gatewayIndex].Load().kill()
+		}
+	}
+}
+
+func (s *simulation) keepFormerPrimary(random *rand.Rand) {
+	restoreTables(s.t, s.formerPrimary, dumpTables(s.t, s.primary))
+	s.formerPrimary.failoverCount.Store(s.primary.failoverCount.Load())
+	if gateway := s.drawGateway(random); gateway != nil {
+		duration := drawDuration(random, 20*time.Second)
+		gateway.link.formerPrimaryUse.start(duration)
+		if random.IntN(2) == 0 {
+			gateway.link.isolation.start(duration)
 		}
 	}
 }
@@ -292,14 +320,17 @@ func (s *simulation) rebuildIfRefused(ctx context.Context, random *rand.Rand) {
 }
 
 // observeCommit runs with primary.mutex held.
-func (s *simulation) observeCommit() {
-	current, err := readHead(context.Background(), s.primary)
+func (s *simulation) observeCommit(server *databaseServer) {
+	current, err := readHead(context.Background(), server)
 	if errors.Is(err, ErrNotInitialized) {
 		s.backups = nil
 		return
 	}
 	requireSuccess(s.t, err)
-	s.recordHead(current)
+	s.recordHead(server, current)
+	if server != s.primary {
+		return
+	}
 	const maxBackupCount = 6
 	s.backups = append(s.backups, dumpTables(s.t, s.primary))
 	s.backups = slices.Delete(s.backups, 0, max(0, len(s.backups)-maxBackupCount))

@@ -23,7 +23,10 @@ type Store interface {
 	UploadJournalVideo(ctx context.Context, video []byte) (string, error)
 	// ReadPrefix returns the first maxBytes of a video, or all of it if maxBytes is negative.
 	ReadPrefix(ctx context.Context, videoID string, maxBytes int64) ([]byte, error)
+	// Stat returns nil for a readable video. It may also do so for a deleted one.
 	Stat(ctx context.Context, videoID string) error
+	// ConfirmNotDeleted fails for every video whose Delete returned before the call.
+	ConfirmNotDeleted(ctx context.Context, videoID string) error
 	Delete(ctx context.Context, videoID string) error
 	List(ctx context.Context) iter.Seq2[client.Video, error]
 }

@@ -39,14 +39,10 @@ func (x *Index) Submit(ctx context.Context, request Request) (Result, error) {
 	if delay := x.getAcknowledgementDelay(request); delay > 0 && !wait.Sleep(ctx, delay) {
 		return Result{}, wrapUnavailable(ctx.Err())
 	}
-	switch answer.Refusal {
-	case "":
-		return answer.Result, nil
-	case errDeadlinePassed:
-		return Result{}, wrapUnavailable(errors.New(string(errDeadlinePassed)))
-	default:
+	if answer.Refusal != "" {
 		return Result{}, answer.Refusal
 	}
+	return answer.Result, nil
 }
 
 func (x *Index) awaitResponse(ctx context.Context, request Request) (response, error) {
@@ -54,6 +50,7 @@ func (x *Index) awaitResponse(ctx context.Context, request Request) (response, e
 	responses := make(chan response, 1)
 	x.mutex.Lock()
 	x.waiters[submitted.ID] = responses
+	submitted.ServerID = x.head.serverID
 	x.mutex.Unlock()
 	defer func() {
 		x.mutex.Lock()
@@ -64,6 +61,9 @@ func (x *Index) awaitResponse(ctx context.Context, request Request) (response, e
 	x.writerTrigger.Fire()
 	select {
 	case answer := <-responses:
+		if answer.Refusal == errDeadlinePassed || answer.Refusal == errServerChanged {
+			return response{}, errors.New(string(answer.Refusal))
+		}
 		return answer, nil
 	case <-x.closed:
 		return response{}, errors.New("the index is closed")

@@ -27,6 +27,8 @@ var errFenced = errors.New("another process is the writer, or the database has l
 type writer struct {
 	*Index
 	processID int64
+	// serverID is that of the server on which the term began.
+	serverID int64
 	// state equals that of the head during a term. A term ends at any error that leaves this in doubt.
 	state headState
 	// appliedSequence is state.Applied.Sequence, for the goroutine that renews the lease.
@@ -80,12 +82,8 @@ func (w *writer) forwardRequests(ctx context.Context) error {
 func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 	isElected, err := w.claimLease(ctx, previousLease)
 	w.pollTrigger.Fire()
-	if err != nil {
-		// A former primary answers polls, but confirms no claim, so no term would ever check its markers.
-		return errors.Join(err, runWithTimeout(ctx, readTimeout, w.verifyPolledMarkers))
-	}
-	if !isElected {
-		return nil
+	if err != nil || !isElected {
+		return err
 	}
 	w.metrics.isWriter.Set(1)
 	defer w.metrics.isWriter.Set(0)
@@ -102,10 +100,6 @@ func (w *writer) runTerm(ctx context.Context, previousLease lease) error {
 		return cause
 	}
 	return err
-}
-
-func (w *writer) verifyPolledMarkers(ctx context.Context) error {
-	return w.verifyMarkers(ctx, w.getHead().listMarkerIDs())
 }
 
 // awaitPrimaryLoss ends a term whose statements wait for a silent primary. They have batchTimeout, and until it
@@ -125,12 +119,13 @@ func (w *writer) claimLease(ctx context.Context, previousLease lease) (isElected
 	defer cancel()
 	err = w.database.RunTransaction(ctx, func(q sqldb.Querier) error {
 		const statement = `UPDATE s3_head SET writer_id = ?, renewal_count = renewal_count + 1
-			WHERE writer_id = ? AND renewal_count = ? AND NOT is_stale RETURNING state`
-		state, err := updateLease(ctx, q, statement, w.processID, previousLease.writerID, previousLease.renewalCount)
+			WHERE writer_id = ? AND renewal_count = ? AND NOT is_stale RETURNING state, ` + sqldb.ServerID
+		claimed, err := updateLease(ctx, q, statement, w.processID, previousLease.writerID, previousLease.renewalCount)
 		if err != nil {
 			return err
 		}
-		w.setState(state.startEpoch(time.Now()))
+		w.serverID = claimed.serverID
+		w.setState(claimed.startEpoch(time.Now()))
 		return writeHeadState(ctx, q, w.state)
 	})
 	if errors.Is(err, errFenced) {
@@ -150,21 +145,26 @@ func (w *writer) resignLease(ctx context.Context) error {
 // renewLease also locks the head until the end of the transaction, if q is one.
 func (w *writer) renewLease(ctx context.Context, q sqldb.Querier) (headState, error) {
 	const statement = `UPDATE s3_head SET renewal_count = renewal_count + 1
-		WHERE writer_id = ? AND NOT is_stale RETURNING state`
-	return updateLease(ctx, q, statement, w.processID)
+		WHERE writer_id = ? AND NOT is_stale RETURNING state, ` + sqldb.ServerID
+	renewed, err := updateLease(ctx, q, statement, w.processID)
+	if err == nil && renewed.serverID != w.serverID {
+		err = errFenced
+	}
+	return renewed.headState, err
 }
 
-func updateLease(ctx context.Context, q sqldb.Querier, statement string, arguments ...any) (state headState, err error) {
+// updateLease returns a head that has only its state and its server.
+func updateLease(ctx context.Context, q sqldb.Querier, statement string, arguments ...any) (updated head, err error) {
 	var encoded []byte
-	isUpdated, err := sqldb.QueryRow(ctx, q, statement, arguments, &encoded)
+	isUpdated, err := sqldb.QueryRow(ctx, q, statement, arguments, &encoded, &updated.serverID)
 	if err != nil {
-		return headState{}, err
+		return head{}, err
 	}
 	if !isUpdated {
-		return headState{}, errFenced
+		return head{}, errFenced
 	}
-	err = decodeValue(encoded, &state)
-	return state, err
+	err = decodeValue(encoded, &updated.headState)
+	return updated, err
 }
 
 // renewLeaseRepeatedly also ends the term if the database loses a commit. The gateways then submit no

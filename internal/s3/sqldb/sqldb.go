@@ -10,7 +10,12 @@ import (
 )
 
 // ServerID is an SQL expression. Its integer value changes when a PostgreSQL server restarts, or another one answers.
+// It also changes when a restore creates or truncates the table s3_head.
 const ServerID = "server_id()"
+
+// postgresServerID is a subquery, so that a scan evaluates it once instead of for each row.
+const postgresServerID = `(SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT
+	+ pg_relation_filenode('s3_head')::BIGINT)`
 
 // ScanFunc copies the columns of the current row to destinations.
 type ScanFunc func(destinations ...any) error
@@ -79,7 +84,7 @@ func (q querier) translateStatement(statement string) string {
 	if q.engine == SQLite {
 		return strings.ReplaceAll(statement, ServerID, "1")
 	}
-	statement = strings.ReplaceAll(statement, ServerID, "(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::BIGINT")
+	statement = strings.ReplaceAll(statement, ServerID, postgresServerID)
 	var bound strings.Builder
 	for position, text := range strings.Split(statement, "?") {
 		if position > 0 {

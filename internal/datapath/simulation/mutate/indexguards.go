@@ -38,7 +38,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index counts a cache's validity from the start of its poll", indexDirectory + "poll.go",
-			"getVersion(), startedAt}", "getVersion(), clock.Clock{}.GetInstant()}",
+			"startedAt: startedAt}", "startedAt: clock.Clock{}.GetInstant()}",
 			"TestSimulatedGatewayFaults",
 		},
 		{
@@ -63,12 +63,12 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index verifies its markers on a new server", indexDirectory + "failover.go",
-			"x.verifyMarkers(ctx, current.listMarkerIDs())", "ctx.Err()",
+			"x.acquireReadLease(ctx, current, startedAt)\n\t}\n\treturn nil", "nil\n\t}\n\treturn nil",
 			"TestFailoverDetectsUnseenLostBatch",
 		},
 		{
-			"the S3 index waits for the pending batch on a new server", indexDirectory + "failover.go",
-			"return errPendingBatch", "return nil",
+			"the S3 index waits for the pending batch on a new server", indexDirectory + "inherited.go",
+			"return rowKeys, err", "return nil, err",
 			"TestFailoverAwaitsPendingBatch",
 		},
 		{
@@ -94,13 +94,28 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index verifies its markers before a batch", indexDirectory + "commit.go",
-			"w.verifyMarkers(ctx, w.state.MarkerIDs); err", "ctx.Err(); err",
-			"TestSQLiteConformance/OriginalFencesRebuild",
+			"w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat); err", "ctx.Err(); err",
+			"TestCopyOfSQLiteFileIsFenced",
 		},
 		{
 			"the S3 index verifies its markers after a segment's upload", indexDirectory + "commit.go",
-			"return w.verifyMarkers(ctx, w.state.MarkerIDs)", "return nil",
-			"TestSQLiteConformance/RebuildFencesPausedWriter",
+			"return w.checkMarkers(ctx, w.state.MarkerIDs, w.store.Stat)", "return nil",
+			"TestRebuildFencesSlowUpload",
+		},
+		{
+			"the S3 index confirms its markers after it has deleted one", indexDirectory + "commit.go",
+			"return w.confirmMarkers(ctx)", "return nil",
+			"TestTakeoverFencesBatchOfFormerPrimary",
+		},
+		{
+			"the S3 index waits for the read leases of the former primary", indexDirectory + "takeover.go",
+			"wait.Sleep(ctx, takeoverDelay)", "wait.Sleep(ctx, 0)",
+			"TestTakeoverOutlastsReadLeases",
+		},
+		{
+			"the S3 index ends a read lease", indexDirectory + "failover.go",
+			">= readLeaseDuration", "< 0",
+			"TestSimulatedUnfencedFailovers",
 		},
 		{
 			"the S3 index fences a writer whose commit was lost", indexDirectory + "commit.go",

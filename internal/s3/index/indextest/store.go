@@ -78,6 +78,11 @@ func (s *Store) Stat(ctx context.Context, videoID string) error {
 	return err
 }
 
+// ConfirmNotDeleted implements index.Store.
+func (s *Store) ConfirmNotDeleted(ctx context.Context, videoID string) error {
+	return s.Stat(ctx, videoID)
+}
+
 // Delete implements index.Store.
 func (s *Store) Delete(_ context.Context, videoID string) error {
 	s.mutex.Lock()
