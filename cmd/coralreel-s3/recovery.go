@@ -55,7 +55,7 @@ func newReplaceMarkersCommand(flags *globalFlags) *cobra.Command {
 		Short: "Unblock the index after the cluster has lost one of its markers",
 		Long: `Unblock the index after the cluster has lost one of its markers.
 
-It lists the cluster to verify that the database is not outdated, and changes nothing if both markers are readable.`,
+It lists the cluster to verify that the database is not outdated, and changes nothing if all markers are readable.`,
 		Example: "  CORALREEL_TOKEN=ADMIN_TOKEN coralreel-s3 replace-markers --config s3.toml",
 		Args:    cobra.NoArgs,
 	}
