@@ -85,3 +85,16 @@ func testForeignJournalStopsFsck(t testing.TB, f *fixture) {
 	f.collectAllGarbage(1)
 	requireEqual(t, "foreignCount", f.requireEqualRebuild().ForeignCount, 1)
 }
+
+func TestConcurrentScansReadEachRowOnce(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		const nameCount = 3*scanPageRowCount - 4 // With the bucket, the rows end exactly at the end of a page.
+		f.preloadNames(nameCount)
+		requireSuccess(t, f.WriteCheckpoint(t.Context()))
+		requireEqual(t, "rebuiltCount", f.requireEqualRebuild().ObjectCount, nameCount)
+		report := f.runCheck(CheckOptions{})
+		requireEqual(t, "objectCount", report.ObjectCount, nameCount)
+		requireEqual(t, "missingCount", len(report.MissingExtents), nameCount)
+	})
+}

@@ -1,9 +1,13 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/s3/journal"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -12,6 +16,8 @@ import (
 const (
 	// A page ends with the row that takes it above checkpointPageBytes.
 	checkpointPageBytes = 8 << 20
+	// pageUploadConcurrency lets the scan continue while earlier pages are compressed and cross regions.
+	pageUploadConcurrency = 4
 	// checkpointDays bounds how long the journal retains a deleted name, or deleted inline bytes.
 	checkpointDays = 7
 	// segmentOverheadBytes is added to the size of each segment, as the cost of one more video.
@@ -104,34 +110,48 @@ func readSameHead(ctx context.Context, q sqldb.Querier, start head) (head, error
 // uploadPages registers each page at once, so that fsck spares it, and a later checkpoint releases it
 // even if this one fails.
 func (x *Index) uploadPages(ctx context.Context, start head) (pageIDs []string, err error) {
-	var page changeSet
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(pageUploadConcurrency)
+	var videos []*journal.Video
+	var rows []row
 	pageBytes := 0
-	uploadPage := func() error {
-		video, err := x.uploadJournalVideo(ctx, buildCheckpointHeader(journal.KindPage, start), encodeValue(&page))
-		if err != nil {
-			return err
-		}
-		pageIDs = append(pageIDs, video.ID)
-		page = changeSet{}
+	startUpload := func() {
+		page := changeSet{Rows: rows}
+		video := &journal.Video{}
+		videos = append(videos, video)
+		rows = make([]row, 0, len(rows))
 		pageBytes = 0
-		return registerJournalVideos(ctx, x.database, video)
-	}
-	err = scanRange(ctx, x.database, scanRowsStatement, allRows, func(rows []row) error {
-		for _, scannedRow := range rows {
-			if pageBytes > checkpointPageBytes {
-				if err := uploadPage(); err != nil {
-					return err
-				}
+		uploads.Go(func() (err error) {
+			*video, err = x.uploadJournalVideo(ctx, buildCheckpointHeader(journal.KindPage, start), encodeValue(&page))
+			if err != nil {
+				return err
 			}
-			page.Rows = append(page.Rows, scannedRow)
+			return registerJournalVideos(ctx, x.database, *video)
+		})
+	}
+	var mutex sync.Mutex
+	scanErr := scanAllRows(ctx, x.database, func(scannedRows []row) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, scannedRow := range scannedRows {
+			if pageBytes > checkpointPageBytes {
+				startUpload()
+			}
+			rows = append(rows, scannedRow)
 			pageBytes += scannedRow.getSizeBytes()
 		}
 		return nil
 	})
-	if err == nil {
-		err = uploadPage()
+	if scanErr == nil {
+		startUpload()
 	}
-	return pageIDs, err
+	if err := cmp.Or(uploads.Wait(), scanErr); err != nil {
+		return nil, err
+	}
+	for _, video := range videos {
+		pageIDs = append(pageIDs, video.ID)
+	}
+	return pageIDs, nil
 }
 
 // commitCheckpoint keeps the segment at the checkpoint's start, so that the journal always has one.

@@ -28,7 +28,7 @@ func (r row) getSizeBytes() int { return len(r.Key) + len(r.Summary) + len(r.Con
 
 // changeSet is the payload of a segment or a checkpoint page. Applying it twice equals applying it once.
 type changeSet struct {
-	// Rows have distinct keys, in ascending order.
+	// Rows have distinct keys. Those of a segment ascend.
 	Rows []row
 	// UnusedVideoIDs are the extents of the batch's requests that no row references.
 	UnusedVideoIDs []string

@@ -9,21 +9,6 @@ import (
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
 )
 
-// skipScanStatement is scanSummariesStatement for PostgreSQL, but after a key that has the delimiter $5 after its
-// first $4 bytes, it skips the keys with the same common prefix, except those that continue with 0xFF.
-// A page of common prefixes then takes one round trip instead of one for each.
-const skipScanStatement = `WITH RECURSIVE scan AS (
-		(SELECT row_key, summary FROM s3_rows WHERE row_key >= $1 AND row_key < $2 ORDER BY row_key LIMIT 1)
-		UNION ALL
-		SELECT successor.* FROM scan,
-			LATERAL (SELECT position($5::BYTEA IN substr(scan.row_key, $4::INT + 1)) AS position) AS delimiter,
-			LATERAL (SELECT row_key, summary FROM s3_rows WHERE row_key < $2 AND row_key > greatest(scan.row_key,
-				substr(scan.row_key, 1, $4 + nullif(delimiter.position, 0) - 1) || $5 || decode('ff', 'hex'))
-				ORDER BY row_key LIMIT 1) AS successor
-	)
-	SELECT ` + rowVersionColumns + `, coalesce(row_key, ''), summary, NULL::BYTEA
-	FROM s3_head LEFT JOIN (SELECT * FROM scan LIMIT $3) AS page ON TRUE ORDER BY row_key`
-
 // ListQuery selects a page of a listing.
 type ListQuery struct {
 	Prefix string
@@ -61,7 +46,7 @@ func (x *Index) List(ctx context.Context, bucketName string, query ListQuery) (P
 	}
 	scanner := listScanner[Summary]{
 		query:          query,
-		allowsSkipScan: x.readPool.GetEngine() == sqldb.PostgreSQL,
+		allowsSkipScan: true,
 		encodePrefix:   func(prefix string) string { return encodeObjectKey(bucket.ID, prefix) },
 		decodeKey:      func(rowKey string) (string, string) { return rowKey[bucketPrefixBytes:], "" },
 		decodeValue:    func(encoded []byte, summary *Summary) error { return decodeValue(encoded, summary) },
@@ -180,7 +165,7 @@ func (s *listScanner[T]) scanRows(ctx context.Context, q sqldb.Querier, rowLimit
 	statement := scanSummariesStatement
 	var arguments []any
 	if s.usesSkipScan {
-		statement = skipScanStatement
+		statement = skipScanStatements[q.GetEngine()]
 		arguments = []any{len(s.encodePrefix(s.query.Prefix)), []byte(s.query.Delimiter)}
 	}
 	rows, version, err := readVersionedRange(ctx, q, statement, s.remainingKeys, rowLimit, arguments...)
