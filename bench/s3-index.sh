@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Times the S3 index through one gateway of a new local cluster, with 80 ms between its regions. It stores NAME_COUNT
 # names in SQLite, and measures writes of further keys among them, listings and the recovery commands. It then
-# rebuilds the index in a new PostgreSQL server, and repeats those measurements.
+# rebuilds the index in a new PostgreSQL server, and repeats those measurements. Last, four gateways store extents.
 # The first NAME_COUNT objects have 8 bytes, and so no extent. Above 10,007 names, it needs the program sqlite3.
 #
 # Usage: s3-index.sh BINARY_DIRECTORY NAME_COUNT      after go build -o BINARY_DIRECTORY/ ./cmd/... ./bench/s3
@@ -62,7 +62,9 @@ copy_rows() {
 }
 
 measure_engine() {
-	run_generator "$1" -objects "$name_count" list list-prefixes
+	local listing=list
+	((name_count < 1000000)) || listing=list-sample
+	run_generator "$1" -objects "$name_count" "$listing" list-prefixes
 	time_command "$1" checkpoint
 	time_command "$1" fsck
 	run_generator "$1" -key-suffix .new -objects "$write_count" -connections 4096 put
@@ -93,3 +95,15 @@ sed -i "s|^database = .*|database = '${database//&/\\&}'|" "$CORALREEL_S3_CONFIG
 time_command postgres rebuild
 "$binaries/coralreel" dev up --s3 --s3-database "$database" --detach >/dev/null
 measure_engine postgres
+
+"$binaries/coralreel" dev up --s3 --s3-gateways 4 --detach >/dev/null
+started_at=$EPOCHREALTIME
+pids=()
+for gateway_index in 0 1 2 3; do
+	run_generator "" -endpoint "$(query_cluster ".s3.urls[$gateway_index]")" -key-suffix ".$gateway_index" \
+		-objects $((write_count / 2)) -connections 1024 -size 5KB put >/dev/null &
+	pids+=($!)
+done
+for pid in "${pids[@]}"; do wait "$pid"; done
+elapsed_microseconds=$((${EPOCHREALTIME/[.,]/} - ${started_at/[.,]/}))
+echo "postgres 5KB four-gateways put objects/s=$((write_count / 2 * 4000000 / elapsed_microseconds))"

@@ -44,6 +44,7 @@ var workloads = map[string]func(*benchmark, context.Context, *measurement) error
 	"get-read":      (*benchmark).getWithReadPath,
 	"list":          (*benchmark).listObjects,
 	"list-prefixes": (*benchmark).listPrefixes,
+	"list-sample":   (*benchmark).listSample,
 	"delete":        (*benchmark).deleteObjects,
 }
 
@@ -63,7 +64,7 @@ func main() {
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "Usage: AWS_ACCESS_KEY_ID=... AWS_SECRET_ACCESS_KEY=... s3 -endpoint URL [FLAGS] WORKLOAD...\n"+
 			"Workloads: create, put, multipart, get (presigned), get-header, get-read (follows redirects), "+
-			"list, list-prefixes, delete")
+			"list, list-prefixes, list-sample, delete")
 		flag.PrintDefaults()
 	}
 	flag.Parse()
