@@ -24,6 +24,9 @@ import (
 // takeover needs two.
 const markerCount = 3
 
+// noOwnerID is the OwnerID during a takeover. It is no server's ID.
+const noOwnerID = -1
+
 // startEpoch returns the state of a newly elected writer. The time keeps the epoch above that of a
 // writer whose election the database has lost.
 func (s headState) startEpoch(now time.Time) headState {
@@ -40,7 +43,8 @@ func (s headState) beginBatch(batchID journal.BatchID, submissions []submission,
 		BatchID:    batchID,
 		ParentID:   s.Applied.BatchID,
 	}
-	s.MarkerIDs, s.SpareMarkerIDs = splitFirstMarker(s.SpareMarkerIDs)
+	s.MarkerIDs = s.SpareMarkerIDs[:min(len(s.SpareMarkerIDs), 1)]
+	s.SpareMarkerIDs = s.SpareMarkerIDs[len(s.MarkerIDs):]
 	for _, submitted := range submissions {
 		if barrier := submitted.Request.Barrier; barrier != nil {
 			s.OrphanCutoffMillis = max(s.OrphanCutoffMillis, barrier.OrphanCutoffMillis)
@@ -57,22 +61,18 @@ func (s headState) finishBatch(newMarkerID string) headState {
 	return s
 }
 
-// countTakeoverMarkers returns the number of markers that beginTakeover needs.
-func (s headState) countTakeoverMarkers() int {
-	count := markerCount - min(len(s.MarkerIDs), 1)
-	if s.hasPendingBatch() {
-		count--
-	}
-	return count
-}
-
-// beginTakeover returns the state in which newMarkerIDs have replaced the spare markers.
-func (s headState) beginTakeover(newMarkerIDs []string) headState {
-	if len(s.MarkerIDs) == 0 {
-		s.MarkerIDs, newMarkerIDs = splitFirstMarker(newMarkerIDs)
-	}
+// replaceSpareMarkers returns the state after the first step of a takeover.
+func (s headState) replaceSpareMarkers(newMarkerIDs []string) headState {
+	s.OwnerID = noOwnerID
 	s.ReplacedMarkerIDs = s.SpareMarkerIDs
 	s.SpareMarkerIDs = newMarkerIDs
+	return s
+}
+
+// replaceOldestMarker returns the state after the second step of a takeover.
+func (s headState) replaceOldestMarker(newMarkerID string) headState {
+	s.ReplacedMarkerIDs = s.MarkerIDs
+	s.MarkerIDs = []string{newMarkerID}
 	return s
 }
 
@@ -83,11 +83,6 @@ func (s headState) finishTakeover(serverID int64, now time.Time) headState {
 	s.ReplacedMarkerIDs = nil
 	s.InheritedSequence = s.Pending.Sequence
 	return s.startEpoch(now)
-}
-
-func splitFirstMarker(markerIDs []string) (first, others []string) {
-	count := min(len(markerIDs), 1)
-	return markerIDs[:count], markerIDs[count:]
 }
 
 func (s headState) hasPendingBatch() bool { return s.Pending != position{} }

@@ -313,6 +313,12 @@ func (s *simulation) keepFormerPrimary(random *rand.Rand) {
 func (s *simulation) rebuildIfRefused(ctx context.Context, random *rand.Rand) {
 	operator := s.connectProcess(&simulatedLink{simulation: s, linkSeed: random.Uint64()}, false)
 	if current, err := readHead(ctx, operator.database); current.isStale || errors.Is(err, ErrNotInitialized) {
+		// The manual has the operator stop every gateway. Only those of a former primary can still write.
+		for gatewayIndex := range s.gateways {
+			if gateway := s.gateways[gatewayIndex].Load(); gateway != nil && gateway.link.formerPrimaryUse.getRemainder() > 0 {
+				gateway.kill()
+			}
+		}
 		if _, err := operator.rebuildDatabase(ctx, RebuildOptions{}); err == nil {
 			s.rebuildCount.Add(1)
 		}

@@ -194,3 +194,21 @@ func TestRebuildFencesSlowUpload(t *testing.T) {
 		f.openProcess(options).putObject("key", "text")
 	})
 }
+
+func TestTakeoverFencesInterruptedTakeover(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, createSQLitePath)
+		backup := dumpTables(t, f.database)
+		store := &deletionRefusingStore{Store: f.videos}
+		store.isRefusing.Store(true)
+		interrupted := f.promoteCopy(backup)
+		interrupted.store = store
+		interrupted.startGateway()
+		time.Sleep(time.Second)
+		f.promoteCopy(backup).startGateway()
+		time.Sleep(time.Second)
+		store.isRefusing.Store(false)
+		time.Sleep(2 * takeoverDelay)
+		interrupted.requireOutdated("key")
+	})
+}
