@@ -1,5 +1,7 @@
 # Failover of the S3 index's database
 
+[Read leases](s3-index-leases.md) have since replaced the 10 s limit below, and the need to fence the former primary.
+
 ## Problem
 
 The process test only killed a primary that had a synchronous standby. A new one also cuts the writer off through a stalling proxy, promotes a

@@ -13,14 +13,14 @@ groups:
         expr: max(coralreel_s3_index_is_outdated) == 1
         labels: { severity: critical }
         annotations:
-          summary: The database of the S3 index lacks acknowledged writes, so every gateway refuses it.
-          first_step: "Stop the gateways, and run 'coralreel-s3 rebuild'. The journal has every acknowledged name."
+          summary: The database of the S3 index lacks acknowledged writes, so a gateway refuses it.
+          first_step: "Stop any former primary. If the alert remains, stop the gateways, and run 'coralreel-s3 rebuild'. The journal has every acknowledged name."
       - alert: CoralreelS3DatabaseUnreachable
         expr: coralreel_s3_index_poll_age_seconds > 10 unless on () max(coralreel_s3_index_is_outdated) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The S3 gateway {{ $labels.instance }} cannot poll the primary database, and answers 503."
+          summary: "The S3 gateway {{ $labels.instance }} reaches no primary database or no quorum of nodes, and answers 503."
           first_step: Read the gateway's log. If the primary has failed, follow the failover steps in docs/s3-index.md.
       - alert: CoralreelS3NoWriter
         expr: count(up{job="coralreel-s3"}) unless max(coralreel_s3_index_is_writer + coralreel_s3_index_is_outdated) > 0

@@ -49,6 +49,20 @@ func TestLongTransactionSurvivesAPause(t *testing.T) {
 	}))
 }
 
+func TestRestoreWithinTheServerIsDetected(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, indextest.StartPostgreSQL(t).CreateDatabase)
+	before, err := readHead(t.Context(), f.database)
+	requireSuccess(t, err)
+	backup := dumpTables(t, f.database)
+	_, err = f.database.Execute(t.Context(), "TRUNCATE s3_head")
+	requireSuccess(t, err)
+	restoreTables(t, f.database, backup)
+	_, version, err := readVersionedRow(t.Context(), f.database, allRows.end, time.Minute)
+	requireSuccess(t, err)
+	requireEqual(t, "isSameDatabase", before.getVersion().isSameDatabase(version), false)
+}
+
 // countingDatabase counts queries.
 type countingDatabase struct {
 	sqldb.Database

@@ -1,0 +1,58 @@
+# Read leases for the S3 index
+
+## Problem
+
+The manual admitted five ways to a stale read, and the simulation excused or omitted each:
+
+1. An unfenced former primary served old names for about 12 s, or without limit in an isolated region.
+2. A promoted standby lacked the commit that applied the last batch, and no writer repeated it within 10 s.
+3. Tables were restored within a running server.
+4. A gateway started within the 5 s for which a node may serve a deleted marker.
+5. A batch was acknowledged although the cluster had refused the deletion of its marker.
+
+## Options
+
+A gateway beside a former primary receives the same answers as before the failover. So it must regularly hear from something that the new
+primary's writer also passes, and that writer must wait out the interval.
+
+| The lease comes from | Defect | Decision |
+| --- | --- | --- |
+| A commit on the primary | It proves nothing with asynchronous replication, or while a second standby still follows the former primary. Reads stop without a standby | Not built |
+| A `HEAD` of a marker, and 5 s more of waiting | An isolated region serves a deleted video without limit, and that is where a former primary typically is | Not built |
+| A quorum read of the marker's tombstone | A new request of the native API. A PostgreSQL gateway in an isolated region stops serving | **Built** |
+
+Nodes already had that quorum read, for missed deletions. It succeeds with a region and two more machines lost, so reads remain available there.
+The isolated gateway's `503` is inherent: it cannot tell whether the other regions have promoted a standby. `bucket stale` is the way to prefer availability.
+
+What each change gains alone:
+
+- **The quorum read** ends case 4.
+- **The lease, and the takeover that outlasts it,** end case 1. They delay the first write after a failover, a restart of PostgreSQL or a rebuild by 3.3 s.
+- **Waiting by key** ends case 2. Before, every read waited for up to 10 s, and then none did. Now only the keys of the inherited batch wait, without limit.
+- **The table's file node in the server's identity** makes a restore of `s3_head` a change of the server (case 3). Edits of single rows remain undetectable.
+- **A batch that waits for its deletion** ends case 5, and removes a special case. With a region and one of the marker's other six candidates down, writes now stop.
+- **A request names its server.** The new server refuses it, so its gateway can fail it at once instead of after 15 s, and it still cannot overtake a later write.
+
+A batch confirms its markers after the deletion, beside the upload, which takes as long as both. A busy writer retires markers faster than a remote
+gateway can confirm them, so a batch that began after a lease's start also proves that lease.
+
+## Wrong guesses
+
+| Guess | Found by | Correction |
+| --- | --- | --- |
+| Two markers suffice | Walking through a former primary that is two commits ahead. It shared no marker with the standby, so both wrote for ever | Three markers |
+| A takeover can start by deleting | An existing test: an outdated rehearsal of `rebuild` fenced the live database | It confirms its markers first |
+| A takeover can keep the oldest marker | The simulation: a server whose takeover was interrupted shared only that one, and served a stale read | It replaces the oldest in a second step |
+| A rebuild is safe beside a former primary's writer | The simulation, twice: the listing missed a segment that was acknowledged just afterwards | None. `rebuild` only reads, so that it works when deletions fail. The manual requires stopped gateways, and the simulated operator now obeys it |
+
+## Real processes
+
+Three gateways, three PostgreSQL 15 servers over TCP with `ANY 1 (*)`, twelve nodes and 80 ms between regions shared four loaded cores. In one run,
+none of 7,550 checked reads was stale.
+
+| Fault | Until each remaining gateway had acknowledged a write |
+| --- | --- |
+| The writer is killed; paused | 3.7 s; 3.5 s |
+| The primary is killed, and a standby promoted | 5.1 s |
+| The primary and one gateway are paused, a standby is promoted, and both resume later | 9.6 s |
+| The primary crashes and restarts | 9.8 s |
