@@ -73,7 +73,7 @@ func listIndexGuards() []guard {
 		},
 		{
 			"the S3 index reads no row from an unverified server", indexDirectory + "failover.go",
-			"actual.serverID != v.serverID ||", "",
+			"other.serverID == v.serverID &&", "",
 			"TestFailoverDetectsUnseenLostBatch",
 		},
 		{
@@ -115,7 +115,7 @@ func listIndexGuards() []guard {
 		{
 			"the S3 index ends a read lease", indexDirectory + "failover.go",
 			">= readLeaseDuration", "< 0",
-			"TestSimulatedUnfencedFailovers",
+			"TestReadLeaseEndsReadsFromAFormerPrimary",
 		},
 		{
 			"the S3 index fences a writer whose commit was lost", indexDirectory + "commit.go",
