@@ -126,6 +126,7 @@ func NewServer(options Options) *Server {
 		ServeReadOnLoop: server.serveReadOnLoop,
 		Loops:           options.Loops,
 		IsHotRead:       server.isHotRead,
+		AdmitConnection: options.Gate.AdmitConnection,
 		Handler:         http.HandlerFunc(server.routeRequest),
 		CommonHeader: http.Header{
 			"Access-Control-Allow-Origin":   {"*"},

@@ -25,6 +25,7 @@ type coreGate struct {
 
 	controllerMutex sync.Mutex
 	controller      coreController
+	connections     connectionBudget
 }
 
 // CountHit counts a read that was served from memory.
@@ -36,8 +37,18 @@ func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 	defer gate.controllerMutex.Unlock()
 	now := time.Since(gate.origin)
 	pressure := gate.controller.addSample(now, sample.MinQueueTime, gate.hitCount.Swap(0))
+	gate.connections.addSample(now, sample.MinQueueTime, sample.EventCount)
 	gate.pressureBits.Store(math.Float64bits(pressure))
 	gate.sampledAt.Store(int64(now))
+}
+
+// AdmitConnection reports whether the cores have room for one more connection of a client, and if so counts it.
+// isLimited says that clients are late, so that the budget applies.
+func (gate *coreGate) AdmitConnection() (isAdmitted, isLimited bool) {
+	gate.controllerMutex.Lock()
+	defer gate.controllerMutex.Unlock()
+	now := time.Since(gate.origin)
+	return gate.connections.trySpendConnection(now), now < gate.connections.backlogEndsAt
 }
 
 // getExcessPressure returns the pressure above toleratedPressure. Without any it reads no clock.

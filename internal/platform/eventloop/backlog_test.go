@@ -1,27 +1,44 @@
 package eventloop
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
 
-func TestLateClientsYieldToTimelyOnesUntilTheirLimit(t *testing.T) {
-	for _, testCase := range []struct{ queueTimes, expectedOrder []time.Duration }{
-		{[]time.Duration{lateQueueTime, 2, 1}, []time.Duration{lateQueueTime, 2, 1}},
-		{[]time.Duration{2 * lateQueueTime, 2, 1}, []time.Duration{1, 2, 2 * lateQueueTime}},
-		{[]time.Duration{maxQueueTime, 2 * lateQueueTime, 1}, []time.Duration{maxQueueTime, 1, 2 * lateQueueTime}},
-	} {
-		loop := &Loop{poller: &poller{}, now: time.Hour}
-		for _, queueTime := range testCase.queueTimes {
-			loop.poller.clients.pushLast(readyClient{readySince: loop.now - queueTime})
+// Each client of the model sends its next request as soon as it has a response.
+func TestBacklogOfAnyLengthLeavesMostRequestsInTime(t *testing.T) {
+	const serviceTime, requestCount = 20 * time.Microsecond, 500_000
+	for _, clientCount := range []int{100, 1000, 10_000, 100_000} {
+		loop := &Loop{poller: &poller{}}
+		for range clientCount {
+			loop.poller.clients.pushLast(readyClient{})
 		}
-		var order []time.Duration
-		for loop.hasReadyClients() {
-			order = append(order, loop.now-loop.takeReadyClient().readySince)
+		var longestQueueTime time.Duration
+		var lateCount, servedCount int
+		for range requestCount {
+			client, exists := loop.takeReadyClient(servedCount)
+			if !exists {
+				for range servedCount {
+					loop.poller.clients.pushLast(readyClient{readySince: loop.now})
+				}
+				servedCount = 0
+				client, _ = loop.takeReadyClient(servedCount)
+			}
+			queueTime := loop.now - client.readySince
+			longestQueueTime = max(longestQueueTime, queueTime)
+			if queueTime > LateQueueTime {
+				lateCount++
+			}
+			servedCount++
+			loop.now += serviceTime
 		}
-		if !slices.Equal(order, testCase.expectedOrder) {
-			t.Errorf("order=%v expectedOrder=%v", order, testCase.expectedOrder)
+		maxQueueTime, maxLateCount := time.Duration(clientCount)*serviceTime, 0
+		if maxQueueTime > LateQueueTime {
+			maxQueueTime *= 4
+			maxLateCount = requestCount * 26 / 100
+		}
+		if longestQueueTime > maxQueueTime || lateCount > maxLateCount {
+			t.Errorf("clientCount=%d longestQueueTime=%v lateCount=%d", clientCount, longestQueueTime, lateCount)
 		}
 	}
 }

@@ -16,13 +16,8 @@ import (
 
 const (
 	// MaxInlineBytes takes about 50 µs to encrypt and decrypt.
-	MaxInlineBytes = 64 << 10
-	// maxClientsPerTurn bounds the wait of a peer's ping behind a backlog of clients to a few milliseconds.
-	maxClientsPerTurn     = 256
+	MaxInlineBytes        = 64 << 10
 	eventsPerClockReading = 16
-	// Newer clients overtake one that has waited for lateQueueTime, until maxQueueTime. A proxy repeats a read after 500 ms.
-	lateQueueTime = 30 * time.Millisecond
-	maxQueueTime  = 400 * time.Millisecond
 )
 
 // Instant is the monotonic time since the start of a Group.
@@ -127,29 +122,6 @@ func (loop *Loop) handlePeers() {
 	for !loop.poller.peers.isEmpty() {
 		loop.runTask((*socketEvent)(loop.poller.peers.popFirst()))
 	}
-}
-
-func (loop *Loop) hasReadyClients() bool { return loop.poller != nil && !loop.poller.clients.isEmpty() }
-
-func (loop *Loop) handleClients() {
-	turnReadySince := loop.readySince
-	for count := 0; count < maxClientsPerTurn && loop.hasReadyClients(); count++ {
-		client := loop.takeReadyClient()
-		client.socket.queuedOn.CompareAndSwap(loop, nil)
-		loop.readySince = client.readySince
-		loop.runTask((*socketEvent)(client.socket))
-	}
-	loop.readySince = turnReadySince
-}
-
-// takeReadyClient serves the newest client first while the oldest is late anyway. In arrival order, a backlog would
-// make every client late.
-func (loop *Loop) takeReadyClient() readyClient {
-	clients := &loop.poller.clients
-	if queueTime := loop.now - clients.getFirst().readySince; queueTime > lateQueueTime && queueTime < maxQueueTime {
-		return clients.popLast()
-	}
-	return clients.popFirst()
 }
 
 func (loop *Loop) runPostedTasks() (hasRunTasks bool) {

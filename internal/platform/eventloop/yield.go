@@ -45,3 +45,10 @@ func (yielder *yielder) signalEvent(descriptor uintptr) (isDone bool) {
 	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	return errno != 0
 }
+
+// YieldToLoops returns after the loops, and every other goroutine with a ready socket, have become runnable.
+func (group *Group) YieldToLoops() {
+	if yielder := group.byteJobs.yielder; yielder != nil {
+		yielder.waitForRuntimePoll()
+	}
+}

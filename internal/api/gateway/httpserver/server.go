@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -29,15 +28,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
-	"github.com/coralreel/coralreel/internal/platform/congestion"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
-	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 const (
-	// maxRefusedCount bounds the connections above MaxConnections that are receiving their 503.
-	maxRefusedCount  = 256
-	acceptRetryDelay = 20 * time.Millisecond
 	// shutdownInterval is the time for which Shutdown still serves a request that was already in
 	// flight on an idle connection.
 	shutdownInterval = 100 * time.Millisecond
@@ -53,8 +47,8 @@ type Timeouts struct {
 	Stall    time.Duration // until WriteChunk returns ErrStalled; default 200 ms
 }
 
-// Options configure a Server. Only Timeouts, CommonHeader, IsHotRead, TLSConfig, Loops and ServeReadOnLoop may
-// be zero.
+// Options configure a Server. Only Timeouts, CommonHeader, IsHotRead, AdmitConnection, TLSConfig, Loops and
+// ServeReadOnLoop may be zero.
 type Options struct {
 	// ReadPrefix is the path prefix, ending in a slash, of the requests that go to ServeRead.
 	ReadPrefix string
@@ -75,6 +69,9 @@ type Options struct {
 	Handler http.Handler
 	// IsHotRead reports, without I/O, whether to serve a request although its connection exceeds MaxConnections.
 	IsHotRead func(request *http.Request) bool
+	// AdmitConnection reports whether to serve one more connection now. Until it does, the listener accepts no other.
+	// isLimited says that later connections may have to wait.
+	AdmitConnection func() (isAdmitted, isLimited bool)
 	// CommonHeader is part of every response.
 	CommonHeader http.Header
 	// OnRefusal is called for each error response that no handler produced.
@@ -128,33 +125,6 @@ func New(options Options) *Server {
 	return server
 }
 
-// Serve accepts connections until Shutdown, which closes listener, and then returns nil.
-func (server *Server) Serve(listener net.Listener) error {
-	defer listener.Close()
-	if isAdded, err := server.addListener(listener); !isAdded {
-		return err
-	}
-	server.startScans.Do(func() { go wait.RunOnTicks(server.ctx, scanInterval, server.scanConnections) })
-	listener = congestion.WrapListener(listener)
-	for isFailing := false; ; {
-		accepted, err := listener.Accept()
-		switch {
-		case err == nil:
-			server.startConnection(accepted)
-		case server.isShuttingDown.Load():
-			return nil
-		case !isTemporary(err):
-			return fmt.Errorf("accept HTTP connection: address=%s: %w", listener.Addr(), err)
-		default:
-			if !isFailing {
-				server.options.Logger.Warn("cannot accept HTTP connections; retrying", "error", err)
-			}
-			time.Sleep(acceptRetryDelay)
-		}
-		isFailing = err != nil
-	}
-}
-
 // scanConnections follows what the clients have done meanwhile. A scan costs a request neither a goroutine nor a timer.
 func (server *Server) scanConnections() {
 	server.mutex.Lock()
@@ -165,44 +135,6 @@ func (server *Server) scanConnections() {
 		open.scanIdleDeadline()
 		open.socket.pages.releaseAcknowledged(open.accepted)
 	}
-}
-
-// isTemporary recognizes errors such as the exhaustion of file descriptors.
-func isTemporary(err error) bool {
-	var classified interface{ Temporary() bool }
-	return errors.As(err, &classified) && classified.Temporary()
-}
-
-func (server *Server) addListener(listener net.Listener) (isAdded bool, err error) {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	server.listeners = append(server.listeners, listener)
-	if server.isShuttingDown.Load() {
-		return false, nil
-	}
-	server.loops = cmp.Or(server.loops, server.options.Loops)
-	if server.loops == nil {
-		server.loops, err = eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1, HasSockets: true})
-	}
-	return err == nil, err
-}
-
-func (server *Server) startConnection(accepted net.Conn) {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	isRefused := len(server.connections)-server.refusedCount >= server.options.MaxConnections &&
-		!server.closeOldestIdleLocked() && !server.stalled.evictOldest()
-	if server.isShuttingDown.Load() || (isRefused && server.refusedCount >= maxRefusedCount) {
-		_ = accepted.Close()
-		return
-	}
-	started := newConnection(server, accepted, isRefused)
-	server.connections[started] = struct{}{}
-	if isRefused {
-		server.refusedCount++
-	}
-	server.openConnections.Add(1)
-	go started.start()
 }
 
 func (server *Server) removeConnection(removed *connection) {
