@@ -145,7 +145,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A QuickTime movie that starts with a `free` box](quicktime-detection.md)
 - [A burst of multi-range reads deadlocked a gateway](multi-range-deadlock.md)
 - [A burst rebuilt a kilobyte video twice in one region](small-video-had-two-resolvers.md)
-- [A cell cannot be removed (open)](cell-cannot-be-removed.md)
+- [Removing a cell](cell-cannot-be-removed.md)
 - [A changed move made healthy holders withhold their fragments](moving-slots-stopped-serving.md)
 - [A client without a token held admin connections](admin-write-timeout.md)
 - [A clone of a running controller resumed as the same etcd member](controller-clone-resumes.md)
@@ -320,7 +320,7 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [A video was not demoted if its fragments took over 10 s to read](verification-outlasts-lease.md)
 - [An upgrade undid a `demote`](upgrade-undoes-demotion.md)
 - [Open: an upload fails late when disks have just stalled](late-refusal-in-repeated-stall.md)
-- [Open: cells fill unevenly if uploads enter at few nodes](cells-fill-by-gateway.md)
+- [Cells filled unevenly if uploads entered at few nodes](cells-fill-by-gateway.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Promoted replicas moved without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
 - [Rebalancing took over 100 plans](slow-rebalancing.md)

@@ -1,4 +1,4 @@
-# A cell cannot be removed (open)
+# Removing a cell
 
 **Found by** an independent test of the operator's tools. The machines of an added cell never started. Listings and exports failed, and `cluster remove` of those nodes was refused.
 An old cell cannot be drained below `stripe.width` machines per region either.
@@ -8,9 +8,12 @@ An old cell cannot be drained below `stripe.width` machines per region either.
 **Tried and discarded.** When a change removed every node of a cell, the planner recreated its groups, empty, in the first cell. That is a valid map, and it passed the test below.
 On processes the removal was still refused, also after `repair.delay`: a silent cell is a mass failure, so its nodes are not marked down, and silent nodes may be removed only within the fault budget.
 
-**Not fixed.** The attempt would have to bypass that check too. Neither the map nor the planner's other input records that a node has ever started, so a cell that has videos and is cut off looks the same.
-Its recreated groups would count as caught up, without their videos and tombstones. A safe fix needs a durable record of each node's first start, written before it accepts a write.
-The [manual](../docs/membership.md#cells) states the limit.
-The refusal no longer advises adding nodes in the same change, which the commands cannot do.
+| Option | Verdict |
+| --- | --- |
+| Slots move between cells, so that all cells share the videos | Not built. A starting node asks only its own cell for a newer map, and concludes from the silent nodes of that cell that no write was acknowledged elsewhere. Both would become false |
+| The departing cell merges into one other, and is then drained inside it | **Chosen.** Only the planner changes. The price is that one cell needs all the space, and has twice the nodes during the drain |
+| A durable record of each node's first start proves that a cell is empty | Not built: every first start would need the controllers. The operator states it with `--accept-data-loss` |
 
-**Test.** `TestAddedCellCanBeRemoved`, an expected failure.
+On 75 processes, a cell of 39 nodes with 3,100 of 6,000 small videos drained in 33 s. With its nodes killed, an export verified every video.
+
+**Tests.** `TestAddedCellCanBeRemoved`, `TestOnlyAWholeSilentCellCanBeAbandoned`, and in the simulation `TestDrainedCellKeepsItsVideosAndDeletions`.

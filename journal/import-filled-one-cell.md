@@ -8,6 +8,6 @@
 
 **Cost.** None. Existing maps are unchanged.
 
-**Still open** for a destination that got its cells by growth or from an earlier release, because a group never changes its cell. Import into a cluster that `init` has created at its final size.
+**Still open** for a destination that got its cells by growth or from an earlier release, because a group stays in its cell. Import into a cluster that `init` has created at its final size.
 
 **Tests.** `TestImportFromSmallerClusterUsesEveryCell`. `TestImportIntoGrownClusterUsesEveryCell` is the expected failure.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -73,6 +75,9 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		100*plan.MovedShare)
 	if plan.AddedGroupCount > 0 {
 		fmt.Fprintf(&text, "  %d placement groups are added.\n", plan.AddedGroupCount)
+	}
+	for _, cell := range slices.Sorted(maps.Keys(plan.MergedCells)) {
+		fmt.Fprintf(&text, "  Cell %d merges into cell %d for good, which needs the space for all its videos.\n", cell, plan.MergedCells[cell])
 	}
 	if names := listUndrainedRemovals(plan); len(request.Remove) > 0 && len(names) > 0 {
 		fmt.Fprintf(&text, "  Not drained: %s. Their videos are degraded until repair has rebuilt the records.\n", formatNodeNames(names))

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -93,6 +94,7 @@ type Node struct {
 	resolver    *rebuild.Resolver
 	uploadPacer *admission.Pacer // Background work has another, so that each keeps a minimum rate.
 	uploader    *upload.Uploader
+	uploadCount atomic.Int64
 	reporter    *heatreport.Reporter
 	repairer    *repair.Repairer
 }
@@ -298,8 +300,12 @@ func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.
 	if err := node.CheckMembership(); err != nil {
 		return videoid.ID{}, err
 	}
+	node.uploadCount.Add(1)
 	return node.uploader.Upload(ctx, node.uploadPacer.PaceUpload(ctx, body), mediaType)
 }
+
+// GetUploadCount returns the number of uploads that this node has begun as their gateway.
+func (node *Node) GetUploadCount() int64 { return node.uploadCount.Load() }
 
 // Delete returns once the video's tombstone is durable.
 func (node *Node) Delete(ctx context.Context, id videoid.ID) error {

@@ -101,6 +101,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		CanStore: store.CanStoreFragments, FileSystem: store.GetFileSystem(), Logger: process.logger, Registerer: process.metrics,
 		RaiseDiskVersion:   store.RaiseFormatVersion,
 		MeasureStoredBytes: func() int64 { return store.GetUsage().Capacity.LiveBytes },
+		CountUploads:       func() int64 { return process.dataPath.Load().GetUploadCount() },
 		MeasureFreeBytes:   func() int64 { return store.GetUsage().Capacity.AvailableBytes },
 	}); err != nil {
 		return err

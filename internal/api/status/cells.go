@@ -1,6 +1,10 @@
 package status
 
-import "github.com/coralreel/coralreel/internal/core/clustermap"
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
 
 // Cell is the space of one cell's reachable nodes.
 type Cell struct {
@@ -38,5 +42,5 @@ func summarizeCells(clusterMap *clustermap.Map, members []clustermap.NodeIndex, 
 			cell.FastFill, cell.CapacityFill = max(cell.FastFill, fast.getFill()), max(cell.CapacityFill, capacity.getFill())
 		}
 	}
-	return cells
+	return slices.DeleteFunc(cells, func(cell Cell) bool { return cell.Nodes == 0 })
 }

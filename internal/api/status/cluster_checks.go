@@ -91,7 +91,7 @@ func detectUnassessedGroups(cluster *Cluster) Finding {
 			cluster.ReportedBy, formatQuantity(cluster.UnassessedGroups, "group")),
 	}
 	if len(cluster.listUnreachableRegions()) == 0 {
-		finding.FirstStep = "Stop no node. Ask a node of another region, in case this one is cut off."
+		finding.FirstStep = "Stop no node of their cell. Ask a node of another region, in case this one is cut off."
 		if cluster.incompleteGroupCount > cluster.BlockedGroups {
 			finding.FirstStep = restoreHoldersStep
 		} else if cluster.incompleteGroupCount == cluster.UnassessedGroups {

@@ -31,9 +31,10 @@ type heartbeatTable struct {
 }
 
 type heartbeatRecord struct {
-	receivedAt time.Time
-	moveEnds   []placement.MoveEnd
-	freeBytes  *int64
+	receivedAt  time.Time
+	moveEnds    []placement.MoveEnd
+	freeBytes   *int64
+	uploadCount int64
 }
 
 // moveReport is a move end and the node that reported it.
@@ -53,7 +54,9 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 		if table.nodes == nil {
 			table.nodes = map[clustermap.NodeIndex]heartbeatRecord{}
 		}
-		table.nodes[index] = heartbeatRecord{receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, freeBytes: heartbeat.FreeBytes}
+		table.nodes[index] = heartbeatRecord{
+			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, freeBytes: heartbeat.FreeBytes, uploadCount: heartbeat.UploadCount,
+		}
 	}
 	return protocol.HeartbeatReply{Epoch: current.Epoch, IsRelayed: time.Since(table.polledAt) < relayWindow}
 }
@@ -93,17 +96,17 @@ func (t *heartbeatTable) collectReports(current *clustermap.Map) (responsive liv
 	return responsive, reports
 }
 
-// collectFreeBytes returns the free space of the responsive nodes that report it.
-func (t *heartbeatTable) collectFreeBytes() map[clustermap.NodeIndex]int64 {
+// collectUsage returns the free space and the count of uploads of the responsive nodes that report the former.
+func (t *heartbeatTable) collectUsage() (freeBytes, uploadCounts map[clustermap.NodeIndex]int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	freeBytes := map[clustermap.NodeIndex]int64{}
+	freeBytes, uploadCounts = map[clustermap.NodeIndex]int64{}, map[clustermap.NodeIndex]int64{}
 	for node, record := range t.nodes {
 		if record.freeBytes != nil && time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
-			freeBytes[node] = *record.freeBytes
+			freeBytes[node], uploadCounts[node] = *record.freeBytes, record.uploadCount
 		}
 	}
-	return freeBytes
+	return freeBytes, uploadCounts
 }
 
 // takeSource returns, once, a peer that reported a newer map.

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 const (
 	baseBatchInterval    = 500 * time.Millisecond
 	batchIntervalPerNode = time.Millisecond
+	// The gateway weights of 2,400 nodes change at most every 2 minutes.
+	gatewayIntervalPerNode = 50 * time.Millisecond
 )
 
 var (
@@ -49,8 +52,10 @@ type leader struct {
 	// hasFullNodes is that of the plan at idleEpoch.
 	hasFullNodes bool
 	// massFailureRegions are those of the plan at idleEpoch.
-	massFailureRegions []string
-	lastBatchAt        time.Time
+	massFailureRegions      []string
+	lastBatchAt             time.Time
+	gatewayMeter            placement.GatewayMeter
+	gatewayWeightsChangedAt time.Time
 }
 
 // runLeader acts on each leaderRound. It runs apart from polling, because planning can take seconds.
@@ -95,7 +100,7 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 }
 
 // planNextMap returns the most urgent change, or nil: a raise of the format version that a recovery has lost, then state
-// changes, upload weights, move ends and deferred moves.
+// changes, upload and gateway weights, move ends and deferred moves.
 func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clustermap.Map, error) {
 	if version := l.heartbeats.getHighestFormatVersion(); !current.AllowsFormat(version) {
 		l.logger.Warn("repeating the raise of the format version, which a recovery has lost", "format_version", version)
@@ -110,6 +115,9 @@ func (l *leader) planNextMap(current *clustermap.Map, round leaderRound) (*clust
 		return plan.Map, err
 	}
 	if next := l.planUploadWeights(current, round); next != nil {
+		return next, nil
+	}
+	if next := l.planGatewayWeights(current, round); next != nil {
 		return next, nil
 	}
 	if time.Since(l.lastBatchAt) >= baseBatchInterval+time.Duration(len(current.Nodes))*batchIntervalPerNode {
@@ -141,6 +149,24 @@ func (l *leader) planUploadWeights(current *clustermap.Map, round leaderRound) *
 		return nil
 	}
 	l.logger.Info("adjusting the upload weights to the free space")
+	return next
+}
+
+// planGatewayWeights returns nil unless round shows that uploads enter at other cells than current expects.
+func (l *leader) planGatewayWeights(current *clustermap.Map, round leaderRound) *clustermap.Map {
+	if !round.hasFreeSpaceReports() || time.Since(l.gatewayWeightsChangedAt) < time.Duration(len(current.Nodes))*gatewayIntervalPerNode {
+		return nil
+	}
+	uploadCounts := map[clustermap.NodeIndex]int64{}
+	for _, reply := range round.replies {
+		maps.Copy(uploadCounts, reply.UploadCounts)
+	}
+	next, hasChanged := l.gatewayMeter.FollowUploads(current, uploadCounts)
+	if !hasChanged {
+		return nil
+	}
+	l.gatewayWeightsChangedAt = time.Now()
+	l.logger.Info("adjusting the gateway weights to the cells at which uploads enter")
 	return next
 }
 

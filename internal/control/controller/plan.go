@@ -52,6 +52,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
 	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow, MinGroupCount: request.MinGroupCount}
 	change.Cell, change.UploadWidth = request.Cell, request.Settings.StripeWidth
+	change.AcceptsDataLoss = request.AcceptDataLoss
 	nodeNames := listNodeNames(current)
 	for _, name := range request.Drain {
 		change.Drain = append(change.Drain, matchName(name, nodeNames))
@@ -95,7 +96,12 @@ func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.
 	summary := protocol.ChangePlan{
 		Epoch: current.Epoch, NextEpoch: next.Epoch, Nodes: []protocol.NodeChange{},
 		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount,
-		ChangedSettings: listSettingChanges(current, next),
+		ChangedSettings: listSettingChanges(current, next), MergedCells: map[int]int{},
+	}
+	for index, node := range current.Nodes {
+		if cell := next.Nodes[index].Cell; cell != node.Cell {
+			summary.MergedCells[node.Cell] = cell
+		}
 	}
 	slotCount := 0
 	for _, group := range current.Groups {

@@ -36,6 +36,7 @@ type pollReply struct {
 
 	HighestFormatVersion clustermap.FormatVersion       `json:"highest_format_version"`
 	FreeBytes            map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
+	UploadCounts         map[clustermap.NodeIndex]int64 `json:"upload_counts,omitempty"`
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool   `json:"is_member,omitempty"`
@@ -101,7 +102,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 		reply.MoveReports = reports
 	}
 	if request.NeedsFreeBytes {
-		reply.FreeBytes = c.heartbeats.collectFreeBytes()
+		reply.FreeBytes, reply.UploadCounts = c.heartbeats.collectUsage()
 	}
 	if active := c.getSession(); active != nil && active.generation == request.Generation {
 		status := active.GetStatus()

@@ -42,6 +42,7 @@ type Options struct {
 	// valid copy is used at startup. A missing directory is created if its parent exists. It may be nil.
 	ListDirectories    func() []string
 	MeasureFreeBytes   func() int64 // of the capacity tier; may be nil
+	CountUploads       func() int64 // as in protocol.Heartbeat; may be nil
 	CanStore           func() bool  // whether the node has a working capacity volume; nil: it has
 	MeasureStoredBytes func() int64 // as in mapstore.Options
 	// RaiseDiskVersion is as in mapstore.Options.
@@ -60,6 +61,7 @@ type Agent struct {
 	logger           *slog.Logger
 	canStore         func() bool
 	measureFreeBytes func() int64
+	countUploads     func() int64
 
 	caller         atomic.Pointer[rpc.Caller] // nil before Run
 	moveEnds       atomic.Pointer[[]placement.MoveEnd]
@@ -71,7 +73,10 @@ type Agent struct {
 
 // Open loads the newest valid map from disk. It uses no network and writes nothing.
 func Open(options Options) (*Agent, error) {
-	agent := &Agent{name: options.NodeName, canStore: options.CanStore, measureFreeBytes: options.MeasureFreeBytes, logger: options.Logger}
+	agent := &Agent{
+		name: options.NodeName, canStore: options.CanStore, measureFreeBytes: options.MeasureFreeBytes,
+		countUploads: options.CountUploads, logger: options.Logger,
+	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
 	}

@@ -59,6 +59,9 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
 	heartbeat.FormatVersion = current.FormatVersion
 	heartbeat.FreeBytes = a.freeBytes.Load()
+	if a.countUploads != nil {
+		heartbeat.UploadCount = a.countUploads()
+	}
 	for _, controller := range orderControllers(current, a.index) {
 		reply, err := protocol.Call[protocol.HeartbeatReply](ctx, caller, controller, protocol.MethodHeartbeat, heartbeatTimeout, heartbeat)
 		if err != nil {

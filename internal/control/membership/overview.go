@@ -34,7 +34,7 @@ type NodeOverview struct {
 func DescribeMap(current *clustermap.Map) Overview {
 	overview := Overview{
 		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.UploadWidth,
-		GroupCount: len(current.Groups), CellCount: current.GetCellCount(), IsDemotionPaused: current.IsDemotionPaused,
+		GroupCount: len(current.Groups), CellCount: current.CountUsedCells(), IsDemotionPaused: current.IsDemotionPaused,
 		FormatVersion: current.FormatVersion, GroupWidths: current.ListWidths(),
 	}
 	for _, node := range current.Nodes {

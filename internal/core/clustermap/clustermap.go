@@ -145,6 +145,9 @@ type Map struct {
 	Controllers      []Controller
 	Groups           []Group
 	IsDemotionPaused bool
+	// GatewayWeights is proportional to the uploads that enter at the nodes of each cell. Later cells have none.
+	// If it is empty, every node receives equally many. It needs FormatVersion2.
+	GatewayWeights []uint32
 
 	// Lookup tables, derived on first use.
 	nodeTableOnce   sync.Once
@@ -177,6 +180,7 @@ func (m *Map) cloneSharingSlots() *Map {
 		Nodes:            slices.Clone(m.Nodes),
 		Controllers:      slices.Clone(m.Controllers),
 		Groups:           slices.Clone(m.Groups),
+		GatewayWeights:   slices.Clone(m.GatewayWeights),
 		IsDemotionPaused: m.IsDemotionPaused,
 	}
 }

@@ -61,6 +61,9 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 	m.Controllers = readList(d, base.Controllers, d.readController)
 	m.Groups = readList(d, base.Groups, d.readGroup)
 	if len(d.data) > 0 {
+		m.GatewayWeights = readList(d, nil, func(weight *uint32) { *weight = uint32(d.readUint(math.MaxUint32)) })
+	}
+	if len(d.data) > 0 {
 		d.setError("trailing bytes")
 	}
 	if d.err != nil {

@@ -12,7 +12,7 @@ import (
 //
 //	magic        4 bytes: "CRMF" (full map) or "CRMD" (delta)
 //	version      1 byte: Map.FormatVersion, so a release cannot read the map of a cluster
-//	             that it cannot follow. Versions 1 and 2 have the same layout
+//	             that it cannot follow
 //	base epoch   0 in a full map
 //	base         only in a delta: the checksum of the base's full encoding
 //	header       cluster ID, epoch, upload width, 3 region names, demotion paused (0 or 1)
@@ -24,6 +24,7 @@ import (
 //	             slots that differ from the base, and for each of those
 //	             node<<1 | isMoving, then the previous node if isMoving.
 //	             A new group lists all its slots, which gives its width
+//	gateways     only in version 2, and only if there are gateway weights: list of: weight
 //	checksum     4 bytes, little endian: CRC-32C of all preceding bytes
 //
 // A list is its length, then each element that differs from the base or extends
@@ -69,6 +70,9 @@ func encodeMap(magic string, base, target *Map) []byte {
 	writeList(e, base.Nodes, target.Nodes, isEqual, e.writeNode)
 	writeList(e, base.Controllers, target.Controllers, isEqual, e.writeController)
 	writeList(e, base.Groups, target.Groups, isGroupEqual, e.writeGroup)
+	if len(target.GatewayWeights) > 0 {
+		writeList(e, nil, target.GatewayWeights, isEqual, func(_, weight uint32) { e.writeUint(uint64(weight)) })
+	}
 	return binary.LittleEndian.AppendUint32(e.data, computeChecksum(e.data))
 }
 

@@ -50,7 +50,16 @@ func (m *Map) FindNode(name string) (NodeIndex, bool) {
 	return NoNode, false
 }
 
-// GetCellCount returns the number of cells.
+// CountUsedCells is GetCellCount without the cells that were merged into another.
+func (m *Map) CountUsedCells() int {
+	isUsed := map[int]bool{}
+	for index := range m.Nodes {
+		isUsed[m.Nodes[index].Cell] = true
+	}
+	return len(isUsed)
+}
+
+// GetCellCount returns the highest number of a cell, plus one.
 func (m *Map) GetCellCount() int { return len(m.getNodeTable().cellNodes) }
 
 // GetCellNodes returns the active and draining nodes of one region of a cell,

@@ -32,15 +32,15 @@ func (d *distribution) sampleIndex(random *rand.Rand) uint32 {
 
 // uploadTable routes uploads from gateways to groups.
 //
-// Per region, let U be a cell's share of the upload weight and G its share of
-// the gateways. A gateway stays in its cell with probability min(1, U/G), and
+// Let U be a cell's share of the upload weight, and G the share of the uploads that
+// enter at its nodes. A gateway stays in its cell with probability min(1, U/G), and
 // otherwise draws a cell in proportion to max(0, U-G). Every cell then receives
 // exactly U, with the least possible traffic between cells.
 type uploadTable struct {
 	cells           distribution
 	groupsByCell    []distribution
-	stayProbability [RegionCount][]float64
-	overflowCells   [RegionCount]distribution
+	stayProbability []float64
+	overflowCells   distribution
 }
 
 func (m *Map) getUploadTable() *uploadTable {
@@ -53,28 +53,40 @@ func (m *Map) getUploadTable() *uploadTable {
 		for cell := range table.groupsByCell {
 			table.cells.addIndex(cell, table.groupsByCell[cell].getTotalWeight())
 		}
-		for region := range RegionCount {
-			table.addRegion(m, region)
-		}
+		table.routeGateways(m.GetGatewayShares())
 		m.uploadTable = table
 	})
 	return m.uploadTable
 }
 
-func (t *uploadTable) addRegion(m *Map, region int) {
-	gatewayCount := 0
-	for cell := range t.groupsByCell {
-		gatewayCount += len(m.GetCellNodes(cell, region))
-	}
-	t.stayProbability[region] = make([]float64, len(t.groupsByCell))
-	for cell := range t.groupsByCell {
+func (t *uploadTable) routeGateways(gatewayShares []float64) {
+	t.stayProbability = make([]float64, len(gatewayShares))
+	for cell, gatewayShare := range gatewayShares {
 		uploadShare := t.groupsByCell[cell].getTotalWeight() / t.cells.getTotalWeight()
-		gatewayShare := float64(len(m.GetCellNodes(cell, region))) / float64(max(gatewayCount, 1))
-		if gatewayShare > 0 {
-			t.stayProbability[region][cell] = uploadShare / gatewayShare
+		if uploadShare > 0 {
+			t.stayProbability[cell] = uploadShare / max(uploadShare, gatewayShare)
 		}
-		t.overflowCells[region].addIndex(cell, uploadShare-gatewayShare)
+		t.overflowCells.addIndex(cell, uploadShare-gatewayShare)
 	}
+}
+
+// GetGatewayShares returns the share of the uploads that is expected to enter at the nodes of each cell.
+func (m *Map) GetGatewayShares() []float64 {
+	shares, totalWeight := make([]float64, m.GetCellCount()), 0.0
+	for cell, weight := range m.GatewayWeights {
+		shares[cell] = float64(weight)
+		totalWeight += float64(weight)
+	}
+	for index := range m.Nodes {
+		if node := &m.Nodes[index]; len(m.GatewayWeights) == 0 && node.State.IsServing() {
+			shares[node.Cell]++
+			totalWeight++
+		}
+	}
+	for cell := range shares {
+		shares[cell] /= max(totalWeight, 1)
+	}
+	return shares
 }
 
 // SampleUploadGroup samples the group of a new video that enters at gateway. Over all gateways the probability
@@ -85,10 +97,10 @@ func (m *Map) SampleUploadGroup(gateway NodeIndex, random *rand.Rand) uint32 {
 	cells := &table.cells
 	if m.hasNode(gateway) {
 		node := &m.Nodes[gateway]
-		if random.Float64() < table.stayProbability[node.Region][node.Cell] {
+		if random.Float64() < table.stayProbability[node.Cell] {
 			return table.groupsByCell[node.Cell].sampleIndex(random)
 		}
-		if overflow := &table.overflowCells[node.Region]; overflow.getTotalWeight() > 0 {
+		if overflow := &table.overflowCells; overflow.getTotalWeight() > 0 {
 			cells = overflow
 		}
 	}

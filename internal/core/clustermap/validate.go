@@ -29,6 +29,10 @@ func (m *Map) validateHeader() error {
 			return fmt.Errorf("regions=%q must be %d distinct, non-empty names", m.Regions, RegionCount)
 		}
 	}
+	if weights := m.GatewayWeights; len(weights) > 0 &&
+		(!m.AllowsFormat(FormatVersion2) || len(weights) > m.countCells() || slices.Max(weights) == 0) {
+		return fmt.Errorf("the %d gateway weights need format version 2, a cell each and a positive sum", len(weights))
+	}
 	return m.FormatVersion.Validate()
 }
 

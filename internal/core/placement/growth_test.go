@@ -82,16 +82,3 @@ func TestImportIntoGrownClusterUsesEveryCell(t *testing.T) {
 	grown := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(16, 16), Grow: true}).Map
 	knownbug.ExpectFailure(t, checkImportBalance(grown, 9*groupsPerNode))
 }
-
-// See journal/cell-cannot-be-removed.md.
-func TestAddedCellCanBeRemoved(t *testing.T) {
-	f := fleet{3, 4, 1, false}
-	added := f.buildAllRegions(4, 12)
-	var names []string
-	for _, node := range added {
-		names = append(names, node.Name)
-	}
-	grown := applyChange(t, f.createMap(t), Change{Add: added, Grow: true}).Map
-	_, err := PlanChange(applyChange(t, grown, Change{MarkDown: names}).Map, Change{Remove: names})
-	knownbug.ExpectFailure(t, err)
-}

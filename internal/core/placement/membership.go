@@ -35,23 +35,27 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 		if err := joinCell(current, next, *change.Cell); err != nil {
 			return noRegion, err
 		}
-	case !hasDepartures && needsNewCells(next, added, current.GetCellCount(), change.Grow):
+	case !hasDepartures && needsNewCells(next, added, current.CountUsedCells(), change.Grow):
 		hasFullCell = true
 		createCells(next, added, current.GetCellCount())
 	default:
 		hasFullCell = joinCells(current, next, added, rebuiltRegion)
+	}
+	if len(change.Drain)+len(change.Remove) > 0 && next.AllowsFormat(clustermap.FormatVersion2) {
+		mergeDepartingCells(next, change.FreeBytes)
 	}
 	if hasDepartures {
 		if err := checkSpareMachines(next); err != nil {
 			return noRegion, err
 		}
 	}
-	if len(change.Remove) > 0 || rebuiltRegion != noRegion {
+	needsRemovalCheck := len(change.Remove) > 0 && !abandonsSilentCells(current, next, change)
+	if needsRemovalCheck || rebuiltRegion != noRegion {
 		if err := checkRemovalIsSafe(current, next, change.IsSilent); err != nil {
 			return noRegion, err
 		}
 	}
-	if len(change.Remove) > 0 { // Silent nodes may return, so their own removal must stay within the budget too.
+	if needsRemovalCheck { // Silent nodes may return, so their own removal must stay within the budget too.
 		if err := checkRemovalIsSafe(current, next, nil); err != nil {
 			return noRegion, err
 		}
@@ -167,7 +171,7 @@ func checkSpareMachines(m *clustermap.Map) error {
 				}
 				if width := group.GetWidth(); machineCount < width {
 					return fmt.Errorf("the slots of node %q could never move: cell %d would keep %d other machines in region %q, "+
-						"but stripe width %d needs %d: add %d more to that cell first",
+						"but stripe width %d needs %d: add %d more to that cell first, or name all its nodes to move its videos to another cell",
 						node.Name, node.Cell, machineCount, m.Regions[node.Region], width, width, width-machineCount)
 				}
 			}
@@ -196,6 +200,9 @@ func checkRemovalIsSafe(current, next *clustermap.Map, isSilent map[clustermap.N
 					advice = fmt.Sprintf("first bring back or replace the unreachable nodes, such as %q", node.Name)
 				}
 			}
+		}
+		if group.Cell != next.Groups[index].Cell {
+			advice = "drain its cell first; a cell in which no node runs is removed only with --accept-data-loss"
 		}
 		if removedName != "" && !current.IsWithinFaultBudget(uint32(index), missing) {
 			return fmt.Errorf("removing node %q could lose videos: group %d would lack %d holders, "+

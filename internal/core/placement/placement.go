@@ -63,6 +63,8 @@ type Change struct {
 	FreeBytes map[clustermap.NodeIndex]int64
 	// IsSilent has the nodes that send no heartbeats. The map does not show those of a lost region, which stay active.
 	IsSilent map[clustermap.NodeIndex]bool
+	// AcceptsDataLoss permits the removal of a whole cell in which no node runs, with any videos that it has.
+	AcceptsDataLoss bool
 	// MassFailureRegions, unless it is empty, restricts the moves to the slots of down or removed nodes of the other regions.
 	MassFailureRegions []string
 }
@@ -197,7 +199,7 @@ func planChange(current *clustermap.Map, change Change) (Plan, error) {
 func (p *Plan) recordDifferences(current *clustermap.Map) {
 	next := p.Map
 	p.AddedGroupCount = len(next.Groups) - len(current.Groups)
-	p.AddedCellCount = countCells(next) - current.GetCellCount()
+	p.AddedCellCount = max(0, countCells(next)-current.GetCellCount())
 	for index, node := range next.Nodes {
 		if index >= len(current.Nodes) || node.State != current.Nodes[index].State {
 			p.ChangedNodeCount++

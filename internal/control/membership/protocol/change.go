@@ -80,6 +80,8 @@ type ChangePlan struct {
 	// ChangedURLs are the new URLs of the nodes that SetURLs changes.
 	ChangedURLs     []NodeURLs      `json:"changed_urls,omitempty"`
 	ChangedSettings []SettingChange `json:"changed_settings,omitempty"`
+	// MergedCells has, for each cell whose nodes all depart, the cell that receives its videos.
+	MergedCells map[int]int `json:"merged_cells,omitempty"`
 }
 
 // NodeChange is the effect of a plan on one node.

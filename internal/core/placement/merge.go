@@ -1,0 +1,73 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// mergeDepartingCells joins each cell without a staying node to the cell with the most free space. Its slots
+// then leave by ordinary moves inside one cell, so no protocol needs to know about moves between cells.
+func mergeDepartingCells(m *clustermap.Map, freeBytes map[clustermap.NodeIndex]int64) {
+	hasStayingNode := make([]bool, countCells(m))
+	for _, node := range m.Nodes {
+		hasStayingNode[node.Cell] = hasStayingNode[node.Cell] || isStaying(node)
+	}
+	maxWidths := make([]int, len(hasStayingNode))
+	for _, group := range m.Groups {
+		maxWidths[group.Cell] = max(maxWidths[group.Cell], group.GetWidth())
+	}
+	for cell, maxWidth := range maxWidths {
+		if maxWidth == 0 || hasStayingNode[cell] {
+			continue
+		}
+		if receiver, isFound := chooseReceivingCell(m, maxWidth, freeBytes); isFound {
+			mergeCell(m, cell, receiver)
+		}
+	}
+}
+
+// chooseReceivingCell ranks the cells that can hold a group of width by the free space of their fullest region.
+func chooseReceivingCell(m *clustermap.Map, width int, freeBytes map[clustermap.NodeIndex]int64) (receiver int, isFound bool) {
+	cellBytes := make([][clustermap.RegionCount]int64, countCells(m))
+	for index, node := range m.Nodes {
+		if node.State == clustermap.StateActive {
+			cellBytes[node.Cell][node.Region] += freeBytes[clustermap.NodeIndex(index)]
+		}
+	}
+	for cell, regionBytes := range cellBytes {
+		isEmptier := !isFound || slices.Min(regionBytes[:]) > slices.Min(cellBytes[receiver][:])
+		if isEmptier && hasActiveMachines(m, cell, width) {
+			receiver, isFound = cell, true
+		}
+	}
+	return receiver, isFound
+}
+
+func mergeCell(m *clustermap.Map, cell, receiver int) {
+	for index := range m.Nodes {
+		if m.Nodes[index].Cell == cell {
+			m.Nodes[index].Cell = receiver
+		}
+	}
+	for index := range m.Groups {
+		if m.Groups[index].Cell == cell {
+			m.Groups[index].Cell = receiver
+		}
+	}
+	m.GatewayWeights = nil
+}
+
+// abandonsSilentCells reports whether change accepts data loss, and removes only whole cells in which no node runs.
+// Nothing tells a cell that never started from one that is cut off, so only the operator can decide that.
+func abandonsSilentCells(current, next *clustermap.Map, change Change) bool {
+	for index, before := range current.Nodes {
+		after := next.Nodes[index]
+		isMerged, isRemoved := after.Cell != before.Cell, after.State == clustermap.StateRemoved
+		isRunning := before.State.IsServing() && !change.IsSilent[clustermap.NodeIndex(index)]
+		if before.State != clustermap.StateRemoved && (isMerged != isRemoved || isRemoved && isRunning) {
+			return false
+		}
+	}
+	return change.AcceptsDataLoss
+}
