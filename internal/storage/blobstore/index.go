@@ -147,6 +147,9 @@ func (index *index) listEntries(group uint32, after, before videoid.ID, limit in
 			takeChange()
 			return nil
 		}
+		if len(entries) == cap(entries) {
+			entries = slices.Grow(entries, len(entries)) // append grows a long slice by only a quarter.
+		}
 		entry, err := locations(nil).appendDecoded(value)
 		entries = append(entries, videoEntry{id, entry})
 		return err

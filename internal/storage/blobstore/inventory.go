@@ -44,7 +44,7 @@ func (store *DiskStore) listRange(group uint32, after, before videoid.ID, limit 
 	if err != nil {
 		return nil, err
 	}
-	var entries []Entry
+	entries := slices.Grow([]Entry(nil), len(listed))
 	for index := range listed {
 		if index == 0 || listed[index].id != listed[index-1].id {
 			entries = append(entries, Entry{ID: listed[index].id})
