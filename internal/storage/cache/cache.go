@@ -1,7 +1,8 @@
 // Package cache keeps verified chunks in memory, outside the Go heap.
 //
 // The policy is S3-FIFO over segments. A new chunk enters a small probation queue and is readable at
-// once; it moves to the main queue only if it is read again, so a scan displaces nothing.
+// once; it moves to the main queue only if it is read again, so a scan displaces nothing. The sizes of
+// the two queues follow the misses.
 // Chunks are packed into shared segments, which avoids both size classes and fragmentation.
 //
 // Invariants:
@@ -27,7 +28,7 @@ const (
 	// entryOverheadBytes is the heap memory of an entry, doubled for the garbage collector's headroom.
 	entryOverheadBytes = 512
 	// minSegmentCount scales packed segments down in a small cache.
-	minSegmentCount = 32
+	minSegmentCount = 24
 	// minPackedCount is the number of chunks that always fit in a packed segment. Larger chunks are not packed.
 	minPackedCount = 4
 )
@@ -47,7 +48,9 @@ type Cache struct {
 	arena     *arena     // nil if the cache is disabled
 	probation queue
 	main      queue
-	ghosts    ghostTable
+	ghosts    ghostTable // A chunk that returns skips probation.
+	// probationLimitBytes is the size above which a full cache evicts from probation: see adaptProbationLimit.
+	probationLimitBytes int64
 	isClosed  bool
 }
 
@@ -62,7 +65,11 @@ func New(capacityBytes int64) (*Cache, error) {
 		cache.shards[shardIndex].buckets = make([]*entry, 1)
 	}
 	cache.packedSegmentBytes = min(extentBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
-	cache.reserveLimitBytes = capacityBytes - cache.ghosts.getGhostCount()*ghostOverheadBytes
+	cache.probationLimitBytes = capacityBytes * minProbationPercent / 100
+	cache.probation.victims.windowBytes = capacityBytes / victimWindowDivisor
+	cache.main.victims.windowBytes = capacityBytes / victimWindowDivisor
+	ghostCount := cache.ghosts.getGhostCount() + 2*cache.main.victims.getGhostCount()
+	cache.reserveLimitBytes = capacityBytes - ghostCount*ghostOverheadBytes
 	cache.limitBytes = cache.reserveLimitBytes - cache.packedSegmentBytes
 	if cache.limitBytes <= 0 {
 		return cache, nil
@@ -132,6 +139,7 @@ func (cache *Cache) beginAdd(added *entry, sizeBytes int) (destination allocatio
 	if cache.isClosed || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation) {
 		return allocation{}, false
 	}
+	cache.adaptProbationLimit(added.getKey(), int64(sizeBytes))
 	target := &cache.probation
 	if cache.ghosts.contains(added.getKey()) {
 		target = &cache.main

@@ -1,7 +1,23 @@
 package cache
 
-// probationDivisor limits the probation queue of a full cache to a tenth of the capacity.
-const probationDivisor = 10
+const (
+	// The probation queue of a full cache has between these shares of the capacity.
+	minProbationPercent = 5
+	maxProbationPercent = 60
+	// victimWindowDivisor is the capacity divided by the bytes of each queue's victims.
+	victimWindowDivisor = 8
+)
+
+// adaptProbationLimit takes a miss, and moves capacity to the queue that has only just evicted its chunk. So the limit
+// converges to the size at which a further byte would save equally many misses in both queues. A scan leaves it unchanged.
+func (cache *Cache) adaptProbationLimit(key uint64, sizeBytes int64) {
+	switch {
+	case cache.probation.victims.contains(key):
+		cache.probationLimitBytes = min(cache.probationLimitBytes+sizeBytes, cache.limitBytes*maxProbationPercent/100)
+	case cache.main.victims.contains(key):
+		cache.probationLimitBytes = max(cache.probationLimitBytes-sizeBytes, cache.limitBytes*minProbationPercent/100)
+	}
+}
 
 // evictUntil evicts until getNeededBytes() fit, and fails if pinned segments hold the memory.
 // The need is a function because eviction can close or open the segment that a chunk joins.
@@ -10,7 +26,7 @@ func (cache *Cache) evictUntil(getNeededBytes func() int64) bool {
 	stepCount := (maxHitCount + 2) * (cache.probation.segments.Len() + cache.main.segments.Len())
 	for cache.usedBytes.Load()+getNeededBytes() > cache.limitBytes {
 		source := &cache.main
-		if cache.probation.sizeBytes > cache.limitBytes/probationDivisor || source.segments.Len() == 0 {
+		if cache.probation.sizeBytes > cache.probationLimitBytes || source.segments.Len() == 0 {
 			source = &cache.probation
 		}
 		if stepCount--; stepCount < 0 || source.segments.Len() == 0 {
@@ -44,6 +60,7 @@ func (cache *Cache) evictOldest(source *queue) {
 			continue
 		}
 		cache.ghosts.add(member.getKey(), len(member.data))
+		source.victims.add(member.getKey(), len(member.data))
 		cache.unlinkEntry(member)
 	}
 	cache.retireSegment(victim)

@@ -28,6 +28,8 @@ type queue struct {
 	segments  list.List
 	sizeBytes int64
 	open      *segment // the member to which chunks are appended, if any
+	// victims are the latest chunks that the queue has evicted. A slightly larger queue would still have them.
+	victims ghostTable
 }
 
 func (queue *queue) push(segment *segment) {
