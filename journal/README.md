@@ -34,6 +34,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One read path for every size](one-data-path.md)
 - [An event loop for reads: the design and its experiments](event-loop.md)
 - [Sockets on event loops: what was built, and what it gains](sockets-on-loops.md)
+- [The cost of a hit: batches, prefetching and the queues of the cache](cost-of-a-hit.md)
 - [The owner names the resolver, without a vote](owner-names-the-resolver.md)
 - [One state machine for every fetch](fetch-machine.md)
 - [Flow control, hedges and timeouts of reads](flow-control.md)

@@ -29,6 +29,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/read"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 const (
@@ -74,7 +75,8 @@ type Options struct {
 	AccessLog *accesslog.Log
 	// StartRead is read.Reader.StartRead. If it is nil, every miss uses Backend.OpenStream.
 	StartRead func(loop *eventloop.Loop, id videoid.ID, receiver read.ChunkReceiver)
-	// Loops are as in httpserver.Options.
+	// Cache and Loops are as in httpserver.Options.
+	Cache          *cache.Cache
 	Loops          *eventloop.Group
 	MaxUploadBytes int64 // default 256 MiB
 	CacheMaxAge    time.Duration
@@ -124,6 +126,7 @@ func NewServer(options Options) *Server {
 		HealthPath:      healthPath,
 		ServeRead:       server.serveRead,
 		ServeReadOnLoop: server.serveReadOnLoop,
+		Cache:           options.Cache,
 		Loops:           options.Loops,
 		IsHotRead:       server.isHotRead,
 		AdmitConnection: options.Gate.AdmitConnection,

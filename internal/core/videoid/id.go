@@ -41,6 +41,7 @@ const (
 	formatVersion   = 1
 	groupOffset     = 1
 	keyOffset       = 5
+	hashOffset      = keyOffset + 8
 	sizeOffset      = 21
 	createdOffset   = 27
 	mediaTypeOffset = 33
@@ -80,6 +81,17 @@ func ParseBytes(text []byte) (ID, error) {
 	return id, nil
 }
 
+// PeekHash returns the GetHash of the ID whose text form starts text. It validates nothing else, so it is only a hint.
+func PeekHash(text []byte) (hash uint64, isValid bool) {
+	const firstGroup, groupCount = hashOffset / 3, 3 // Base64 encodes a group of 3 bytes as 4 characters.
+	if len(text) < TextLength {
+		return 0, false
+	}
+	var decoded [3 * groupCount]byte
+	_, err := base64.RawURLEncoding.Decode(decoded[:], text[4*firstGroup:][:4*groupCount])
+	return binary.BigEndian.Uint64(decoded[hashOffset%3:]), err == nil
+}
+
 // String returns the text form. It is the credential for reading the video: logs use GetLabel.
 func (id ID) String() string { return base64.RawURLEncoding.EncodeToString(id[:]) }
 
@@ -96,7 +108,7 @@ func (id ID) GetKey() [KeyBytes]byte { return [KeyBytes]byte(id[keyOffset:]) }
 func (id ID) GetBucket() int { return int(id[keyOffset]) / (256 / BucketCount) }
 
 // GetHash returns 64 uniformly random bits that are independent of the bucket.
-func (id ID) GetHash() uint64 { return binary.BigEndian.Uint64(id[keyOffset+8:]) }
+func (id ID) GetHash() uint64 { return binary.BigEndian.Uint64(id[hashOffset:]) }
 
 // GetSizeBytes returns the size of the video.
 func (id ID) GetSizeBytes() int64 { return readUint48(id[sizeOffset:]) }

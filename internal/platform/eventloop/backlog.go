@@ -18,6 +18,9 @@ func (loop *Loop) hasReadyClients() bool { return loop.poller != nil && !loop.po
 func (loop *Loop) handleClients() {
 	turnReadySince := loop.readySince
 	for servedCount := 0; ; servedCount++ {
+		if servedCount%MaxBatchLength == 0 {
+			loop.prepareClients()
+		}
 		client, exists := loop.takeReadyClient(servedCount)
 		if !exists {
 			break

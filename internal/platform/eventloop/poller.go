@@ -29,6 +29,7 @@ type poller struct {
 	events     [maxEventsPerCall]unix.EpollEvent
 	peers      queue[*Socket]
 	clients    queue[readyClient]
+	batch      [MaxBatchLength]SocketHandler // the storage of prepareClients
 	// These describe the latest poll.
 	hasFoundEvents, hasWaited bool
 

@@ -12,6 +12,11 @@ func (queue *queue[Element]) isEmpty() bool { return queue.firstIndex == len(que
 
 func (queue *queue[Element]) getFirst() Element { return queue.elements[queue.firstIndex] }
 
+// getPrefix returns at most maxLength elements, which are valid until the next change.
+func (queue *queue[Element]) getPrefix(maxLength int) []Element {
+	return queue.elements[queue.firstIndex:min(queue.firstIndex+maxLength, len(queue.elements))]
+}
+
 func (queue *queue[Element]) pushLast(element Element) {
 	queue.elements = append(queue.elements, element)
 }

@@ -179,7 +179,7 @@ func (socket *Socket) Receive(buffer []byte) (int, error) {
 	socket.mutex.RLock()
 	byteCount, errno := receiveNonblocking(socket.descriptor, buffer)
 	socket.mutex.RUnlock()
-	if byteCount < len(buffer) {
+	if errno == unix.EAGAIN || byteCount > 0 && byteCount < len(buffer) { // After its end, the stream stays readable.
 		socket.input.exhaustedAt.Store(eventCount)
 	}
 	switch {

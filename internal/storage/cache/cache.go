@@ -51,7 +51,7 @@ type Cache struct {
 	ghosts    ghostTable // A chunk that returns skips probation.
 	// probationLimitBytes is the size above which a full cache evicts from probation: see adaptProbationLimit.
 	probationLimitBytes int64
-	isClosed  bool
+	isClosed            bool
 }
 
 // New returns a cache that commits memory as it fills, up to capacityBytes. Zero disables it.

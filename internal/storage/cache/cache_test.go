@@ -295,6 +295,7 @@ func TestConcurrentUse(t *testing.T) {
 			for range 2000 {
 				number := random.IntN(1 + random.IntN(400))
 				id, data := newID(number), newData(number, 500+number*number%12_000)
+				cache.PrefetchFirstChunks([]uint64{id.GetHash()})
 				chunk, ok := cache.Get(id, 0)
 				if random.IntN(50) == 0 {
 					cache.Remove(id)

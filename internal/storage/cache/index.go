@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/coralreel/coralreel/internal/core/prefetch"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 )
 
@@ -44,6 +45,28 @@ func computeKey(id *videoid.ID, index int) uint64 {
 
 func (shard *shard) getBucket(key uint64) **entry {
 	return &shard.buckets[key/shardCount&uint64(len(shard.buckets)-1)]
+}
+
+// PrefetchFirstChunks loads what a Get of chunk 0 will read, for the videos with the given ID.GetHash. It never waits.
+func (cache *Cache) PrefetchFirstChunks(hashes []uint64) {
+	if !cache.mutex.TryLock() {
+		return
+	}
+	defer cache.mutex.Unlock()
+	for _, hash := range hashes {
+		prefetch.LoadValue(cache.getShard(hash).getBucket(hash))
+	}
+	for _, hash := range hashes {
+		if first := *cache.getShard(hash).getBucket(hash); first != nil {
+			prefetch.LoadValue(first)
+		}
+	}
+	for _, hash := range hashes {
+		for member := *cache.getShard(hash).getBucket(hash); member != nil; member = member.next {
+			prefetch.LoadValue(&member.segment.referenceCount)
+			prefetch.LoadValue(&member.data[0])
+		}
+	}
 }
 
 // find needs the shard's lock or Cache.mutex.

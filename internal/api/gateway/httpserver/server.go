@@ -29,6 +29,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/storage/cache"
 )
 
 const (
@@ -62,6 +63,8 @@ type Options struct {
 	ServeRead func(ctx context.Context, request *ReadRequest, writer *ResponseWriter) error
 	// ServeReadOnLoop sees a read first, and must not block.
 	ServeReadOnLoop func(loop *eventloop.Loop, request *ReadRequest, writer *ResponseWriter) ReadOutcome
+	// Cache, if not nil, is where ServeReadOnLoop will look for chunks. The Server only prefetches from it.
+	Cache *cache.Cache
 	// Loops need sockets, and must outlive Shutdown. By default the Server has one loop of its own.
 	Loops *eventloop.Group
 	// Handler serves all other requests. Its response is buffered, and it must not read the request

@@ -1,0 +1,56 @@
+# The cost of a hit
+
+## Problem
+
+With event loops the small mix still cost 58 to 61 µs per read, and failed at 140,000 reads/s. These are three runs of `fdc1667` and of `bench/floor` on 8 idle cores, in CPU µs per read. The product's runs had no failed node, and were too short to be steady.
+
+| Load | 88,000 reads/s | A higher rate |
+| --- | --- | --- |
+| Floor, hits only | 19.1, 20.3, 18.7 | 18.8, 18.1, 18.2 at 184,000 |
+| Product, hot videos only | 32.2, 33.0, 30.4, with caches still filling | 24.1, 24.8, 24.8 at 184,000 |
+| Floor with misses and cold reads | 32.5, 33.4, 29.5 | 30.0, 31.0, 28.3 at 184,000 |
+| Product, the mix | 59.1, 56.1, 60.6 | 58.7, 55.0, 59.6 at 120,000 |
+
+So the mix fails at 140,000 because the cores are full: they were 99% busy in the two runs that failed, and 90% in the one that held.
+A hit was 1.3 times its floor, and the rest of the mix over twice.
+
+In a profile of hits, the kernel's send has 52%, most of it the client's TCP input and wake-up. The receive and the poll have 7%, heat 8%, and sleeping, yielding and the runtime's monitor thread 7%.
+Our own functions show up where they first touch a connection, a cache entry or a table. Thirty processes move 2 GB/s through the processor's caches, so nothing survives from one poll to the next.
+
+## Method
+
+Each variant was a switch in shared memory. It applied to a random half of 30 nodes for a second, and then to the other half, five or six times. The nodes shared 4 cores of a busy guest. Intervals are about 95%.
+
+| Switch | Hits at 75,000 reads/s | The mix at 40,000 to 45,000 | Kept |
+| --- | --- | --- | --- |
+| Load the state of a poll's connections in one loop | -2.2% ±1.5 | | Yes |
+| Receive all requests before the first response | -2.8% ±2.4 | | Yes |
+| Both, and load their cache entries in one loop | **-7.2% ±1.8** | -2.0% ±0.9 | Yes |
+| Poll every 8 ms instead of 5 | -2.7% ±1.0 | -3.5% ±1.6 | No: it adds up to 3 ms to a hit, and to each hop of a cold read |
+| Every 12 ms | -3.6% ±1.5 | -6.4% ±3.0, on all nodes at once | No |
+| No poll of the runtime between turns | -2.4% ±2.4 | | No: a new connection would wait for the monitor thread, up to 20 ms |
+| `sendfile` from 12 KiB on | +1.6% ±1.9 | +1.4% ±3.1, on all nodes at once | No |
+| Each node on one fixed core | | +1.2% ±0.6 | No |
+| `SCHED_BATCH` | | -2.6% ±3.0, on all nodes at once | No |
+
+The loads are ordinary reads, because Go has no prefetch instruction. A short loop over many requests is enough for the processor to overlap them.
+
+**Wrong guesses.** Fixed cores were expected to keep a node's memory in the second-level cache, and `sendfile` to spare the other nodes' caches. Neither shows.
+
+## The cache's two queues
+
+A miss costs four small hits, or about fifteen real-size ones. One node's share of each load was replayed against the real cache, of 48 MiB. Real sizes were divided by eight. The figures are missed chunks in percent, of which 5 are cold reads.
+
+| Simulated load | Probation has a tenth | It has 40% | **It adapts** | One queue | Ideal LRU | Unlimited cache |
+| --- | --- | --- | --- | --- | --- | --- |
+| Small mix, 88,000 reads/s | 12.3 | 13.2 | 11.6 | 11.7 | 11.6 | 10.5 |
+| Small mix, 150,000 | 12.8 | 13.4 | 12.5 | 12.2 | 11.8 | 10.5 |
+| Real-size mix, 600 | 11.7 | 13.5 | 11.1 | 11.0 | 11.1 | 10.7 |
+| Real-size mix, 1,500 | 12.9 | 14.3 | 12.3 | 11.9 | 11.7 | 11.0 |
+| Zipf over 50,000 small videos | 22.5 | 25.7 | 22.4 | 25.5 | 26.4 | 3.6 |
+| Zipf, with 30% of reads on a stream of new videos | 36.9 | 39.9 | 36.7 | 42.9 | 44.2 | 22.1 |
+| Real size, hot videos of four times the cache | 49.2 | 53.5 | 50.1 | 53.9 | 55.0 | 13.3 |
+
+One queue is best for the standard mix, and loses up to six points on the other loads. So the two queues stay, and a miss moves capacity to the queue that has just evicted its chunk.
+That removes 5 to 9% of the mix's misses that are not cold, and costs 2% more in the last row. One or two hit counts instead of three gained nothing.
+Keeping a segment only if 90% of it was read gained 0.1 points, for up to three times the copying.
