@@ -123,6 +123,7 @@ func (r *recorder) addMeasurement(request arrival, kind Kind, outcome *measureme
 	series := &r.series[(request.offset-r.warmUp)/WindowLength][request.regionIndex][kind]
 	if outcome.err != nil {
 		series.Latency.failureCount++
+		series.FailureLatency.addLatency(outcome.latency)
 		return
 	}
 	series.Latency.addLatency(outcome.latency)

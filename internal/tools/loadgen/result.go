@@ -40,12 +40,13 @@ type Result struct {
 
 // Series holds the requests of one kind that one region scheduled in one window.
 type Series struct {
-	Kind        string         `json:"kind"`
-	Region      string         `json:"region"`
-	WindowIndex int            `json:"window"`
-	Bytes       int64          `json:"bytes"` // of successful requests
-	Latency     Histogram      `json:"latency"`
-	Waits       WaitsByLatency `json:"waits,omitzero"` // of the traced reads
+	Kind           string         `json:"kind"`
+	Region         string         `json:"region"`
+	WindowIndex    int            `json:"window"`
+	Bytes          int64          `json:"bytes"` // of successful requests
+	Latency        Histogram      `json:"latency"`
+	FailureLatency Histogram      `json:"failure_latency,omitzero"`
+	Waits          WaitsByLatency `json:"waits,omitzero"` // of the traced reads
 }
 
 // Failure counts the requests that failed for one cause.
@@ -202,6 +203,7 @@ func groupSeries(list []Series, clearLabels func(*Series)) []Series {
 			sum.Waits[bucket].addWaits(&series.Waits[bucket])
 		}
 		sum.Latency.addHistogram(&series.Latency)
+		sum.FailureLatency.addHistogram(&series.FailureLatency)
 	}
 	return sums
 }

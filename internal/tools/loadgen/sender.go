@@ -81,6 +81,9 @@ func (s *sender) recordOutcome(id videoid.ID, err error) {
 	if s.request.isView {
 		outcome = s.finishView(s.request, o, outcome)
 	}
+	if outcome.err != nil {
+		outcome.latency = s.client.getElapsed() - s.getScheduledTime()
+	}
 	s.recorder.recordRequest(s.request, outcome)
 	s.inFlightCount.Add(-1)
 	s.inFlight.Done()

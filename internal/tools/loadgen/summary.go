@@ -63,13 +63,18 @@ type Distribution struct {
 	P99          Milliseconds `json:"p99_ms"`
 	P999         Milliseconds `json:"p999_ms"`
 	Max          Milliseconds `json:"max_ms"`
+	// The quantiles above count a failure as infinite. These two describe each outcome alone.
+	SuccessP99 Milliseconds `json:"success_p99_ms"`
+	FailureP99 Milliseconds `json:"failure_p99_ms,omitempty"`
 }
 
 func newDistribution(series Series) Distribution {
 	latency := &series.Latency
+	successes := Histogram{bucketCounts: latency.bucketCounts}
 	return Distribution{
 		latency.GetCount(), latency.failureCount, series.Bytes,
 		latency.GetQuantile(0.5), latency.GetQuantile(0.99), latency.GetQuantile(0.999), latency.GetQuantile(1),
+		successes.GetQuantile(0.99), series.FailureLatency.GetQuantile(0.99),
 	}
 }
 
