@@ -52,7 +52,7 @@ func (fetch *Fetch) createShardMessage(node clustermap.NodeIndex) *shardMessage 
 	message.node = node
 	message.shardBytes = fetch.machine.getShardBytes()
 	message.calls = message.calls[:0]
-	message.request = wire.ReadShardsRequest{Ranges: message.request.Ranges[:0]}
+	message.request = wire.ReadShardsRequest{Ranges: message.request.Ranges[:0], Priority: wire.PriorityBackground}
 	message.pending.Receiver = message
 	return message
 }
@@ -65,6 +65,7 @@ func (message *shardMessage) addRequest(fetch *Fetch, tag int, request *wire.Rea
 	}
 	fetch.addCall(message.calls[index], tag, message.node)
 	message.view = fetch.View
+	message.request.Priority = min(message.request.Priority, fetch.machine.goal.Request.Priority)
 	message.request.Ranges = append(message.request.Ranges, request.Ranges...)
 	message.request.WantsTrace = message.request.WantsTrace || fetch.machine.goal.Request.WantsTrace
 	return message.calls[index]
@@ -82,6 +83,7 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 	isAnswered := message.pending.Err == nil
 	if isAnswered {
 		message.view.RecordLatency(message.node, message.shardBytes, now-message.sentAt)
+		message.view.RecordDiskBacklog(message.node, response.DiskBacklog)
 	}
 	rangeCount := len(message.request.Ranges) / len(message.calls)
 	for index, ended := range message.calls {

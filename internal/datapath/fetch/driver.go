@@ -5,6 +5,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/erasure"
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 	"github.com/coralreel/coralreel/internal/transport/health"
@@ -44,6 +45,12 @@ type environment interface {
 	GetResolverHealth(node clustermap.NodeIndex) health.State
 	// RefundRetry returns the token of a hedge that has delivered, so that one slow peer never exhausts the budget.
 	RefundRetry()
+	// HasDiskBacklogs is false if GetDiskBacklog is 0 for every node.
+	HasDiskBacklogs() bool
+	// RecordBusySlots sets the result of GetBusySlots for the later ranges of a view.
+	RecordBusySlots(id *videoid.ID, slots clustermap.SlotSet)
+	GetBusySlots(id *videoid.ID) clustermap.SlotSet
+	CountDiskRefusal()
 }
 
 // driver performs the I/O of a Machine. No method blocks, or calls the machine before it returns.

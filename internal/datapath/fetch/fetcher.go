@@ -6,9 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/freshness"
@@ -39,6 +41,7 @@ type Fetcher struct {
 	batches        []batch              // By loop.
 	beatenResolver atomic.Pointer[call] // The latest argument of RecordBeatenResolver.
 	buffers        buffer.Pool
+	busySlots      *lru.Cache[uint64, clustermap.SlotSet] // By the hash of the video.
 
 	extraShardBytes, shedCount prometheus.Counter
 
@@ -55,6 +58,7 @@ func NewFetcher(ctx context.Context, options Options) *Fetcher {
 	fetcher.shedCount = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "coralreel_shed_rebuilds_total", Help: "Rebuilds that admission control refused.",
 	})
+	fetcher.busySlots, _ = lru.New[uint64, clustermap.SlotSet](maxBusySlotsCount) // It fails only for a size below 1.
 	fetcher.fetches.New = func() any { return newFetch(fetcher) }
 	fetcher.chunkCalls.New = func() any { return new(chunkCall) }
 	fetcher.shardMessages.New = func() any { return &shardMessage{fetcher: fetcher} }

@@ -109,6 +109,7 @@ func (machine *Machine) planGather() {
 	chunkRange := &machine.goal.Request.Range
 	plan.requiredCount = machine.getRequiredFragmentCount()
 	plan.failedHealth = health.Down
+	plan.readsCapacityDisks = true
 	machine.shards.resetShards(*chunkRange, plan.requiredCount, len(machine.slots), machine.generation)
 	seed := chunkRange.ID.GetHash()
 	isBatched := !machine.isBackground() && IsBatched(machine.clusterMap, machine.region, chunkRange.ID)
@@ -123,9 +124,11 @@ func (machine *Machine) planGather() {
 	} else if machine.isRefusable() && chunkRange.Count == 1 && plan.requiredCount > machine.width && !isBatched {
 		plan.spareCount = 1 // A client waits for its first chunk, so a shard is worth hiding a lost packet or a slow disk.
 	}
-	for _, region := range machine.orderRemoteRegions(seed) {
-		machine.addShardSources(region)
-	}
+	remoteRegions := machine.orderRemoteRegions(seed)
+	localCount := len(plan.sources)
+	machine.addShardSources(remoteRegions[0])
+	machine.deferBusyHolders(plan.sources[localCount:])
+	machine.addShardSources(remoteRegions[1])
 	if chunkRange.Count > 1 {
 		plan.latencies[machine.region].slowNodeLimit = slowNeighborLimit
 	}

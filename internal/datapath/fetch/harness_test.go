@@ -72,6 +72,7 @@ type fakeNode struct {
 	health                        health.State
 	// The delays are beyond the round trip. A call whose timeout is shorter fails.
 	diskDelay, resolutionDelay                     time.Duration
+	diskBacklog                                    time.Duration
 	isWrong, isStale, isSlow, redirects, isPopular bool
 }
 
@@ -113,6 +114,7 @@ type fakeDriver struct {
 	operations              []admission.Operation
 	ticketCount, tokenCount int // Those that are held.
 	roundCount              int
+	busySlots               clustermap.SlotSet
 	wrongNodes              []clustermap.NodeIndex
 	wrongFragments          []int
 	contents                map[*buffer.Buffer][]byte

@@ -213,6 +213,9 @@ func (machine *Machine) enterState(now time.Duration, next state) {
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueColdResolver)
 	case next == stateDelegate:
 		machine.isAwaitingGrant = !machine.driver.ReserveMemory(queueHotResolver)
+	case next == stateGather && !machine.hasTicket && machine.lacksDiskTime():
+		machine.driver.CountDiskRefusal()
+		machine.finishFetch(now, wire.ErrOverloaded)
 	// For a client, a video with replicas is new or hot, and so its search goes ahead of every rebuild.
 	case (next == stateGather || next == stateSearch && machine.isBackground()) && !machine.hasTicket:
 		machine.hasTicket = true

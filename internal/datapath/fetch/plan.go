@@ -15,6 +15,7 @@ type planEnvironment interface {
 	GetHealth(node clustermap.NodeIndex) health.State
 	IsSlow(node clustermap.NodeIndex) bool
 	GetSilenceDuration(node clustermap.NodeIndex) time.Duration
+	GetDiskBacklog(node clustermap.NodeIndex) time.Duration
 	TrySpendRetry() bool
 }
 
@@ -69,7 +70,7 @@ type regionLatency struct {
 //
 // It counts on a request unless its node does not answer pings, is slow, or has passed the latency limit. Whenever the
 // parts that it has and counts on are too few, it asks the next source. Replacing a request that is only late takes a
-// token of the retry budget, or else waits until the request is overdue.
+// token of the retry budget and a source whose disks are not busy, or else waits until the request is overdue.
 //
 // If more than a fifth of the requests are slow or late, the cause is a full link or a busy cluster, to which hedges
 // would add. The plan then counts on them until they are overdue, and afterwards replaces them only from this region, or
@@ -87,8 +88,9 @@ type plan struct {
 	// failedHealth is the health from which a node is neither asked nor waited for.
 	failedHealth health.State
 	// hedgeAt is the time before which no source is asked while another is waited for.
-	hedgeAt  time.Duration
-	received clustermap.SlotSet
+	hedgeAt            time.Duration
+	readsCapacityDisks bool
+	received           clustermap.SlotSet
 }
 
 // expectedParts is what the requests of a plan are expected to deliver, at one moment.
@@ -213,7 +215,8 @@ func (plan *plan) tryChargeHedge(expected *expectedParts, next *source, environm
 	if !replacesLateRequest {
 		return true
 	}
-	next.isCharged = environment.TrySpendRetry()
+	isDiskBusy := plan.readsCapacityDisks && environment.GetDiskBacklog(next.node) > busyDiskBacklog
+	next.isCharged = !isDiskBusy && environment.TrySpendRetry()
 	return next.isCharged
 }
 

@@ -39,14 +39,15 @@ func (set *GroupSet) TakeGroups() []uint32 {
 
 // ReadStartShard returns the start shard that is stored with one of this node's fragments.
 func (local *Store) ReadStartShard(id videoid.ID, fragment int) ([]byte, error) {
-	startShard, _, err := local.readStartShard(id, fragment, true)
+	startShard, _, err := local.readStartShard(id, fragment, singleShardAccess)
 	return startShard, err
 }
 
-func (local *Store) readStartShard(id videoid.ID, fragment int, skipsReadAhead bool) ([]byte, *buffer.Buffer, error) {
+func (local *Store) readStartShard(id videoid.ID, fragment int, access DiskAccess) ([]byte, *buffer.Buffer, error) {
 	offset, length := local.Network.GetCodec(id.GetGroup()).GetTrailerRange(id)
 	request := local.getFragmentRange(id, fragment, offset, length)
-	request.SkipsReadAhead = skipsReadAhead
+	request.Class = access.Class
+	request.SkipsReadAhead = access.SkipsReadAhead
 	trailer, owner, err := local.Blobs.ReadRange(request)
 	if err != nil && !errors.Is(err, blobstore.ErrInvalid) { // ErrInvalid is a record without a trailer.
 		return nil, nil, translateError(err)
@@ -96,10 +97,12 @@ func (local *Store) findStartShardHolder(part wire.ShardRange) (fragment int, ex
 	return fragment, exists && view.GetSlotRegion(part.Range.ID.GetGroup(), fragment) == view.Region
 }
 
-// isStartShardInFirstWindow reports whether part is a start shard that the read-ahead for its holder's own first shard
-// loads, which saves a seek.
-func (local *Store) isStartShardInFirstWindow(part wire.ShardRange) bool {
+// seekCostBytes is what a hard disk reads in the time of one seek.
+const seekCostBytes = 1500 << 10
+
+// isStartShardNear reports whether part is a start shard whose whole fragment takes less disk time than a second seek.
+func (local *Store) isStartShardNear(part wire.ShardRange) bool {
 	_, isStartShard := local.findStartShardHolder(part)
 	offset, length := local.Network.GetCodec(part.Range.ID.GetGroup()).GetTrailerRange(part.Range.ID)
-	return isStartShard && offset+length <= blobstore.ReadAheadBytes
+	return isStartShard && offset+length <= seekCostBytes
 }

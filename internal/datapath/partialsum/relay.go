@@ -22,7 +22,7 @@ type sourceReads struct {
 func (reads sourceReads) addRead(view peer.View, rangeIndex int, chunkRange wire.ChunkRange, source int) {
 	node := view.GetNode(chunkRange.ID.GetGroup(), source)
 	if reads.requests[node] == nil {
-		reads.requests[node] = &wire.ReadShardsRequest{}
+		reads.requests[node] = &wire.ReadShardsRequest{Priority: wire.PriorityBackground}
 	}
 	reads.requests[node].Ranges = append(reads.requests[node].Ranges, wire.ShardRange{Range: chunkRange, Fragment: source})
 	reads.rangeIndexes[node] = append(reads.rangeIndexes[node], rangeIndex)

@@ -124,7 +124,7 @@ func (repairer *Repairer) copyStartShards(ctx context.Context, view peer.View, s
 // fetchStartShards returns those of ids, which are in one group, whose start shards the source has.
 func (repairer *Repairer) fetchStartShards(ctx context.Context, view peer.View, slot int, ids []videoid.ID) (foundIDs []videoid.ID, startShards [][]byte, err error) {
 	source, _ := view.GetCodec(ids[0].GetGroup()).FindStartShard(ids[0], slot)
-	request := &wire.ReadShardsRequest{}
+	request := &wire.ReadShardsRequest{Priority: wire.PriorityBackground}
 	for _, id := range ids {
 		request.Ranges = append(request.Ranges, wire.ShardRange{Range: wire.ChunkRange{ID: id, Count: 1}, Fragment: source})
 	}

@@ -45,7 +45,7 @@ func (cluster *cluster) requireStartShards(subject *video) {
 		local := cluster.getLocalStore(slot)
 		if source, exists := local.Network.GetCodec(0).FindStartShard(subject.id, slot); exists {
 			part := wire.ShardRange{Range: wire.ChunkRange{ID: subject.id, Count: 1}, Fragment: source}
-			expected, _, err := cluster.getLocalStore(source).ReadShards(part, false)
+			expected, _, err := cluster.getLocalStore(source).ReadShards(part, localstore.DiskAccess{})
 			cluster.requireSuccess(err)
 			if actual, err := local.ReadStartShard(subject.id, slot); err != nil || !bytes.Equal(actual, expected) {
 				cluster.t.Errorf("slot=%d has no correct start shard: %v", slot, err)

@@ -201,3 +201,6 @@ func WaitUnlessStalled(done <-chan struct{}, checkStall func() error) error {
 		}
 	}
 }
+
+// IsInMemory reports whether a read has shown that the file system has no disk.
+func (monitor *Monitor) IsInMemory() bool { return monitor.isInMemory.Load() }

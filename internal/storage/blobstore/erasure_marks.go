@@ -118,7 +118,7 @@ func (volume *volume) dropErasedRecords(number uint32) error {
 			return nil
 		}
 		_, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
-		if err := payload.verifyBlocks(records, volume.buffers); !errors.Is(err, ErrCorrupt) {
+		if err := payload.verifyBlocks(records, volume.buffers, volume.getMaxReadBytes()); !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		entry, err := volume.index.appendEntry(nil, &record.ID)

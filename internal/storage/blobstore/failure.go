@@ -50,7 +50,7 @@ func (store *DiskStore) handleFailure(volume *volume) {
 }
 
 func isTransient(failure error) bool {
-	return isShortage(failure) || errors.Is(failure, errIndexShortage)
+	return isShortage(failure) || errors.Is(failure, errIndexShortage) || errors.Is(failure, ErrStalled)
 }
 
 // recoverVolume closes a failed volume, and opens it again if its failure need not be permanent.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
 func TestWaiterPrecedesRepeatedWriter(t *testing.T) {
@@ -23,7 +24,7 @@ func TestWaiterPrecedesRepeatedWriter(t *testing.T) {
 			return runLocked, runLocked
 		},
 		"log": func() (runFunc, runFunc) {
-			log := &segmentLog{volume: &volume{volumeSpec: volumeSpec{monitor: &diskmonitor.Monitor{}}}}
+			log := &segmentLog{volume: &volume{volumeSpec: volumeSpec{monitor: &diskmonitor.Monitor{}, diskQueue: diskqueue.NewScheduler()}}}
 			log.leaderLeft.L = &log.mutex
 			isFirst := true
 			return func(action func()) {

@@ -5,7 +5,10 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
 // maxOpenFileCount bounds the cached descriptors of one volume.
@@ -23,15 +26,14 @@ type fileCache struct {
 type sharedFile struct {
 	checkedFile
 	volume         *volume
+	number         uint32
 	referenceCount atomic.Int32
+	windowLoads    singleflight.Group
 }
 
-// ReadAt implements io.ReaderAt. After the failure of the volume, an abandoned read may still fill buffer.
+// ReadAt is queuedReader.ReadAt for background work.
 func (file *sharedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if file.volume.monitor.ReadFromPageCache(file.File, buffer, offset) {
-		return len(buffer), nil
-	}
-	return callInterruptibly(file.volume, func() (int, error) { return file.readFromDisk(buffer, offset) })
+	return queuedReader{file: file, class: diskqueue.ClassBackground}.ReadAt(buffer, offset)
 }
 
 func (file *sharedFile) release() {
@@ -78,7 +80,7 @@ func (cache *fileCache) openFile(name fileName) (*sharedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.volume.badSectors}, volume: cache.volume}
+	file := &sharedFile{checkedFile: checkedFile{opened, path, cache.volume.badSectors}, volume: cache.volume, number: name.number}
 	file.referenceCount.Store(1)
 	return file, nil
 }

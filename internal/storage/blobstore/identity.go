@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
 const (
@@ -45,7 +46,8 @@ type volumeSpec struct {
 	baseFileSystem vfs.FS
 	wrapFileSystem func(vfs.FS) vfs.FS  // makes directory.fileSystem from directory.route
 	monitor        *diskmonitor.Monitor // of directory.fileSystem
-	limitBytes     int64                // 0: the size of the file system
+	diskQueue      *diskqueue.Scheduler
+	limitBytes     int64 // 0: the size of the file system
 	readProbe      *diskProbe
 	writeProbe     *diskProbe
 	residentLimit  int
@@ -72,7 +74,7 @@ func (options *Options) listVolumeSpecs() ([]volumeSpec, error) {
 		}
 		spec := volumeSpec{
 			baseFileSystem: fileSystem, wrapFileSystem: wrapFileSystem,
-			monitor:   monitor,
+			monitor: monitor, diskQueue: diskqueue.NewScheduler(),
 			readProbe: &diskProbe{page: newAlignedPage()}, writeProbe: &diskProbe{page: make([]byte, pageBytes)},
 			directory: directory{wrapFileSystem(fileSystem), filepath.Clean(path), routeByPath},
 			owner:     owner{options.ClusterID, options.NodeName, classCapacity},

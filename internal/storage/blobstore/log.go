@@ -45,6 +45,7 @@ type segmentLog struct {
 	queue          []*operation // bounded by the number of blocked submitters
 	startedBatches uint64
 	endedBatches   uint64
+	batchStartedAt time.Time // of the latest batch
 	// exclusiveWaiterCount gives runExclusively priority over commits, which could otherwise starve it.
 	exclusiveWaiterCount int
 
@@ -60,6 +61,7 @@ func (log *segmentLog) commitOperations(operations []*operation) {
 	defer log.mutex.Unlock()
 	log.queue = append(log.queue, operations...)
 	ownBatch := log.startedBatches + 1
+	log.deferCommit(ownBatch)
 	for (log.hasLeader || log.exclusiveWaiterCount > 0) && log.endedBatches < ownBatch {
 		if err := log.volume.checkWritable(); err != nil && log.startedBatches < ownBatch {
 			log.withdrawOperations(operations, err)
@@ -70,6 +72,7 @@ func (log *segmentLog) commitOperations(operations []*operation) {
 	if log.endedBatches < ownBatch {
 		batch := log.queue
 		log.queue, log.startedBatches = nil, ownBatch
+		log.batchStartedAt = time.Now()
 		log.runAsLeader(func() { log.commitBatch(batch) })
 		log.endedBatches = ownBatch
 	}
@@ -206,6 +209,8 @@ func (volume *volume) createSegmentFile(name fileName) (vfs.File, error) {
 // writeRecords appends the operations, which take totalBytes, and fsyncs them.
 func (log *segmentLog) writeRecords(operations []*operation, totalBytes int64) error {
 	volume, file, path := log.volume, log.file, log.path
+	commit := log.beginQueuedCommit(operations)
+	defer commit.endCommit()
 	owner := volume.buffers.Get(int(min(totalBytes, maxWriteBytes)))
 	encoded, fileOffset := owner.Bytes()[:0], int64(log.end.Offset)
 	for _, op := range operations {
@@ -216,6 +221,9 @@ func (log *segmentLog) writeRecords(operations []*operation, totalBytes int64) e
 					return err
 				}
 				encoded, fileOffset = encoded[:0], fileOffset+int64(len(encoded))
+				if err := commit.yieldDisk(file, fileOffset); err != nil {
+					return err
+				}
 			}
 			if start == 0 {
 				encoded = volume.codec.appendHeader(encoded, &op.header, op.at)

@@ -2,9 +2,12 @@ package blobstore
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
 // metrics is the Prometheus collector of one store.
@@ -57,11 +60,31 @@ func (metrics *metrics) addReadCounters(specs []volumeSpec) {
 		}
 		return readCount
 	})
+	for _, spec := range specs {
+		metrics.addQueueMetrics(spec)
+	}
 	addFunction("disk_read_bytes_total", "Bytes that the process has read from block devices, with read-ahead.", func() float64 {
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 		return float64(usage.Inblock) * 512
 	})
+}
+
+func (metrics *metrics) addQueueMetrics(spec volumeSpec) {
+	if spec.Class != classCapacity {
+		return
+	}
+	directory := strings.ToValidUTF8(spec.path, "?")
+	metrics.collectors = append(metrics.collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_disk_backlog_seconds", Help: "Disk time of the clients' waiting requests.",
+		ConstLabels: prometheus.Labels{"directory": directory},
+	}, func() float64 { return spec.diskQueue.GetBacklog().Seconds() }))
+	for class := range diskqueue.ClassCount {
+		metrics.collectors = append(metrics.collectors, prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "coralreel_disk_busy_seconds_total", Help: "Disk time of the requests that have passed the disk's queue.",
+			ConstLabels: prometheus.Labels{"directory": directory, "work": class.String()},
+		}, func() float64 { return spec.diskQueue.GetBusyTimes()[class].Seconds() }))
+	}
 }
 
 func (metrics *metrics) addCounter(name, help string) prometheus.Counter {

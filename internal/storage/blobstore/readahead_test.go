@@ -12,7 +12,8 @@ func TestReadAheadCoversWholeWindowsOfOnePayload(t *testing.T) {
 		"the trailer":                   {windowBytes + 100, windowBytes + 50, 50, storedWindowBytes, 104},
 	} {
 		payload := extent{fileOffset: 97, payloadBytes: testCase.payloadBytes}
-		if offset, length := payload.getReadAheadRange(testCase.offset, testCase.length); offset != 97+testCase.expectedOffset || length != testCase.expectedLength {
+		window := payload.getReadAheadRange(testCase.offset, testCase.length)
+		if offset, length := window.start, window.end-window.start; offset != 97+testCase.expectedOffset || length != testCase.expectedLength {
 			t.Errorf("%s: fileOffset=%d fileLength=%d", name, offset, length)
 		}
 	}

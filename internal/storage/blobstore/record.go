@@ -157,7 +157,7 @@ func (codec *codec) parseHeader(source []byte, at position) (header, bool) {
 // readHeader returns ErrCorrupt unless the segment file has a valid header at the position.
 func (codec *codec) readHeader(file io.ReaderAt, at position) (header, error) {
 	buffer := make([]byte, headerBytes)
-	if err := readFull(file, buffer, int64(at.Offset)); err != nil {
+	if err := readFull(file.ReadAt, buffer, int64(at.Offset)); err != nil {
 		return header{}, err
 	}
 	parsed, isValid := codec.parseHeader(buffer, at)
@@ -202,12 +202,12 @@ type extent struct {
 }
 
 // readRange returns verified payload bytes, and their buffer, with one ReadAt. The range must be inside the payload.
-func (extent extent) readRange(file io.ReaderAt, buffers *buffer.Pool, offset, length int64) ([]byte, *buffer.Buffer, error) {
+func (extent extent) readRange(readAt readAtFunc, buffers *buffer.Pool, offset, length int64) ([]byte, *buffer.Buffer, error) {
 	firstBlock := offset / blockBytes
 	blockAlignedEnd := min((offset+length+blockBytes-1)/blockBytes*blockBytes, extent.payloadBytes)
 	owner := buffers.Get(int(getStoredBytes(blockAlignedEnd) - firstBlock*storedBlockBytes))
 	stored := owner.Bytes()
-	err := readFull(file, stored, extent.fileOffset+firstBlock*storedBlockBytes)
+	err := readFull(readAt, stored, extent.fileOffset+firstBlock*storedBlockBytes)
 	// Each block moves left over the checksums while it is in the processor's cache. A scattering read is no faster.
 	for index := 0; index*storedBlockBytes < len(stored) && err == nil; index++ {
 		block := stored[index*storedBlockBytes : min((index+1)*storedBlockBytes, len(stored))]
@@ -236,12 +236,12 @@ func (extent extent) checkBlocks(stored []byte, firstBlock int64) error {
 	return nil
 }
 
-// verifyBlocks checks the whole payload with bounded memory.
-func (extent extent) verifyBlocks(file io.ReaderAt, buffers *buffer.Pool) (err error) {
-	owner := buffers.Get(int(getStoredBytes(min(transferBytes, extent.payloadBytes))))
-	for offset := int64(0); offset < extent.payloadBytes && err == nil; offset += transferBytes {
-		stored := owner.Bytes()[:getStoredBytes(min(transferBytes, extent.payloadBytes-offset))]
-		if err = readFull(file, stored, extent.fileOffset+getStoredBytes(offset)); err == nil {
+// verifyBlocks checks the whole payload. maxReadBytes is a multiple of blockBytes.
+func (extent extent) verifyBlocks(file io.ReaderAt, buffers *buffer.Pool, maxReadBytes int64) (err error) {
+	owner := buffers.Get(int(getStoredBytes(min(maxReadBytes, extent.payloadBytes))))
+	for offset := int64(0); offset < extent.payloadBytes && err == nil; offset += maxReadBytes {
+		stored := owner.Bytes()[:getStoredBytes(min(maxReadBytes, extent.payloadBytes-offset))]
+		if err = readFull(file.ReadAt, stored, extent.fileOffset+getStoredBytes(offset)); err == nil {
 			err = extent.checkBlocks(stored, offset/blockBytes)
 		}
 	}
@@ -252,8 +252,11 @@ func (extent extent) verifyBlocks(file io.ReaderAt, buffers *buffer.Pool) (err e
 // errFileDamaged is the ErrCorrupt of a truncated, deleted or partly unreadable file, which affects other records too.
 var errFileDamaged = fmt.Errorf("file is truncated, missing or unreadable: %w", ErrCorrupt)
 
-func readFull(file io.ReaderAt, buffer []byte, offset int64) error {
-	byteCount, err := file.ReadAt(buffer, offset)
+// readAtFunc is io.ReaderAt.ReadAt. Unlike the interface, it moves no receiver to the heap.
+type readAtFunc func(buffer []byte, offset int64) (int, error)
+
+func readFull(readAt readAtFunc, buffer []byte, offset int64) error {
+	byteCount, err := readAt(buffer, offset)
 	if byteCount == len(buffer) {
 		return nil
 	}

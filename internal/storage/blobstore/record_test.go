@@ -51,7 +51,7 @@ func TestBlocksAreBoundToKeyAndPosition(t *testing.T) {
 		"swapped blocks": {seed, slices.Concat(stored[storedBlockBytes:], stored[:storedBlockBytes])},
 		"truncated":      {seed, stored[:len(stored)-1]},
 	} {
-		err := extent{payloadBytes: 2 * blockBytes, seed: testCase.seed}.verifyBlocks(bytes.NewReader(testCase.stored), &buffer.Pool{})
+		err := extent{payloadBytes: 2 * blockBytes, seed: testCase.seed}.verifyBlocks(bytes.NewReader(testCase.stored), &buffer.Pool{}, transferBytes)
 		if !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: err=%v, expected ErrCorrupt", name, err)
 		}
@@ -87,7 +87,7 @@ func FuzzScanSegment(f *testing.F) {
 		copy(damaged[int(damageOffset)%len(damaged):], damage)
 		for _, offset := range offsets {
 			stored := extent{int64(offset) + headerBytes, int64(len(payload)), codec.computeInlineSeed(position{1, offset}, &Key{}, 0)}
-			actual, _, err := stored.readRange(bytes.NewReader(damaged), &buffer.Pool{}, 0, stored.payloadBytes)
+			actual, _, err := stored.readRange(bytes.NewReader(damaged).ReadAt, &buffer.Pool{}, 0, stored.payloadBytes)
 			if err == nil && !bytes.Equal(actual, payload) {
 				t.Errorf("offset=%d: wrong bytes passed verification", offset)
 			}

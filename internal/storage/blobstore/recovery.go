@@ -328,7 +328,7 @@ func (replayer *replayer) isPayloadIntact(records *scanner, record *header, at p
 	name, payload := volume.locatePayload(&record.ID, locations{}.applyRecord(record, at)[0])
 	var err error
 	if record.action == actionPut {
-		err = payload.verifyBlocks(records, volume.buffers)
+		err = payload.verifyBlocks(records, volume.buffers, volume.getMaxReadBytes())
 	} else {
 		// The number must not be used again while this record exists, even though its blob is gone.
 		volume.index.summary.LastFile = max(volume.index.summary.LastFile, name.number)
@@ -338,7 +338,9 @@ func (replayer *replayer) isPayloadIntact(records *scanner, record *header, at p
 		if needsVerification := volume.isCopy || hasOlder && older.blob != name.number; !replayer.blobs[name.number] || !needsVerification {
 			return replayer.blobs[name.number], nil
 		}
-		err = volume.withReopenedFile(name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
+		err = volume.withReopenedFile(name, func(file *sharedFile) error {
+			return payload.verifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
+		})
 	}
 	if errors.Is(err, ErrCorrupt) {
 		return false, nil

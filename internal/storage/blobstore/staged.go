@@ -197,7 +197,7 @@ func (staged *stagedReplica) ReadChunk(offset int64) ([]byte, error) {
 		return nil, fmt.Errorf("read staged replica: offset=%d: %w", offset, ErrNotFound)
 	}
 	source := extent{payloadBytes: MaxPayloadBytes, seed: staged.blob.seed}
-	data, owner, err := source.readRange(staged.blob.file, staged.blob.volume.buffers, offset, videoid.ChunkBytes)
+	data, owner, err := source.readRange(staged.blob.file.ReadAt, staged.blob.volume.buffers, offset, videoid.ChunkBytes)
 	defer owner.Release()
 	return slices.Clone(data), err
 }
@@ -225,7 +225,7 @@ func (staged *stagedReplica) copyBlocks(target *blobWriter) error {
 	source := extent{payloadBytes: MaxPayloadBytes, seed: staged.blob.seed}
 	for start, length := range staged.pieceBytes {
 		for offset, end := start, start+length/blockBytes*blockBytes; offset < end; offset += transferBytes {
-			data, _, err := source.readRange(staged.blob.file, target.volume.buffers, offset, min(transferBytes, end-offset))
+			data, _, err := source.readRange(staged.blob.file.ReadAt, target.volume.buffers, offset, min(transferBytes, end-offset))
 			if err != nil {
 				return staged.blob.volume.handleError(err)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
 const (
@@ -125,6 +126,8 @@ type Range struct {
 	Length  int64 // negative: to the end
 	// SkipsReadAhead reads no more of a fragment from the disk than the range.
 	SkipsReadAhead bool
+	// Class is the urgency of the read, if it needs the disk.
+	Class diskqueue.Class
 }
 
 // Entry lists the fsynced records of one video on healthy volumes.
@@ -260,6 +263,8 @@ type Store interface {
 	GetUsage() Usage
 	// ListDisks describes every volume. It reads no file.
 	ListDisks() []Disk
+	// GetDiskBacklog returns the disk time of the clients' waiting requests, as the mean of the capacity disks. It takes no lock.
+	GetDiskBacklog() time.Duration
 }
 
 // Staged is a replica under construction. It is invisible until Commit, and a crash removes it.

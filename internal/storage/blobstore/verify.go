@@ -49,11 +49,12 @@ type locatedRecord struct {
 
 func (record *locatedRecord) getEnd() int64 { return int64(record.Offset) + record.getSegmentBytes() }
 
-// locateShortRecords returns the inline records of at most transferBytes, in the order of their positions.
+// locateShortRecords returns the inline records of at most getMaxReadBytes, in the order of their positions.
 func (store *DiskStore) locateShortRecords(keys []Key) []locatedRecord {
 	located := make([]locatedRecord, 0, len(keys))
 	for index := range keys {
-		if volume, record, err := store.findRecord(&keys[index]); err == nil && record.blob == 0 && record.getSegmentBytes() <= transferBytes {
+		volume, record, err := store.findRecord(&keys[index])
+		if err == nil && record.blob == 0 && record.getSegmentBytes() <= volume.getMaxReadBytes() {
 			located = append(located, locatedRecord{record, volume, index})
 		}
 	}
@@ -66,12 +67,13 @@ func (store *DiskStore) locateShortRecords(keys []Key) []locatedRecord {
 	return located
 }
 
-// cutRun returns the first records that one read of at most transferBytes covers.
+// cutRun returns the first records that one read of at most getMaxReadBytes covers.
 func cutRun(records []locatedRecord) []locatedRecord {
 	first := &records[0]
+	maxEnd := int64(first.Offset) + first.volume.getMaxReadBytes()
 	for index := 1; index < len(records); index++ {
 		if next := &records[index]; next.volume != first.volume || next.Segment != first.Segment ||
-			int64(next.Offset) > records[index-1].getEnd()+maxRunGapBytes || next.getEnd() > int64(first.Offset)+transferBytes {
+			int64(next.Offset) > records[index-1].getEnd()+maxRunGapBytes || next.getEnd() > maxEnd {
 			return records[:index]
 		}
 	}
@@ -82,7 +84,7 @@ func cutRun(records []locatedRecord) []locatedRecord {
 func verifyRun(file io.ReaderAt, run []locatedRecord, keys []Key, isIntact []bool) error {
 	volume, start := run[0].volume, int64(run[0].Offset)
 	owner := volume.buffers.Get(int(run[len(run)-1].getEnd() - start))
-	err := readFull(file, owner.Bytes(), start)
+	err := readFull(file.ReadAt, owner.Bytes(), start)
 	defer releaseUnlessAbandoned(owner, err)
 	if err != nil {
 		return err
@@ -116,7 +118,9 @@ func (volume *volume) verifyRecord(files reopenedFiles, id *videoid.ID, record l
 		return err
 	}
 	name, payload := volume.locatePayload(id, record)
-	return volume.withUncachedFile(files, name, func(file *sharedFile) error { return payload.verifyBlocks(file, volume.buffers) })
+	return volume.withUncachedFile(files, name, func(file *sharedFile) error {
+		return payload.verifyBlocks(file, volume.buffers, volume.getMaxReadBytes())
+	})
 }
 
 // maxReopenedFileCount bounds the descriptors of one verification.

@@ -16,6 +16,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/diskhandle"
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
 
@@ -157,10 +158,11 @@ func (volume *volume) readRange(request *Range, record location) ([]byte, *buffe
 		return nil, nil, volume.handleOpenError(err)
 	}
 	defer file.release()
-	if record.kind == KindFragment && !request.SkipsReadAhead {
-		payload.readAhead(volume.monitor, file.File, request.Offset, request.Length)
+	reader := queuedReader{file: file, class: request.Class}
+	if record.kind == KindFragment && !request.SkipsReadAhead && request.Length < payload.payloadBytes {
+		reader.window = payload.getReadAheadRange(request.Offset, request.Length)
 	}
-	data, owner, err := payload.readRange(file, volume.buffers, request.Offset, request.Length)
+	data, owner, err := payload.readRange(reader.ReadAt, volume.buffers, request.Offset, request.Length)
 	return data, owner, volume.handleError(err)
 }
 
@@ -168,7 +170,8 @@ func (volume *volume) readRange(request *Range, record location) ([]byte, *buffe
 func (volume *volume) readInterruptibly(id videoid.ID, record location, offset, length int64) ([]byte, *buffer.Buffer, error) {
 	var data []byte
 	owner, err := callInterruptibly(volume, func() (owner *buffer.Buffer, err error) {
-		data, owner, err = volume.readRange(&Range{Key: record.getKey(id), Offset: offset, Length: length}, record)
+		request := Range{Key: record.getKey(id), Offset: offset, Length: length, Class: diskqueue.ClassBackground}
+		data, owner, err = volume.readRange(&request, record)
 		return owner, err
 	})
 	if err != nil {

@@ -76,15 +76,17 @@ func (record *Record) IsSlow() bool {
 	return record.lateScore.Load() > lateWeight && isBefore(&record.lateUntil) || record.IsStalled()
 }
 
-// isBefore reports whether the present is before end. A step back of the wall clock also ends the period.
-func isBefore(end *atomic.Int64) bool {
+func isBefore(end *atomic.Int64) bool { return getRemainingTime(end) > 0 }
+
+// getRemainingTime returns the time until end, or 0. A step back of the wall clock also ends the period.
+func getRemainingTime(end *atomic.Int64) time.Duration {
 	endAt := end.Load()
 	if endAt == 0 {
-		return false
+		return 0
 	}
 	if remaining := time.Duration(endAt - time.Now().UnixNano()); remaining > 0 && remaining <= maxStallPeriod {
-		return true
+		return remaining
 	}
 	end.CompareAndSwap(endAt, 0)
-	return false
+	return 0
 }

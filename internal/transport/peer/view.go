@@ -40,7 +40,9 @@ type Network struct {
 	directory rpc.Directory
 	handlers  [256]handler // Written only before the node serves.
 	links     [clustermap.RegionCount]linkState
-	loops     *eventloop.Group
+	// longestDiskBacklog is at least that of each peer.
+	longestDiskBacklog health.DiskBacklog
+	loops              *eventloop.Group
 
 	codecs erasure.Codecs
 
@@ -52,7 +54,8 @@ type Network struct {
 type peerState struct {
 	rpc.Peer
 	health.Record
-	name string
+	diskBacklog health.DiskBacklog
+	name        string
 }
 
 // NewNetwork returns the network of node self. Calls that it makes to itself end with ctx.

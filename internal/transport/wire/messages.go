@@ -140,6 +140,7 @@ type ReadShardsRequest struct {
 	Ranges     []ShardRange
 	IsPrefetch bool // The client's range ends inside the first chunk.
 	WantsTrace bool
+	Priority   Priority // Release 0.4.0 sends none, which reads as PriorityNew.
 }
 
 // ShardResult carries the shards of one ShardRange.
@@ -155,6 +156,8 @@ type ShardResult struct {
 type ReadShardsResponse struct {
 	Results []ShardResult
 	Trace   *readtrace.Trace // Nil unless the request has WantsTrace.
+	// DiskBacklog is the disk time of the clients' requests that wait for one of the holder's capacity disks.
+	DiskBacklog time.Duration
 }
 
 // BadShardReport tells a holder what one of its shards must hash to.

@@ -3204,8 +3204,8 @@ func (z ReadMode) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -3219,6 +3219,7 @@ func (z *ReadShardsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsPrefetch)
 	o = msgp.AppendBool(o, z.WantsTrace)
+	o = msgp.AppendUint8(o, uint8(z.Priority))
 	return
 }
 
@@ -3298,6 +3299,18 @@ func (z *ReadShardsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+			z.Priority = Priority(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3316,15 +3329,15 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 	for za0001 := range z.Ranges {
 		s += 1 + z.Ranges[za0001].Range.Msgsize() + msgp.IntSize
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -3342,6 +3355,7 @@ func (z *ReadShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.DiskBacklog)
 	return
 }
 
@@ -3398,6 +3412,14 @@ func (z *ReadShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskBacklog, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskBacklog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3421,6 +3443,7 @@ func (z *ReadShardsResponse) Msgsize() (s int) {
 	} else {
 		s += (*encodedTrace)(z.Trace).Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }
 

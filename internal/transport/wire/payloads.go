@@ -79,7 +79,7 @@ func (response *ReadChunksResponse) Release() {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 2)
+	appendArrayHeader(vector, 3)
 	appendArrayHeader(vector, len(response.Results))
 	for _, result := range response.Results {
 		appendArrayHeader(vector, 3)
@@ -88,6 +88,7 @@ func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
 		vector.Fields = msgp.AppendUint8(vector.Fields, uint8(result.Freshness))
 	}
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
+	vector.Fields = msgp.AppendDuration(vector.Fields, response.DiskBacklog)
 }
 
 // SetOwner implements PayloadMessage.

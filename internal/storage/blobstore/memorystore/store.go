@@ -39,6 +39,8 @@ type Options struct {
 
 // Store implements blobstore.Store.
 type Store struct {
+	diskBacklog atomic.Int64 // a time.Duration
+
 	maxStagedBytes atomic.Int64
 
 	options Options

@@ -3,6 +3,7 @@ package memorystore
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 )
@@ -134,3 +135,9 @@ func (store *Store) CheckWritable() error {
 	}
 	return blobstore.ErrUnavailable
 }
+
+// GetDiskBacklog implements blobstore.Store.
+func (store *Store) GetDiskBacklog() time.Duration { return time.Duration(store.diskBacklog.Load()) }
+
+// SetDiskBacklog sets the result of GetDiskBacklog. It delays no read.
+func (store *Store) SetDiskBacklog(backlog time.Duration) { store.diskBacklog.Store(int64(backlog)) }

@@ -1,0 +1,117 @@
+package blobstore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/coralreel/coralreel/internal/platform/diskqueue"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
+)
+
+const (
+	// A commit costs a hard disk about five seeks, whatever its size. While views start on that disk, background commits
+	// are commitInterval apart, unless maxDeferredBytes are queued. With the deadline of their class, that stays below
+	// the second after which a peer counts a holder as stalled.
+	commitInterval   = 500 * time.Millisecond
+	maxDeferredBytes = 4 << 20
+	// maxWritebackBytes is the most that a commit sends to a hard disk in one request.
+	maxWritebackBytes = 4 << 20
+)
+
+// getCommitClass returns ClassBackground if operations are only those of demotion, repair and compaction.
+func getCommitClass(operations []*operation) diskqueue.Class {
+	isUrgent := func(op *operation) bool {
+		return op.action != actionPut || op.Kind != KindFragment && op.Kind != KindCommitMarker
+	}
+	if slices.ContainsFunc(operations, isUrgent) {
+		return diskqueue.ClassView
+	}
+	return diskqueue.ClassBackground
+}
+
+// getCommitDelay returns for how long the log's queue should wait for further operations. The caller has the mutex.
+func (log *segmentLog) getCommitDelay() time.Duration {
+	diskQueue := log.volume.diskQueue
+	if !diskQueue.HasSeekLatency() || !diskQueue.IsServingViews() || getCommitClass(log.queue) != diskqueue.ClassBackground {
+		return 0
+	}
+	var queuedBytes int64
+	for _, op := range log.queue {
+		queuedBytes += op.getRecordBytes()
+	}
+	if queuedBytes >= maxDeferredBytes {
+		return 0
+	}
+	return commitInterval - time.Since(log.batchStartedAt)
+}
+
+// deferCommit waits for getCommitDelay, or until another submitter has committed ownBatch. The caller has the mutex.
+func (log *segmentLog) deferCommit(ownBatch uint64) {
+	delay := log.getCommitDelay()
+	if delay <= 0 {
+		return
+	}
+	isDue := false
+	timer := time.AfterFunc(delay, func() {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		isDue = true
+		log.leaderLeft.Broadcast()
+	})
+	defer timer.Stop()
+	for !isDue && log.startedBatches < ownBatch {
+		log.leaderLeft.Wait()
+	}
+}
+
+// queuedCommit is the disk request of one commit. It is nil on flash, where a commit delays no read for long.
+type queuedCommit struct {
+	volume      *volume
+	request     diskqueue.Request
+	dirtyOffset int64 // The start of the bytes that are only in the page cache.
+}
+
+// beginQueuedCommit returns when the leader may write operations. endCommit must follow.
+func (log *segmentLog) beginQueuedCommit(operations []*operation) *queuedCommit {
+	if !log.volume.diskQueue.HasSeekLatency() {
+		return nil
+	}
+	offset := int64(log.end.Offset)
+	commit := &queuedCommit{volume: log.volume, dirtyOffset: offset, request: diskqueue.Request{
+		Class: getCommitClass(operations), Position: getDiskPosition(log.end.Segment, offset), IsWrite: true,
+	}}
+	log.volume.diskQueue.BeginRequest(&commit.request)
+	return commit
+}
+
+func (commit *queuedCommit) endCommit() {
+	if commit != nil {
+		commit.volume.diskQueue.EndRequest(&commit.request)
+	}
+}
+
+// yieldDisk follows the writes up to endOffset. After maxWritebackBytes it sends them to the disk and queues again, so
+// that the fdatasync of a large commit does not fill the device. That fdatasync would not repeat an error from here.
+func (commit *queuedCommit) yieldDisk(file vfs.File, endOffset int64) error {
+	if commit == nil || endOffset-commit.dirtyOffset+maxWriteBytes <= maxWritebackBytes || file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	volume := commit.volume
+	offset := commit.dirtyOffset
+	commit.dirtyOffset = endOffset
+	writeBack := func() error {
+		return unix.SyncFileRange(int(file.Fd()), offset, endOffset-offset, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+	if err := volume.runInterruptibly(func() error {
+		return volume.monitor.RunWrite(func() error { return fsutil.RetryOnEINTR(writeBack) })
+	}); err != nil {
+		return fmt.Errorf("sync_file_range: offset=%d endOffset=%d: %w", offset, endOffset, err)
+	}
+	volume.diskQueue.EndRequest(&commit.request)
+	volume.diskQueue.BeginRequest(&commit.request)
+	return nil
+}
