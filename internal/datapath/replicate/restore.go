@@ -28,6 +28,11 @@ const (
 func (replicator *Replicator) handleRestore(
 	ctx context.Context, origin peer.Origin, request *wire.RestoreRequest,
 ) (*wire.StatusList, error) {
+	if request.EndsWithCall {
+		var stop func()
+		ctx, stop = origin.WatchCancel(ctx)
+		defer stop()
+	}
 	var errs []error
 	if err := replicator.Local.RunUnlessStalled(func() error {
 		err := replicator.Local.WaitUntilServing(ctx, request.IDs...)

@@ -2,14 +2,12 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/upload"
 	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -37,13 +35,8 @@ func TestUploadWhoseReplacementStallsFailsInTime(t *testing.T) {
 		startedAt := time.Now()
 		_, err := cluster.uploadVideo(cluster.getSpareNode(0), 1, streamedVideoBytes)
 		duration := time.Since(startedAt)
-		if !errors.Is(err, upload.ErrNotDurable) || duration > 8*time.Second {
-			cluster.t.Fatalf("err=%v duration=%v, expected upload.ErrNotDurable within 8s", err, duration)
+		if !errors.Is(err, upload.ErrNotDurable) || duration > 5*time.Second {
+			cluster.t.Errorf("err=%v duration=%v, expected upload.ErrNotDurable within 5s", err, duration)
 		}
-		var violation error
-		if duration > 5*time.Second {
-			violation = fmt.Errorf("the upload failed after duration=%v, expected at most 5s", duration)
-		}
-		knownbug.ExpectFailure(cluster.t, violation)
 	})
 }

@@ -3,7 +3,6 @@ package upload
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/transport/peer"
@@ -52,21 +51,6 @@ func (chosen destination) isDurable(slots clustermap.SlotSet) bool {
 	return chosen.view.AreReplicasDurable(chosen.group, slots)
 }
 
-// extendGracePeriod keeps the time on a link from making a step late. A region that has not acknowledged the step
-// gets its grace period after the latest large request that one of its pending targets has been receiving.
-func (chosen destination) extendGracePeriod(progress *stepProgress) {
-	view := chosen.view
-	for slot := range (progress.getLateSlots() &^ view.GetRegionSlots(chosen.group, view.Region)).All() {
-		idleDuration := view.GetSendIdleDuration(chosen.getNode(slot))
-		linkDuration := time.Since(progress.startedAt) - idleDuration
-		if linkDuration > 0 && progress.acknowledged&view.GetRegionSlots(chosen.group, view.GetSlotRegion(chosen.group, slot)) == 0 {
-			if lateAt := time.Now().Add(max(peer.LagTimeout, linkDuration) - idleDuration); lateAt.After(progress.lateAt) {
-				progress.lateAt = lateAt
-			}
-		}
-	}
-}
-
 // pingTargets returns those of slots whose holders do not answer, or none if the other targets suffice.
 func (chosen destination) pingTargets(ctx context.Context, slots clustermap.SlotSet) (failures peer.Failures) {
 	answered := chosen.targets &^ slots
@@ -95,11 +79,4 @@ func (chosen destination) getUnconnectedTargets() (unconnected clustermap.SlotSe
 		}
 	}
 	return unconnected
-}
-
-// recordStalls makes later operations avoid the holders of slots, for which an upload has stopped waiting.
-func (chosen destination) recordStalls(slots clustermap.SlotSet) {
-	for slot := range slots.All() {
-		chosen.view.RecordStatus(chosen.getNode(slot), wire.StatusStalled)
-	}
 }

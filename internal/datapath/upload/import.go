@@ -58,8 +58,7 @@ func (uploader *Uploader) Import(ctx context.Context, id videoid.ID, body io.Rea
 	}
 	// The transfer has a key of its own, which keeps the staged chunks of concurrent imports of an ID apart.
 	err = uploader.runTransfers(ctx, chosen, source, selectTargets, func(current *transfer) error {
-		// Nothing may remove a sealed replica, so full or failed disks must refuse the body before any target seals it.
-		current.mustStage = true
+		current.isImport = true
 		current.isCommitted = isCommitted
 		return current.storeVideo(ctx, verifyBody)
 	})

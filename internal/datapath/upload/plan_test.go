@@ -3,7 +3,6 @@ package upload
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -94,26 +93,28 @@ func TestReplicaProgress(t *testing.T) {
 		"full disks":                 {stored: 0b000_000_011, full: 0b011_011_000, isBlocked: true, isRefused: true},
 	}
 	for name, testCase := range testCases {
-		synctest.Test(t, func(t *testing.T) {
-			progress := newReplicaProgress(clusterMap, 0, primaries)
-			for status, slots := range map[wire.Status]clustermap.SlotSet{
-				wire.StatusOK: testCase.stored, wire.StatusUnreachable: testCase.unreachable, wire.StatusDiskFull: testCase.full,
-			} {
-				for slot := range slots.All() {
-					progress.recordOutcome(outcome{slot, status})
-				}
-			}
-			time.Sleep(testCase.elapsed)
-			responsive := allCandidates &^ testCase.silent
-			actual, isRefused := progress.chooseReplacements(responsive, testCase.slow), !progress.canSucceed(responsive)
-			if actual != testCase.expected || isRefused != testCase.isRefused {
-				t.Errorf("%s: replacements=%09b isRefused=%t, expected %+v", name, actual, isRefused, testCase)
-			}
-			time.Sleep(reconnectionTimeout) // Without a responsive replacement, a blocked upload is then refused.
-			if isBlocked := !progress.canSucceed(responsive & progress.pending); isBlocked != testCase.isBlocked {
-				t.Errorf("%s: isBlocked=%t, expected %t", name, isBlocked, testCase.isBlocked)
-			}
-		})
+		subject := newStoringMachine(clusterMap)
+		for status, slots := range map[wire.Status]clustermap.SlotSet{
+			wire.StatusOK: testCase.stored, wire.StatusUnreachable: testCase.unreachable, wire.StatusDiskFull: testCase.full,
+		} {
+			subject.answerSlots(slots, status, testStart)
+		}
+		subject.skipped = testCase.slow & subject.final.pending
+		current := newConditions(testCase.elapsed)
+		current.responsive &^= testCase.silent
+		current.stalled = testCase.slow
+		subject.handlePoll(current)
+		actual, isRefused := subject.takeActions(current.now).replace, subject.phase == phaseFailed
+		if actual != testCase.expected || isRefused != testCase.isRefused {
+			t.Errorf("%s: replacements=%09b isRefused=%t, expected %+v", name, actual, isRefused, testCase)
+		}
+		// Without a responsive replacement, a blocked upload is then refused.
+		current.now = current.now.Add(reconnectionTimeout)
+		current.responsive &= subject.original
+		subject.handlePoll(current)
+		if isBlocked := subject.phase == phaseFailed; isBlocked != testCase.isBlocked {
+			t.Errorf("%s: isBlocked=%t, expected %t", name, isBlocked, testCase.isBlocked)
+		}
 	}
 }
 
@@ -135,17 +136,11 @@ func TestChooseSource(t *testing.T) {
 }
 
 func TestUnreadyTargetsOfSlowUploadAreReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		progress := newReplicaProgress(placementtest.CreateMap(t, 3, 3), 0, primaries)
-		time.Sleep(refusalDeadline)
-		for _, slot := range []int{0, 1, 3, 6} {
-			progress.recordOutcome(outcome{slot, wire.StatusOK})
-		}
-		for _, slot := range []int{4, 7} {
-			progress.recordOutcome(outcome{slot, wire.StatusNotReady})
-		}
-		if replacements := progress.chooseReplacements(allCandidates, 0); replacements != 0b100_100_000 || !progress.canSucceed(allCandidates) {
-			t.Errorf("replacements=%09b canSucceed=%t, expected two third candidates", replacements, progress.canSucceed(allCandidates))
-		}
-	})
+	subject, current := newStoringMachine(placementtest.CreateMap(t, 3, 3)), newConditions(refusalDeadline)
+	subject.answerSlots(0b001_001_011, wire.StatusOK, current.now)
+	subject.answerSlots(0b010_010_000, wire.StatusNotReady, current.now)
+	subject.handlePoll(current)
+	if replacements := subject.takeActions(current.now).replace; replacements != 0b100_100_000 || subject.phase != phaseStoring {
+		t.Errorf("replacements=%09b phase=%d, expected two third candidates", replacements, subject.phase)
+	}
 }

@@ -30,13 +30,13 @@ var ErrOutcomeUnknown = errors.New("the video may be stored until this node reac
 // the candidates, unless enough targets have just staged the chunks.
 func (transfer *transfer) checkCandidates() error {
 	transfer.mutex.Lock()
-	staged := transfer.active &^ transfer.skipped
+	staged := transfer.machine.active &^ transfer.machine.skipped
 	transfer.mutex.Unlock()
 	// If the group has changed during a slow upload, makeDurable may succeed with its new candidates.
 	if transfer.isDurable(staged) || !transfer.uploader.Network.GetView().IsUnchangedSince(transfer.group, transfer.view.Epoch) {
 		return nil
 	}
-	// As in awaitDurability, a candidate has reconnectionTimeout to reconnect, and a disconnect stops no timely upload.
+	// As in phaseStoring, a candidate has reconnectionTimeout to reconnect, and a disconnect stops no timely upload.
 	timeout := reconnectionTimeout
 	if elapsed := time.Since(transfer.source.readAt); elapsed < promisedRefusalDelay { // On a full link, the appends alone take longer.
 		timeout = min(timeout, maxRefusalDelay-elapsed)
@@ -47,7 +47,7 @@ func (transfer *transfer) checkCandidates() error {
 			return nil
 		}
 		if time.Since(startedAt) >= timeout {
-			transfer.updateState(func() { transfer.failures = failures })
+			transfer.applyEvent(func(time.Time) { transfer.machine.failures = failures })
 			return transfer.getFailures().WrapError(transfer.view.Map, ErrNotDurable)
 		}
 	}

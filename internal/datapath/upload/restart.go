@@ -18,8 +18,6 @@ import (
 const (
 	// maxRestartCount bounds the restarts of an upload between two chunks of its body.
 	maxRestartCount = 16
-	// A transfer with fewer than minActiveCount targets is restarted, because a slow client may outlast the others too.
-	minActiveCount = 4
 	// restartTimeout is how long after the last read of the body a failed transfer is restarted, unless it met a full
 	// disk. It keeps a refusal within 5 s.
 	restartTimeout = 2 * time.Second
@@ -50,7 +48,7 @@ func (uploader *Uploader) runTransfers(
 			restartCount, avoided = 0, peer.Failures{}
 		}
 		next := current.successor
-		if maps.Copy(avoided, failures); errors.Is(err, ErrNotDurable) && (source.canReplay() || current.getHolders() != 0) &&
+		if maps.Copy(avoided, failures); errors.Is(err, ErrNotDurable) && (source.canReplay() || current.hasParkedTargets()) &&
 			(time.Since(source.readAt) < restartTimeout || hasFullNode && !hasSeveralStalls(avoided)) {
 			next = draw(ctx, avoided)
 		}
@@ -78,14 +76,13 @@ func hasSeveralStalls(failures peer.Failures) bool {
 	return stallCount > 1
 }
 
-// checkTargets fails if the transfer is suspended. It suspends one that has too few targets, if it finds a successor.
+// checkTargets returns the failure of the transfer. It ends one that needs a successor, if it finds that.
 func (transfer *transfer) checkTargets(ctx context.Context) error {
 	transfer.mutex.Lock()
-	active, err := transfer.active, transfer.checkSuspendedLocked()
-	// Once disk faults have left too few targets, the unused candidates may have them too, which only the seal would show.
-	hasEnoughTargets := active.Count() >= minActiveCount && transfer.isDurable(transfer.targets&transfer.getWritableSlotsLocked())
+	active, needsSuccessor := transfer.machine.active, transfer.machine.needsSuccessor()
 	transfer.mutex.Unlock()
-	if err != nil || hasEnoughTargets || time.Since(transfer.drawnAt) < renewalInterval {
+	err := transfer.checkNotFailed()
+	if err != nil || !needsSuccessor || time.Since(transfer.drawnAt) < renewalInterval {
 		return err
 	}
 	defer func() { transfer.drawnAt = time.Now() }()
@@ -98,33 +95,8 @@ func (transfer *transfer) checkTargets(ctx context.Context) error {
 	if transfer.successor = transfer.draw(ctx, failures); transfer.successor.targets == 0 {
 		return nil
 	}
-	transfer.updateState(transfer.suspendLocked)
+	transfer.applyEvent(func(time.Time) { transfer.machine.parkTargets() })
 	return errTooFewTargets
-}
-
-// suspendLocked ends the appends. The active targets keep their chunks until cancelTargets.
-func (transfer *transfer) suspendLocked() {
-	transfer.holders, transfer.active = transfer.holders|transfer.active, 0
-}
-
-// retainFullTargets makes holders of fullAtSeal, after the seal has failed. After a success, their leases end by themselves.
-func (transfer *transfer) retainFullTargets() {
-	if transfer.updateState(func() { transfer.holders |= transfer.fullAtSeal }); transfer.getHolders() != 0 {
-		transfer.watchTargets(time.Time{})
-	}
-}
-
-func (transfer *transfer) checkSuspendedLocked() error {
-	if transfer.holders != 0 {
-		return transfer.failures.WrapError(transfer.view.Map, ErrNotDurable)
-	}
-	return nil
-}
-
-func (transfer *transfer) getHolders() clustermap.SlotSet {
-	transfer.mutex.Lock()
-	defer transfer.mutex.Unlock()
-	return transfer.holders
 }
 
 // loadChunk returns a chunk of the body with a reference to its buffer, or no data after the last chunk.
@@ -167,10 +139,10 @@ func (transfer *transfer) readBackChunks(ctx context.Context, firstIndex int) []
 func (transfer *transfer) readBackChunk(ctx context.Context, index int) chunk {
 	for previous := transfer.predecessor; previous != nil; previous = previous.predecessor {
 		previous.mutex.Lock()
-		kept, holders, wasSent := previous.keptChunks[index], previous.holders, index < previous.sentChunkCount
+		kept, parked, wasSent := previous.keptChunks[index], previous.machine.parked, index < previous.machine.sentChunkCount
 		previous.mutex.Unlock()
 		if kept.data == nil && wasSent {
-			kept.data = previous.fetchStagedChunk(ctx, holders, index)
+			kept.data = previous.fetchStagedChunk(ctx, parked, index)
 		}
 		if kept.data != nil {
 			return chunk{kept.data, kept.owner.Retain()}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/datapath/replicate"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -37,15 +39,26 @@ type step struct {
 	destination
 	request wire.WriteReplicaRequest
 	calls   *callSet
+	// acceptsMarker is set if the ID is new. The stripe of an imported video may have been lost since its commit.
+	acceptsMarker bool
 	// handleOutcome runs exactly once each time that the step is sent to a slot. It must not block.
 	handleOutcome func(outcome)
 }
 
-// sendToRegions sends the step to slots, with one copy per remote region, and returns the routes.
-func (step *step) sendToRegions(slots clustermap.SlotSet) []route {
+func (step *step) copyWithView(view peer.View) *step {
+	copied := *step
+	copied.view = view
+	return &copied
+}
+
+// planRoutes returns the routes to slots, with one copy per remote region.
+func (step *step) planRoutes(slots clustermap.SlotSet) []route {
 	view := step.view
 	preferred := view.GetResponsiveSlots(step.group, slots) &^ view.GetStalledSlots(step.group, slots)
-	routes := planRoutes(view.Map, step.group, view.Region, slots, preferred, step.request.ChunkIndex)
+	return planRoutes(view.Map, step.group, view.Region, slots, preferred, step.request.ChunkIndex)
+}
+
+func (step *step) sendOnRoutes(routes []route) {
 	for _, planned := range routes {
 		if planned.forwarded == 0 {
 			step.sendToSlot(planned.slot)
@@ -53,7 +66,42 @@ func (step *step) sendToRegions(slots clustermap.SlotSet) []route {
 			step.sendThroughForwarder(planned)
 		}
 	}
-	return routes
+}
+
+// sendReplacement sends a whole video to slot, with the longest timeout because the upload needs it. The holder fetches
+// a staged video from one of sources.
+func (step *step) sendReplacement(slot int, sources []clustermap.NodeIndex) {
+	if step.request.Step == wire.WriteStepWhole {
+		options := getWriteOptions(&step.request)
+		options.Timeout = maxWriteTimeout
+		step.sendWithOptions(slot, options)
+		return
+	}
+	source := chooseSource(step.view.Map, sources, step.getNode(slot))
+	request := &wire.RestoreRequest{IDs: []videoid.ID{step.request.ID}, Source: source, EndsWithCall: true}
+	slots := clustermap.SlotSet(0).With(slot)
+	startCall(step, slot, slots, wire.Restore, request, replicate.GetBulkOptions(), func(response *wire.StatusList, err error) {
+		status := wire.StatusFailed
+		if err != nil {
+			status = peer.GetCallStatus(err)
+		} else if len(response.Statuses) == 1 {
+			status = response.Statuses[0]
+		}
+		step.reportOutcome(slot, status)
+	})
+}
+
+// confirmMarker follows the answer that a demotion has overtaken the upload. A commit marker counts like the replica that
+// it supersedes, because it follows a durable stripe. Unlike that answer, an inspection checks the group's version.
+func (step *step) confirmMarker(slot int) {
+	request, options := &wire.InspectRequest{IDs: []videoid.ID{step.request.ID}}, peer.Options{Timeout: minWriteTimeout}
+	startCall(step, slot, clustermap.SlotSet(0).With(slot), wire.Inspect, request, options, func(response *wire.InspectResponse, err error) {
+		status := wire.StatusCommitted
+		if err == nil && len(response.Holdings) == 1 && response.Holdings[0].Status == wire.StatusOK && response.Holdings[0].IsCommitted {
+			status = wire.StatusOK
+		}
+		step.handleOutcome(outcome{slot, status})
+	})
 }
 
 // startCall calls the holder of slot on behalf of slots. done gets context.Canceled once all of those are canceled.
@@ -117,6 +165,10 @@ func (step *step) requestOutcome(forwarderSlot, slot int) {
 }
 
 func (step *step) reportOutcome(slot int, status wire.Status) {
+	if status == wire.StatusCommitted && step.acceptsMarker {
+		step.confirmMarker(slot)
+		return
+	}
 	// A success does not end a stall: it may have taken seconds, or have reached only the page cache.
 	if status != wire.StatusOK {
 		step.view.RecordStatus(step.getNode(slot), status)

@@ -5,9 +5,10 @@
 // durable. A slow target is skipped only if the upload can succeed without it. Candidates replace
 // failed and skipped targets.
 //
-// The gateway's side is source.go (the body), groups.go (the group), transfer.go (chunks) and finish.go
-// (durability), which send through step.go and decide by plan.go. restart.go moves an upload to other targets,
-// abort.go deletes a failed one, and refusal.go decides whether that counts as refused. target.go is the receiving side.
+// The gateway's side is source.go (the body), groups.go (the group) and transfer.go (the request's goroutine).
+// machine.go and replace.go make every decision about the targets without I/O, and driver.go performs them through
+// step.go. restart.go moves an upload to other targets, abort.go deletes a failed one, and refusal.go decides whether
+// that counts as refused. target.go is the receiving side.
 //
 // Invariant: an ID is revealed only after fsynced replicas, acknowledged under one version of the
 // group's slot list, satisfy the durability rule.
@@ -100,7 +101,7 @@ func (uploader *Uploader) storeVideo(ctx context.Context, body io.Reader, mediaT
 	err = uploader.runTransfers(ctx, drawn, source, uploader.groups.drawOtherGroup, func(current *transfer) (err error) {
 		switch id, err = current.publishVideo(ctx, mediaType); {
 		case err == nil || id == videoid.ID{}:
-		case current.getHolders() != 0: // A tombstone would free the chunks that a successor reads.
+		case current.hasParkedTargets(): // A tombstone would free the chunks that a successor reads.
 			retainedIDs = append(retainedIDs, id)
 		case !uploader.aborts.abortUpload(id):
 			undeletedIDs = append(undeletedIDs, id)

@@ -246,6 +246,8 @@ type RestoreRequest struct {
 	IDs         []videoid.ID
 	Source      clustermap.NodeIndex // A node that has the replicas, or NoNode.
 	IsPromotion bool                 // Only a promotion adds a replica to a committed video.
+	// EndsWithCall stops the copies once the caller no longer waits. Without it, a copy may outlast the call's timeout.
+	EndsWithCall bool
 }
 
 // Fragment is the payload of one fragment.

@@ -3772,14 +3772,15 @@ func (z RenewUploadResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
 		o = msgp.AppendBytes(o, (z.IDs[za0001])[:])
 	}
 	o = msgp.AppendInt32(o, int32(z.Source))
 	o = msgp.AppendBool(o, z.IsPromotion)
+	o = msgp.AppendBool(o, z.EndsWithCall)
 	return
 }
 
@@ -3837,6 +3838,14 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EndsWithCall, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndsWithCall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3851,7 +3860,7 @@ func (z *RestoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int32Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.IDs) * (78 * (msgp.ByteSize))) + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -11,13 +11,13 @@ type guard struct {
 func listGuards() []guard {
 	return []guard{
 		{
-			"an upload is acknowledged only when durable", "internal/datapath/upload/finish.go",
-			"return completion.describeRefusal()", "return nil",
+			"an upload is acknowledged only when durable", "internal/datapath/upload/transfer.go",
+			"return transfer.checkNotFailed()", "return nil",
 			"TestUploadOnFourReplicasIsRefused",
 		},
 		{
 			"a timely upload is not aborted after a disconnect", "internal/datapath/upload/transfer.go",
-			"return transfer.makeDurable(ctx, request)", "return errors.Join(transfer.makeDurable(ctx, request), ctx.Err())",
+			"return transfer.makeDurable(ctx, request)", "return cmp.Or(transfer.makeDurable(ctx, request), ctx.Err())",
 			"TestUploadOfDisconnectedClientIsKept",
 		},
 		{
