@@ -49,9 +49,19 @@ type putBatch struct {
 	refusals []error // per volume
 	errs     []error // per record
 
-	freeSpaces []*freeSpace // per volume, measured on first use
-	planned    []plannedPut
-	failed     []int
+	freeSpaces    []*freeSpace // per volume, measured on first use
+	verifiedFiles map[*volume]verifiedFiles
+	planned       []plannedPut
+	failed        []int
+}
+
+// verifiedFiles holds the files of one volume that isStored has opened.
+type verifiedFiles reopenedFiles
+
+// Close implements io.Closer.
+func (files verifiedFiles) Close() error {
+	reopenedFiles(files).releaseAll()
+	return nil
 }
 
 type plannedPut struct {
@@ -71,6 +81,10 @@ func (batch *putBatch) putRecords(records []Record, indexes []int) (failed []int
 }
 
 func (batch *putBatch) commitPlanned() {
+	for volume, files := range batch.verifiedFiles {
+		volume.closeFile(files)
+	}
+	batch.verifiedFiles = nil
 	batch.commitAndSupersede()
 	for _, put := range batch.planned {
 		put.video.lastPlan = 0
@@ -146,8 +160,7 @@ func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *Reco
 	stored, isFound := video.entries[volumeIndex].findRecord(record.Kind, record.Fragment)
 	// A refused drop of the stored record may take effect after a crash until its removal from the log is durable.
 	if !isFound || volume.log.unsyncedSegment.Load() != 0 || stored.profile != record.Profile ||
-		int(stored.payloadBytes) != record.GetPayloadBytes() ||
-		volume.runInterruptibly(func() error { return volume.verifyRecord(nil, &video.id, stored) }) != nil {
+		int(stored.payloadBytes) != record.GetPayloadBytes() || batch.verifyStored(volume, video, stored) != nil {
 		return false
 	}
 	var expected []byte
@@ -160,6 +173,18 @@ func (batch *putBatch) isStored(video *videoState, volumeIndex int, record *Reco
 		owner.Release()
 	}
 	return volume.isHealthy()
+}
+
+// verifyStored opens a segment once for all commit markers of a repeated demotion.
+func (batch *putBatch) verifyStored(holder *volume, video *videoState, stored location) error {
+	if batch.verifiedFiles == nil {
+		batch.verifiedFiles = map[*volume]verifiedFiles{}
+	}
+	if batch.verifiedFiles[holder] == nil {
+		batch.verifiedFiles[holder] = verifiedFiles{}
+	}
+	files := reopenedFiles(batch.verifiedFiles[holder])
+	return holder.runInterruptibly(func() error { return holder.verifyRecord(files, &video.id, stored) })
 }
 
 // admitRecord chooses a volume and adds the record to its pending bytes. requiredVolumeIndex may be -1.
