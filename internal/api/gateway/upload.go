@@ -57,7 +57,7 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 func (server *Server) handleUploadHealth(request *http.Request) (response, error) {
 	attemptKey := request.Header.Get(httputil.UploadAttemptField)
 	isWaiting := server.IsUploadWaiting(attemptKey)
-	// A search sends a message to every node, so it needs the token.
+	// A search calls other nodes, so it needs the token.
 	if _, isLocal := server.uploadAttempts.Load(attemptKey); !isLocal && server.options.FindWaitingUpload != nil &&
 		(hasToken(request, server.options.IsUploadToken) || hasToken(request, server.options.IsGatewayToken)) {
 		isWaiting = server.options.FindWaitingUpload(request.Context(), attemptKey)
@@ -72,6 +72,16 @@ func (server *Server) handleUploadHealth(request *http.Request) (response, error
 func (server *Server) IsUploadWaiting(attemptKey string) bool {
 	body, isInProgress := server.uploadAttempts.Load(attemptKey)
 	return isInProgress && !body.(*uploadBody).isWaitingForClient.Load()
+}
+
+// ListWaitingUploads returns the keys for which IsUploadWaiting is true.
+func (server *Server) ListWaitingUploads() (attemptKeys []string) {
+	for attemptKey, body := range server.uploadAttempts.Range {
+		if !body.(*uploadBody).isWaitingForClient.Load() {
+			attemptKeys = append(attemptKeys, attemptKey.(string))
+		}
+	}
+	return attemptKeys
 }
 
 // authorizeUpload returns the size limit of an upload that has a token or a signed URL.
