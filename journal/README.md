@@ -17,6 +17,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [One durability rule](durability-rule.md)
 - [Who checks before a delete, and who repairs](demotion-and-repair.md)
 - [Uploads and demotions without the slowest holder](upload-quorum.md)
+- [An upload's recovery as one state machine](upload-state-machine.md)
 - [Nodes that may be missing deletions](missed-deletions.md)
 - [Lookups fail closed, and caches are revalidated](fail-closed-lookups.md)
 - [Old and re-initialized disks, and suspended machines](old-disks.md)
@@ -320,8 +321,8 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
 - [A video was not demoted if its fragments took over 10 s to read](verification-outlasts-lease.md)
 - [An upgrade undid a `demote`](upgrade-undoes-demotion.md)
-- [Open: an upload fails late when disks have just stalled](late-refusal-in-repeated-stall.md)
 - [Cells filled unevenly if uploads entered at few nodes](cells-fill-by-gateway.md)
+- [An upload failed late when disks had just stalled](late-refusal-in-repeated-stall.md)
 - [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Promoted replicas moved without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
 - [Rebalancing took over 100 plans](slow-rebalancing.md)

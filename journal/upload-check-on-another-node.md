@@ -13,3 +13,16 @@ A client whose check gets no response sends it to its other endpoints. To wait a
 **Cost.** A check that reaches another node costs one message to each node of the region, or of the cluster if none confirms. The client therefore checks only a silent upload.
 
 **Tests.** `TestEveryNodeConfirmsAnUploadOnAFullLink` and `TestUploadOfAStoppingNodeIsConfirmedByAnotherEndpoint`.
+
+## A check could call 2,400 nodes
+
+Clients send checks when links are full, so all of them do at once.
+
+| Option | Result |
+| --- | --- |
+| A rate limit of 500 calls a second, and a cache of the last answer | Built first. One search still calls every node, and a node can make one every 5 s. It remains until an upgrade is finalized |
+| The gateway's name in the key | The client draws the key before a proxy selects the gateway |
+| **Three registrars, selected by the key's hash** | Chosen. Each second a gateway reports its waiting uploads to them. A check asks them, and then the gateway, so a hung gateway still confirms nothing |
+
+Other nodes find an upload only after its first report, and after a change of membership only after the next.
+**Tests.** `TestUploadCheckCallsFourNodesAtMost` and `TestRegistrarKeepsItsLatestUploads`.
