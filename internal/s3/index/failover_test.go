@@ -180,13 +180,16 @@ func TestFailoverFromSilentPrimaryEndsTerm(t *testing.T) {
 				f := newFixture(t, createSQLitePath)
 				requireSuccess(t, f.Close())
 				server := &databaseServer{Database: f.openDatabase()}
-				database := &silentDatabase{Database: server, statementPart: statementPart}
+				renewals := &silentDatabase{Database: server, statementPart: "renewal_count + 1"}
+				database := &silentDatabase{Database: renewals, statementPart: statementPart}
 				f = f.openReader(database)
 				requireSuccess(t, f.startLoops(t.Context()))
 				defer f.Close()
 				f.putObject("key", "text")
 				database.isSilent.Store(true)
+				renewals.isSilent.Store(true)
 				time.Sleep(time.Second)
+				renewals.isSilent.Store(false)
 				database.isSilent.Store(false)
 				if statementPart != "" {
 					server.failoverCount.Add(1)

@@ -89,7 +89,9 @@ type Index struct {
 	// primaryLosses fires when the primary leaves a poll unanswered, or another server answers it.
 	primaryLosses wait.Trigger
 	polls         singleflight.Group
-	readLease     atomic.Pointer[readLease]
+	// polledServerID is that of the last poll that got an answer. It belongs to the running poll.
+	polledServerID int64
+	readLease      atomic.Pointer[readLease]
 	// longTaskCount counts the running tasks that a change of the writer would restart.
 	longTaskCount atomic.Int32
 

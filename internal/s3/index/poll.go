@@ -125,6 +125,10 @@ func (x *Index) pollHead(ctx context.Context) error {
 		return err
 	}
 	roundTrip := clock.Clock{}.GetElapsed(startedAt)
+	if x.polledServerID != 0 && x.polledServerID != current.serverID {
+		x.primaryLosses.Fire()
+	}
+	x.polledServerID = current.serverID
 	previous := x.getHead()
 	if err := x.detectLostBatch(ctx, previous, current); err != nil {
 		return err
