@@ -20,7 +20,7 @@ func (c *Client) ConfirmNotDeleted(ctx context.Context, id string) error {
 		header:   c.newAuthorizedHeader(),
 		isHedged: true,
 	}
-	if err := c.executeRequest(ctx, c.findRoute(ctx, parsedID, false), confirmation, nil); err != nil {
+	if err := c.executeRequest(ctx, c.endpoints, confirmation, nil); err != nil {
 		return fmt.Errorf("confirm video %s: %w", parsedID.GetLabel(), err)
 	}
 	return nil

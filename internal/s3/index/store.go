@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -38,6 +39,23 @@ type ClientStore struct {
 
 // UploadJournalVideo implements Store.
 func (s ClientStore) UploadJournalVideo(ctx context.Context, video []byte) (string, error) {
+	delay := hedgeDelay + time.Duration(len(video))*time.Second/minUploadBytesPerSecond
+	upload := func(ctx context.Context) (string, error) { return s.uploadOnce(ctx, video) }
+	// fsck finds a duplicate whose deletion fails.
+	return runHedged(ctx, delay, upload, func(ctx context.Context, videoID string) { _ = s.Client.Delete(ctx, videoID) })
+}
+
+// Delete implements Store.
+func (s ClientStore) Delete(ctx context.Context, videoID string) error {
+	return runHedgedRequest(ctx, hedgeDelay, s.Client.Delete, videoID)
+}
+
+// ConfirmNotDeleted implements Store.
+func (s ClientStore) ConfirmNotDeleted(ctx context.Context, videoID string) error {
+	return runHedgedRequest(ctx, readLeaseRenewalPeriod, s.Client.ConfirmNotDeleted, videoID)
+}
+
+func (s ClientStore) uploadOnce(ctx context.Context, video []byte) (string, error) {
 	uploaded, err := s.Upload(ctx, bytes.NewReader(video), client.UploadOptions{ContentType: videoid.ContentTypeS3Journal})
 	if err != nil {
 		return "", err
