@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,12 +44,25 @@ type revisionHistory struct {
 // startHistory creates the bucket, and starts historyClientCount clients of three gateways.
 func (c cluster) startHistory() *revisionHistory {
 	h := &revisionHistory{cluster: c, gateways: []*s3.Client{c.newS3Client(0), c.newS3Client(1), c.newS3Client(2)}}
+	c.Cleanup(c.logGatewaysOnFailure)
 	c.createBucket(h.gateways[0], indexTestBucket)
 	h.clientContext, h.cancelClients = context.WithCancel(c.Context())
 	for clientIndex := range historyClientCount {
 		h.startClient(func(ctx context.Context) { h.runClient(ctx, "", clientIndex) })
 	}
 	return h
+}
+
+// logGatewaysOnFailure logs the end of each gateway's log, because a 503 does not name its cause.
+func (c cluster) logGatewaysOnFailure() {
+	if !c.Failed() {
+		return
+	}
+	const maxLogBytes = 8000
+	for _, gateway := range c.getState().S3.Gateways {
+		content, err := os.ReadFile(gateway.LogFile)
+		c.Logf("gateway=%s error=%v log:\n%s", gateway.Name, err, content[max(0, len(content)-maxLogBytes):])
+	}
 }
 
 func (h *revisionHistory) startClient(runClient func(context.Context)) {
