@@ -16,6 +16,14 @@ type endpoint struct {
 	baseURL  string
 	failedAt atomic.Pointer[time.Time] // nil if it never failed
 	health   endpointHealth
+
+	openAttemptCount atomic.Int64
+	setAttemptCount  *atomic.Int64 // the sum of openAttemptCount in this endpoint's set
+}
+
+func (e *endpoint) addOpenAttempts(count int64) {
+	e.openAttemptCount.Add(count)
+	e.setAttemptCount.Add(count)
 }
 
 func (e *endpoint) recordFailure() { e.failedAt.Store(new(time.Now())) }
@@ -35,12 +43,13 @@ type endpointSet struct {
 
 func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 	set := &endpointSet{operationCount: new(atomic.Uint32)}
+	setAttemptCount := new(atomic.Int64)
 	for _, address := range addresses {
 		baseURL, err := endpointurl.Parse(textinput.TrimText(address), c.options.RootCAs != nil)
 		if err != nil {
 			return nil, err
 		}
-		set.endpoints = append(set.endpoints, &endpoint{baseURL: baseURL})
+		set.endpoints = append(set.endpoints, &endpoint{baseURL: baseURL, setAttemptCount: setAttemptCount})
 	}
 	rand.Shuffle(len(set.endpoints), func(a, b int) { set.endpoints[a], set.endpoints[b] = set.endpoints[b], set.endpoints[a] })
 	return set, nil
@@ -48,6 +57,12 @@ func (c *Client) newEndpointSet(addresses []string) (*endpointSet, error) {
 
 func (s *endpointSet) withPreferred(preferred []int) *endpointSet {
 	return &endpointSet{endpoints: s.endpoints, operationCount: s.operationCount, preferred: preferred}
+}
+
+// isAboveLoadBound reports whether an endpoint's open attempts exceed the mean by a quarter and by maxExcessAttempts.
+func (s *endpointSet) isAboveLoadBound(index int) bool {
+	e := s.endpoints[index]
+	return e.openAttemptCount.Load() >= e.setAttemptCount.Load()*5/4/int64(len(s.endpoints))+maxExcessAttempts
 }
 
 // findNext returns the index of the first endpoint after index that has not

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -53,12 +54,14 @@ type attempt struct {
 	progressedAt     atomic.Pointer[time.Time] // of the last byte, or the last confirmation of an upload
 	uploadConnection atomic.Pointer[net.Conn]  // nil unless the request has a body, and the connection to itself
 	response         *http.Response            // set by sendRequest
+	closeOnce        sync.Once
 }
 
 func (c *Client) newAttempt(ctx context.Context, endpoint *endpoint) *attempt {
 	a := &attempt{client: c, endpoint: endpoint, stallTimeout: c.options.StallTimeout}
 	a.recordProgress()
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
+	endpoint.addOpenAttempts(1)
 	a.stallTimer = time.AfterFunc(c.options.StallTimeout, a.cancelIfStalled)
 	return a
 }
@@ -161,6 +164,7 @@ func (a *attempt) decodeJSON(document any) error {
 
 // Close ends the attempt. The connection is reused if the body was read in full.
 func (a *attempt) Close() {
+	a.closeOnce.Do(func() { a.endpoint.addOpenAttempts(-1) })
 	a.stallTimer.Stop()
 	if a.response != nil {
 		_ = a.response.Body.Close() // Nothing more is needed from the body.

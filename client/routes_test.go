@@ -53,6 +53,20 @@ func TestReadsFollowTheRoutes(t *testing.T) {
 		}
 		expectHosts("healthy", maxRoutedViewsPerSecond, "b")
 		expectHosts("viral", 2*maxRoutedViewsPerSecond, "abcd")
+		var openTransfers []*attempt
+		for range 100 {
+			operation, _ := c.newFailover(c.findRoute(t.Context(), id, false))
+			openTransfers = append(openTransfers, c.newAttempt(t.Context(), operation.getEndpoint()))
+		}
+		for _, endpoint := range c.endpoints.endpoints {
+			if openCount := endpoint.openAttemptCount.Load(); openCount > 40 {
+				t.Errorf("url=%s has openCount=%d of 100 transfers", endpoint.baseURL, openCount)
+			}
+		}
+		for _, transfer := range openTransfers {
+			transfer.Close()
+		}
+		expectHosts("closed transfers", 10, "b")
 		failingHosts = "b"
 		expectHosts("one primary fails", 10, "c")
 		failingHosts = "abc"

@@ -287,7 +287,7 @@ paths:
     get:
       operationId: checkRegions
       tags: [video]
-      summary: Tell a load balancer whether this node reaches another region
+      summary: Tell a load balancer whether this node serves and reaches another region
       security: []
       responses:
         "200": {description: It does, content: {application/json: {schema: {type: object, properties: {status: {type: string, enum: [connected]}}}}}}

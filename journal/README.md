@@ -53,6 +53,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Telling an absent video from a slow one](absent-videos.md)
 - [One stalled drop kept a whole group from serving](stalled-drop-blocked-group.md)
 - [Proxies, and routing by video](route-by-video.md)
+- [Proxies for a region of 800 nodes](proxies-at-scale.md)
 - [nginx's cache after a power loss](nginx-cache-after-power-loss.md)
 - [Slow peers, timeouts and versions](slow-peers.md)
 - [Wake-ups, connections and the cost of a call](wake-ups.md)
@@ -318,12 +319,12 @@ One file per bug: its finder, symptom, cause, fix, cost and test.
 - [Open: `status` has no finding for a controller that stalls in an election](controller-stall-in-election.md)
 - [Open: a holder that answers other calls is hedged late](answering-holder-is-hedged-late.md)
 - [Open: a refused import can leave its video at risk](refused-import-stays-at-risk.md)
-- [Open: a reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
+- [A reload of a proxy truncates paused reads](reload-truncates-paused-reads.md)
 - [A video was not demoted if its fragments took over 10 s to read](verification-outlasts-lease.md)
 - [An upgrade undid a `demote`](upgrade-undoes-demotion.md)
 - [Cells filled unevenly if uploads entered at few nodes](cells-fill-by-gateway.md)
 - [An upload failed late when disks had just stalled](late-refusal-in-repeated-stall.md)
-- [Open: hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
+- [Hot reads through HAProxy wait 500 ms for a hung node](haproxy-hot-latency.md)
 - [Promoted replicas moved without the repair rate's limit](promoted-replicas-ignore-repair-rate.md)
 - [Rebalancing took over 100 plans](slow-rebalancing.md)
 - [Separate faults emptied every cache](audit-adds-up-separate-faults.md)

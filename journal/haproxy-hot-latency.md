@@ -1,4 +1,4 @@
-# Open: hot reads through HAProxy wait 500 ms for a hung node
+# Hot reads through HAProxy wait 500 ms for a hung node
 
 **Found by** an independent review of the promises.
 
@@ -19,3 +19,5 @@ The [count of each node's responses](proxies-hung-nodes.md) could spare the read
 so a read whose node hangs just after answering another would wait for 10 minutes instead of 500 ms. The TLS handshake with a hung node also waits for `timeout connect`, which no such rule shortens.
 
 **Test.** `TestHAProxyHotReadsStayFastWithAHungNode`, which is expected to fail.
+
+**Later.** [The proxies for a region of 800 nodes](proxies-at-scale.md) supersede this entry and its expected failures.

@@ -9,3 +9,5 @@
 **Open.** No fix was tried. `option abortonclose` applies to a whole backend, and would also abort clients that [half-close their connection](half-close-truncated-view.md) and wait for the response.
 
 **Test.** `TestHAProxyEndsVerificationWhenItsClientCloses` in `test/deploy`, an expected failure.
+
+**Later.** [The proxies for a region of 800 nodes](proxies-at-scale.md) supersede this entry and its expected failures.

@@ -13,3 +13,5 @@
 **Cost.** A restart loses the cache, whose entries expire within an hour anyway. A reload keeps it.
 
 **Test.** `TestNginxServesNoTruncatedCacheFileAfterPowerLoss` runs the drop-in's commands. No test boots systemd.
+
+**Later.** [The proxies for a region of 800 nodes](proxies-at-scale.md) supersede this entry.

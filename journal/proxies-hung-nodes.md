@@ -31,3 +31,5 @@ With a region cut off, 10 of 10 uploads got `201`, where all had got `503`. The 
 **Tests.** `TestHAProxyMovesNewReadsOffAHungRegion` and `TestNginxSendsNoUploadToAnIsolatedNode` show the last two fixes, with `TestHAProxyKeepsASlowReadOnANodeThatAnswers`
 and `TestNginxSendsAWholeUploadAfterEachResultOfItsChecks`. The others have
 `TestHAProxyServesAReadAtItsConnectionLimit`, `TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion`, `TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion` and `TestHAProxyAvoidsAnIsolatedNode`.
+
+**Later.** [The proxies for a region of 800 nodes](proxies-at-scale.md) supersede this entry and its expected failures.

@@ -1,4 +1,4 @@
-# Open: a reload of a proxy truncates paused reads
+# A reload of a proxy truncates paused reads
 
 **Found by** an independent test of the proxies.
 
@@ -13,3 +13,5 @@ The last response of any connection has the same cause: after `Connection: close
 so 30 of 30 uploads on its connections went to an isolated region. nginx 1.22 has no such option. The manual's commands now reload only if the routes have changed.
 
 **Tests.** `TestProxiesKeepIdleConnectionsInAReload` is an expected failure, and so is the HAProxy case of `TestProxiesKeepASocketAfterItsLastResponse`.
+
+**Later.** [The proxies for a region of 800 nodes](proxies-at-scale.md) supersede this entry and its expected failures.

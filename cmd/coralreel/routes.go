@@ -1,102 +1,138 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/core/routing"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
+// haproxyMapSuffix follows the path of HAProxy's configuration in that of its routes.
+const haproxyMapSuffix = ".routes"
+
 func newRoutesCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "routes",
-		Short: "Print the file with which a proxy sends each video to a node that stores it",
-		Long: `Print the file with which the shipped nginx or HAProxy configuration sends each
-video to a node that stores it. It needs the admin token.
+		Use:   "routes FILE",
+		Short: "Write the nodes, and the videos that each stores, into a proxy's configuration",
+		Long: `Write the nodes, and the videos that each stores, into FILE, which is a copy of the
+shipped nginx or HAProxy configuration. Only the lines between "# BEGIN" and "# END"
+change. HAProxy's routes go to FILE.routes. It needs the admin token.
 
-Repeat it after nodes were added or removed, and reload the proxy. An outdated
-file costs only time, because any node answers for any video.`,
-		Example: `  coralreel routes --region east --format nginx > routes.new && mv routes.new /etc/nginx/coralreel-routes.conf
-  coralreel routes --region east --format haproxy > routes.new && mv routes.new /etc/haproxy/coralreel-routes.map`,
-		Args: cobra.NoArgs,
+Run it on the proxy's machine, where it resolves the nodes' host names. It prints each
+file that has changed: reload the proxy then. Repeat it after nodes were added, removed
+or readdressed. Outdated routes cost only time, because any node answers for any video.`,
+		Example: `  coralreel routes --region east /etc/nginx/conf.d/coralreel.conf | grep . && nginx -s reload
+  coralreel routes --region east /etc/haproxy/haproxy.cfg | grep . && systemctl reload haproxy`,
+		Args: cobra.ExactArgs(1),
 	}
 	flags := addTargetFlags(command)
 	region := command.Flags().String("region", "", "`REGION` of the proxy")
-	format := command.Flags().String("format", "", "`NAME` of the proxy: nginx or haproxy")
-	isJSON := command.Flags().Bool("json", false, "print the file as the field content of a JSON object")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		content, err := buildRouteFile(command.Context(), flags, strings.TrimSpace(*region), strings.ToLower(strings.TrimSpace(*format)))
+	isJSON := command.Flags().Bool("json", false, "print the changed files as the field changed_files of a JSON object")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		files, err := buildProxyFiles(command, flags, strings.TrimSpace(*region), arguments[0])
+		if err != nil {
+			return err
+		}
+		changedPaths, err := writeChangedFiles(files)
 		if err != nil {
 			return err
 		}
 		if *isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]string{"content": content})
+			return json.NewEncoder(command.OutOrStdout()).Encode(map[string][]string{"changed_files": changedPaths})
 		}
-		_, err = fmt.Fprint(command.OutOrStdout(), content)
-		return err
+		for _, path := range changedPaths {
+			fmt.Fprintln(command.OutOrStdout(), path)
+		}
+		return nil
 	}
 	return command
 }
 
-func buildRouteFile(ctx context.Context, flags *targetFlags, region, format string) (string, error) {
-	formatRoutes := map[string]func(routing.Router, []routing.Server) string{
-		"nginx": routing.Router.FormatNginxRoutes, "haproxy": routing.Router.FormatHAProxyMap,
-	}[format]
-	if formatRoutes == nil {
-		return "", newUsageError("--format=%q must be nginx or haproxy", format)
+type proxyFile struct{ path, content string }
+
+// buildProxyFiles returns the new content of the configuration at path, after that of any file to which it refers.
+func buildProxyFiles(command *cobra.Command, flags *targetFlags, region, path string) (files []proxyFile, err error) {
+	ctx := command.Context()
+	configuration, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
 	}
 	cluster, err := flags.resolve()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	discovered, err := cluster.discoverNodes(ctx)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	urls, servers, err := listRegionServers(discovered.Nodes, region)
+	proxyName, err := os.Hostname()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	var failures []error
-	for _, endpoint := range slices.Concat(cluster.Endpoints, urls) {
-		var table routing.Table
-		request := httputil.Request{Endpoint: endpoint, Path: routing.Path, Timeout: discoveryTimeout}
-		if err := httputil.SendJSON(ctx, request, nil, &table); err != nil {
-			failures = append(failures, fmt.Errorf("fetch routes: %w", err))
-			continue
-		}
-		return formatRoutes(routing.NewRouter(table, urls), servers), nil
+	servers, err := selectProxyServers(ctx, discovered.Nodes, region, proxyName, net.DefaultResolver.LookupNetIP)
+	for _, omission := range servers.omissions {
+		fmt.Fprintln(command.ErrOrStderr(), "warning: omitted", omission)
 	}
-	return "", errors.Join(failures...)
+	if err != nil {
+		return nil, err
+	}
+	table, err := fetchRouteTable(ctx, slices.Concat(cluster.Endpoints, servers.localURLs))
+	if err != nil {
+		return nil, err
+	}
+	router := routing.NewRouter(table, servers.localURLs)
+	blocks := routing.Blocks{Servers: servers.local, OtherRegionServers: servers.remote}
+	if isNginx := strings.Contains(string(configuration), "$coralreel_route"); isNginx {
+		blocks.Routes = router.FormatNginxRoutes(servers.local)
+	} else {
+		blocks.Routes = `setenv CORALREEL_ROUTES "${.FILE}` + haproxyMapSuffix + "\"\n"
+		files = append(files, proxyFile{path + haproxyMapSuffix, router.FormatHAProxyMap(servers.local)})
+	}
+	content, err := blocks.ReplaceBlocks(string(configuration))
+	if err != nil {
+		return nil, fmt.Errorf("file=%s: %w", path, err)
+	}
+	return append(files, proxyFile{path, content}), nil
 }
 
-func listRegionServers(nodes []targetNode, region string) (urls []string, servers []routing.Server, err error) {
-	var regions []string
-	for _, node := range nodes {
-		if regions = append(regions, node.Region); !strings.EqualFold(node.Region, region) {
+func fetchRouteTable(ctx context.Context, endpoints []string) (table routing.Table, err error) {
+	var failures []error
+	for _, endpoint := range endpoints {
+		request := httputil.Request{Endpoint: endpoint, Path: routing.Path, Timeout: discoveryTimeout}
+		if err = httputil.SendJSON(ctx, request, nil, &table); err == nil {
+			return table, nil
+		}
+		failures = append(failures, fmt.Errorf("fetch routes: %w", err))
+	}
+	return table, errors.Join(failures...)
+}
+
+// writeChangedFiles replaces each file atomically, and keeps its permissions and any symbolic link to it.
+func writeChangedFiles(files []proxyFile) ([]string, error) {
+	changedPaths := []string{}
+	for _, file := range files {
+		if previous, err := os.ReadFile(file.path); err == nil && string(previous) == file.content {
 			continue
 		}
-		parsed, err := url.Parse(node.URL)
+		path, err := filepath.EvalSymlinks(file.path)
 		if err != nil {
-			return nil, nil, fmt.Errorf("node=%s: %w", node.Name, err)
+			path = file.path // It is new.
 		}
-		port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
-		urls = append(urls, node.URL)
-		servers = append(servers, routing.Server{Name: node.Name, Address: net.JoinHostPort(parsed.Hostname(), port)})
+		if err := renameio.WriteFile(path, []byte(file.content), 0o644, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+			return nil, err
+		}
+		changedPaths = append(changedPaths, file.path)
 	}
-	if len(servers) == 0 {
-		slices.Sort(regions)
-		return nil, nil, newUsageError("--region=%q must be one of %s", region, strings.Join(slices.Compact(regions), ", "))
-	}
-	return urls, servers, nil
+	return changedPaths, nil
 }

@@ -68,18 +68,6 @@ func newStubNetwork(
 	return peer.NewNetwork(t.Context(), 0, stubMapSource{clusterMap: clusterMap}, stub)
 }
 
-func TestCanceledCallerDoesNotIsolateRegion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		probe := newRegionProbe(newStubNetwork(t, &wire.PingResponse{}, stubRoundTrip))
-		ctx, cancel := context.WithTimeout(t.Context(), stubRoundTrip/8)
-		defer cancel()
-		_ = probe.checkRegions(ctx)
-		if err := probe.checkRegions(t.Context()); err != nil {
-			t.Errorf("after a canceled caller: err=%v", err)
-		}
-	})
-}
-
 func TestCanceledCallerDoesNotHideSlowRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		search := newSlowReadSearch(newStubNetwork(t, &wire.FindUploadResponse{IsWaiting: true}, stubRoundTrip))

@@ -1,14 +1,15 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/workers"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -17,24 +18,45 @@ const (
 	// regionProbeLifetime is how long a result is reused. It bounds the pings that clients without a token can cause.
 	regionProbeLifetime = time.Second
 	regionProbeTimeout  = 1500 * time.Millisecond
+	// maxRegionSilence exceeds the period of the calls that an idle node makes anyway.
+	maxRegionSilence = 1200 * time.Millisecond
 	// pingsPerRegion exceeds the two machines that may be down besides a region.
 	pingsPerRegion = 3
 )
 
 var errIsolated = errors.New("the node reaches no other region, so uploads and cold reads fail through it")
 
-// regionProbe tells load balancers whether this node's region is isolated.
-type regionProbe struct{ result *workers.SharedResult[error] }
+// regionMonitor tells load balancers whether this node is isolated. They ask before each read, so it answers at once.
+type regionMonitor struct{ isIsolated atomic.Bool }
 
-func newRegionProbe(network *peer.Network) regionProbe {
-	return regionProbe{workers.NewSharedResult(func(ctx context.Context) error {
-		return pingOtherRegions(ctx, network.GetView())
-	})}
+// startRegionMonitor returns a monitor that runs until ctx ends. It pings only if no other region has answered lately.
+func startRegionMonitor(ctx context.Context, network *peer.Network) *regionMonitor {
+	monitor := &regionMonitor{}
+	go wait.RunOnTicks(ctx, regionProbeLifetime, func() {
+		view := network.GetView()
+		isIsolated := !hasHeardOtherRegion(view) && pingOtherRegions(context.WithoutCancel(ctx), view) != nil
+		monitor.isIsolated.Store(isIsolated)
+	})
+	return monitor
 }
 
-func (probe regionProbe) checkRegions(ctx context.Context) error {
-	pingErr, waitErr := probe.result.GetEndedWithin(ctx, regionProbeLifetime)
-	return cmp.Or(waitErr, pingErr)
+func (monitor *regionMonitor) checkRegions() error {
+	if monitor.isIsolated.Load() {
+		return errIsolated
+	}
+	return nil
+}
+
+func hasHeardOtherRegion(view peer.View) bool {
+	hasAnswered := func(node clustermap.NodeIndex) bool {
+		return view.IsConnected(node) && view.GetSilenceDuration(node) < maxRegionSilence
+	}
+	for region := range clustermap.RegionCount {
+		if region != view.Region && slices.ContainsFunc(view.GetCellPeers(region), hasAnswered) {
+			return true
+		}
+	}
+	return false
 }
 
 func pingOtherRegions(ctx context.Context, view peer.View) error {

@@ -10,7 +10,7 @@ import (
 )
 
 // slowReadSearch finds a slow read on another node of the cell. Behind a load balancer, a client's
-// check does not reach the node that has its read. Like regionProbe, it reuses each result.
+// check does not reach the node that has its read. It reuses each result.
 type slowReadSearch struct {
 	network *peer.Network
 	result  *workers.SharedResult[bool]

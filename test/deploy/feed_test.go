@@ -9,9 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -41,27 +39,10 @@ func startRoutedCluster(t *testing.T) *routedCluster {
 	for _, node := range cluster.Nodes {
 		site.nodeAddresses[node.Name] = strings.TrimPrefix(node.URL, "http://")
 	}
-	writeRoutes := func(format string) string {
-		path := filepath.Join(site.directory, format+".routes")
-		testcluster.Require(t, os.WriteFile(path, cluster.runCommand("routes", "--region", "east", "--format", format), 0o600))
-		return path
-	}
-	cluster.proxyURLs = site.startPlainProxies(writeRoutes("haproxy"), writeRoutes("nginx"))
+	site.writeRoutes = func(path string) { cluster.runCommand("routes", "--region", "east", path) }
+	// On a busy machine, any node may exceed 25 ms.
+	cluster.proxyURLs = map[string]string{"haproxy": site.startPlainHAProxy(), "nginx": site.startPlainNginx("25ms", "400ms")}
 	return cluster
-}
-
-// startPlainProxies returns the URLs of both proxies, by name.
-func (site proxySite) startPlainProxies(haproxyRoutesPath, nginxRoutesPath string) map[string]string {
-	return map[string]string{"haproxy": site.startPlainHAProxy(haproxyRoutesPath), "nginx": site.startPlainNginx(nginxRoutesPath)}
-}
-
-func (site proxySite) startPlainHAProxy(routesPath string, replacements ...string) (url string) {
-	return "http://" + site.startHAProxy(append(replacements, os.DevNull, routesPath, " ssl crt", " #", "default-server ssl", "#")...)
-}
-
-func (site proxySite) startPlainNginx(routesPath string, replacements ...string) (url string) {
-	return "http://" + site.startNginx(append(replacements, "/etc/nginx/coralreel-route[s].conf", routesPath, "https://", "http://",
-		" ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#")...)
 }
 
 func (cluster *routedCluster) runCommand(arguments ...string) []byte {
@@ -127,7 +108,6 @@ func (cluster *routedCluster) findServingNodes(action func() error) (names []str
 func TestFeedThroughProxies(t *testing.T) {
 	cluster := startRoutedCluster(t)
 	cluster.checkRouting()
-	cluster.checkViralVideoSpreads()
 	cluster.runCommand("bench", "prepare", "--size", "real", "--hot-videos", "3", "--reserve-videos", "1", "--cold-videos", "6")
 	for _, entry := range [][]string{nil, {"--proxy", cluster.proxyURLs["haproxy"]}, {"--proxy", cluster.proxyURLs["nginx"]}} {
 		feed := strings.Fields("bench --workload feed --region east --rate 20 --warm-up 0s --duration 3s")
@@ -167,23 +147,6 @@ func (cluster *routedCluster) checkRouting() {
 	}
 }
 
-// checkViralVideoSpreads covers HAProxy. The cache of nginx keeps a viral video from the nodes.
-func (cluster *routedCluster) checkViralVideoSpreads() {
-	video := cluster.uploadVideo(100)
-	testcluster.WaitUntil(cluster.t, "a viral video spreads", func() error {
-		names := cluster.findServingNodes(func() (err error) {
-			for readCount := 0; readCount < 500 && err == nil; readCount++ {
-				err = checkVideo(cluster.proxyURLs["haproxy"], video)
-			}
-			return err
-		})
-		if len(names) != 3 {
-			return fmt.Errorf("servingNodes=%q", names)
-		}
-		return nil
-	})
-}
-
 // checkPausedNode reads again after the pause, when the node answers the requests that the proxies have abandoned.
 func (cluster *routedCluster) checkPausedNode() {
 	var videos []testcluster.Video
@@ -191,6 +154,7 @@ func (cluster *routedCluster) checkPausedNode() {
 		videos = append(videos, cluster.uploadVideo(1000+index))
 	}
 	testcluster.Require(cluster.t, cluster.Pause(cluster.t.Context(), "east-1"))
+	testcluster.WaitUntilStopped(cluster.t, cluster.Nodes[1].PID)
 	for index, video := range videos {
 		if index == len(videos)/2 {
 			testcluster.Require(cluster.t, cluster.Resume(cluster.t.Context(), "east-1"))
@@ -234,7 +198,7 @@ func TestProxiesWaitForASlowLink(t *testing.T) {
 	for name := range site.nodeAddresses {
 		site.nodeAddresses[name] = node.Listener.Addr().String()
 	}
-	for name, proxyURL := range site.startPlainProxies(os.DevNull, os.DevNull) {
+	for name, proxyURL := range site.startPlainProxies() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testcluster.Require(t, checkVideo(proxyURL, video))
@@ -254,9 +218,9 @@ func TestNginxReadsOnlyFromCheckedNodes(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}))
 		t.Cleanup(node.Close)
-		site.nodeAddresses[name] = node.Listener.Addr().String() + " fail_timeout=1s"
+		site.nodeAddresses[name] = node.Listener.Addr().String()
 	}
-	proxyURL := site.startPlainNginx(os.DevNull)
+	proxyURL := site.startPlainNginx("fail_timeout=2s", "fail_timeout=1s", "25ms", "400ms")
 	var reads errgroup.Group
 	const burstCount, readsPerBurst = 5, 30
 	for index := range burstCount * readsPerBurst {

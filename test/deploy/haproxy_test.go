@@ -3,7 +3,9 @@
 package deploy
 
 import (
+	"net/http"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -12,8 +14,12 @@ import (
 
 func (site proxySite) startHAProxy(replacements ...string) (address string) {
 	address = site.allocateAddress()
-	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements, "bind :443", "bind "+address)...)
-	return site.startProxy(exec.Command("haproxy", "-dW", "-db", "-f", path), address)
+	// The shipped limit needs more files than a user may open, and a change of the user would clear the parent-death signal.
+	path := site.adaptConfiguration("deploy/haproxy/haproxy.cfg", append(replacements,
+		"bind :443", "bind "+address, "abns@${.FILE}", "abns@"+address, "maxconn 104000", "maxconn 450",
+		"maxconn 100000", "maxconn 400", "no strict-limits", "zero-warning",
+		"user haproxy\n    group haproxy", "nbthread 2")...)
+	return site.startProxy(exec.Command("haproxy", "-db", "-f", path), address)
 }
 
 func startHAProxy(t *testing.T, cluster *testcluster.Cluster) string {
@@ -39,7 +45,10 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 
 func TestHAProxyStreamsAndFailsOver(t *testing.T) {
 	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true})
-	proxyURL := startHAProxy(t, cluster)
+	checkStreamsAndFailover(t, cluster, startHAProxy(t, cluster))
+}
+
+func checkStreamsAndFailover(t *testing.T, cluster *testcluster.Cluster, proxyURL string) {
 	video := checkUploadIsStreamed(t, cluster, proxyURL)
 	checkExtensions(t, cluster, proxyURL, video)
 	checkRanges(t, cluster, proxyURL, video)
@@ -57,4 +66,12 @@ func TestHAProxyStreamsAndFailsOver(t *testing.T) {
 	cluster.Nodes[2].Kill()
 	testcluster.WaitUntil(t, "another region serves", func() error { return cluster.CheckVideo(proxyURL, video) })
 	checkReads()
+}
+
+// A label of over 63 characters fails without a query.
+func TestHAProxyStartsWithAnUnresolvableNode(t *testing.T) {
+	t.Parallel()
+	site := newNamingSite(t, "none", "")
+	site.nodeAddresses["east-0"] = strings.Repeat("a", 64) + ".invalid:7000"
+	waitUntilAvoided(t, http.MethodGet, site.startPlainHAProxy("no strict-limits", "")+mockVideoPath+"?", "east-0")
 }

@@ -3,16 +3,13 @@
 package deploy
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
@@ -32,19 +29,13 @@ http {
 
 func (site proxySite) startNginx(replacements ...string) (address string) {
 	address = site.allocateAddress()
-	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf", append(replacements, "listen 443", "listen "+address,
-		"127.0.0.1:6999", site.allocateAddress(), "/var/cache/nginx/coralreel", filepath.Join(site.directory, "cache"))...)
+	includePath := site.adaptConfiguration("deploy/nginx/coralreel.conf", append(replacements, "listen 443", "listen "+address)...)
 	manual, err := os.ReadFile(testcluster.GetSourcePath("docs/cdn.md"))
 	testcluster.Require(site.t, err)
 	connectionLimits := regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(manual)[1]
 	path := filepath.Join(site.directory, "nginx.conf")
 	testcluster.Require(site.t, os.WriteFile(path, fmt.Appendf(nil, nginxMainConfiguration, connectionLimits, includePath), 0o600))
-	site.runNginxDropIn()
-	command := exec.Command("nginx", "-p", site.directory, "-c", path)
-	if !site.hasNginxMaster {
-		command.Args = append(command.Args, "-g", "master_process off;")
-	}
-	return site.startProxy(command, address)
+	return site.startProxy(exec.Command("nginx", "-p", site.directory, "-c", path, "-g", "master_process off;"), address)
 }
 
 func startNginx(t *testing.T, cluster *testcluster.Cluster) string {
@@ -52,72 +43,41 @@ func startNginx(t *testing.T, cluster *testcluster.Cluster) string {
 		"/etc/nginx/videos.pem", cluster.PrivateCA.ServerPath, "/etc/nginx/coralreel-ca.crt", cluster.GetCAPath())
 }
 
-func TestNginxCachesVideosButNoErrors(t *testing.T) {
-	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true, Settings: []string{"cache.memory_bytes = 0"}})
+func TestNginxStreamsAndFailsOver(t *testing.T) {
+	cluster := testcluster.Deploy(t, testcluster.Options{HasTLS: true})
 	proxyURL := startNginx(t, cluster)
-	expectRead := func(id, byteRange string, expectedStatus int, expectedCacheStatus string) {
-		t.Helper()
-		request := testcluster.Request{Method: http.MethodGet, URL: proxyURL + "/v1/videos/" + id, Header: http.Header{"Range": {"bytes=" + byteRange}}}
-		if actual := cluster.Send(request, expectedStatus).Header.Get("X-Cache-Status"); actual != expectedCacheStatus {
-			t.Errorf("range=%s status=%d: actualCacheStatus=%q expectedCacheStatus=%q", byteRange, expectedStatus, actual, expectedCacheStatus)
-		}
-	}
-	cached := checkUploadIsStreamed(t, cluster, proxyURL)
-	expectRead(cached.ID, "0-1", http.StatusPartialContent, "MISS")
-	expectRead(cached.ID, "3000000-3000001", http.StatusPartialContent, "MISS")
-	expectRead(cached.ID, "0-", http.StatusPartialContent, "MISS")
-	expectRead(cached.ID+"?bypass=1", "100-200", http.StatusPartialContent, "HIT")
-	checkExtensions(t, cluster, proxyURL, cached)
-	checkExtensions(t, cluster, proxyURL, cluster.Upload([]byte("not cached")))
-	checkRanges(t, cluster, proxyURL, cluster.Upload(cached.Content))
-	checkRanges(t, cluster, proxyURL, cached)
-
 	deleted := cluster.Upload([]byte("deleted"))
+	testcluster.Require(t, cluster.CheckVideo(proxyURL, deleted))
 	cluster.Run("delete", deleted.ID, "--endpoint", proxyURL)
-	for range 2 {
-		expectRead(strings.Repeat("A", len(deleted.ID)), "0-", http.StatusNotFound, "MISS")
-		expectRead(deleted.ID, "0-", http.StatusGone, "MISS")
-	}
-
-	// Only an upstream node without a replica stays up, so nginx fails over to it, and it must answer 503.
-	uncached := cluster.Upload([]byte("uncached"))
-	placement, err := cluster.FetchPlacement(uncached)
-	testcluster.Require(t, err)
-	survivorIndex := slices.IndexFunc(cluster.Nodes, func(node *testcluster.Process) bool {
-		return !slices.Contains(placement.Replicas, struct{ Node string }{node.Name})
-	})
-	killed := slices.Delete(slices.Clone(cluster.Nodes), survivorIndex, survivorIndex+1)
-	for _, node := range killed {
-		node.Kill()
-	}
-	for range 2 {
-		expectRead(uncached.ID, "0-", http.StatusServiceUnavailable, "MISS")
-	}
-	testcluster.Require(t, cluster.CheckVideo(proxyURL, cached))
-	cluster.Start(killed...)
-	cluster.WaitUntilHealthy()
-	expectRead(uncached.ID, "0-", http.StatusPartialContent, "MISS")
-	expectRead(uncached.ID, "0-", http.StatusPartialContent, "HIT")
-
-	// A takedown reaches the cache only through a purge, which covers every URL. checkRanges has cached the manifest.
-	for _, suffix := range []string{"/manifest", "%2Fmanifest?a"} {
-		expectRead(cached.ID+suffix, "3000000-", http.StatusOK, "HIT")
-	}
-	for _, extension := range []string{".mp4", ".Other"} {
-		expectRead(cached.ID+extension, "0-", http.StatusPartialContent, "HIT")
-	}
-	cluster.Run("delete", cached.ID)
-	expectRead(cached.ID, "3000000-", http.StatusPartialContent, "HIT")
-	testcluster.Require(t, exec.Command(testcluster.GetSourcePath("deploy/nginx/purge.sh"), cached.ID, filepath.Join(cluster.Directory, "cache")).Run())
-	for _, byteRange := range []string{"0-", "3000000-", "-1"} {
-		expectRead(cached.ID, byteRange, http.StatusGone, "MISS")
-		expectRead(cached.ID+".mp4", byteRange, http.StatusGone, "MISS")
-		expectRead(cached.ID+"/manifest", byteRange, http.StatusGone, "MISS")
-	}
-	testcluster.Require(t, filepath.WalkDir(filepath.Join(cluster.Directory, "cache"), func(path string, entry fs.DirEntry, err error) error {
-		if content, _ := os.ReadFile(path); err == nil && !entry.IsDir() && bytes.Contains(content, []byte(cached.ID)) {
-			return fmt.Errorf("path=%q still has a part of the purged video", path)
-		}
+	testcluster.WaitUntil(t, "the deletion applies without a purge", func() error {
+		_, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: proxyURL + "/v1/videos/" + deleted.ID}, http.StatusGone)
 		return err
-	}))
+	})
+	checkPreconditions(t, cluster, proxyURL)
+	checkStreamsAndFailover(t, cluster, proxyURL)
+}
+
+// checkPreconditions compares a proxy's answers with a node's, because nginx can evaluate these fields itself.
+func checkPreconditions(t *testing.T, cluster *testcluster.Cluster, proxyURL string) {
+	video := cluster.Upload(testcluster.GenerateContent(1_500_000))
+	const date = "Fri, 01 Jan 2027 00:00:00 GMT"
+	for _, header := range []http.Header{
+		{"Range": {"bytes=1500000-"}}, {"Range": {"bytes=9-5"}}, {"Range": {"bytes=-0"}}, {"Range": {"bytes=a"}}, {"Range": {"items=1-2"}},
+		{"Range": {"bytes=-9000000"}}, {"Range": {"bytes=5-99999999999999999999"}}, {"Range": {"bytes=0-1,1200000-1200001"}},
+		{"Range": {"bytes=5-"}, "If-Range": {date}}, {"Range": {"bytes=0-"}, "If-Range": {date}},
+		{"If-Match": {`"other"`}}, {"If-Unmodified-Since": {date}}, {"If-None-Match": {"*"}}, {"If-None-Match": {"*"}, "If-Modified-Since": {date}},
+	} {
+		describeResponse := func(baseURL string) string {
+			response, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: baseURL + "/v1/videos/" + video.ID, Header: header.Clone()},
+				http.StatusOK, http.StatusPartialContent, http.StatusNotModified, http.StatusPreconditionFailed,
+				http.StatusRequestedRangeNotSatisfiable)
+			testcluster.Require(t, err)
+			fields := response.Header
+			return fmt.Sprint(response.StatusCode, fields["Cache-Control"], fields["Content-Type"], fields["Content-Range"],
+				fields["Access-Control-Allow-Origin"], sha256.Sum256(response.Content))
+		}
+		if actual, expected := describeResponse(proxyURL), describeResponse(cluster.Nodes[0].URL); actual != expected {
+			t.Errorf("header=%v: actual=%s expected=%s", header, actual, expected)
+		}
+	}
 }

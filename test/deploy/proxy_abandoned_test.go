@@ -5,13 +5,14 @@ package deploy
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"net/http"
-	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -29,7 +30,7 @@ func TestHAProxyEndsVerificationWhenItsClientCloses(t *testing.T) {
 			cancelClient()
 			<-nodeContext.Done()
 		}
-	}).startPlainHAProxy(os.DevNull)
+	}).startPlainHAProxy()
 	request, err := http.NewRequestWithContext(clientContext, http.MethodGet, proxyURL+verificationPath, nil)
 	testcluster.Require(t, err)
 	if response, err := http.DefaultClient.Do(request); err == nil {
@@ -38,9 +39,30 @@ func TestHAProxyEndsVerificationWhenItsClientCloses(t *testing.T) {
 	} else if !errors.Is(err, context.Canceled) {
 		t.Fatalf("err=%v, expected a cancellation", err)
 	}
-	var violation error
-	if wait.Sleep(nodeContext, 4*time.Second) {
-		violation = errors.New("the node's request is open 4 s after its client has closed")
+	if wait.Sleep(nodeContext, time.Minute) {
+		t.Error("the node's request is open a minute after its client has closed")
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestHAProxyAnswersOtherRequestsAfterAHalfClose(t *testing.T) {
+	t.Parallel()
+	const bodyBytes = 8 << 20
+	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/v1/") && wait.Sleep(request.Context(), 100*time.Millisecond) {
+			_, _ = writer.Write(make([]byte, bodyBytes))
+		}
+	}).startPlainHAProxy()
+	for _, request := range []string{
+		"GET " + mockVideoPath + " HTTP/1.1\r\nHost: videos\r\n\r\n",
+		"POST /v1/videos HTTP/1.1\r\nHost: videos\r\nContent-Length: 1\r\n\r\na",
+	} {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(proxyURL, "http://"))
+		testcluster.Require(t, err)
+		_, err = io.WriteString(connection, request)
+		testcluster.Require(t, errors.Join(err, connection.(*net.TCPConn).CloseWrite(), connection.SetDeadline(time.Now().Add(time.Minute))))
+		receivedBytes, err := io.Copy(io.Discard, connection)
+		if err := errors.Join(err, connection.Close()); err != nil || receivedBytes < bodyBytes {
+			t.Errorf("request=%.15q receivedBytes=%d err=%v", request, receivedBytes, err)
+		}
+	}
 }

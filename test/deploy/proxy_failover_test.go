@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -41,11 +39,11 @@ func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
 	return nodeName
 }
 
-// newNamingSite returns a site for findAnsweringNode. The nodes whose names have failedPrefix fail the check at failedPath.
+// newNamingSite returns a site for findAnsweringNode. The nodes whose names have failedPrefix fail the checks below failedPath.
 func newNamingSite(t *testing.T, failedPrefix, failedPath string) proxySite {
 	return newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
-		if strings.HasPrefix(nodeName, failedPrefix) && request.URL.Path == failedPath {
+		if strings.HasPrefix(nodeName, failedPrefix) && strings.HasPrefix(request.URL.Path, failedPath) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_, _ = io.WriteString(writer, nodeName+string(body))
@@ -67,21 +65,39 @@ func waitUntilAvoided(t *testing.T, method, url, avoidedPrefix string) {
 func TestProxiesSendNoUploadToADrainingNode(t *testing.T) {
 	t.Parallel()
 	for _, drainingPrefix := range []string{"east-1", "east"} {
-		for _, proxyURL := range newNamingSite(t, drainingPrefix, "/healthz").startPlainProxies(os.DevNull, os.DevNull) {
+		for _, proxyURL := range newNamingSite(t, drainingPrefix, "/healthz").startPlainProxies() {
 			waitUntilAvoided(t, http.MethodPost, proxyURL+"/v1/videos?", drainingPrefix)
 		}
 	}
 }
 
-func TestHAProxyAvoidsAnIsolatedNode(t *testing.T) {
+func TestProxiesAvoidAnIsolatedNode(t *testing.T) {
 	t.Parallel()
-	proxyURL := newNamingSite(t, "east-1", "/healthz/regions").startPlainProxies(os.DevNull, os.DevNull)["haproxy"]
-	waitUntilAvoided(t, http.MethodDelete, proxyURL+"/v1/videos/", "east-1")
+	for _, proxyURL := range newNamingSite(t, routedNodeName, "/healthz/regions").withMockRoutes().startPlainProxies() {
+		waitUntilAvoided(t, http.MethodGet, proxyURL+mockVideoPath+"?", routedNodeName)
+		waitUntilAvoided(t, http.MethodDelete, proxyURL+mockVideoPath+"?", routedNodeName)
+		waitUntilAvoided(t, http.MethodPost, proxyURL+"/v1/videos?", routedNodeName)
+	}
+}
+
+func TestProxiesServeFromAnIsolatedRegion(t *testing.T) {
+	t.Parallel()
+	var checkCount atomic.Int64
+	proxyURLs := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasPrefix(nodeName, "east") {
+			<-request.Context().Done()
+		} else if request.URL.Path == "/healthz/regions" {
+			checkCount.Add(1)
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}).withMockRoutes().startPlainProxies()
+	waitUntilAtLeast(t, &checkCount, 15)
+	checkNewReads(t, proxyURLs)
 }
 
 func TestProxiesSendTheCheckOfAnUploadToItsNode(t *testing.T) {
 	t.Parallel()
-	for name, proxyURL := range newNamingSite(t, "", "").startPlainProxies(os.DevNull, os.DevNull) {
+	for name, proxyURL := range newNamingSite(t, "none", "").startPlainProxies() {
 		// On a busy machine a health check may time out, which rightly moves a request.
 		testcluster.WaitUntil(t, name+" keeps 20 attempts on their nodes", func() error {
 			for index := range 20 {
@@ -113,7 +129,7 @@ func TestNginxMovesNewReadsOffAHungRegion(t *testing.T) {
 			<-request.Context().Done()
 		}
 	})
-	checkNewReads(t, map[string]string{"nginx": site.startPlainNginx(os.DevNull)})
+	checkNewReads(t, map[string]string{"nginx": site.startPlainNginx()})
 }
 
 func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
@@ -125,7 +141,7 @@ func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 			isHung.Store(true)
 			<-t.Context().Done()
 		}
-	}).startPlainHAProxy(os.DevNull)
+	}).startPlainHAProxy()
 	waitUntilAtLeast(t, &checkCount, 30)
 	response, err := (&http.Client{Timeout: 10 * time.Second}).Get(proxyURL + mockVideoPath)
 	testcluster.Require(t, err)
@@ -137,7 +153,7 @@ func TestHAProxyMovesNewReadsOffAHungRegion(t *testing.T) {
 
 func TestNginxSendsNoUploadToAnIsolatedNode(t *testing.T) {
 	t.Parallel()
-	proxyURL := newNamingSite(t, "east", "/healthz/regions").startPlainNginx(os.DevNull, "400ms", "20s")
+	proxyURL := newNamingSite(t, "east", "/healthz/regions").startPlainNginx("400ms", "20s")
 	if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+"/v1/videos", ""); strings.HasPrefix(nodeName, "east") {
 		t.Errorf("an upload reached the isolated nodeName=%s", nodeName)
 	}
@@ -152,7 +168,7 @@ func TestNginxChecksTheOtherRegionIfItsOwnIsDown(t *testing.T) {
 		}
 		_, _ = io.WriteString(writer, nodeName+string(body))
 	})
-	proxyURL := site.startPlainNginx(os.DevNull, "400ms", "20s",
+	proxyURL := site.startPlainNginx("400ms", "20s",
 		"central-0.example.com:7000", site.nodeAddresses["central-0"]+"; server "+site.nodeAddresses["central-1"])
 	for _, path := range slices.Repeat([]string{"/v1/videos", "/v1/upload-urls"}, 10) {
 		if nodeName := findAnsweringNode(t, http.MethodPost, proxyURL+path, ""); nodeName != "central-1" {
@@ -166,47 +182,60 @@ func TestNginxSendsAWholeUploadAfterEachResultOfItsChecks(t *testing.T) {
 	for _, testCase := range []struct {
 		regionsStatus, otherRegionStatus int
 		expectedRegion                   string
-	}{{200, 200, "east"}, {404, 200, "east"}, {503, 200, "central"}, {503, 503, "east"}} {
+	}{{200, 200, "east"}, {503, 200, "central"}, {503, 503, "east"}} {
 		const target = "/v1/videos?expires=1&signature=a%2Fb"
 		proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 			body, _ := io.ReadAll(request.Body)
 			region, _, _ := strings.Cut(nodeName, "-")
-			if request.URL.Path == "/healthz/regions" {
-				writer.WriteHeader(testCase.regionsStatus)
-			} else if request.URL.Path == "/healthz" && region != "east" {
+			if strings.HasPrefix(request.URL.Path, "/healthz") && region != "east" {
 				writer.WriteHeader(testCase.otherRegionStatus)
+			} else if request.URL.Path == "/healthz/regions" {
+				writer.WriteHeader(testCase.regionsStatus)
 			}
 			_, _ = io.WriteString(writer, region+request.Method+request.RequestURI+string(body))
-		}).startPlainNginx(os.DevNull, "400ms", "20s")
+		}).startPlainNginx("400ms", "20s")
 		if actual := findAnsweringNode(t, http.MethodPost, proxyURL+target, ""); actual != testCase.expectedRegion+http.MethodPost+target {
 			t.Errorf("testCase=%+v actual=%q", testCase, actual)
 		}
 	}
 }
 
+// A repetition multiplies an overload, and delays a slow read. An overloaded node may answer no health check.
 func TestHAProxyKeepsASlowReadOnANodeThatAnswers(t *testing.T) {
 	t.Parallel()
-	var readCount atomic.Int64
+	var readCount, checkCount atomic.Int64
+	var isOverloaded atomic.Bool
 	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == mockVideoPath {
+		if strings.HasPrefix(request.URL.Path, mockVideoPath) {
 			readCount.Add(1)
-			wait.Sleep(request.Context(), 1500*time.Millisecond)
+			wait.Sleep(request.Context(), 700*time.Millisecond)
+		} else if strings.HasPrefix(request.URL.Path, "/healthz") && isOverloaded.Load() {
+			checkCount.Add(1)
+			<-request.Context().Done()
 		}
-	}).startPlainHAProxy(os.DevNull)
-	go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/healthz") })
-	// On a busy machine a node may answer nothing for 300 ms, which rightly moves the read.
-	testcluster.WaitUntil(t, "a slow read reaches one node", func() error {
-		readCount.Store(0)
-		if _, err := fetchBody(proxyURL + mockVideoPath); err != nil || readCount.Load() != 1 {
-			return errors.Join(err, fmt.Errorf("readCount=%d", readCount.Load()))
-		}
-		return nil
-	})
+	}).startPlainHAProxy()
+	// On a busy machine a node may answer nothing for 150 ms, which rightly moves the read.
+	waitUntilSentOnce := func(path string) {
+		testcluster.WaitUntil(t, path+" reaches one node", func() error {
+			readCount.Store(0)
+			if _, err := fetchBody(proxyURL + path); err != nil || readCount.Load() != 1 {
+				return errors.Join(err, fmt.Errorf("readCount=%d", readCount.Load()))
+			}
+			return nil
+		})
+	}
+	waitUntilSentOnce(mockVideoPath)
+	waitUntilSentOnce(mockVideoPath + "/verification")
+
+	go wait.RunOnTicks(t.Context(), 10*time.Millisecond, func() { _, _ = fetchBody(proxyURL + "/v1/videos/other") })
+	isOverloaded.Store(true)
+	waitUntilAtLeast(t, &checkCount, 20)
+	waitUntilSentOnce(mockVideoPath)
 }
 
 func TestHAProxyServesAReadAtItsConnectionLimit(t *testing.T) {
 	t.Parallel()
-	proxyURL := newNamingSite(t, "", "").startPlainHAProxy(os.DevNull, "\nglobal\n", "\nglobal\n    maxconn 1\n")
+	proxyURL := newNamingSite(t, "none", "").startPlainHAProxy("maxconn 100000", "maxconn 1")
 	testcluster.WaitUntil(t, "a read succeeds", func() error {
 		_, err := fetchBody(proxyURL + mockVideoPath)
 		return err
@@ -215,18 +244,24 @@ func TestHAProxyServesAReadAtItsConnectionLimit(t *testing.T) {
 
 func TestHAProxyMovesAReadOffAHungNodeOfAnIsolatedRegion(t *testing.T) {
 	t.Parallel()
-	var checkCount, readCount atomic.Int64
-	proxyURL := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
-		if checkCount.Add(1); request.URL.Path == "/healthz/regions" {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		} else if request.URL.Path == mockVideoPath && readCount.Add(1) == 1 {
-			<-t.Context().Done()
+	var checkCount atomic.Int64
+	var hungNodeName atomic.Pointer[string]
+	proxyURL := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
+		checkCount.Add(1)
+		if request.URL.Path == mockVideoPath {
+			hungNodeName.CompareAndSwap(nil, &nodeName)
 		}
-	}).startPlainHAProxy(os.DevNull)
+		if hungName := hungNodeName.Load(); hungName != nil && *hungName == nodeName {
+			<-t.Context().Done()
+		} else if request.URL.Path == "/healthz/regions" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}).startPlainHAProxy()
 	waitUntilAtLeast(t, &checkCount, 30)
 	testcluster.WaitUntil(t, "a read moves within 2 s", func() error {
 		response, err := (&http.Client{Timeout: 2 * time.Second}).Get(proxyURL + mockVideoPath)
-		if readCount.Store(0); err != nil {
+		hungNodeName.Store(nil)
+		if err != nil {
 			return err
 		}
 		return response.Body.Close()
@@ -244,12 +279,7 @@ func TestProxiesMoveNewReadsOffAHungNodeOfTheOtherRegion(t *testing.T) {
 			<-request.Context().Done()
 		}
 	})
-	const firstServer = "central-0.example.com:7000"
-	first, second := site.nodeAddresses["central-0"], site.nodeAddresses["central-1"]
-	proxyURLs := map[string]string{
-		"haproxy": site.startPlainHAProxy(os.DevNull, firstServer, first+" backup\n    server central-1 "+second),
-		"nginx":   site.startPlainNginx(os.DevNull, firstServer, first+"; server "+second),
-	}
+	proxyURLs := site.withMockRoutes().startPlainProxies()
 	waitUntilAtLeast(t, &checkCount, 30)
 	testcluster.WaitUntil(t, "the other region serves", func() error { return checkVideo(proxyURLs["haproxy"], testcluster.Video{ID: "A"}) })
 	isHung.Store(true)
@@ -282,58 +312,4 @@ func TestDrainedNodeFailsItsHealthCheck(t *testing.T) {
 		_, err := cluster.TrySend(testcluster.Request{Method: http.MethodGet, URL: node.URL + "/healthz"}, http.StatusServiceUnavailable)
 		return errors.Join(err, cluster.CheckVideo(node.URL, video))
 	})
-}
-
-// TestHAProxyHotReadsStayFastWithAHungNode shows an open bug: see journal/haproxy-hot-latency.md.
-func TestHAProxyHotReadsStayFastWithAHungNode(t *testing.T) {
-	t.Parallel()
-	var isHung atomic.Bool
-	var hungNode atomic.Value
-	proxyURL := newMockSite(t, func(nodeName string, _ http.ResponseWriter, request *http.Request) {
-		if isHung.Load() && request.URL.Path == mockVideoPath {
-			hungNode.CompareAndSwap(nil, nodeName)
-		}
-		if hungNode.Load() == nodeName {
-			<-request.Context().Done()
-		}
-	}).startPlainHAProxy(os.DevNull)
-	var violation error
-	for index := range 40 {
-		isHung.Store(index >= 30)
-		startTime := time.Now()
-		_, err := fetchBody(proxyURL + mockVideoPath)
-		testcluster.Require(t, err)
-		if duration := time.Since(startTime); isHung.Load() && duration > 50*time.Millisecond {
-			violation = fmt.Errorf("a hot read took duration=%s", duration)
-		}
-	}
-	knownbug.ExpectFailure(t, violation)
-}
-
-// TestHAProxyMovesASlowReadOnlyOnceAmongIdleNodes shows an open bug: see journal/proxies-hung-nodes.md.
-func TestHAProxyMovesASlowReadOnlyOnceAmongIdleNodes(t *testing.T) {
-	t.Parallel()
-	var requestCount atomic.Int64
-	proxyURL := newMockSite(t, func(_ string, _ http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, mockVideoPath) {
-			requestCount.Add(1)
-			wait.Sleep(request.Context(), 1500*time.Millisecond)
-		}
-	}).startPlainHAProxy(os.DevNull)
-	countRequests := func(path string) int64 {
-		testcluster.WaitUntil(t, "the request succeeds", func() error {
-			requestCount.Store(0)
-			_, err := fetchBody(proxyURL + path)
-			return err
-		})
-		return requestCount.Load()
-	}
-	if verificationCount := countRequests(mockVideoPath + "/verification"); verificationCount != 1 {
-		t.Errorf("verificationCount=%d, expected 1", verificationCount)
-	}
-	var violation error
-	if readCount := countRequests(mockVideoPath); readCount > 2 {
-		violation = fmt.Errorf("readCount=%d, expected at most 2", readCount)
-	}
-	knownbug.ExpectRace(t, violation) // A stalled HAProxy finds the response before it moves the read.
 }

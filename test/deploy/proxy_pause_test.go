@@ -1,88 +1,69 @@
-//go:build external
+//go:build external && linux
 
 package deploy
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"os"
-	"path/filepath"
-	"strconv"
+	"os/exec"
+	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
+	"golang.org/x/sys/unix"
+
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// checkIdleConnectionSurvivesSignal sends the signal with which a reload stops the old process. A paused player's
-// connection counts as idle, and the kernel discards the end of its response some minutes after the proxy has closed it.
-func (site proxySite) checkIdleConnectionSurvivesSignal(proxyURL string, signal syscall.Signal) error {
-	t := site.t
-	address := strings.TrimPrefix(proxyURL, "http://")
-	connection, err := net.Dial("tcp", address)
-	testcluster.Require(t, err)
-	defer func() { _ = connection.Close() }()
-	request, err := http.NewRequest(http.MethodHead, proxyURL+mockVideoPath, nil)
-	testcluster.Require(t, err)
-	sendRequest := func() error {
-		if err := request.Write(connection); err != nil {
-			return err
-		}
-		response, err := http.ReadResponse(bufio.NewReader(connection), request)
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
-	}
-	testcluster.Require(t, sendRequest())
-	pidText, err := os.ReadFile(filepath.Join(site.directory, "proxy.pid"))
-	testcluster.Require(t, err)
-	pid, err := strconv.Atoi(strings.TrimSpace(string(pidText)))
-	testcluster.Require(t, err)
-	testcluster.Require(t, syscall.Kill(pid, signal))
-	testcluster.WaitUntil(t, "the listener is closed", func() error {
-		if testcluster.CheckListening(address) == nil {
-			return errors.New("the proxy accepts connections")
-		}
-		return nil
-	})
-	return sendRequest()
-}
+const inNamespaceVariable = "TEST_IN_NETWORK_NAMESPACE"
 
-// See journal/reload-truncates-paused-reads.md.
-func TestProxiesKeepIdleConnectionsInAReload(t *testing.T) {
+// A proxy closes a paused player's socket in a reload, or after its last response, while the end of the video is in the
+// send buffer. The test runs in a private network namespace, which has its own TCP settings.
+func TestClosedSocketOutlastsAPause(t *testing.T) {
 	t.Parallel()
-	site := newMockSite(t, func(string, http.ResponseWriter, *http.Request) {})
-	site.hasNginxMaster = true
-	knownbug.ExpectFailure(t, site.checkIdleConnectionSurvivesSignal(site.startPlainNginx(os.DevNull), syscall.SIGQUIT))
-	// HAProxy's threads close their connections a moment after the listener.
-	knownbug.ExpectRace(t, site.checkIdleConnectionSurvivesSignal(site.startPlainHAProxy(os.DevNull), syscall.SIGUSR1))
-}
-
-// checkSocketOutlastsLastResponse writes more than the socket buffers hold, which fails once the proxy has closed its socket.
-func checkSocketOutlastsLastResponse(t *testing.T, proxyURL string) error {
-	connection, err := net.Dial("tcp", strings.TrimPrefix(proxyURL, "http://"))
-	testcluster.Require(t, err)
-	defer func() { _ = connection.Close() }()
-	testcluster.Require(t, connection.SetDeadline(time.Now().Add(time.Minute)))
-	_, err = io.WriteString(connection, "GET "+mockVideoPath+" HTTP/1.1\r\nHost: videos\r\nConnection: close\r\n\r\n")
-	testcluster.Require(t, err)
-	if response, err := io.ReadAll(connection); err != nil || !strings.HasPrefix(string(response), "HTTP/1.1 200") {
-		t.Fatalf("response=%q err=%v", response, err)
+	if os.Getenv(inNamespaceVariable) == "" {
+		command := exec.Command("unshare", "--map-root-user", "--net", os.Args[0], "-test.run", "^"+t.Name()+"$")
+		command.Env = append(os.Environ(), inNamespaceVariable+"=1")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("err=%v output:\n%s", err, output)
+		}
+		return
 	}
-	_, err = connection.Write(make([]byte, 64<<20))
-	return err
+	enableLoopback(t)
+	settings, err := os.ReadFile(testcluster.GetSourcePath("deploy/sysctl/60-coralreel-proxy.conf"))
+	testcluster.Require(t, err)
+	for _, setting := range regexp.MustCompile(`(?m)^(net\.\S+) = (.*)$`).FindAllStringSubmatch(string(settings), -1) {
+		testcluster.Require(t, os.WriteFile("/proc/sys/"+strings.ReplaceAll(setting[1], ".", "/"), []byte(setting[2]), 0))
+	}
+	// The kernel would reset the socket once the interval of its probes has reached this limit. Before Linux 6.15 it is fixed.
+	maxProbeInterval := time.Second
+	if os.WriteFile("/proc/sys/net/ipv4/tcp_rto_max_ms", []byte("1000"), 0) != nil {
+		maxProbeInterval = 2 * time.Minute
+	}
+
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testcluster.Require(t, err)
+	player, err := net.Dial("tcp", listener.Addr().String())
+	testcluster.Require(t, err)
+	proxy, err := listener.AcceptTCP()
+	testcluster.Require(t, err)
+	testcluster.Require(t, proxy.SetWriteBuffer(1<<20))
+	sentBytes, err := proxy.Write(make([]byte, 300_000))
+	testcluster.Require(t, errors.Join(err, proxy.Close()))
+	time.Sleep(5 * maxProbeInterval)
+	if receivedBytes, err := io.Copy(io.Discard, player); err != nil || receivedBytes != int64(sentBytes) {
+		t.Errorf("receivedBytes=%d sentBytes=%d err=%v", receivedBytes, sentBytes, err)
+	}
 }
 
-func TestProxiesKeepASocketAfterItsLastResponse(t *testing.T) {
-	t.Parallel()
-	site := newMockSite(t, func(string, http.ResponseWriter, *http.Request) {})
-	testcluster.Require(t, checkSocketOutlastsLastResponse(t, site.startPlainNginx(os.DevNull)))
-	knownbug.ExpectFailure(t, checkSocketOutlastsLastResponse(t, site.startPlainHAProxy(os.DevNull)))
+func enableLoopback(t *testing.T) {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+	testcluster.Require(t, err)
+	request, err := unix.NewIfreq("lo")
+	testcluster.Require(t, err)
+	request.SetUint16(unix.IFF_UP)
+	testcluster.Require(t, errors.Join(unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request), unix.Close(socket)))
 }

@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,8 +26,8 @@ type proxySite struct {
 	directory       string
 	nodeAddresses   map[string]string // by name
 	allocateAddress func() string
-	// hasNginxMaster runs nginx with a master process, without which it has no graceful stop.
-	hasNginxMaster bool
+	// writeRoutes runs `coralreel routes` on a configuration. If it is nil, the proxies have the shipped servers.
+	writeRoutes func(path string)
 }
 
 func newProxySite(t *testing.T, cluster *testcluster.Cluster) proxySite {
@@ -59,15 +58,31 @@ func (site proxySite) adaptConfiguration(sourcePath string, replacements ...stri
 	}
 	path := filepath.Join(site.directory, filepath.Base(sourcePath))
 	testcluster.Require(t, os.WriteFile(path, []byte(adapted), 0o600))
+	if site.writeRoutes != nil {
+		site.writeRoutes(path)
+	}
 	return path
 }
 
-// startProxy runs command until the test ends, writes its PID file, and returns address once it listens.
+// startPlainProxies returns the URLs of both proxies, by name.
+func (site proxySite) startPlainProxies() map[string]string {
+	return map[string]string{"haproxy": site.startPlainHAProxy(), "nginx": site.startPlainNginx()}
+}
+
+func (site proxySite) startPlainHAProxy(replacements ...string) (url string) {
+	return "http://" + site.startHAProxy(append(replacements, " ssl crt", " #", "default-server ssl", "#")...)
+}
+
+func (site proxySite) startPlainNginx(replacements ...string) (url string) {
+	return "http://" + site.startNginx(append(replacements,
+		"https://", "http://", " ssl http2", "", " ssl_certificate", " #", "proxy_ssl_", "#")...)
+}
+
+// startProxy runs command until the test ends, and returns address once it listens.
 func (site proxySite) startProxy(command *exec.Cmd, address string) string {
 	t := site.t
 	logPath := filepath.Join(t.TempDir(), "proxy.log")
 	testcluster.StartCommand(t, command, logPath)
-	testcluster.Require(t, os.WriteFile(filepath.Join(site.directory, "proxy.pid"), []byte(strconv.Itoa(command.Process.Pid)), 0o600))
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // It may report the signal.

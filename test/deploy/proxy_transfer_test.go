@@ -48,31 +48,10 @@ func TestProxiesForwardHeaderFieldsWithAnySeparator(t *testing.T) {
 	site := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Received-Values", request.Header.Get("chunk_index")+request.Header.Get("total.chunks"))
 	})
-	for name, proxyURL := range site.startPlainProxies(os.DevNull, os.DevNull) {
+	for name, proxyURL := range site.startPlainProxies() {
 		response, err := fetchTarget(t, proxyURL, "/v1/videos", http.Header{"chunk_index": {"1"}, "total.chunks": {"2"}})
 		if receivedValues := response.Header.Get("Received-Values"); err != nil || receivedValues != "12" {
 			t.Errorf("proxy=%s: receivedValues=%q err=%v", name, receivedValues, err)
-		}
-	}
-}
-
-// An internal server that closed an idle connection would lose the end of a paused response, which is in its socket buffer.
-func TestNginxInternalServersOverrideTheKeepaliveLimits(t *testing.T) {
-	t.Parallel()
-	site := newMockSite(t, func(_ string, writer http.ResponseWriter, request *http.Request) {
-		serveMockVideo(writer, request, strings.NewReader("video"))
-	})
-	internalAddress := site.allocateAddress()
-	site.startPlainNginx(os.DevNull, "127.0.0.1:6999", internalAddress, "proxy_cache_path", "keepalive_timeout 0; keepalive_requests 1; keepalive_time 0; proxy_cache_path")
-	for _, serverName := range []string{"coralreel_ranges", "coralreel_router"} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+internalAddress+mockVideoPath, nil)
-		testcluster.Require(t, err)
-		request.Host = serverName
-		response, err := http.DefaultClient.Do(request)
-		testcluster.Require(t, err)
-		_ = response.Body.Close()
-		if response.StatusCode != http.StatusOK || response.Close {
-			t.Errorf("serverName=%s: status=%d closesConnection=%t", serverName, response.StatusCode, response.Close)
 		}
 	}
 }
@@ -87,7 +66,7 @@ func TestNginxServesManyPausedRangesWithTheDocumentedLimits(t *testing.T) {
 			_, _ = writer.Write(make([]byte, 256<<10))
 			<-t.Context().Done()
 		}
-	}).startPlainNginx(os.DevNull)
+	}).startPlainNginx()
 	for index := range 300 {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("%s/v1/videos/%0104d", proxyURL, index), nil)
 		testcluster.Require(t, err)

@@ -8,10 +8,19 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
-const healthyBody = `{"status":"serving"}` + "\n"
+const (
+	regionHealthPath = healthPath + httpserver.RegionsSuffix
+
+	healthyBody   = `{"status":"serving"}` + "\n"
+	connectedBody = `{"status":"connected"}` + "\n"
+)
 
 func (server *Server) serveHealth(request *httpserver.ReadRequest, writer *httpserver.ResponseWriter) {
-	if err := server.options.Backend.CheckHealth(); err != nil {
+	body, err := healthyBody, server.options.Backend.CheckHealth()
+	if err == nil && request.ChecksRegions && server.options.CheckRegions != nil {
+		body, err = connectedBody, server.options.CheckRegions()
+	}
+	if err != nil {
 		server.metrics.countRequest(kindOther, http.StatusServiceUnavailable)
 		writer.WriteStatus(http.StatusServiceUnavailable)
 		finishResponse(request, writer, httputil.EncodeProblem(http.StatusServiceUnavailable, err.Error(), writer.WriteField))
@@ -22,15 +31,8 @@ func (server *Server) serveHealth(request *httpserver.ReadRequest, writer *https
 	writer.WriteField("Cache-Control", "no-store")
 	writer.WriteField("X-Content-Type-Options", "nosniff")
 	writer.WriteField("Content-Type", "application/json")
-	writer.WriteField("Content-Length", strconv.Itoa(len(healthyBody)))
-	finishResponse(request, writer, []byte(healthyBody))
-}
-
-func (server *Server) handleRegionHealth(request *http.Request) (response, error) {
-	if err := server.options.CheckRegions(request.Context()); err != nil {
-		return response{}, err
-	}
-	return newJSONResponse(http.StatusOK, map[string]string{"status": "connected"})
+	writer.WriteField("Content-Length", strconv.Itoa(len(body)))
+	finishResponse(request, writer, []byte(body))
 }
 
 // handleSlowReads lets a client tell a read that waits for a full link from a lost one.

@@ -13,8 +13,12 @@ import (
 func (server *Server) serveReadOnLoop(
 	loop *eventloop.Loop, request *httpserver.ReadRequest, writer *httpserver.ResponseWriter,
 ) httpserver.ReadOutcome {
+	if request.IsHealthCheck {
+		server.serveHealth(request, writer)
+		return httpserver.ReadAnswered
+	}
 	read := videoRead{server: server, request: request, writer: writer}
-	if request.IsHealthCheck || request.IsHead || read.authenticateName() != nil {
+	if request.IsHead || read.authenticateName() != nil {
 		return httpserver.ReadDeclined
 	}
 	read.tag = computeEntityTag(&read.id)

@@ -61,13 +61,11 @@ func (server *Server) findRoute(path string) (route, bool) {
 		return route{readMethods, kindOther, server.handleDiscovery}, true
 	case path == routing.Path && server.options.GetMap != nil:
 		return route{readMethods, kindOther, server.handleRouteTable}, true
-	case path == healthPath+"/regions" && server.options.CheckRegions != nil:
-		return route{readMethods, kindOther, server.handleRegionHealth}, true
 	case path == httputil.UploadHealthPath:
 		return route{readMethods, kindOther, server.handleUploadHealth}, true
 	case path == httputil.SlowReadsPath:
 		return route{readMethods, kindOther, server.handleSlowReads}, true
-	case path == healthPath:
+	case path == healthPath, path == regionHealthPath:
 		return route{methods: readMethods}, true
 	}
 	return route{}, false

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -33,6 +34,19 @@ func TestHealthAndDiscovery(t *testing.T) {
 	expectProblem(t, fixture.sendRequest("GET", "/v1/discovery", nil, uploadAuthorization), 401, "admin token")
 	if body := fixture.sendRequest("GET", "/v1/discovery", nil, adminAuthorization).body; string(body) != "[\"east-0\"]\n" {
 		t.Errorf("body=%q", body)
+	}
+}
+
+func TestRegionHealthFailsWhileIsolatedOrDraining(t *testing.T) {
+	isolated := startFixture(t, Options{CheckRegions: func() error { return errors.New("isolated") }})
+	connected := startFixture(t, Options{CheckRegions: func() error { return nil }})
+	for _, target := range []string{regionHealthPath, regionHealthPath + "?parsed-by-net-http"} {
+		expectProblem(t, isolated.sendRequest("GET", target, nil), 503, "isolated")
+		expectStatus(t, isolated.sendRequest("GET", healthPath, nil), 200)
+		connected.backend.isDraining.Store(false)
+		expectStatus(t, connected.sendRequest("HEAD", target, nil), 200, "Cache-Control: no-store")
+		connected.backend.isDraining.Store(true)
+		expectProblem(t, connected.sendRequest("GET", target, nil), 503, "draining")
 	}
 }
 

@@ -67,8 +67,8 @@ type Options struct {
 	FindSlowRead func(ctx context.Context) bool
 	// HasReplica reports, without I/O, whether this node has a replica of a video. It may be nil.
 	HasReplica func(id videoid.ID) bool
-	// CheckRegions fails if the node reaches no other region. If it is nil, /healthz/regions does not exist.
-	CheckRegions func(ctx context.Context) error
+	// CheckRegions fails if the node reaches no other region. It does not block, and may be nil.
+	CheckRegions func() error
 	// Gate admits reads and uploads. By default it admits all.
 	Gate *admission.Gate
 	// AccessLog may be nil.

@@ -151,6 +151,20 @@ func (process *Process) Kill() {
 // SendSignal signals the running process.
 func (process *Process) SendSignal(signal syscall.Signal) {
 	Require(process.cluster.t, process.command.Process.Signal(signal))
+	if signal == syscall.SIGSTOP {
+		WaitUntilStopped(process.cluster.t, process.command.Process.Pid)
+	}
+}
+
+// WaitUntilStopped waits for the effect of SIGSTOP. Until the thread that takes the signal runs, the others do.
+func WaitUntilStopped(t testing.TB, pid int) {
+	WaitUntil(t, "the process has stopped", func() error {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if err == nil && !strings.Contains(string(status), "(stopped)") {
+			return fmt.Errorf("pid=%d runs", pid)
+		}
+		return err
+	})
 }
 
 // Reload sends SIGHUP, and waits until the process has logged its success.

@@ -44,7 +44,9 @@ func parseReadRequest(input []byte, options *Options, request *ReadRequest) int 
 	} else if name, isPrivate := cutPrefix(remaining, options.PrivatePrefix); isPrivate && options.PrivatePrefix != "" {
 		request.IsPrivate = true
 		request.Name, remaining = cutClass(name, segmentClass)
-	} else if remaining, request.IsHealthCheck = cutPrefix(remaining, options.HealthPath); !request.IsHealthCheck {
+	} else if remaining, request.IsHealthCheck = cutPrefix(remaining, options.HealthPath); request.IsHealthCheck {
+		remaining, request.ChecksRegions = bytes.CutPrefix(remaining, []byte(RegionsSuffix))
+	} else {
 		return 0
 	}
 	if remaining, ok = cutPrefix(remaining, requestLineSuffix); !ok {

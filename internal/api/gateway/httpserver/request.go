@@ -7,11 +7,15 @@ import (
 	"time"
 )
 
+// RegionsSuffix may follow Options.HealthPath, and sets ReadRequest.ChecksRegions.
+const RegionsSuffix = "/regions"
+
 // ReadRequest is a GET or HEAD of one name below a prefix of Options, or of Options.HealthPath. It is valid
 // until ServeRead returns. A repeated header field is joined with commas.
 type ReadRequest struct {
 	IsHead        bool
 	IsHealthCheck bool
+	ChecksRegions bool
 	IsPrivate     bool
 	Name          []byte
 	Range         string
@@ -33,7 +37,8 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 		name, isPrivate = bytes.CutPrefix(name, []byte(options.PrivatePrefix))
 		hasPrefix = isPrivate
 	}
-	isHealthCheck := request.URL.Path == options.HealthPath
+	checksRegions := request.URL.Path == options.HealthPath+RegionsSuffix
+	isHealthCheck := checksRegions || request.URL.Path == options.HealthPath
 	if isHealthCheck {
 		name, hasPrefix = nil, true
 	}
@@ -45,6 +50,7 @@ func convertReadRequest(request *http.Request, options *Options) (ReadRequest, b
 	return ReadRequest{
 		IsHead:        isHead,
 		IsHealthCheck: isHealthCheck,
+		ChecksRegions: checksRegions,
 		IsPrivate:     isPrivate,
 		Name:          name,
 		Range:         getField("Range"),

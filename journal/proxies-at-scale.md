@@ -1,0 +1,62 @@
+# Proxies for a region of 800 nodes
+
+## Problem
+Both files were written for three nodes. nginx's disk cache served truncated videos after a power loss, and failed reads when its disk or key zone was full.
+Its two loopback hops ran out of ports, and each health check cost a TLS handshake. HAProxy opened three TLS connections per node every 500 ms, sent a popular video to one node
+until that refused it, and repeated every read that took 500 ms, which multiplied an overload. Routes were optional, and the lists of servers were edited by hand.
+
+## The arrangement
+Only the chosen one was built, so the others have reasons and no measurements.
+
+| Option | Outcome |
+| --- | --- |
+| nginx with its cache on a tmpfs | Ends the power loss and the stall. A full tmpfs or key zone still fails reads, and it duplicates the nodes' caches |
+| nginx for TLS and HTTP/2, in front of HAProxy | One set of rules, but every byte passes two proxies, and HAProxy cannot check a node before a read |
+| A proxy in Go, on the client's failover | It could hedge, and would need no reload. But it is a new server that faces the internet |
+| Only nginx | It keeps every promise, but HAProxy's users would have to migrate, and its faults proved fixable |
+| **Both, without a cache, with generated servers and routes** | Chosen. A read through nginx takes two connections instead of six, and a takedown needs no purge |
+
+The cost is that the nodes now serve the reads that nginx's cache did. They are sized for that, and those reads now count as heat.
+
+## HAProxy's health checks
+HAProxy 2.6 opens a connection for each check. The checks now go to a listener of the same process, which relays them on pooled connections.
+These are single runs on four busy cores, with one mock TLS server behind 800 local addresses.
+
+| Checks | TLS handshakes a second | HAProxy's cores | Nodes in the pool |
+| --- | --- | --- | --- |
+| 0.4.0 | 1,660 of the 4,800 due | 1.9 | They flap |
+| Relayed, with `timeout connect 700ms` | 1,160 | 1.6 | They flap, and 94% of reads fail |
+| The same with `downinter 2s`, and one thread or a smaller pool | 550 to 760 | 0.6 to 1.5 | Almost none |
+| **Relayed, with `timeout connect 5s`** | 12 | 0.75 | All, after 6 s |
+
+The wrong guess was that pooling suffices. The first 1,700 handshakes took longer than the timeout, so none ever entered the pool.
+nginx needs no CPU while idle, which is why the manual prefers it.
+
+The relay also makes every node answer every 300 ms. One timestamp per node, that of its first unanswered request, then serves three rules:
+
+| Age | Rule | It ends |
+| --- | --- | --- |
+| Over 20 ms | New reads ignore their route, and go to the node with the fewest connections | 3 s in which a hung node's hot reads took 500 ms. A wrong verdict costs a hop, and repeats nothing |
+| Over 150 ms | A read that has waited 500 ms moves | The repetitions in an overload, and up to eight of a slow read among idle nodes |
+| Cleared during a check | The check passes although it timed out | The removal of a node that is only overloaded |
+
+HAProxy decides once per attempt. So a read that has been in its node for some hundred milliseconds when that hangs is no longer moved. Before, that held from the second attempt.
+
+## nginx's health checks
+- `auth_request` discards a body by closing the connection, so the checks use `HEAD`. With larger pools, new connections per read are 0.0 among 3 and among 800 nodes.
+- A failed check repeats no read, so its timeout can be 25 ms. If no node answers that fast, a second list allows 400 ms.
+- `/healthz/regions` waited for a round trip between regions once a second. It now reports a monitor's last result from the event loop.
+- nginx 1.22 resolves the names of an upstream only at its start, and a name in a variable has no pool. So `coralreel routes` writes addresses.
+
+## A verification whose client has left
+`option abortonclose` did nothing in a backend, in seven variants. HAProxy 2.6.12 reads it from the frontend too, which can only inherit it. It stays off in an isolated region's backend.
+
+## The end of a paused response
+No option of either proxy keeps a socket open through a reload. But the loss is the kernel's: it resets a closed socket after `tcp_orphan_retries` probes of a full window.
+
+| `tcp_orphan_retries` | Pause | Received, of 300,000 bytes |
+| --- | --- | --- |
+| 0, the default | 12 minutes | 128,000, then a reset |
+| 16 | 12 minutes | All |
+
+The wrong guess was that the count of probes stops at `tcp_retries2`, so that 16 would never expire. With probes every second, it expired after 16. Forty probes take 63 minutes.
