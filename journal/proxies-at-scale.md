@@ -46,7 +46,14 @@ HAProxy decides once per attempt. So a read that has been in its node for some h
 - `auth_request` discards a body by closing the connection, so the checks use `HEAD`. With larger pools, new connections per read are 0.0 among 3 and among 800 nodes.
 - A failed check repeats no read, so its timeout can be 25 ms. If no node answers that fast, a second list allows 400 ms.
 - `/healthz/regions` waited for a round trip between regions once a second. It now reports a monitor's last result from the event loop.
+- A failed check, and a popular video's limit, first gave `500`. nginx then closes the client's connection, even if `error_page` leads to a `200`. An overload showed that: 94% of the responses closed theirs. Both now give `403`.
 - nginx 1.22 resolves the names of an upstream only at its start, and a name in a variable has no pool. So `coralreel routes` writes addresses.
+
+## An overload, and a node that reaches no peer
+One run each, on nine nodes.
+
+- 4,000 clients overloaded three nodes behind HAProxy, and half of the reads took over 1 s. The nodes got 44,133 requests for 44,130 reads, and none failed.
+- A packet filter cut one node off. The last upload that failed began 3.5 s later through HAProxy, and 2.7 s later through nginx.
 
 ## A verification whose client has left
 `option abortonclose` did nothing in a backend, in seven variants. HAProxy 2.6.12 reads it from the frontend too, which can only inherit it. It stays off in an isolated region's backend.

@@ -33,8 +33,9 @@ func findAnsweringNode(t *testing.T, method, url, attemptKey string) string {
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	nodeName, hasBody := strings.CutSuffix(string(content), body)
-	if err != nil || !hasBody || response.StatusCode != http.StatusOK {
-		t.Fatalf("method=%s url=%s: status=%d content=%q err=%v", method, url, response.StatusCode, content, err)
+	if err != nil || !hasBody || response.StatusCode != http.StatusOK || response.Close {
+		t.Fatalf("method=%s url=%s: status=%d closesConnection=%t content=%q err=%v",
+			method, url, response.StatusCode, response.Close, content, err)
 	}
 	return nodeName
 }
