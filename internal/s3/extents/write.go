@@ -23,6 +23,8 @@ const (
 	// A buffer starts at initialBufferBytes, and grows by bufferGrowthFactor.
 	initialBufferBytes = bufferBytes / 64
 	bufferGrowthFactor = 8
+	// maxReadBytes bounds each read of the body, and is the size of the buffer while an extent is streamed.
+	maxReadBytes = bufferBytes / bufferGrowthFactor
 	// concurrentExtentCount bounds the uploads of one body. Each is limited by the round trip between regions.
 	concurrentExtentCount = 4
 	// uploadQueueTimeout is how long an upload above maxUploadCount waits for another to end.
@@ -75,7 +77,7 @@ func (s *Store) WriteBody(body io.Reader, isCold bool) ([]index.Extent, error) {
 
 // readBody records the end of the body in isAtEOF, instead of returning it.
 func (w *bodyWriter) readBody(destination []byte) (int, error) {
-	byteCount, err := w.body.Read(destination)
+	byteCount, err := w.body.Read(destination[:min(len(destination), maxReadBytes)])
 	if err == io.EOF {
 		w.isAtEOF = true
 		return byteCount, nil
@@ -132,11 +134,13 @@ func (w *bodyWriter) streamExtent() error {
 		pipe.closeReader(err)
 		return video, err
 	})
+	_, err := pipe.Write(w.buffer.Bytes())
+	w.buffer.Release()
+	w.buffer = w.store.buffers.Get(maxReadBytes)
 	data := w.buffer.Bytes()
-	_, err := pipe.Write(data)
 	for remainingBytes := w.store.extentBytes - bufferBytes; err == nil && remainingBytes > 0 && !w.isAtEOF; {
 		var byteCount int
-		byteCount, err = w.readBody(data[:min(remainingBytes, videoid.ChunkBytes)])
+		byteCount, err = w.readBody(data[:min(remainingBytes, maxReadBytes)])
 		remainingBytes -= int64(byteCount)
 		if err == nil {
 			_, err = pipe.Write(data[:byteCount])
