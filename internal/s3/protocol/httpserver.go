@@ -15,6 +15,8 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/coralreel/coralreel/internal/platform/congestion"
 )
 
 // writeBufferBytes lets one system call send the header and the body of a small object.
@@ -80,7 +82,7 @@ func writeError(request *fasthttp.RequestCtx, err error) {
 // Serve serves the connections of listener until Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
 	s.http.ReadTimeout = s.idleTimeout
-	listener = timeoutListener{listener, s.idleTimeout}
+	listener = timeoutListener{congestion.WrapListener(listener), s.idleTimeout}
 	if s.backend.TLSConfig != nil {
 		listener = tls.NewListener(listener, s.backend.TLSConfig)
 	}
