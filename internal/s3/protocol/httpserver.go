@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -84,7 +83,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.http.ReadTimeout = s.idleTimeout
 	listener = timeoutListener{congestion.WrapListener(listener), s.idleTimeout}
 	if s.backend.TLSConfig != nil {
-		listener = tls.NewListener(listener, s.backend.TLSConfig)
+		listener = tlsListener{listener, s.backend.TLSConfig, &s.backend.buffers}
 	}
 	return s.http.Serve(listener)
 }

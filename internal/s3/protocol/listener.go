@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -61,8 +60,8 @@ func getConnection(request *fasthttp.RequestCtx) *timeoutConnection {
 }
 
 func unwrapConnection(connection net.Conn) *timeoutConnection {
-	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-		connection = encrypted.NetConn()
+	if encrypted, isTLS := connection.(*tlsConnection); isTLS {
+		connection = encrypted.records.Conn
 	}
 	return connection.(*timeoutConnection)
 }
