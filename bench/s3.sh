@@ -114,6 +114,7 @@ for size; do
 		run_both create >/dev/null
 		run_both -connections 16 put
 		"$binaries/coralreel-s3" bucket redirect real "${REDIRECT:-nodes}" >/dev/null
+		run_both get >/dev/null # The nodes fill their caches for longer than one warm-up.
 		# The hot set of mix.sh fits in the default caches, and the whole library does not.
 		for object_count in 24 "$object_count"; do
 			run_both get
