@@ -33,11 +33,15 @@ func TestSendfileServerServesTheLibrary(t *testing.T) {
 }
 
 func TestSelectRows(t *testing.T) {
-	rows, err := selectRows(listRows(1), []string{" Upload", "hot-real"}, []string{"NGINX"})
+	rows, err := selectRows(listRows(1, false), []string{" Upload", "hot-real"}, []string{"NGINX"})
 	if err != nil || len(rows) != 1 || rows[0].name != "hot-real" || len(rows[0].entries) != 1 {
 		t.Errorf("rows=%+v err=%v", rows, err)
 	}
-	if _, err := selectRows(listRows(1), nil, []string{"ceph"}); err == nil || !strings.Contains(err.Error(), `unknown system="ceph"`) {
+	rows, err = selectRows(listRows(1, true), []string{"mix-tls"}, []string{"baseline", "sendfile"})
+	if err != nil || len(rows) != 1 || !rows[0].usesTLS || len(rows[0].entries) != 1 || !rows[0].entries[0].isCoralreel() {
+		t.Errorf("rows=%+v err=%v", rows, err)
+	}
+	if _, err := selectRows(listRows(1, false), nil, []string{"ceph"}); err == nil || !strings.Contains(err.Error(), `unknown system="ceph"`) {
 		t.Errorf("err=%v", err)
 	}
 }

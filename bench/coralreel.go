@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
@@ -20,6 +21,7 @@ import (
 const (
 	smallWriteConcurrency    = 4000
 	demotionCoordinatorCount = 3
+	baselinePortOffset       = 480
 )
 
 // coralreelServer is a local cluster with default security and verification. Between runs it shares the
@@ -31,7 +33,7 @@ type coralreelServer struct {
 }
 
 // startCoralreel uses all cores until the library is stored; the cluster inherits them from this process.
-func (c *comparison) startCoralreel(ctx context.Context, r row, library *loadgen.Library, directory string) (server, error) {
+func (c *comparison) startCoralreel(ctx context.Context, r row, current *measuredSystem, directory string) (server, error) {
 	if err := affinity.SetCores(os.Getpid(), slices.Sorted(slices.Values(slices.Concat(c.serverCores, c.clientCores)))); err != nil {
 		return nil, err
 	}
@@ -41,10 +43,22 @@ func (c *comparison) startCoralreel(ctx context.Context, r row, library *loadgen
 			return nil, err
 		}
 	}
-	cluster, err := devcluster.Up(ctx, devcluster.Options{
-		Directory: directory, Executable: c.executable, NodesPerRegion: c.nodesPerRegion, BasePort: c.basePort,
-		RegionRoundTrip: devcluster.DefaultRegionRoundTrip, Settings: slices.Concat(r.settings, c.settings),
-	})
+	library, executable, basePort := current.library, c.executable, c.basePort
+	if current.systemName == systemBaseline {
+		executable = c.baselineExecutable
+		basePort += baselinePortOffset
+	}
+	// Each build creates its own cluster, because an older one cannot read a newer cluster map.
+	command := exec.CommandContext(ctx, executable, "dev", "up", "--detach", "--dir", directory,
+		"--nodes-per-region", strconv.Itoa(c.nodesPerRegion), "--base-port", strconv.Itoa(basePort))
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // It then stops its processes.
+	for _, setting := range slices.Concat(r.settings, c.settings) {
+		command.Args = append(command.Args, "--set", setting)
+	}
+	if err := runProgram(command); err != nil {
+		return nil, err
+	}
+	cluster, err := devcluster.Open(directory)
 	if err != nil {
 		return nil, err
 	}

@@ -21,11 +21,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/internal/tools/devcluster"
+	"github.com/coralreel/coralreel/internal/tools/loadgen"
 	"github.com/coralreel/coralreel/internal/tools/loadgen/affinity"
 )
 
 const (
-	minRepeatCount           = 3
+	defaultRepeatCount       = 3
 	maxDefaultServerCores    = 4
 	clientCoresPerServerCore = 2
 )
@@ -35,13 +36,14 @@ type comparison struct {
 	serverCores, clientCores []int
 	rowNames, systemNames    []string
 	repeatCount              int
-	duration                 time.Duration
+	duration, mixDuration    time.Duration
 	basePort                 int
 	nodesPerRegion           int
 	coldVideoCount           int
 	expectedPeakRate         float64
 	settings                 []string
 	executable               string
+	baselineExecutable       string
 	directory                string
 	logger                   *slog.Logger
 }
@@ -79,11 +81,14 @@ func newRootCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&serverCoreList, "server-cores", "", "`LIST` of cores for the measured system; the others generate load (default a third, at most 4)")
-	flags.StringSliceVar(&c.rowNames, "rows", nil, "rows to run: hot-small, hot-real, hot-tls, cold-small, upload, mix, mix-real (default all)")
+	flags.StringSliceVar(&c.rowNames, "rows", nil,
+		"rows to run: hot-small, hot-small-tls, hot-real, hot-tls, cold-small, upload, mix, mix-real, mix-tls (default all)")
 	flags.StringSliceVar(&c.systemNames, "systems", nil,
-		"systems to run: coralreel, sendfile, nginx, seaweedfs, seaweedfs-degraded, minio (default all)")
-	flags.IntVar(&c.repeatCount, "repeats", minRepeatCount, "runs of each system in each row")
-	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured interval of a run; Coralreel's mixes take at least 1m")
+		"systems to run: coralreel, baseline, sendfile, nginx, seaweedfs, seaweedfs-degraded, minio (default all)")
+	flags.IntVar(&c.repeatCount, "repeats", defaultRepeatCount, "runs of each system in each row")
+	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured interval of a run")
+	flags.DurationVar(&c.mixDuration, "mix-duration", loadgen.MinSteadyLength,
+		"warm-up, and least measured interval, of Coralreel's mixes; shorter ones are not steady")
 	flags.IntVar(&c.basePort, "base-port", 18000,
 		"first of 1,000 loopback ports; in the cold-small row SeaweedFS also takes this port + 10983 and + 10993")
 	flags.IntVar(&c.nodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "size of the Coralreel cluster")
@@ -91,6 +96,7 @@ func newRootCommand() *cobra.Command {
 	flags.Float64Var(&c.expectedPeakRate, "expected-peak", 0, "reads/s at which the mix row starts Coralreel's search (default: calibrated)")
 	flags.StringArrayVar(&c.settings, "set", nil, "`KEY=VALUE` for Coralreel, over those of the row")
 	flags.StringVar(&c.executable, "coralreel", "", "`PATH` of the binary (default built from this module)")
+	flags.StringVar(&c.baselineExecutable, "baseline", "", "`PATH` of another build, which runs as the system baseline")
 	flags.StringVar(&c.directory, "dir", os.TempDir(), "parent `DIR` of the servers' data, which needs 10 GB on a real disk")
 	flags.BoolVar(&isJSON, "json", false, "print JSON")
 	command.AddCommand(newSendfileCommand())
@@ -117,10 +123,10 @@ func (c *comparison) assignCores(serverCoreList string) error {
 
 // runRows returns the results so far even if a row fails, and then keeps that row's logs.
 func (c *comparison) runRows(ctx context.Context) (results []systemResult, err error) {
-	if c.repeatCount < minRepeatCount {
-		return nil, fmt.Errorf("repeats=%d: a median and a range need at least %d runs", c.repeatCount, minRepeatCount)
+	if c.repeatCount < 1 {
+		return nil, fmt.Errorf("repeats=%d: expected at least 1", c.repeatCount)
 	}
-	rows, err := selectRows(listRows(c.coldVideoCount), c.rowNames, c.systemNames)
+	rows, err := selectRows(listRows(c.coldVideoCount, c.baselineExecutable != ""), c.rowNames, c.systemNames)
 	if err != nil {
 		return nil, err
 	}

@@ -103,8 +103,8 @@ func (c *comparison) startServer(ctx context.Context, r row, current *measuredSy
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	if current.systemName == systemCoralreel {
-		return c.startCoralreel(ctx, r, current.library, directory)
+	if current.isCoralreel() {
+		return c.startCoralreel(ctx, r, current, directory)
 	}
 	p := &peer{comparison: c, directory: directory, library: current.library, entry: current.entry, usesTLS: r.usesTLS}
 	starters := map[string]func(context.Context) error{
@@ -190,8 +190,8 @@ func (c *comparison) getUtilization(result *loadgen.Result) float64 {
 func (c *comparison) measureRun(ctx context.Context, r row, current *measuredSystem) (runResult, error) {
 	warmUp, duration := loadgen.HotAge, max(c.duration, loadgen.WindowLength)
 	isMix := current.pattern == loadgen.PatternMix
-	if isMix && current.systemName == systemCoralreel { // The warm-up lasts until the policy demotes its first uploads.
-		warmUp, duration = loadgen.MinSteadyLength, max(c.duration, loadgen.MinSteadyLength)
+	if isMix && current.isCoralreel() { // The warm-up lasts until the policy demotes its first uploads.
+		warmUp, duration = c.mixDuration, max(c.duration, c.mixDuration)
 	}
 	if r.getValue != nil {
 		if !isMix {
@@ -206,7 +206,7 @@ func (c *comparison) measureRun(ctx context.Context, r row, current *measuredSys
 		}
 		// A short run classifies no read as hot, and a peer neither rebuilds nor demotes.
 		result.Summary.Warnings = slices.DeleteFunc(result.Summary.Warnings, func(warning string) bool {
-			return strings.HasPrefix(warning, "no read was hot") || current.systemName != systemCoralreel && strings.Contains(warning, "standard mix")
+			return strings.HasPrefix(warning, "no read was hot") || !current.isCoralreel() && strings.Contains(warning, "standard mix")
 		})
 		return runResult{r.getValue(result.Summary), current.rate, c.getUtilization(result), result.Summary}, nil
 	}

@@ -15,6 +15,8 @@ import (
 // The systems.
 const (
 	systemCoralreel = "coralreel"
+	// systemBaseline is another build of Coralreel.
+	systemBaseline  = "baseline"
 	systemSendfile  = "sendfile"
 	systemNginx     = "nginx"
 	systemSeaweedFS = "seaweedfs"
@@ -48,7 +50,33 @@ type entry struct {
 	shape      loadgen.LibraryShape
 }
 
-func listRows(coldVideoCount int) []row {
+func (e entry) isCoralreel() bool {
+	return e.systemName == systemCoralreel || e.systemName == systemBaseline
+}
+
+// listRows adds the rows with TLS to listPlainRows, and with hasBaseline repeats each row's first entry.
+func listRows(coldVideoCount int, hasBaseline bool) (rows []row) {
+	tlsRowNames := map[string]string{"hot-small": "hot-small-tls", "hot-real": "hot-tls", "mix-real": "mix-tls"}
+	for _, plain := range listPlainRows(coldVideoCount) {
+		if hasBaseline {
+			baseline := entry{systemBaseline, plain.entries[0].pattern, plain.entries[0].shape}
+			plain.entries = slices.Insert(plain.entries, 1, baseline)
+		}
+		rows = append(rows, plain)
+		if name, hasTLSRow := tlsRowNames[plain.name]; hasTLSRow {
+			encrypted := plain
+			encrypted.name = name
+			encrypted.usesTLS = true
+			encrypted.entries = slices.DeleteFunc(slices.Clone(plain.entries), func(e entry) bool {
+				return e.systemName == systemSendfile
+			})
+			rows = append(rows, encrypted)
+		}
+	}
+	return rows
+}
+
+func listPlainRows(coldVideoCount int) []row {
 	listEntries := func(pattern loadgen.Pattern, shape loadgen.LibraryShape, systemNames ...string) (entries []entry) {
 		for _, name := range systemNames {
 			entries = append(entries, entry{name, pattern, shape})
@@ -73,10 +101,6 @@ func listRows(coldVideoCount int) []row {
 		{
 			name: "hot-real", unit: "GB per CPU-second", size: loadgen.SizeReal, initialRate: 50, getValue: getByteRate,
 			entries: listEntries(loadgen.PatternHot, realShape, allSystems...),
-		},
-		{
-			name: "hot-tls", unit: "GB per CPU-second", size: loadgen.SizeReal, initialRate: 50, getValue: getByteRate, usesTLS: true,
-			entries: listEntries(loadgen.PatternHot, realShape, systemCoralreel, systemNginx, systemSeaweedFS, systemMinIO),
 		},
 		{
 			name: "cold-small", unit: "CPU µs per read", initialRate: 300, getValue: getReadCost,

@@ -19,7 +19,7 @@ Our own functions show up where they first touch a connection, a cache entry or 
 
 ## Method
 
-Each variant was a switch in shared memory. It applied to a random half of 30 nodes for a second, and then to the other half, five or six times. The nodes shared 4 cores of a busy guest. Intervals are about 95%.
+Each variant was a switch in shared memory (`experiments/` in commit `e8d7699`, with the replay of the cache). It applied to a random half of 30 nodes for a second, and then to the other half, five or six times. The nodes shared 4 cores of a busy guest. Intervals are about 95%.
 
 | Switch | Hits at 75,000 reads/s | The mix at 40,000 to 45,000 | Kept |
 | --- | --- | --- | --- |
