@@ -54,3 +54,20 @@ A miss costs four small hits, or about fifteen real-size ones. One node's share 
 One queue is best for the standard mix, and loses up to six points on the other loads. So the two queues stay, and a miss moves capacity to the queue that has just evicted its chunk.
 That removes 5 to 9% of the mix's misses that are not cold, and costs 2% more in the last row. One or two hit counts instead of three gained nothing.
 Keeping a segment only if 90% of it was read gained 0.1 points, for up to three times the copying.
+
+## Large TLS transfers starved the loop
+
+A large response runs on a goroutine, and with TLS a fast client never blocks it. Once such goroutines occupy every processor, only the runtime's monitor thread notices the loop's input, every 10 ms or more.
+Before each later chunk, a TLS sender now asks the kernel whether a loop has input, and only then wakes that loop and yields.
+
+One node served a cached 8.3 MB video to `wrk` at full speed, and one small read every few milliseconds. These are that read's latencies in ms, from alternating runs of 3 s on a busy guest.
+
+| Cores; large transfers | Before: p50 | p99 | After: p50 | p99 | GB per CPU-second, before; after |
+| --- | --- | --- | --- | --- | --- |
+| 1; 8 | 3.1, 2.8, 4.1 | 33, 37, 41 | 0.44, 0.47, 0.48 | 5.5, 7.5, 5.3 | 1.6 to 2.1; 1.5 to 1.7 |
+| 2; 8 | 2.3, 1.7 | 11, 15 | 0.37, 0.34 | 0.9, 1.2 | 1.4 to 1.5; 1.5 |
+| 2; 64 | 1.2, 0.8, 1.0 | 71, 16, 45 | 0.46, 0.50, 0.62 | 9.1, 4.5, 11 | 1.3 to 1.4; 1.4 to 1.5 |
+| 1; 8, without TLS | 0.9, 1.1, 0.8 | 7.3, 7.9, 3.9 | 0.68, 0.52, 0.34 | 5.9, 4.4, 2.2 | 8.1 to 9.5; 6.3 to 7.6 |
+
+The last row gains little and loses a fifth of its throughput per core, so senders without TLS do not yield.
+A wait for the runtime's poll, as the workers use it, was rejected by reading: beside one goroutine that never blocks, all senders together would get one chunk per 10 ms.

@@ -49,6 +49,9 @@ type Loop struct {
 	sampler    sampler
 	yieldedAt  Instant
 
+	// yieldDeadline is when YieldToStarvedLoops may end the current yieldProcessor, and 0 outside one.
+	yieldDeadline atomic.Int64
+
 	state    atomic.Uint32 // also the futex of sleepUntil
 	mutex    sync.Mutex
 	posted   []Task

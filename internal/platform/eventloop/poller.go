@@ -70,6 +70,11 @@ func (file *runtimeFile) open(descriptor int, createErr error) error {
 	return errors.Join(modeErr, err, file.SetReadDeadline(time.Time{})) // which fails unless the runtime polls the file
 }
 
+// interruptRead fails each read until the next SetReadDeadline.
+func (file *runtimeFile) interruptRead() {
+	_ = file.SetReadDeadline(time.Unix(1, 0)) // It fails only after Close.
+}
+
 func newPoller(loop *Loop) (*poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
@@ -216,6 +221,13 @@ func (poller *poller) checkGate(uintptr) (hasEvents bool) {
 	return false
 }
 
-func (poller *poller) unpark() {
-	_ = poller.gate.SetReadDeadline(time.Unix(1, 0)) // It fails only after close.
+func (poller *poller) unpark() { poller.gate.interruptRead() }
+
+// hasPendingEvents takes no event, and is safe for concurrent use.
+func (poller *poller) hasPendingEvents() bool {
+	request := unix.PollFd{Fd: int32(poller.descriptor), Events: unix.POLLIN}
+	var timeout unix.Timespec
+	readyCount, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1,
+		uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return readyCount == 1
 }

@@ -171,3 +171,28 @@ func waitUntilAcknowledged(client *net.TCPConn) {
 		})
 	}
 }
+
+// The test closes the gate of a parked loop, which is how a scheduler that never polls looks to that loop.
+func TestLongTransferWakesAStarvedLoop(t *testing.T) {
+	group := startGroup(t, Options{MaxLoopCount: 1, HasSockets: true})
+	loop := group.SelectLoop()
+	isGateClosed := make(chan struct{})
+	socket, client := connectSocket(t)
+	attachEcho(group, socket, func() {})
+	loop.Post(TaskFunc(func(*Loop) {
+		loop.poller.setGateOpen(false)
+		loop.poller.isGateOpen = true // The loop does not reopen it.
+		close(isGateClosed)
+	}))
+	<-isGateClosed
+	for range 3 {
+		testsupport.WaitUntil(t, time.Minute, "the loop is parked", func() bool { return loop.state.Load() == stateParked })
+		eventCount := socket.input.eventCount.Load()
+		_, err := client.Write([]byte{1})
+		testsupport.RequireSuccess(t, err)
+		testsupport.WaitUntil(t, time.Minute, "the loop has polled", func() bool {
+			group.YieldToStarvedLoops()
+			return socket.input.eventCount.Load() > eventCount
+		})
+	}
+}

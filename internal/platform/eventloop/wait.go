@@ -67,7 +67,7 @@ func (loop *Loop) waitForTurn() {
 	}
 	interval := loop.getPollInterval()
 	if interval == 0 && !loop.poller.hasWaited && loop.now-loop.yieldedAt >= yieldInterval {
-		loop.yieldProcessor()
+		loop.yieldProcessor(loop.now)
 	}
 	switch {
 	case interval > 0:
@@ -98,7 +98,7 @@ func (loop *Loop) getPollInterval() time.Duration {
 // Otherwise nearly every small request would wake a thread, and run on cold caches.
 func (loop *Loop) serveUntil(pollAt Instant) {
 	for hasRunTasks := true; hasRunTasks; {
-		loop.yieldProcessor()
+		loop.yieldProcessor(pollAt)
 		loop.sleepUntil(pollAt)
 		if loop.now >= pollAt || loop.jobs.getOldest(JobBytes) != nil {
 			return
@@ -123,10 +123,12 @@ func (loop *Loop) sleepUntil(deadline Instant) {
 }
 
 // yieldProcessor lets every other goroutine run, unless a processor is left for them.
-func (loop *Loop) yieldProcessor() {
+func (loop *Loop) yieldProcessor(pollAt Instant) {
 	if int(loop.group.activeCount.Load()) >= runtime.GOMAXPROCS(0) {
+		loop.yieldDeadline.Store(int64(max(pollAt, loop.now+yieldInterval)))
 		loop.poller.yielder.waitForRuntimePoll()
 		runtime.Gosched()
+		loop.yieldDeadline.Store(0)
 		loop.readClock()
 	}
 	loop.yieldedAt = loop.now

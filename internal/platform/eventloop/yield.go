@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -27,12 +28,14 @@ func (yielder *yielder) open() error {
 	return yielder.event.open(unix.Eventfd(0, unix.EFD_CLOEXEC))
 }
 
-// waitForRuntimePoll returns after the scheduler has polled the network.
+// waitForRuntimePoll returns after the scheduler has polled the network, or after interruptRead.
 func (yielder *yielder) waitForRuntimePoll() {
 	yielder.mutex.Lock()
 	defer yielder.mutex.Unlock()
 	yielder.isSignaled = false
-	_ = yielder.event.raw.Read(yielder.onEvent) // It fails only after Group.Close.
+	if yielder.event.raw.Read(yielder.onEvent) != nil {
+		_ = yielder.event.SetReadDeadline(time.Time{}) // It fails only after Group.Close.
+	}
 }
 
 // signalEvent never reads the event: the runtime's poller is edge-triggered, and the counter has 64 bits.
@@ -50,5 +53,23 @@ func (yielder *yielder) signalEvent(descriptor uintptr) (isDone bool) {
 func (group *Group) YieldToLoops() {
 	if yielder := group.byteJobs.yielder; yielder != nil {
 		yielder.waitForRuntimePoll()
+	}
+}
+
+// YieldToStarvedLoops is for a goroutine that runs for long without blocking. While such goroutines occupy every
+// processor, the scheduler notices a loop's input only after 10 to 20 ms. The call yields only if a loop has input.
+func (group *Group) YieldToStarvedLoops() {
+	for _, loop := range group.loops[:group.activeCount.Load()] {
+		poller := loop.poller
+		awaited := &poller.gate
+		if deadline := Instant(loop.yieldDeadline.Load()); deadline > 0 && group.ReadClock() >= deadline {
+			awaited = &poller.yielder.event
+		} else if loop.state.Load() != stateParked {
+			continue
+		}
+		if poller.hasPendingEvents() {
+			awaited.interruptRead()
+			runtime.Gosched()
+		}
 	}
 }

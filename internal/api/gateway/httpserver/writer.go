@@ -120,6 +120,10 @@ func (writer *ResponseWriter) WriteText(text []byte) { writer.text = append(writ
 // WriteChunk sends chunk.Data[start:end] and returns the number of those bytes that it sent.
 // It keeps no reference to chunk. On a loop it copies what the client does not accept at once, instead of ErrStalled.
 func (writer *ResponseWriter) WriteChunk(chunk cache.Chunk, start, end int) (int, error) {
+	// A fast client never blocks a TLS sender, whereas sendfile fills the socket within a millisecond.
+	if _, isTLS := writer.sender.(*tlsSender); isTLS && writer.hasSentChunk && writer.connection.socket.connection != nil {
+		writer.server.loops.YieldToStarvedLoops()
+	}
 	writer.connection.socket.setCork(writer.hasSentChunk)                   // The first chunk starts the player, so none of it waits.
 	writer.hasSentChunk = end > start && !writer.connection.socket.isOnLoop // A loop sends no further chunk.
 	state := &writer.connection.handler
