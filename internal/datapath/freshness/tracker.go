@@ -66,6 +66,9 @@ func (tracker *Tracker) ApplyEvidence(id videoid.ID, generation cache.Generation
 
 // GetRecordGeneration is State.GetRecordGeneration.
 func (tracker *Tracker) GetRecordGeneration(group uint32) cache.Generation {
+	if tracker.GetGeneration() == FirstGeneration {
+		return FirstGeneration
+	}
 	tracker.mutex.RLock()
 	defer tracker.mutex.RUnlock()
 	return tracker.state.GetRecordGeneration(group)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/clock"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -64,6 +65,7 @@ type Store struct {
 	// lostAt is when this node may last have lost records: at a loss, a change of its volumes, or its start.
 	lostAt   atomic.Pointer[time.Time]
 	hidden   hiddenSet
+	buffers  buffer.Pool
 	retryLog rate.Sometimes
 }
 
@@ -84,7 +86,7 @@ func Open(options Options) (*Store, error) {
 	if err := local.replicas.reload(); err != nil {
 		return nil, err
 	}
-	peer.HandleOnLoop(options.Network, wire.ReadShards, dispatchShardRead)
+	peer.HandleOnLoop(options.Network, wire.ReadShards, local.dispatchShardRead)
 	peer.Handle(options.Network, wire.ReadShards, local.handleReadShards)
 	peer.Handle(options.Network, wire.ReportBadShard, local.handleBadShardReport)
 	peer.Handle(options.Network, wire.PutFragments, local.handlePutFragments)

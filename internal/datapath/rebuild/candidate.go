@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // minPopularStartCount is what 1.25 views a second sustain: more than one client's retries, and fewer than make a video hot.
 const minPopularStartCount = 5.5
+
+// minBurstStartCount is reached by two views within 0.4 s, or three within about 4 s.
+const minBurstStartCount = 1.9
 
 // assignment is what a candidate remembers of a cold video that was read recently.
 type assignment struct {
@@ -50,43 +54,91 @@ func (assigned *assignment) countRequest(request *wire.ReadChunksRequest, now ti
 	}
 }
 
-// answerAsCandidate serves a range from this node's replica. For a cold video it names the node that
-// rebuilds it for this region. Concurrent readers get the same node, so a viral video is rebuilt once.
+// answerAsCandidate serves a range from this node's replica, through readReplica. It returns nil if that would block.
 func (resolver *Resolver) answerAsCandidate(
-	origin peer.Origin, request *wire.ReadChunksRequest, wasBehind bool,
+	request *wire.ReadChunksRequest, readReplica func(wire.ChunkRange) (localstore.Span, error),
 ) *wire.ReadChunksResponse {
+	wasBehind := resolver.Freshness.IsBehind()
+	generation := resolver.Freshness.GetRecordGeneration(request.Range.ID.GetGroup())
+	span, err := readReplica(request.Range)
+	if errors.Is(err, localstore.ErrWouldBlock) {
+		return nil
+	}
+	span.Generation = generation // From before the read.
+	return new(resolver.buildResponse(request.Range.ID, span, err, wasBehind))
+}
+
+// tryAnswerOnLoop returns nil if a request of wire.ReadModeReplica has to wait for a disk or for the owner.
+func (resolver *Resolver) tryAnswerOnLoop(origin peer.Origin, request *wire.ReadChunksRequest) *wire.ReadChunksResponse {
+	if !request.NeedsResolver {
+		return nil
+	}
+	response := resolver.answerAsCandidate(request, resolver.Local.TryReadReplica)
+	if response == nil || response.Status != wire.StatusCommitted {
+		return response
+	}
+	view := resolver.Network.GetView()
+	if !isOwner(view, request.Range.ID.GetGroup()) {
+		return nil
+	}
+	resolver.addRoute(view, request, response, selectResolver(view, origin, request.Range.ID))
+	return response
+}
+
+// answerInJob answers any request of wire.ReadModeReplica.
+func (resolver *Resolver) answerInJob(origin peer.Origin, request *wire.ReadChunksRequest) *wire.ReadChunksResponse {
 	readReplica := resolver.Local.ReadReplica
 	if request.NeedsResolver {
 		readReplica = resolver.Local.ReadReplicaForGateway
 	}
-	generation := resolver.Freshness.GetRecordGeneration(request.Range.ID.GetGroup())
 	startedAt := time.Now()
-	span, err := readReplica(request.Range)
-	span.Generation = generation // From before the read.
-	response := new(resolver.buildResponse(request.Range.ID, span, err, wasBehind))
+	response := resolver.answerAsCandidate(request, readReplica)
 	response.Trace = localstore.TraceDiskRead(startedAt, request.WantsTrace)
 	if !request.NeedsResolver || response.Status != wire.StatusCommitted {
 		return response
 	}
-	view, id, now := resolver.Network.GetView(), request.Range.ID, time.Now()
-	if view.HasGroup(id.GetGroup()) {
-		response.Target = resolver.findResolver(view, origin, request)
-		response.HasResolver = response.Target != clustermap.NoNode
+	if view := resolver.Network.GetView(); view.HasGroup(request.Range.ID.GetGroup()) {
+		resolver.addRoute(view, request, response, resolver.findResolver(view, origin, request))
 	}
+	return response
+}
+
+// addRoute counts a request for a cold video, and names the node that rebuilds it for this region. That is proposed,
+// unless the video has a resolver already, so a viral video is rebuilt once. With clustermap.NoNode it names none.
+func (resolver *Resolver) addRoute(
+	view peer.View, request *wire.ReadChunksRequest, response *wire.ReadChunksResponse, proposed clustermap.NodeIndex,
+) {
+	id := request.Range.ID
+	now := time.Now()
+	mustAnnounce := false
+	response.Target = proposed
+	response.HasResolver = proposed != clustermap.NoNode
 	resolver.assignments.update(id, now, func(assigned assignment) assignment {
 		response.RepeatedEnd = assigned.requestEnd
 		assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
 		assigned.countRequest(request, now)
 		response.IsPopular = assigned.starts.count >= minPopularStartCount
+		if response.HasResolver {
+			assigned.choice.proposeResolver(view, proposed)
+			response.Target = assigned.choice.resolver
+			isWorthAnnouncing := id.GetSizeBytes() > videoid.SmallBytes || assigned.starts.count >= minBurstStartCount
+			// The other candidates forget the resolver after RetentionPeriod, unless the announcement is repeated.
+			mustAnnounce = isWorthAnnouncing && time.Duration(now.UnixNano()-assigned.choice.announcedAt) >= RetentionPeriod/2
+		}
+		if mustAnnounce {
+			assigned.choice.announcedAt = now.UnixNano()
+		}
 		return assigned
 	})
+	if mustAnnounce {
+		announceResolver(view, &wire.ResolverProposal{ID: id, Resolver: response.Target})
+	}
 	// A gateway outside the video's cell has never called its holders, and so cannot tell.
 	response.IsStripeUnreachable = id.GetChunkCount() > 1 && isStripeUnreachable(view, id.GetGroup())
-	return response
 }
 
 func isStripeUnreachable(view peer.View, group uint32) bool {
-	return view.HasGroup(group) && view.GetResponsiveSlots(group, view.GetAllSlots(group)).Count() < view.GetDataFragmentCount(group)
+	return view.GetResponsiveSlots(group, view.GetAllSlots(group)).Count() < view.GetDataFragmentCount(group)
 }
 
 // selectResolver prefers the first gateway that asks, which saves a transfer and a digest of every byte.

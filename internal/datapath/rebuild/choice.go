@@ -21,7 +21,7 @@ const minOwnerTimeout = 15 * time.Millisecond
 // which is the first responsive candidate, selects one. Gateways ask it first, so a video's first reader normally causes
 // no call between candidates. Any other candidate asks the owner, and replaces it after a timeout.
 //
-// A candidate also announces the resolver, without waiting for an answer, except at the first read of a small video.
+// A candidate also announces the resolver, without waiting for an answer, but that of a small video only in a burst.
 // The other candidates then need no call, and a new owner keeps that resolver. A disagreement costs one more rebuild.
 type choice struct {
 	hasResolver bool
@@ -47,38 +47,27 @@ func (state *choice) proposeResolver(view peer.View, node clustermap.NodeIndex) 
 	}
 }
 
+func isOwner(view peer.View, group uint32) bool {
+	return view.HasGroup(group) && view.HoldsSlotIn(group, view.GetOwnerSlot(group, view.Region))
+}
+
 // findResolver returns the node that rebuilds a cold video for this region, or clustermap.NoNode if request needs none.
+// It may wait for the owner.
 func (resolver *Resolver) findResolver(
 	view peer.View, origin peer.Origin, request *wire.ReadChunksRequest,
 ) clustermap.NodeIndex {
 	id := request.Range.ID
 	previous := resolver.updateChoice(id, func(*choice) {})
-	proposed := previous.resolver
-	if !previous.isUsable(view) {
-		deadline := computeOwnerDeadline(previous, request)
-		// Start shards let the gateway rebuild a first chunk itself, so only the rest of its view waits for the owner.
-		isOwner := view.HoldsSlotIn(id.GetGroup(), view.GetOwnerSlot(id.GetGroup(), view.Region))
-		if !isOwner && request.WaitTime >= minOwnerTimeout && resolver.isLocalStart(request) {
-			resolver.updateChoice(id, func(state *choice) { state.ownerDeadline = deadline.UnixNano() })
-			return clustermap.NoNode
-		}
-		proposed = resolver.askOwner(view, origin, id, deadline)
+	if previous.isUsable(view) {
+		return previous.resolver
 	}
-	now := time.Now().UnixNano()
-	isWorthAnnouncing := previous.hasResolver || id.GetSizeBytes() > videoid.SmallBytes
-	mustAnnounce := false
-	current := resolver.updateChoice(id, func(state *choice) {
-		state.proposeResolver(view, proposed)
-		// The other candidates forget the resolver after RetentionPeriod, unless the announcement is repeated.
-		mustAnnounce = isWorthAnnouncing && time.Duration(now-state.announcedAt) >= RetentionPeriod/2
-		if mustAnnounce {
-			state.announcedAt = now
-		}
-	})
-	if mustAnnounce {
-		announceResolver(view, &wire.ResolverProposal{ID: id, Resolver: current.resolver})
+	deadline := computeOwnerDeadline(previous, request)
+	// Start shards let the gateway rebuild a first chunk itself, so only the rest of its view waits for the owner.
+	if !isOwner(view, id.GetGroup()) && request.WaitTime >= minOwnerTimeout && resolver.isLocalStart(request) {
+		resolver.updateChoice(id, func(state *choice) { state.ownerDeadline = deadline.UnixNano() })
+		return clustermap.NoNode
 	}
-	return current.resolver
+	return resolver.askOwner(view, origin, id, deadline)
 }
 
 // computeOwnerDeadline returns the end of a request's wait for a silent owner. It includes the gateway's own wait.

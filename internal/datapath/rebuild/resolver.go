@@ -133,7 +133,18 @@ func (resolver *Resolver) dispatchRead(loop *eventloop.Loop, served *servedRead)
 		served.SendResponse(loop, &wire.ReadChunksResponse{Status: wire.StatusRedirect, Target: parent}, nil)
 	case request.Mode == wire.ReadModeResolve:
 		resolver.startResolution(loop, served)
-	case request.Mode == wire.ReadModeReplica && request.Range.GetSizeBytes() <= eventloop.MaxInlineBytes:
+	case request.Mode == wire.ReadModeReplica:
+		resolver.dispatchReplicaRead(loop, served)
+	default:
+		served.RunHandler(loop, eventloop.JobLong)
+	}
+}
+
+func (resolver *Resolver) dispatchReplicaRead(loop *eventloop.Loop, served *servedRead) {
+	switch response := resolver.tryAnswerOnLoop(served.Origin, &served.Request); {
+	case response != nil:
+		served.SendResponse(loop, response, nil)
+	case served.Request.Range.GetSizeBytes() <= eventloop.MaxInlineBytes:
 		served.RunHandler(loop, eventloop.JobShort)
 	default:
 		served.RunHandler(loop, eventloop.JobLong)
@@ -144,10 +155,10 @@ func (resolver *Resolver) dispatchRead(loop *eventloop.Loop, served *servedRead)
 func (resolver *Resolver) handleReadChunks(
 	ctx context.Context, origin peer.Origin, request *wire.ReadChunksRequest,
 ) (*wire.ReadChunksResponse, error) {
-	wasBehind := resolver.Freshness.IsBehind()
 	if request.Mode == wire.ReadModeReplica {
-		return resolver.answerAsCandidate(origin, request, wasBehind), nil
+		return resolver.answerInJob(origin, request), nil
 	}
+	wasBehind := resolver.Freshness.IsBehind()
 	ctx, stop := origin.WatchCancel(ctx)
 	defer stop()
 	span, err := resolver.ServeChild(ctx, request.Range)

@@ -18,6 +18,8 @@ const (
 	// MaxInlineBytes takes about 50 µs to encrypt and decrypt.
 	MaxInlineBytes        = 64 << 10
 	eventsPerClockReading = 16
+	// maxPostedRoundCount lets a miss end in one turn, although each of its steps posts the next.
+	maxPostedRoundCount = 4
 )
 
 // Instant is the monotonic time since the start of a Group.
@@ -148,7 +150,12 @@ func (loop *Loop) finishTurn() {
 		loop.jobs.hasNewShortJob = false
 		runtime.Gosched()
 		loop.readClock()
-		loop.runPostedTasks()
+	}
+	for range maxPostedRoundCount {
+		if hasRunTasks := loop.runPostedTasks(); !hasRunTasks {
+			break
+		}
+		loop.runDueTimers()
 	}
 	for index := 0; index < len(loop.deferred); index++ { // A task may defer another.
 		loop.deferred[index].RunOnLoop(loop)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
+	"github.com/coralreel/coralreel/internal/platform/diskmonitor"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 )
 
@@ -25,6 +26,7 @@ type fileCache struct {
 
 type sharedFile struct {
 	checkedFile
+	isOnTmpfs      bool // Set only for a segment in the cache.
 	volume         *volume
 	number         uint32
 	referenceCount atomic.Int32
@@ -61,6 +63,7 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME)
 	if !name.isBlob {
 		vfs.RandomReadsOption.Apply(file.File) // In a segment, the kernel's read-ahead would fetch other videos.
+		file.isOnTmpfs = diskmonitor.IsOnTmpfs(file.Fd())
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

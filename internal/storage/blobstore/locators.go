@@ -24,6 +24,8 @@ const tagBytes, locatorBytes = 8, 16
 // kindSet has one bit per Kind.
 type kindSet uint8
 
+const allKinds = ^kindSet(0)
+
 func (kinds kindSet) has(kind Kind) bool { return kinds&(1<<kind) != 0 }
 
 // locator is a record with an inline payload, in 16 bytes. About one absent video in 100,000 matches its
@@ -168,8 +170,15 @@ func (table *locatorTable) appendPrefixes(prefixes []videoid.Prefix, bucket int,
 func (index *index) findLocator(key *Key, profile uint32) (record location, isFound bool) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
+	return index.findLocatorLocked(key, profile)
+}
+
+func (index *index) findLocatorLocked(key *Key, profile uint32) (record location, isFound bool) {
+	if index.isResident {
+		return location{}, false
+	}
 	group := index.groups[key.ID.GetGroup()]
-	if index.isResident || group == nil || group.locators == nil {
+	if group == nil || group.locators == nil {
 		return location{}, false
 	}
 	bucket := &group.locators.buckets[key.ID.GetBucket()]

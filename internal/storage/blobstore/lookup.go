@@ -9,34 +9,45 @@ import (
 
 // appendEntry appends the records of a video to destination. It does not check for a stall.
 func (index *index) appendEntry(destination locations, id *videoid.ID) (locations, error) {
-	if entry, _, isKnown := index.appendEntryFromMemory(destination, id); isKnown {
+	if entry, isKnown := index.appendEntryFromMemory(destination, id, allKinds); isKnown {
 		return entry, nil
 	}
 	return index.database.appendLocations(destination, encodeVideoKey(prefixEntry, id))
 }
 
-// appendEntryFromMemory reports false if only the database has the entry. kinds is then the result of
-// locatorTable.findKinds, or 0 if the table is not loaded.
-func (index *index) appendEntryFromMemory(destination locations, id *videoid.ID) (entry locations, kinds kindSet, isKnown bool) {
+// appendEntryFromMemory is volume.appendPartialEntry, but reports false if only the database has the entry.
+func (index *index) appendEntryFromMemory(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, bool) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
+	return index.appendEntryLocked(destination, id, locatedKinds)
+}
+
+func (index *index) appendEntryLocked(destination locations, id *videoid.ID, locatedKinds kindSet) (locations, bool) {
 	if entry, isFound := index.entries.appendEntry(destination, id); isFound || index.isResident {
-		return entry, 0, true
+		return entry, true
 	}
 	group := index.groups[id.GetGroup()]
 	if group == nil {
-		return destination, 0, true
+		return destination, true
 	}
 	if group.locators == nil {
-		return destination, 0, group.countBucketVideos(id.GetBucket()) == 0
+		return destination, group.countBucketVideos(id.GetBucket()) == 0
 	}
-	kinds = group.locators.findKinds(id)
-	return destination, kinds, kinds == 0
+	kinds := group.locators.findKinds(id)
+	if kinds&locatedKinds != 0 {
+		return destination, false
+	}
+	for kind := range Kind(KindCount) {
+		if kinds.has(kind) && isUnlocatedKind(kind) {
+			destination = append(destination, location{kind: kind})
+		}
+	}
+	return destination, true
 }
 
 // appendEntry appends the records of a video to destination. A failed volume has none.
 func (volume *volume) appendEntry(destination locations, id *videoid.ID) (locations, error) {
-	return volume.appendPartialEntry(destination, id, ^kindSet(0))
+	return volume.appendPartialEntry(destination, id, allKinds)
 }
 
 // appendPartialEntry reads the database only for a video with a record of one of locatedKinds.
@@ -45,17 +56,8 @@ func (volume *volume) appendPartialEntry(destination locations, id *videoid.ID, 
 	if !volume.isHealthy() {
 		return destination, nil
 	}
-	entry, kinds, isKnown := volume.index.appendEntryFromMemory(destination, id)
-	if isKnown {
+	if entry, isKnown := volume.index.appendEntryFromMemory(destination, id, locatedKinds); isKnown {
 		return entry, nil
-	}
-	if kinds != 0 && kinds&locatedKinds == 0 {
-		for kind := range Kind(KindCount) {
-			if kinds.has(kind) && isUnlocatedKind(kind) {
-				destination = append(destination, location{kind: kind})
-			}
-		}
-		return destination, nil
 	}
 	if err := volume.checkReadable(); err != nil {
 		return destination, volume.ignoreFailure(err)

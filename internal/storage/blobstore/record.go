@@ -226,12 +226,19 @@ func (extent extent) readRange(readAt readAtFunc, buffers *buffer.Pool, offset, 
 func (extent extent) checkBlocks(stored []byte, firstBlock int64) error {
 	for blockIndex := uint32(firstBlock); len(stored) > 0; blockIndex++ {
 		end := min(storedBlockBytes, len(stored)) - checksumBytes
-		expectedChecksum := binary.LittleEndian.Uint32(stored[end:])
-		if actualChecksum := crc32.Update(extent.seed+blockIndex, castagnoliTable, stored[:end]); actualChecksum != expectedChecksum {
-			return fmt.Errorf("blockIndex=%d expectedChecksum=%08x actualChecksum=%08x: %w",
-				blockIndex, expectedChecksum, actualChecksum, ErrCorrupt)
+		if err := extent.checkBlock(blockIndex, stored[:end], stored[end:]); err != nil {
+			return err
 		}
 		stored = stored[end+checksumBytes:]
+	}
+	return nil
+}
+
+func (extent extent) checkBlock(blockIndex uint32, block, storedChecksum []byte) error {
+	expectedChecksum := binary.LittleEndian.Uint32(storedChecksum)
+	if actualChecksum := crc32.Update(extent.seed+blockIndex, castagnoliTable, block); actualChecksum != expectedChecksum {
+		return fmt.Errorf("blockIndex=%d expectedChecksum=%08x actualChecksum=%08x: %w",
+			blockIndex, expectedChecksum, actualChecksum, ErrCorrupt)
 	}
 	return nil
 }

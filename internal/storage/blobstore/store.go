@@ -218,6 +218,11 @@ type Store interface {
 	// ReadRange returns verified bytes, with a reference to their buffer, which may be nil. A record that returns
 	// ErrCorrupt counts as missing from then on, and is reported to OnLoss.
 	ReadRange(request Range) (data []byte, owner *buffer.Buffer, err error)
+	// TryReadPayload is ReadRange for an event loop. It fills destination with a whole payload of that length, up to
+	// videoid.SmallBytes. It never blocks, and reports false for every other outcome, which ReadRange then has.
+	TryReadPayload(key Key, profile uint32, destination []byte) (isRead bool)
+	// TryGetReplicaEntry is GetReplicaEntry in the same way.
+	TryGetReplicaEntry(id videoid.ID) (entry Entry, isKnown bool)
 	// Verify checks the header and the payload on the device, past the page cache, with the same errors and consequences as ReadRange.
 	Verify(key Key) error
 	// VerifyAll is Verify for each key, at less cost for small records.

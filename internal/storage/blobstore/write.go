@@ -250,8 +250,8 @@ func (set *volumeSet) checkAbsentFromFailedVolumes(key *Key) error {
 		if volume.isHealthy() || volume.index == nil {
 			continue
 		}
-		entry, kinds, isKnown := volume.index.appendEntryFromMemory(nil, &key.ID)
-		if _, isFound := entry.findRecord(key.Kind, key.Fragment); isFound || !isKnown && (kinds == 0 || kinds.has(key.Kind)) {
+		entry, isKnown := volume.index.appendEntryFromMemory(nil, &key.ID, 1<<key.Kind)
+		if _, isFound := entry.findRecord(key.Kind, key.Fragment); isFound || !isKnown {
 			return volume.newAbandonedError()
 		}
 	}
