@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/core/readtrace"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -43,7 +44,9 @@ func (reader *Reader) StartRead(loop *eventloop.Loop, id videoid.ID, receiver Ch
 	waiter.Span = read.stream.waiter.Span // It is empty, and keeps its capacity.
 	*read = loopRead{receiver: receiver}
 	stream := &read.stream
-	*stream = *reader.newStream(id, 0, false)
+	stream.reader = reader
+	stream.id = id
+	stream.deadline = time.Now().Add(fetch.StartTimeout)
 	stream.priority = wire.PriorityNew
 	stream.waiter = waiter
 	// A cached chunk has missed because it needs a lookup.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
-	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -32,7 +31,7 @@ func Start[Request, Response any](view View, node clustermap.NodeIndex, method w
 	request *Request, options Options, done func(*Response, error),
 ) (cancel func()) {
 	if node == view.Self {
-		return startLocally(nil, view, method, request, options, done)
+		return startLocally(view, method, request, options, done)
 	}
 	call := view.newRequest(uint8(method), options)
 	call.Message = request
@@ -70,12 +69,15 @@ func (view View) recordOutcome(node clustermap.NodeIndex, response rpc.Response)
 	return nil
 }
 
+func (view View) getOwnOrigin(options Options, cancellation *rpc.Cancellation) Origin {
+	return Origin{Name: view.Nodes[view.Self].Name, Epoch: view.Epoch, Class: options.Class, Cancellation: cancellation}
+}
+
 // startLocally runs the handler without encoding, under the same timeout and cancellation as a remote one.
-// loop is the caller's, or nil.
-func startLocally[Request, Response any](loop *eventloop.Loop, view View, method wire.Method[Request, Response],
+func startLocally[Request, Response any](view View, method wire.Method[Request, Response],
 	request *Request, options Options, done func(*Response, error),
 ) (cancel func()) {
-	origin := Origin{Name: view.Nodes[view.Self].Name, Epoch: view.Epoch, Class: options.Class, Cancellation: &rpc.Cancellation{}}
+	origin := view.getOwnOrigin(options, &rpc.Cancellation{})
 	var hasEnded atomic.Bool
 	end := func(response *Response, err error) {
 		if !hasEnded.Swap(true) {
@@ -102,7 +104,7 @@ func startLocally[Request, Response any](loop *eventloop.Loop, view View, method
 		end(response, err)
 	}
 	if onLoop, isOnLoop := view.network.handlers[method].onLoop.(*loopHandler[Request, Response]); isOnLoop {
-		onLoop.postRequest(loop, origin, request, respond)
+		onLoop.postRequest(origin, request, respond)
 	} else {
 		function := getFunction(view.network, method)
 		view.network.Workers.Go(func() { respond(function(view.network.ctx, origin, request)) })

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
-	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -38,7 +37,8 @@ type Pending[Response any] struct {
 	cancel     func() // Nil after the call has ended.
 }
 
-// StartOnLoop is Start for code on loop. request has no payloads, and is not read after the return.
+// StartOnLoop is Start for code on loop. request has no payloads, and is not read after the return. The method
+// must have a handler of HandleOnLoop.
 func StartOnLoop[Request, Response any](loop *eventloop.Loop, view View, node clustermap.NodeIndex,
 	method wire.Method[Request, Response], request *Request, options Options, pending *Pending[Response],
 ) {
@@ -46,15 +46,7 @@ func StartOnLoop[Request, Response any](loop *eventloop.Loop, view View, node cl
 		Tag: pending.Tag, Receiver: pending.Receiver, onResponse: pending.onResponse, view: view, node: node, loop: loop,
 	}
 	if node == view.Self {
-		// The handler can outlast the call, so it gets a copy.
-		var encoded buffer.Vector
-		rpc.EncodeMessage(&encoded, request)
-		copied, err := decodeMessage[Request](encoded.Fields, nil)
-		if err != nil {
-			pending.handleLocalResponse(nil, err)
-			return
-		}
-		pending.cancel = startLocally(loop, view, method, copied, options, pending.handleLocalResponse)
+		pending.cancel = startLocalCall(method, request, options, pending)
 		return
 	}
 	if pending.onResponse == nil {
@@ -92,16 +84,6 @@ func (pending *Pending[Response]) decodeResponse(response rpc.Response) {
 		err = decodeInto(&pending.Response, response.Body, response.Owner)
 	}
 	pending.finishCall(err)
-}
-
-// handleLocalResponse runs on any goroutine.
-func (pending *Pending[Response]) handleLocalResponse(response *Response, err error) {
-	pending.loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) {
-		if err == nil {
-			pending.Response = *response
-		}
-		pending.finishCall(err)
-	}))
 }
 
 func (pending *Pending[Response]) finishCall(err error) {

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 
+	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -66,20 +67,20 @@ func (handler *loopHandler[Request, Response]) dispatchRequest(
 	loop *eventloop.Loop, request rpc.Incoming, responder rpc.Responder,
 ) {
 	served := &Served[Request, Response]{Origin: getOrigin(request), handler: handler, responder: responder, loop: loop}
-	if err := decodeInto(&served.Request, request.Body, request.Owner); err != nil {
-		served.SendResponse(loop, nil, err)
-		return
-	}
-	handler.handle(loop, served)
+	served.startHandler(request.Body, request.Owner)
 }
 
-// postRequest serves a call of this node on loop, or on any loop if that is nil.
-func (handler *loopHandler[Request, Response]) postRequest(
-	loop *eventloop.Loop, origin Origin, request *Request, respond func(*Response, error),
-) {
-	if loop == nil {
-		loop = handler.network.loops.SelectLoop()
+func (served *Served[Request, Response]) startHandler(body []byte, owner *buffer.Buffer) {
+	if err := decodeInto(&served.Request, body, owner); err != nil {
+		served.SendResponse(served.loop, nil, err)
+		return
 	}
+	served.handler.handle(served.loop, served)
+}
+
+// postRequest serves a call of this node on any loop.
+func (handler *loopHandler[Request, Response]) postRequest(origin Origin, request *Request, respond func(*Response, error)) {
+	loop := handler.network.loops.SelectLoop()
 	served := &Served[Request, Response]{Origin: origin, Request: *request, handler: handler, loop: loop}
 	served.responder = responderFunc(func(response any, err error) { respond(response.(*Response), err) })
 	loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) { handler.handle(loop, served) }))

@@ -50,10 +50,7 @@ func (cancellation *Cancellation) WatchCancel(ctx context.Context) (watched cont
 // cancelCall ends a call that is still outstanding, and tells the server to drop its work and its response.
 func (target *outbound) cancelCall(callID uint64) {
 	target.peer.mutex.Lock()
-	canceled, isOutstanding := target.calls[callID]
-	if isOutstanding {
-		target.abandonCallLocked(callID)
-	}
+	canceled, isOutstanding := target.abandonCallLocked(callID)
 	target.peer.mutex.Unlock()
 	if isOutstanding {
 		target.scheduleFlush(nil)
@@ -62,12 +59,11 @@ func (target *outbound) cancelCall(callID uint64) {
 }
 
 // abandonCallLocked removes a call on both sides. The caller must flush the connection.
-func (target *outbound) abandonCallLocked(callID uint64) {
-	delete(target.calls, callID)
-	target.dropMessage(callID)
-	target.enqueueCancel(callID)
-}
-
-func (target *outbound) enqueueCancel(callID uint64) {
-	target.enqueueControl(header{frameType: frameRequest, method: methodCancel, callID: callID})
+func (target *outbound) abandonCallLocked(callID uint64) (abandoned call, wasOutstanding bool) {
+	abandoned, wasOutstanding = target.calls.removeCall(callID)
+	if wasOutstanding {
+		target.dropMessage(callID)
+		target.enqueueControl(header{frameType: frameRequest, method: methodCancel, callID: callID})
+	}
+	return abandoned, wasOutstanding
 }

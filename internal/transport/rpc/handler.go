@@ -19,6 +19,8 @@ type runningHandler struct {
 	source    *inbound
 	request   message
 	startedAt instant
+
+	isListed, isFinished bool // guarded by source.handlerMutex
 }
 
 func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
@@ -31,9 +33,6 @@ func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
 	}
 	handler := &runningHandler{source: source, request: request, startedAt: transport.readClock()}
 	source.peer.calledAt.Store(int64(handler.startedAt))
-	source.handlerMutex.Lock()
-	source.handlers[request.callID] = handler
-	source.handlerMutex.Unlock()
 	switch {
 	case transport.options.Dispatcher == nil || len(request.body) > eventloop.MaxInlineBytes:
 		transport.workers.Go(handler.runHandler)
@@ -41,6 +40,13 @@ func (source *inbound) startHandler(loop *eventloop.Loop, request message) {
 		source.session.socket.GetLoop().Post(handler)
 	default:
 		handler.RunOnLoop(loop)
+	}
+	// Most requests are answered by now. The connection's next frame, which may cancel this one, is read only afterwards.
+	source.handlerMutex.Lock()
+	defer source.handlerMutex.Unlock()
+	if !handler.isFinished {
+		handler.isListed = true
+		source.handlers[request.callID] = handler
 	}
 }
 
@@ -87,7 +93,10 @@ func (handler *runningHandler) finishRequest(loop *eventloop.Loop, response *buf
 	defer transport.handlerCount.Add(-1)
 	request.releaseBudget()
 	source.handlerMutex.Lock()
-	delete(source.handlers, request.callID)
+	handler.isFinished = true
+	if handler.isListed {
+		delete(source.handlers, request.callID)
+	}
 	source.handlerMutex.Unlock()
 	if response.GetSizeBytes() > MaxMessageBytes {
 		err = fmt.Errorf("response is too large: bodyBytes=%d maxMessageBytes=%d", response.GetSizeBytes(), MaxMessageBytes)

@@ -155,8 +155,8 @@ func (peer *peer) checkProbeLocked(state *inspection) {
 
 func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 	pingAt := target.expireCallsLocked(state)
-	if isSweep && len(target.calls) == 0 && !target.isAwaitingAnswer {
-		target.calls = nil // a map never shrinks
+	if isSweep && target.calls.count == 0 && !target.isAwaitingAnswer {
+		target.calls.clearCalls()
 		isPersistent := target.peer.isPersistent && target.class == ClassInteractive
 		if !target.peer.isKeptLocked(target.class) && state.now-target.usedAt >= idleTimeout {
 			target.removeLocked(errIdle, nil)
@@ -180,30 +180,29 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 // expireCallsLocked fails the calls that are past their deadline, and returns when to ping.
 func (target *outbound) expireCallsLocked(state *inspection) (pingAt instant) {
 	pingAt, roundTrip := never, target.peer.GetRoundTrip()
-	for callID, pending := range target.calls {
+	for pending := range target.calls.visitCalls {
 		if !pending.timer.IsExpired(state.now, target.transferTime) {
 			if pending.timer.StartHandlerCheck(state.now) {
-				target.calls[callID] = pending
-				target.enqueueHandlerCheckLocked(callID, pending)
+				target.enqueueHandlerCheckLocked(pending)
 				state.unflushed[target.class] = target
 			}
 			state.nextCheckAt = min(state.nextCheckAt, pending.timer.GetNextCheck(target.transferTime))
 			pingAt = min(pingAt, health.GetPingDeadline(pending.dueAt, target.lastReceivedAt, roundTrip))
 			continue
 		}
-		target.abandonCallLocked(callID)
 		state.unflushed[target.class] = target
 		if target.lastReceivedAt <= pending.sentAt {
 			pingAt = state.now // otherwise calls with very short timeouts would never reveal a silent peer
 		}
 		state.failures = append(state.failures, failure{pending.done, target.newTimeoutError(pending.method, pending.timer.Timeout)})
+		target.abandonCallLocked(pending.id)
 	}
 	return pingAt
 }
 
-func (target *outbound) enqueueHandlerCheckLocked(callID uint64, pending call) {
+func (target *outbound) enqueueHandlerCheckLocked(pending *call) {
 	if target.session != nil {
-		target.enqueueControl(header{frameType: frameExpire, method: pending.method, callID: callID, epoch: uint64(pending.timer.Timeout)})
+		target.enqueueControl(header{frameType: frameExpire, method: pending.method, callID: pending.id, epoch: uint64(pending.timer.Timeout)})
 	}
 }
 

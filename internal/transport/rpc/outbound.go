@@ -10,17 +10,6 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
-// maxCallCount bounds the outstanding calls of a connection.
-const maxCallCount = 1 << 14
-
-type call struct {
-	done   func(Response)
-	method uint8
-	sentAt instant
-	dueAt  instant // sentAt plus the request's handler time
-	timer  health.CallTimer
-}
-
 // failure is a call that has ended with an error. Its callback runs after the peer's mutex is released.
 type failure struct {
 	done func(Response)
@@ -40,8 +29,7 @@ type outbound struct {
 	class      Class
 	cancelDial context.CancelFunc
 
-	calls          map[uint64]call
-	lastCallID     uint64
+	calls          callTable
 	usedAt         instant // start of the latest call
 	lastReceivedAt instant
 	// transferTime sums the time during which a large message was under way, in either direction.
@@ -60,20 +48,12 @@ func newOutbound(owner *peer, class Class, now instant) *outbound {
 }
 
 // addCallLocked takes over body, and enqueues the request.
-func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, done func(Response), now instant) error {
-	if len(target.calls) >= maxCallCount {
+func (target *outbound) addCallLocked(
+	request *Request, body *buffer.Vector, done func(Response), now instant,
+) (callID uint64, err error) {
+	if target.calls.count >= maxCallCount {
 		target.transport.buffers.putVector(body)
-		return fmt.Errorf("%w: callCount=%d", ErrQueueFull, len(target.calls))
-	}
-	target.lastCallID++
-	requestHeader := header{
-		frameType: frameRequest, method: request.Method, class: request.Class, callID: target.lastCallID, epoch: request.Epoch,
-	}
-	if err := target.enqueueMessage(requestHeader, body); err != nil {
-		return err
-	}
-	if target.calls == nil {
-		target.calls = make(map[uint64]call)
+		return 0, fmt.Errorf("%w: callCount=%d", ErrQueueFull, target.calls.count)
 	}
 	added := call{
 		done: done, method: request.Method, sentAt: now, dueAt: now + request.HandlerTime,
@@ -82,10 +62,18 @@ func (target *outbound) addCallLocked(request *Request, body *buffer.Vector, don
 	if request.Class == ClassBulk && request.HandlerTime == 0 {
 		added.dueAt = now + BackgroundHandlerTime
 	}
-	target.calls[target.lastCallID], target.usedAt = added, now
+	callID = target.calls.addCall(added)
+	requestHeader := header{
+		frameType: frameRequest, method: request.Method, class: request.Class, callID: callID, epoch: request.Epoch,
+	}
+	if err := target.enqueueMessage(requestHeader, body); err != nil {
+		target.calls.removeCall(callID)
+		return 0, err
+	}
+	target.usedAt = now
 	pingAt := target.getPingDeadlineLocked(added)
 	target.peer.scheduleCheckLocked(min(added.timer.GetNextCheck(target.transferTime), pingAt))
-	return nil
+	return callID, nil
 }
 
 // getPingDeadlineLocked returns when a call makes its connection ping. A ping is put off while the peer shows on another
@@ -131,9 +119,8 @@ func (target *outbound) newTimeoutError(method uint8, timeout time.Duration) err
 func (target *outbound) completeCall(loop *eventloop.Loop, callID uint64, response Response) {
 	now, peer := target.transport.readClock(), target.peer
 	peer.mutex.Lock()
-	completed, ok := target.calls[callID]
+	completed, ok := target.calls.removeCall(callID)
 	if ok {
-		delete(target.calls, callID)
 		peer.lowerRoundTripLocked(now - completed.sentAt)
 	}
 	target.recordAnswerLocked(now)
@@ -207,10 +194,10 @@ func (target *outbound) removeLocked(cause error, failures []failure) []failure 
 	if target.cancelDial != nil {
 		target.cancelDial()
 	}
-	for _, failed := range target.calls {
+	for failed := range target.calls.visitCalls {
 		failures = append(failures, failure{failed.done, cause})
 	}
-	target.calls = nil
+	target.calls.clearCalls()
 	return failures
 }
 

@@ -124,8 +124,7 @@ func (peer *peer) startCall(request *Request, done func(Response)) (cancel func(
 		peer.transport.buffers.putVector(body)
 		return nil, err
 	}
-	err = target.addCallLocked(request, body, done, now)
-	callID := target.lastCallID
+	callID, err := target.addCallLocked(request, body, done, now)
 	peer.mutex.Unlock()
 	if err != nil {
 		return nil, fmt.Errorf("send request: peer=%q method=%d: %w", peer.name, request.Method, err)
@@ -183,7 +182,7 @@ func (peer *peer) markResponsiveLocked(now instant) {
 		})
 	}
 	for _, open := range peer.connections {
-		if open != nil && (len(open.calls) > 0 || open.isAwaitingAnswer) {
+		if open != nil && (open.calls.count > 0 || open.isAwaitingAnswer) {
 			return
 		}
 	}

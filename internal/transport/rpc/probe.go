@@ -55,11 +55,11 @@ func (peer *peer) markTimedOutLocked(state *inspection) {
 	peer.connections[ClassInteractive] = nil // hides it from markDownLocked
 	state.failures = peer.markDownLocked(errResponseTimeout, state.failures)
 	peer.connections[ClassInteractive], peer.timedOut = interactive, interactive
-	for callID, pending := range interactive.calls {
-		interactive.abandonCallLocked(callID)
+	for pending := range interactive.calls.visitCalls {
 		state.failures = append(state.failures, failure{pending.done, peer.downErr})
+		interactive.abandonCallLocked(pending.id)
 	}
-	interactive.calls = nil
+	interactive.calls.clearCalls()
 	if !interactive.isAwaitingAnswer {
 		interactive.enqueuePingLocked(state.now)
 	}

@@ -21,8 +21,8 @@ const (
 	maxScanCount = 256
 	// minDirectBytes is the shortest part of a body that goes to TLS by itself. Copying a shorter one costs less than its own record.
 	minDirectBytes = 4 << 10
-	// maxRetainedBytes is the largest buffer that an empty queue keeps for itself.
-	maxRetainedBytes = 1 << 10
+	// inlineFrameBytes holds two requests for chunks. A pooled buffer would cost each waiting ping 32 KiB.
+	inlineFrameBytes = 320
 )
 
 // largeMessage is a queued message whose first offset bytes have been sent.
@@ -44,6 +44,7 @@ type sendQueue struct {
 	// Frames alternate between the oldest message, so that none starves, and the shortest one, so that 64 KiB does
 	// not wait for 512 MiB.
 	isShortestNext bool
+	inlineFrames   [inlineFrameBytes]byte // the first storage of smallFrames
 }
 
 func (queue *sendQueue) isEmpty() bool { return len(queue.smallFrames) == 0 && len(queue.large) == 0 }
@@ -73,12 +74,11 @@ func (queue *sendQueue) appendHeader(frameHeader header, payloadBytes int) {
 
 // extendSmallFrames returns byteCount more bytes of smallFrames, which the caller must overwrite.
 func (queue *sendQueue) extendSmallFrames(byteCount int) []byte {
-	// A pooled buffer is large, so a few short frames stay in the queue's own.
-	offset := len(queue.smallFrames)
-	if offset+byteCount > maxRetainedBytes {
-		queue.smallFrames = queue.buffers.growBuffer(queue.smallFrames, byteCount)
+	if queue.smallFrames == nil {
+		queue.smallFrames = queue.inlineFrames[:0]
 	}
-	queue.smallFrames = slices.Grow(queue.smallFrames, byteCount)[:offset+byteCount]
+	offset := len(queue.smallFrames)
+	queue.smallFrames = queue.buffers.growBuffer(queue.smallFrames, byteCount)[:offset+byteCount]
 	return queue.smallFrames[offset:]
 }
 
