@@ -14,6 +14,8 @@ const (
 	// batchIntervalShare is the time between two batches, as a share of the round trip that a rebuild takes anyway. At
 	// 80 ms, two intervals cover a period of the resolvers' rotation.
 	batchIntervalShare = 0.45
+	// localIntervalShare is the most that the reads in the resolver's own region wait, as a share of that round trip.
+	localIntervalShare = 0.9
 	// maxBatchInterval covers a round trip of seconds, which a handshake with a paused node has measured.
 	maxBatchInterval = 50 * time.Millisecond
 	// minBusyRebuildCount rebuilds without an idle interval predict that further ones follow the next.
@@ -37,14 +39,23 @@ type shardMessage struct {
 	pending peer.Pending[wire.ReadShardsResponse]
 }
 
-// batch collects the shard reads of one loop's small rebuilds, and sends each holder at most one message per interval.
+var batchOptions = peer.Options{Timeout: DiskTimeout}
+
+// batch collects shard reads, and sends each holder one message.
 type batch struct {
-	messages      []*shardMessage
-	messageByNode []*shardMessage
-	timer         eventloop.Timer
-	interval      time.Duration
-	sendAt        time.Duration // 0 after an interval without a rebuild.
-	rebuildCount  int           // Since sendAt was last 0.
+	messages []*shardMessage
+	nodes    []clustermap.NodeIndex // Of messages.
+	timer    eventloop.Timer
+	sendAt   time.Duration
+	isOpen   bool
+}
+
+// batchSet has the shard reads of one loop's small rebuilds. Those in its own region take no round trip between
+// regions, so at a high rate they wait longer than the remote ones. Hedges leave at the end of their turn.
+type batchSet struct {
+	local, remote, hedges   batch
+	interval, localInterval time.Duration
+	rebuildCount            int // Since the last interval without a rebuild.
 }
 
 func (fetch *Fetch) createShardMessage(node clustermap.NodeIndex) *shardMessage {
@@ -113,6 +124,17 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 
 // StartShardRead implements driver.
 func (fetch *Fetch) StartShardRead(tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest, options peer.Options) {
+	// A late holder makes every rebuild of its batch hedge in the same turn.
+	if options == batchOptions && IsBatched(fetch.Map, fetch.Region, request.Ranges[0].Range.ID) {
+		hedges := &fetch.getBatches().hedges
+		if !hedges.isOpen {
+			hedges.isOpen = true
+			hedges.sendAt = fetch.loop.GetTime()
+			fetch.loop.Defer(hedges)
+		}
+		hedges.addRequest(fetch, tag, node, request)
+		return
+	}
 	message := fetch.createShardMessage(node)
 	added := message.addRequest(fetch, tag, request)
 	if request.Ranges[0].Range.Count > 1 {
@@ -130,53 +152,73 @@ func computeBatchInterval(roundTrip time.Duration, rebuildCount int) time.Durati
 }
 
 // OpenBatch implements driver. After a quiet period the first batch waits only briefly, so it adds little latency.
-func (fetch *Fetch) OpenBatch() time.Duration {
-	next := &fetch.fetcher.batches[fetch.loop.GetIndex()]
+func (fetch *Fetch) OpenBatch() (localDelay, remoteDelay time.Duration) {
+	next := fetch.getBatches()
 	now := fetch.loop.GetTime()
-	if next.sendAt == 0 {
-		roundTrip := fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup())
-		next.interval = computeBatchInterval(roundTrip, next.rebuildCount)
-		delay := next.interval
-		if next.rebuildCount < minBusyRebuildCount {
-			delay /= 32
+	if !next.remote.isOpen {
+		sendAt := next.remote.sendAt + next.interval
+		if sendAt <= now { // An interval has passed without a rebuild.
+			sendAt = now + next.startPeriod(fetch.GetCrossRegionRoundTrip(fetch.machine.getGroup()))
 		}
-		next.rebuildCount = 0
-		next.scheduleBatch(fetch.loop, delay)
+		next.remote.scheduleBatch(fetch.loop, sendAt)
+	}
+	if !next.local.isOpen {
+		next.local.scheduleBatch(fetch.loop, max(now+next.localInterval, next.remote.sendAt))
 	}
 	next.rebuildCount++
-	return max(next.sendAt-now, 0)
+	return max(next.local.sendAt-now, 0), max(next.remote.sendAt-now, 0)
 }
+
+// startPeriod sets the intervals, and returns the wait of the first batch.
+func (batches *batchSet) startPeriod(roundTrip time.Duration) time.Duration {
+	rebuildCount := batches.rebuildCount
+	batches.rebuildCount = 0
+	batches.interval = computeBatchInterval(roundTrip, rebuildCount)
+	batches.localInterval = 0
+	if rebuildCount >= fullRebuildCount/2 {
+		batches.localInterval = min(maxIntervalDivisor*batches.interval, time.Duration(localIntervalShare*float64(roundTrip)))
+	}
+	if rebuildCount < minBusyRebuildCount {
+		return batches.interval / 32
+	}
+	return batches.interval
+}
+
+func (fetch *Fetch) getBatches() *batchSet { return &fetch.fetcher.batches[fetch.loop.GetIndex()] }
 
 // AddToBatch implements driver. The gate bounds the length of a batch.
 func (fetch *Fetch) AddToBatch(tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest) {
-	next := &fetch.fetcher.batches[fetch.loop.GetIndex()]
-	if missingCount := len(fetch.Nodes) - len(next.messageByNode); missingCount > 0 {
-		next.messageByNode = append(next.messageByNode, make([]*shardMessage, missingCount)...)
+	next := &fetch.getBatches().remote
+	if fetch.Nodes[node].Region == fetch.Region {
+		next = &fetch.getBatches().local
 	}
-	if next.messageByNode[node] == nil {
-		next.messageByNode[node] = fetch.createShardMessage(node)
-		next.messages = append(next.messages, next.messageByNode[node])
-	}
-	added := next.messageByNode[node].addRequest(fetch, tag, request)
-	added.sentAt = next.sendAt
+	next.addRequest(fetch, tag, node, request)
 }
 
-func (batch *batch) scheduleBatch(loop *eventloop.Loop, delay time.Duration) {
-	batch.sendAt = loop.GetTime() + delay
+func (batch *batch) addRequest(fetch *Fetch, tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest) {
+	index := slices.Index(batch.nodes, node)
+	if index < 0 {
+		index = len(batch.nodes)
+		batch.nodes = append(batch.nodes, node)
+		batch.messages = append(batch.messages, fetch.createShardMessage(node))
+	}
+	added := batch.messages[index].addRequest(fetch, tag, request)
+	added.sentAt = batch.sendAt
+}
+
+func (batch *batch) scheduleBatch(loop *eventloop.Loop, sendAt time.Duration) {
+	batch.isOpen = true
+	batch.sendAt = sendAt
 	batch.timer.Task = batch
-	loop.SetTimer(&batch.timer, batch.sendAt)
+	loop.SetTimer(&batch.timer, sendAt)
 }
 
 // RunOnLoop sends the batch.
 func (batch *batch) RunOnLoop(loop *eventloop.Loop) {
-	if len(batch.messages) == 0 {
-		batch.sendAt = 0
-		return
-	}
 	for _, message := range batch.messages {
-		batch.messageByNode[message.node] = nil
-		message.sendMessage(loop, peer.Options{Timeout: DiskTimeout})
+		message.sendMessage(loop, batchOptions)
 	}
 	batch.messages = batch.messages[:0]
-	batch.scheduleBatch(loop, batch.interval)
+	batch.nodes = batch.nodes[:0]
+	batch.isOpen = false
 }

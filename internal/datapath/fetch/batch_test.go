@@ -41,7 +41,7 @@ func createIdleFetch(t *testing.T, cluster *silentCluster) *Fetch {
 	loops, err := eventloop.NewGroup(eventloop.Options{MaxLoopCount: 1})
 	testsupport.RequireSuccess(t, err)
 	t.Cleanup(loops.Close)
-	network := peer.NewNetwork(t.Context(), 0, cluster, cluster)
+	network := peer.NewNetwork(t.Context(), cluster.clusterMap.Groups[0].Slots[0].Node, cluster, cluster)
 	network.SetLoops(loops)
 	fetch := newFetch(NewFetcher(t.Context(), Options{Network: network}))
 	fetch.View = network.GetView()
@@ -51,32 +51,74 @@ func createIdleFetch(t *testing.T, cluster *silentCluster) *Fetch {
 }
 
 func TestReadsShareMessagesAndWaitAtMostAnInterval(t *testing.T) {
-	const readCount, readInterval = 1000, time.Millisecond
+	const readCount = 1000
 	clusterMap := placementtest.CreateMap(t, 3, 3)
-	intervals := map[time.Duration]time.Duration{80 * time.Millisecond: 36 * time.Millisecond, time.Minute: 50 * time.Millisecond}
-	for roundTrip, interval := range intervals {
+	for _, testCase := range []struct {
+		region              int
+		roundTrip, interval time.Duration
+	}{
+		{1, 80 * time.Millisecond, 36 * time.Millisecond},
+		{1, time.Minute, 50 * time.Millisecond},
+		{0, 80 * time.Millisecond, 36 * time.Millisecond},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := &silentCluster{clusterMap: clusterMap, roundTrip: roundTrip}
+			cluster := &silentCluster{clusterMap: clusterMap, roundTrip: testCase.roundTrip}
 			fetch := createIdleFetch(t, cluster)
-			for range readCount {
-				fetch.loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) {
-					fetch.OpenBatch()
-					fetch.AddToBatch(0, 1, &wire.ReadShardsRequest{Ranges: make([]wire.ShardRange, 1)})
-				}))
-				time.Sleep(readInterval)
-			}
-			time.Sleep(time.Second)
-			synctest.Wait()
-			if len(cluster.sendTimes) != readCount || cluster.messageCount > int(readCount*readInterval/interval)+2 {
-				t.Errorf("roundTrip=%v: sentCount=%d messageCount=%d", roundTrip, len(cluster.sendTimes), cluster.messageCount)
-			}
-			for index, sentAt := range cluster.sendTimes {
-				if delay := sentAt - time.Duration(index)*readInterval; delay > interval {
-					t.Fatalf("roundTrip=%v: readIndex=%d has delay=%v, expected at most %v", roundTrip, index, delay, interval)
-				}
+			maxDelay := cluster.batchReads(fetch, testCase.region, readCount)
+			if len(cluster.sendTimes) != readCount || maxDelay > testCase.interval ||
+				cluster.messageCount > int(readCount*time.Millisecond/testCase.interval)+2 {
+				t.Errorf("%+v: sentCount=%d messageCount=%d maxDelay=%v", testCase, len(cluster.sendTimes), cluster.messageCount, maxDelay)
 			}
 		})
 	}
+}
+
+// batchReads adds a read from one holder in region per millisecond, and returns the longest wait for a batch.
+func (cluster *silentCluster) batchReads(fetch *Fetch, region, readCount int) (maxDelay time.Duration) {
+	cluster.messageCount = 0
+	cluster.sendTimes = nil
+	var addTimes []time.Duration
+	for range readCount {
+		fetch.loop.Post(eventloop.TaskFunc(func(loop *eventloop.Loop) {
+			addTimes = append(addTimes, loop.GetTime())
+			fetch.OpenBatch()
+			fetch.AddToBatch(0, fetch.GetNode(0, region*fetch.GetWidth(0)+1), &wire.ReadShardsRequest{Ranges: make([]wire.ShardRange, 1)})
+		}))
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(time.Second)
+	synctest.Wait()
+	for index, sentAt := range cluster.sendTimes {
+		maxDelay = max(maxDelay, sentAt-addTimes[index])
+	}
+	return maxDelay
+}
+
+func TestLocalReadsOfBusyPeriodShareOneMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, 3, 3), roundTrip: 80 * time.Millisecond}
+		fetch := createIdleFetch(t, cluster)
+		cluster.batchReads(fetch, 0, 64)
+		if maxDelay := cluster.batchReads(fetch, 0, 64); cluster.messageCount != 1 || maxDelay >= cluster.roundTrip {
+			t.Errorf("messageCount=%d maxDelay=%v, expected 1 within a round trip", cluster.messageCount, maxDelay)
+		}
+	})
+}
+
+func TestHedgesOfOneTurnShareOneMessageAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, 3, 3)}
+		fetch := createIdleFetch(t, cluster)
+		fetch.loop.Post(eventloop.TaskFunc(func(*eventloop.Loop) {
+			for range 20 {
+				fetch.StartShardRead(0, fetch.GetNode(0, 4), &wire.ReadShardsRequest{Ranges: make([]wire.ShardRange, 1)}, batchOptions)
+			}
+		}))
+		synctest.Wait()
+		if cluster.messageCount != 1 || len(cluster.sendTimes) != 20 {
+			t.Errorf("messageCount=%d rangeCount=%d, expected 1 and 20", cluster.messageCount, len(cluster.sendTimes))
+		}
+	})
 }
 
 func TestBatchIntervalShrinksAtHighRates(t *testing.T) {

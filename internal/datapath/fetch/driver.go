@@ -34,8 +34,8 @@ type environment interface {
 	// IsLinkMeasured reports whether the estimates for the region of node come from recent reads.
 	IsLinkMeasured(node clustermap.NodeIndex) bool
 	GetCrossRegionRoundTrip(group uint32) time.Duration
-	// OpenBatch returns the time until the next batch leaves.
-	OpenBatch() time.Duration
+	// OpenBatch returns the time until the next batch leaves for this region, and for the others.
+	OpenBatch() (localDelay, remoteDelay time.Duration)
 	RecordResponse(node clustermap.NodeIndex, isLate bool)
 	RecordFailedRead(node clustermap.NodeIndex)
 	// RecordBeatenResolver takes a resolver that was asked at sentAt, and has lost against the hedge of a local start.

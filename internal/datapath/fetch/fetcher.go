@@ -38,7 +38,7 @@ type Fetcher struct {
 	options        Options
 	ctx            context.Context
 	budgets        [queueCount]memoryBudget
-	batches        []batch              // By loop.
+	batches        []batchSet           // By loop.
 	beatenResolver atomic.Pointer[call] // The latest argument of RecordBeatenResolver.
 	buffers        buffer.Pool
 	busySlots      *lru.Cache[uint64, clustermap.SlotSet] // By the hash of the video.
@@ -62,7 +62,7 @@ func NewFetcher(ctx context.Context, options Options) *Fetcher {
 	fetcher.fetches.New = func() any { return newFetch(fetcher) }
 	fetcher.chunkCalls.New = func() any { return new(chunkCall) }
 	fetcher.shardMessages.New = func() any { return &shardMessage{fetcher: fetcher} }
-	fetcher.batches = make([]batch, options.Network.GetLoops().GetMaxLoopCount())
+	fetcher.batches = make([]batchSet, options.Network.GetLoops().GetMaxLoopCount())
 	return fetcher
 }
 

@@ -116,7 +116,7 @@ func (machine *Machine) planGather() {
 	if isBatched {
 		seed = uint64(machine.self) // All of this node's batched rebuilds use one remote region.
 		machine.shards.isBatched = true
-		plan.batchDelay = machine.driver.OpenBatch()
+		plan.localBatchDelay, plan.remoteBatchDelay = machine.driver.OpenBatch()
 	}
 	machine.addShardSources(machine.region)
 	if machine.isLocalStart() && machine.firstShards.fragments == 0 {

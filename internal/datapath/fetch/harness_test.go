@@ -370,7 +370,7 @@ func (fake *fakeDriver) RefundRetry()                            { fake.tokenCou
 func (fake *fakeDriver) ReleaseBytes(error)                      { fake.ticketCount-- }
 func (*fakeDriver) IsLinkMeasured(clustermap.NodeIndex) bool     { return true }
 func (*fakeDriver) GetCrossRegionRoundTrip(uint32) time.Duration { return remoteRoundTrip }
-func (*fakeDriver) OpenBatch() time.Duration                     { return 0 }
+func (*fakeDriver) OpenBatch() (_, _ time.Duration)              { return 0, 0 }
 func (fake *fakeDriver) GetResolverHealth(node clustermap.NodeIndex) health.State {
 	return fake.GetHealth(node)
 }

@@ -80,8 +80,9 @@ type plan struct {
 	requiredCount int
 	// spareCount is the number of parts that the first requests ask for beyond requiredCount.
 	spareCount int
-	// batchDelay is the time for which the first requests wait before they leave.
-	batchDelay  time.Duration
+	// The time for which the first requests wait before they leave.
+	localBatchDelay, remoteBatchDelay time.Duration
+
 	localNode   clustermap.NodeIndex
 	localRegion int
 	latencies   [clustermap.RegionCount]regionLatency
@@ -133,14 +134,18 @@ func (plan *plan) selectSources(
 				next.state = sourceEnded
 			} else if isNeeded && plan.tryChargeHedge(&expected, next, environment) {
 				next.state = sourcePending
-				next.sentAt = now + plan.batchDelay
+				next.sentAt = now + plan.remoteBatchDelay
+				if int(next.region) == plan.localRegion {
+					next.sentAt = now + plan.localBatchDelay
+				}
 				indexes = append(indexes, index)
 				plan.addExpectedParts(&expected, next, now, environment)
 			}
 		}
 	}
 	plan.spareCount = 0
-	plan.batchDelay = 0
+	plan.localBatchDelay = 0
+	plan.remoteBatchDelay = 0
 	return indexes, expected.checkDelay
 }
 
