@@ -80,6 +80,17 @@ func (fetch *Fetch) StartChunkRead(tag int, node clustermap.NodeIndex, request *
 	peer.StartOnLoop(fetch.loop, fetch.View, node, wire.ReadChunks, &started.request, options, &started.pending)
 }
 
+// isLateResolution reports whether a batched rebuild was refused, or took longer than its batch and its round trip explain.
+func (ended *chunkCall) isLateResolution(now time.Duration) bool {
+	view := &ended.view
+	id := &ended.request.Range.ID
+	if !ended.request.IsCommitted || !IsBatched(view.Map, view.Region, *id) {
+		return false
+	}
+	limit := view.GetCrossRegionRoundTrip(id.GetGroup())*7/4 + view.GetLink(ended.node).GetLatencyLimit(0)
+	return ended.pending.Response.Status == wire.StatusOverloaded || now-ended.sentAt > limit
+}
+
 // HandleReply implements the receiver of peer.Pending.
 func (ended *chunkCall) HandleReply(loop *eventloop.Loop, _ int) {
 	now := loop.GetTime()
@@ -91,6 +102,9 @@ func (ended *chunkCall) HandleReply(loop *eventloop.Loop, _ int) {
 			sizeBytes = ended.request.Range.GetSizeBytes()
 		}
 		ended.view.RecordLatency(ended.node, sizeBytes, now-ended.sentAt)
+	}
+	if callErr == nil && ended.isLateResolution(now) {
+		ended.view.RecordLateResolver(ended.node)
 	}
 	if fetch := ended.fetch; fetch != nil {
 		fetch.removeCall(&ended.call, now)

@@ -185,8 +185,8 @@ func (machine *Machine) recordLateResolver(index int) {
 func (machine *Machine) applyResolverFailure(now time.Duration, index int, err error, isAnswered bool) {
 	failed := &machine.plan.sources[index]
 	machine.receiveParts(now, index, 0)
-	// A small video's resolver is overloaded for lack of cores, which another would lack too.
-	isSmall := machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes
+	// A small video's resolver is overloaded for lack of cores. If this node lacks them too, so will the next resolver.
+	isGeneralOverload := machine.goal.Request.Range.ID.GetSizeBytes() <= videoid.SmallBytes && machine.driver.LacksCores()
 	switch {
 	case !isRefusal(err):
 		machine.lastErr = err
@@ -197,7 +197,7 @@ func (machine *Machine) applyResolverFailure(now time.Duration, index int, err e
 		failed.state = sourceUnasked
 		failed.isCharged = false
 		machine.plan.hedgeAt = now + resolverLimit
-	case machine.wasRefused || isSmall || failed.node == machine.self:
+	case machine.wasRefused || isGeneralOverload || failed.node == machine.self:
 		machine.finishFetch(now, err)
 	default:
 		machine.wasRefused = true

@@ -43,6 +43,8 @@ type environment interface {
 	// GetResolverHealth is GetHealth, except that such a resolver is suspect while it sends nothing. That hedge can
 	// precede the verdict of a ping.
 	GetResolverHealth(node clustermap.NodeIndex) health.State
+	// LacksCores reports whether this node refuses any work for that reason.
+	LacksCores() bool
 	// RefundRetry returns the token of a hedge that has delivered, so that one slow peer never exhausts the budget.
 	RefundRetry()
 	// HasDiskBacklogs is false if GetDiskBacklog is 0 for every node.

@@ -157,9 +157,11 @@ func TestGatewayRebuildsStartItselfIfNoResolverIsNamed(t *testing.T) {
 	fake.requireFetch(fake.createGoal(RoleGateway, 0, 1), wire.ErrOverloaded, 0, selfSlot)
 }
 
-func TestRefusalOfSmallVideoIsFinal(t *testing.T) {
+func TestRefusalOfSmallVideoIsFinalIfGatewayLacksCores(t *testing.T) {
 	fake := newFakeDriver(t, createVideo(t, testWidth, smallVideoBytes))
 	refuseResolution(fake.getHolder(resolverSlot))
+	fake.requireFetch(fake.createGoal(RoleGateway, 0, 1), nil, 0, resolverSlot, 0)
+	fake.lacksCores = true
 	fake.requireFetch(fake.createGoal(RoleGateway, 0, 1), wire.ErrOverloaded, 0, resolverSlot)
 }
 

@@ -117,6 +117,7 @@ type fakeDriver struct {
 	busySlots               clustermap.SlotSet
 	wrongNodes              []clustermap.NodeIndex
 	wrongFragments          []int
+	lacksCores              bool
 	contents                map[*buffer.Buffer][]byte
 }
 
@@ -366,6 +367,7 @@ func (fake *fakeDriver) GetHealth(node clustermap.NodeIndex) health.State {
 	return fake.nodes[node].health
 }
 func (fake *fakeDriver) IsSlow(node clustermap.NodeIndex) bool   { return fake.nodes[node].isSlow }
+func (fake *fakeDriver) LacksCores() bool                        { return fake.lacksCores }
 func (fake *fakeDriver) RefundRetry()                            { fake.tokenCount-- }
 func (fake *fakeDriver) ReleaseBytes(error)                      { fake.ticketCount-- }
 func (*fakeDriver) IsLinkMeasured(clustermap.NodeIndex) bool     { return true }

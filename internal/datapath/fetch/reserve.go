@@ -49,6 +49,11 @@ func (fetch *Fetch) ReleaseBytes(err error) {
 // TrySpendRetry implements driver.
 func (fetch *Fetch) TrySpendRetry() bool { return fetch.fetcher.options.Gate.TrySpendRetry() }
 
+// LacksCores implements driver.
+func (fetch *Fetch) LacksCores() bool {
+	return fetch.fetcher.options.Gate.IsRefusing(admission.ClassUpload)
+}
+
 // RefundRetry implements driver.
 func (fetch *Fetch) RefundRetry() { fetch.fetcher.options.Gate.RefundRetry() }
 

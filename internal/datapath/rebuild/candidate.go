@@ -2,13 +2,13 @@ package rebuild
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/fetch"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -22,33 +22,22 @@ const minBurstStartCount = 1.9
 // assignment is what a candidate remembers of a cold video that was read recently.
 type assignment struct {
 	choice     choice
-	requestEnd int             // The end of the chunks that clients have asked for.
-	starts     decayingCounter // The views that began.
+	requestEnd int                    // The end of the chunks that clients have asked for.
+	starts     health.DecayingCounter // The views that began.
 	// repeats counts the consecutive fetches from repeatedChunk on. They stand for the views whose start a cache has served.
-	repeats       decayingCounter
+	repeats       health.DecayingCounter
 	repeatedChunk int
-}
-
-// decayingCounter decays with a time constant of RetentionPeriod.
-type decayingCounter struct {
-	count     float64
-	updatedAt int64 // In Unix nanoseconds.
-}
-
-func (counter *decayingCounter) addEvent(now time.Time) {
-	counter.count = 1 + counter.count*math.Exp(float64(min(counter.updatedAt-now.UnixNano(), 0))/float64(RetentionPeriod))
-	counter.updatedAt = now.UnixNano()
 }
 
 func (assigned *assignment) countRequest(request *wire.ReadChunksRequest, now time.Time) {
 	switch {
 	case request.Priority == wire.PriorityNew:
-		assigned.starts.addEvent(now)
+		assigned.starts.AddEvent(now, RetentionPeriod)
 	case request.Range.Count > 0:
 		if request.Range.First != assigned.repeatedChunk {
-			assigned.repeats, assigned.repeatedChunk = decayingCounter{}, request.Range.First
+			assigned.repeats, assigned.repeatedChunk = health.DecayingCounter{}, request.Range.First
 		}
-		if assigned.repeats.addEvent(now); assigned.repeats.count >= max(assigned.starts.count, minPopularStartCount) {
+		if assigned.repeats.AddEvent(now, RetentionPeriod); assigned.repeats.Count >= max(assigned.starts.Count, minPopularStartCount) {
 			assigned.starts = assigned.repeats
 		}
 	}
@@ -117,11 +106,11 @@ func (resolver *Resolver) addRoute(
 		response.RepeatedEnd = assigned.requestEnd
 		assigned.requestEnd = max(assigned.requestEnd, request.Range.GetEnd()+request.FollowingChunks)
 		assigned.countRequest(request, now)
-		response.IsPopular = assigned.starts.count >= minPopularStartCount
+		response.IsPopular = assigned.starts.Count >= minPopularStartCount
 		if response.HasResolver {
 			assigned.choice.proposeResolver(view, proposed)
 			response.Target = assigned.choice.resolver
-			isWorthAnnouncing := id.GetSizeBytes() > videoid.SmallBytes || assigned.starts.count >= minBurstStartCount
+			isWorthAnnouncing := id.GetSizeBytes() > videoid.SmallBytes || assigned.starts.Count >= minBurstStartCount
 			// The other candidates forget the resolver after RetentionPeriod, unless the announcement is repeated.
 			mustAnnounce = isWorthAnnouncing && time.Duration(now.UnixNano()-assigned.choice.announcedAt) >= RetentionPeriod/2
 		}
@@ -145,7 +134,7 @@ func isStripeUnreachable(view peer.View, group uint32) bool {
 // A gateway of another cell has no connections to the remote holders, so this node resolves for it.
 func selectResolver(view peer.View, origin peer.Origin, id videoid.ID) clustermap.NodeIndex {
 	if fetch.IsBatched(view.Map, view.Region, id) {
-		return SelectBatchResolver(view, id)
+		return view.SelectRotatingResolver(id.GetGroup())
 	}
 	if gateway, isNode := view.FindNode(origin.Name); isNode && view.Nodes[gateway].Cell == view.Nodes[view.Self].Cell {
 		return gateway

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/flight"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -143,9 +144,9 @@ func (resolution *resolution) countRefusal() (isPopular bool) {
 		return false
 	}
 	now := time.Now()
-	resolution.resolver.refusals.update(request.Range.ID, now, func(refusals decayingCounter) decayingCounter {
-		refusals.addEvent(now)
-		isPopular = refusals.count >= minPopularStartCount
+	resolution.resolver.refusals.update(request.Range.ID, now, func(refusals health.DecayingCounter) health.DecayingCounter {
+		refusals.AddEvent(now, RetentionPeriod)
+		isPopular = refusals.Count >= minPopularStartCount
 		return refusals
 	})
 	return isPopular

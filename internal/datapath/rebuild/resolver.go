@@ -28,6 +28,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/storage/cache"
+	"github.com/coralreel/coralreel/internal/transport/health"
 	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -64,7 +65,7 @@ type Resolver struct {
 	trees       *fanOutTable
 	assignments recentTable[assignment]
 	views       recentTable[viewProgress]
-	refusals    recentTable[decayingCounter]
+	refusals    recentTable[health.DecayingCounter]
 
 	rebuildCount, redirectCount prometheus.Counter
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/datapath/rebuild"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -22,7 +21,7 @@ func (cluster *cluster) requireOneRebuild() {
 func (cluster *cluster) waitForRotationToPass(member *node, subject *video) {
 	network := cluster.getProcess(member).dataPath.Network
 	for _, isResolver := range []bool{false, true} {
-		for (rebuild.SelectBatchResolver(network.GetView(), subject.id) == member.index) == isResolver {
+		for (network.GetView().SelectRotatingResolver(subject.id.GetGroup()) == member.index) == isResolver {
 			time.Sleep(time.Millisecond)
 		}
 	}

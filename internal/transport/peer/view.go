@@ -44,7 +44,8 @@ type Network struct {
 	longestDiskBacklog health.DiskBacklog
 	loops              *eventloop.Group
 
-	codecs erasure.Codecs
+	codecs        erasure.Codecs
+	lateResolvers lateResolvers
 
 	peersMutex sync.Mutex                                  // Serializes the writers of peers.
 	peers      atomic.Pointer[[]atomic.Pointer[peerState]] // By node. An element is nil until its first use.
@@ -62,6 +63,7 @@ type peerState struct {
 func NewNetwork(ctx context.Context, self clustermap.NodeIndex, maps MapSource, directory rpc.Directory) *Network {
 	network := &Network{ctx: ctx, self: self, maps: maps, directory: directory}
 	network.peers.Store(new([]atomic.Pointer[peerState]))
+	network.lateResolvers.counters = map[clustermap.NodeIndex]health.DecayingCounter{}
 	for region := range network.links {
 		network.links[region].watchTrigger = wait.NewTrigger()
 	}
