@@ -26,11 +26,12 @@ type fileCache struct {
 
 type sharedFile struct {
 	checkedFile
-	isOnTmpfs      bool // Set only for a segment in the cache.
 	volume         *volume
 	number         uint32
 	referenceCount atomic.Int32
 	windowLoads    singleflight.Group
+	// Both are set only for a segment in the cache. A read of any other file can start the kernel's read-ahead.
+	hasRandomAccess, isOnTmpfs bool
 }
 
 // ReadAt is queuedReader.ReadAt for background work.
@@ -63,6 +64,7 @@ func (cache *fileCache) acquireFile(name fileName) (*sharedFile, error) {
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME)
 	if !name.isBlob {
 		vfs.RandomReadsOption.Apply(file.File) // In a segment, the kernel's read-ahead would fetch other videos.
+		file.hasRandomAccess = true
 		file.isOnTmpfs = diskmonitor.IsOnTmpfs(file.Fd())
 	}
 	cache.mutex.Lock()

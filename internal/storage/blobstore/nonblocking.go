@@ -8,7 +8,11 @@ import (
 // These reads run on event loops. They wait for no lock and no disk, open no file, and change nothing, so they leave
 // every error and every corrupt record to the blocking methods.
 
-const maxSmallBlockCount = videoid.SmallBytes / blockBytes
+const (
+	maxSmallBlockCount = videoid.SmallBytes / blockBytes
+	// maxRawReadBytes keeps a Go processor for about 0.1 ms.
+	maxRawReadBytes = 512 << 10
+)
 
 // TryGetReplicaEntry implements Store.
 func (store *DiskStore) TryGetReplicaEntry(id videoid.ID) (result Entry, isKnown bool) {
@@ -90,6 +94,14 @@ func (cache *fileCache) tryReadParts(name fileName, parts [][]byte, offset int64
 	}
 	defer cache.mutex.RUnlock()
 	file := cache.files[name]
-	// A read of a blob can start the kernel's read-ahead.
-	return file != nil && !name.isBlob && diskmonitor.TryReadParts(file.Fd(), file.isOnTmpfs, parts, offset)
+	return file != nil && file.tryReadParts(parts, offset)
+}
+
+func (file *sharedFile) tryReadParts(parts [][]byte, offset int64) (isRead bool) {
+	return file.hasRandomAccess && diskmonitor.TryReadParts(file.Fd(), file.isOnTmpfs, parts, offset)
+}
+
+// tryReadAt spares a job the ordinary system call, which wakes the runtime's monitor thread in a mostly idle process.
+func (file *sharedFile) tryReadAt(destination []byte, offset int64) (isRead bool) {
+	return len(destination) > 0 && len(destination) <= maxRawReadBytes && file.tryReadParts([][]byte{destination}, offset)
 }

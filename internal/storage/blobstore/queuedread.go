@@ -27,6 +27,9 @@ type queuedReader struct {
 // ReadAt implements io.ReaderAt. After the failure of the volume, an abandoned read may still fill buffer.
 func (reader queuedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	file := reader.file
+	if file.tryReadAt(buffer, offset) {
+		return len(buffer), nil
+	}
 	monitor := file.volume.monitor
 	hasWindow := reader.window != byteRange{} && !monitor.IsInMemory() && file.Fd() != vfs.InvalidFd
 	hasSeekLatency := file.volume.diskQueue.HasSeekLatency()
