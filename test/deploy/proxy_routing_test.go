@@ -39,9 +39,10 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 			<-t.Context().Done()
 		}
 	}).withMockRoutes()
-	// The limits of the rate would spread these reads too.
+	// The limits of the rate and the delay would spread these reads too.
 	for name, proxyURL := range map[string]string{
-		"haproxy": site.startPlainHAProxy("add(50)", "add(5000)"), "nginx": site.startPlainNginx("burst=100", "burst=5000"),
+		"haproxy": site.startPlainHAProxy("add(50)", "add(5000)", "gt 20 }", "gt 20000 }"),
+		"nginx":   site.startPlainNginx("burst=100", "burst=5000", "25ms", "20s"),
 	} {
 		nodeNames := make(chan string)
 		for range viewerCount {
