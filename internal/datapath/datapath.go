@@ -92,7 +92,6 @@ type Node struct {
 	feed        *deletion.Feed
 	lookups     *deletion.Lookups
 	resolver    *rebuild.Resolver
-	uploadPacer *admission.Pacer // Background work has another, so that each keeps a minimum rate.
 	uploader    *upload.Uploader
 	uploadCount atomic.Int64
 	reporter    *heatreport.Reporter
@@ -156,8 +155,8 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 	if node.uploader, err = upload.NewUploader(upload.Options{Network: network, Local: node.Local, Signer: options.Signer, Failures: node.failures}); err != nil {
 		return nil, err
 	}
-	node.uploadPacer = admission.NewPacer(options.GetSchedulingDelay)
-	pacer := admission.NewPacer(options.GetSchedulingDelay)
+	node.Gate.StartPacing(options.GetSchedulingDelay)
+	pacer := admission.NewPacer(admission.ClassBackground, options.GetSchedulingDelay)
 	replicator := replicate.NewReplicator(replicate.Options{
 		Network: network, Local: node.Local, Reader: node.Reader, Resolver: node.resolver, Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -301,7 +300,7 @@ func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.
 		return videoid.ID{}, err
 	}
 	node.uploadCount.Add(1)
-	return node.uploader.Upload(ctx, node.uploadPacer.PaceUpload(ctx, body), mediaType)
+	return node.uploader.Upload(ctx, node.Gate.PaceUpload(ctx, body), mediaType)
 }
 
 // GetUploadCount returns the number of uploads that this node has begun as their gateway.

@@ -59,7 +59,7 @@ func openAcceptedConnection(t *testing.T, address, nextInput string) (connection
 		connection = sendRaw(t, address, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n"+nextInput)
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 		testcluster.Require(t, err)
-		if response.StatusCode != http.StatusOK {
+		if response.StatusCode != http.StatusOK || response.Close {
 			return errors.Join(fmt.Errorf("status=%d", response.StatusCode), connection.Close())
 		}
 		return nil
@@ -130,7 +130,7 @@ func TestLimitsRefuseClearly(t *testing.T) {
 		held = append(held, openAcceptedConnection(t, node.Address, "GET /"))
 	}
 	for range 2 * maxConnections {
-		refused := sendRaw(t, node.Address, "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+		refused := sendRaw(t, node.Address, "GET /v1/videos/ HTTP/1.1\r\nHost: node\r\n\r\n")
 		expectRefusal(t, refused, http.StatusServiceUnavailable, "http.max_connections")
 		testcluster.Require(t, refused.Close())
 	}

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/transport/wire"
@@ -36,13 +38,42 @@ func jitterField(name, value string, err error) string {
 	return value
 }
 
-// refuseIfOverloaded answers with 503 if the read starts a view that is not cached, and the node lacks the cores for it.
-func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
-	server, gate := read.server, read.server.options.Gate
-	if !gate.IsRefusing(admission.ClassHot) || len(ranges) == 0 || ranges[0].start > 0 ||
-		server.isCached(read.id, 0) || gate.AdmitRequest(admission.ClassHot, read.id.GetHash()) {
+func getTransferClass(isCached bool) admission.Class {
+	if isCached {
+		return admission.ClassHot
+	}
+	return admission.ClassStarted
+}
+
+// paceTransfer precedes each chunk of a response but the first.
+func (read *videoRead) paceTransfer(ctx context.Context, remaining byteRange) {
+	if read.servedBytes >= read.pacedBytes {
+		class := getTransferClass(!read.hasMissed)
+		read.pacedBytes = read.servedBytes + read.server.options.Gate.PaceRead(ctx, class, remaining.end-remaining.start)
+	}
+}
+
+// admitView reports whether the cores have room for a view that starts with part.
+func (read *videoRead) admitView(part byteRange) bool {
+	gate, isLarge := read.server.options.Gate, part.end > videoid.ChunkBytes
+	if !gate.IsRefusing(admission.ClassHot) && (!isLarge || !gate.HasBackloggedReads()) {
+		return true
+	}
+	_, lastChunk := part.getChunkIndexes()
+	isCached := read.server.isCached(read.id, lastChunk)
+	if !isCached && !gate.AdmitRequest(admission.ClassHot, read.id.GetHash()) {
 		return false
 	}
+	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)
+}
+
+// refuseIfOverloaded answers with 503 if the read starts a view, and the node lacks the cores for it.
+func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
+	if len(ranges) == 0 || ranges[0].start > 0 || read.request.IsAdmitted || read.admitView(ranges[0]) {
+		read.request.IsAdmitted = true
+		return false
+	}
+	server := read.server
 	server.metrics.countRequest(kindRead, http.StatusServiceUnavailable)
 	server.metrics.overloadedReads.Inc()
 	read.timing.err = errNoCores
@@ -56,7 +87,7 @@ func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 }
 
 func (server *Server) admitUpload() error {
-	if !server.options.Gate.AdmitRequest(admission.ClassUpload, rand.Uint64()) {
+	if server.options.Gate.HasBackloggedReads() || !server.options.Gate.AdmitRequest(admission.ClassUpload, rand.Uint64()) {
 		return errNoCores
 	}
 	return nil

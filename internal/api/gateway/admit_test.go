@@ -2,8 +2,12 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,33 +32,74 @@ func (listener pipeListener) Accept() (net.Conn, error) {
 func (listener pipeListener) Close() error { listener <- nil; return nil }
 func (pipeListener) Addr() net.Addr        { return &net.TCPAddr{} }
 
+// startPipeServer returns a function that sends a request to a server with gate, on the clock of synctest.
+func startPipeServer(t *testing.T, gate *admission.Gate) (*fixture, func(method, path string, fields ...string) reply) {
+	chunks, err := cache.New(16 << 20)
+	testsupport.RequireSuccess(t, err)
+	listener := make(pipeListener, 4)
+	videos := &fixture{backend: &memoryBackend{chunks: chunks, videos: map[videoid.ID][]byte{}}}
+	server := NewServer(Options{
+		Backend: videos.backend, Signer: videotest.NewSigner(), Gate: gate, IsUploadToken: func(string) bool { return true },
+		Loops: &eventloop.Group{}, // A pipe never reaches a loop.
+	})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() {
+		defer chunks.Close()
+		testsupport.RequireSuccess(t, server.Shutdown(context.Background()))
+	})
+	return videos, func(method, path string, fields ...string) reply {
+		client, accepted := net.Pipe()
+		defer client.Close()
+		listener <- accepted
+		_, _ = client.Write([]byte(formatRequest(method, path, fields...)))
+		response, err := http.ReadResponse(bufio.NewReader(client), nil)
+		testsupport.RequireSuccess(t, err)
+		return readBody(t, response)
+	}
+}
+
+// The starved node has the cores for half of the 64 views a second.
+func TestExcessLargeViewsAreRefusedAndAdmittedOnesFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := admission.NewGate()
+		gate.StartPacing(func() time.Duration { return time.Second })
+		videos, sendRequest := startPipeServer(t, gate)
+		path, content := videos.addVideo(1 << 20)
+		var views sync.WaitGroup
+		var servedCount atomic.Int64
+		for range 320 {
+			time.Sleep(time.Second / 64)
+			gate.ObserveSample(eventloop.Sample{})
+			views.Go(func() {
+				startedAt := time.Now()
+				actual := sendRequest(http.MethodGet, path)
+				duration := time.Since(startedAt)
+				if bytes.Equal(actual.body, content) && duration < 2*time.Second {
+					servedCount.Add(1)
+				} else if actual.StatusCode != http.StatusServiceUnavailable || duration > 0 {
+					t.Errorf("status=%d duration=%v", actual.StatusCode, duration)
+				}
+			})
+		}
+		expectStatus(t, sendRequest(http.MethodGet, path, "Range: bytes=300000-"), http.StatusPartialContent)
+		views.Wait()
+		if count := servedCount.Load(); count < 160 || count > 260 {
+			t.Errorf("servedCount=%d", count)
+		}
+		time.Sleep(time.Second)
+		expectStatus(t, sendRequest(http.MethodGet, path), http.StatusOK)
+	})
+}
+
 func TestOverloadedNodeServesOnlyHitsAndViewsInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		chunks, err := cache.New(16 << 20)
-		testsupport.RequireSuccess(t, err)
-		defer chunks.Close()
-		gate, listener := admission.NewGate(), make(pipeListener, 4)
-		videos := &fixture{backend: &memoryBackend{chunks: chunks, videos: map[videoid.ID][]byte{}}}
-		server := NewServer(Options{
-			Backend: videos.backend, Signer: videotest.NewSigner(), Gate: gate, IsUploadToken: func(string) bool { return true },
-			Loops: &eventloop.Group{}, // A pipe never reaches a loop.
-		})
-		go func() { _ = server.Serve(listener) }()
-		defer func() { testsupport.RequireSuccess(t, server.Shutdown(t.Context())) }()
-		sendRequest := func(method, path string, fields ...string) reply {
-			client, accepted := net.Pipe()
-			defer client.Close()
-			listener <- accepted
-			_, _ = client.Write([]byte(formatRequest(method, path, fields...)))
-			response, err := http.ReadResponse(bufio.NewReader(client), nil)
-			testsupport.RequireSuccess(t, err)
-			return readBody(t, response)
-		}
+		gate := admission.NewGate()
+		videos, sendRequest := startPipeServer(t, gate)
 		cachedPath, _ := videos.addVideo(1)
 		expectStatus(t, sendRequest(http.MethodGet, cachedPath), http.StatusOK)
 		addBacklogSample := func() {
 			time.Sleep(10 * time.Millisecond)
-			for range 1000 {
+			for range 10 {
 				gate.CountHit()
 			}
 			gate.ObserveSample(eventloop.Sample{MinQueueTime: time.Second})

@@ -131,7 +131,7 @@ func TestConnectionLimit(t *testing.T) {
 	request := formatRequest("GET", "/healthz")
 	first := fixture.dialRaw(request + "GET /") // The incomplete request keeps it from being idle.
 	expectStatus(t, first.readReply("GET"), 200)
-	refused := fixture.dialRaw(request)
+	refused := fixture.dialRaw(formatRequest("GET", videoPathPrefix))
 	expectProblem(t, refused.readReply("GET"), 503, "http.max_connections=1", "Retry-After: 1")
 	refused.expectEOF()
 	first.Close()

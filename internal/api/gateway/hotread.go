@@ -8,8 +8,12 @@ import (
 )
 
 // isHotRead reports whether request reads a video, or its manifest, of which this
-// node has a replica, or has cached every requested chunk.
+// node has a replica, or has cached every requested chunk. A health check counts too, because a load balancer
+// sends no hot read to a node that fails it.
 func (server *Server) isHotRead(request *http.Request) bool {
+	if request.URL.Path == healthPath || request.URL.Path == healthPath+"/regions" {
+		return true
+	}
 	id, isValid := server.authenticatePath(request.URL.Path)
 	if !isValid || request.Method != http.MethodGet && request.Method != http.MethodHead {
 		return false

@@ -3,13 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/internal/testutil/testsupport"
 )
 
@@ -43,15 +41,10 @@ func TestHotReadIsServedWhileColdReadsHoldEveryConnection(t *testing.T) {
 	expectProblem(t, fixture.sendRequest("GET", videoPathPrefix+coldID.String(), nil), http.StatusServiceUnavailable, "too many connections")
 }
 
-// TestHealthCheckPassesWhileColdReadsHoldEveryConnection shows an open bug: see journal/cold-reads-held-every-connection.md.
 func TestHealthCheckPassesWhileColdReadsHoldEveryConnection(t *testing.T) {
 	fixture := startFixture(t, Options{MaxConnections: 1})
 	startBlockedRead(fixture, nil)
-	var violation error
-	if status := fixture.sendRequest("GET", healthPath, nil).StatusCode; status != http.StatusOK {
-		violation = fmt.Errorf("status=%d, so a load balancer sends no hot read", status)
-	}
-	knownbug.ExpectFailure(t, violation)
+	expectStatus(t, fixture.sendRequest("GET", healthPath, nil), http.StatusOK)
 }
 
 func TestReserveForHotReadsIsBounded(t *testing.T) {

@@ -21,6 +21,10 @@ const (
 	// sampleLifetime ends the refusals of a node whose loops have become idle, and take no samples.
 	sampleLifetime = time.Second
 
+	// For stallAllowance after a queue time of minStallTime, an operation of a window may take that much longer.
+	minStallTime   = 5 * time.Millisecond
+	stallAllowance = time.Second
+
 	// minAdmittedShare lets a video that has just become popular reach the cache at any pressure.
 	minAdmittedShare = 0.02
 )
@@ -67,6 +71,12 @@ func (controller *coreController) addSample(now, sampledQueueTime time.Duration,
 	}
 	// The queue integrates the excess load too, so without a proportional term the queue time would oscillate.
 	return min(controller.pressure+min(relativeError, 1)/2, toleratedPressure+stageCount)
+}
+
+// isStalled reports whether the latest sample has waited for a core, under a load that the pressure controls.
+func (controller *coreController) isStalled() bool {
+	maxHotBacklog := controller.hitsPerSecond * ((1 + maxRelativeError) * targetQueueTime).Seconds()
+	return controller.previousQueueTime >= minStallTime && maxHotBacklog > minHotBacklog
 }
 
 func getStage(class Class) (stage int, isRefusable bool) {

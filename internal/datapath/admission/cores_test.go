@@ -101,3 +101,20 @@ func TestLoadIsRefusedInOrderOfPriorityAndRecovers(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturatingReadersStarveNoClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		for turnIndex := range uint64(1000) {
+			runTurn(gate, 20*time.Millisecond, time.Second, hitsPerReservedRequest)
+			for class := range ClassCount {
+				if !gate.AdmitRequest(class, turnIndex) {
+					t.Fatalf("turnIndex=%d refuses class=%v", turnIndex, class)
+				}
+			}
+		}
+		if !gate.IsRefusing(ClassHot) {
+			t.Error("the readers have caused no pressure")
+		}
+	})
+}

@@ -26,7 +26,11 @@ type Gate struct {
 
 // NewGate returns a Gate with no work in progress.
 func NewGate() *Gate {
-	return &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow()}
+	gate := &Gate{coreGate: coreGate{origin: time.Now()}, coldWindow: newWindow(), hotWindow: newWindow()}
+	for _, class := range []Class{ClassHot, ClassStarted, ClassUpload} {
+		gate.pacers[class] = NewPacer(class, gate.getViewersDelay)
+	}
+	return gate
 }
 
 // ReserveBytes asks for the bytes of ticket.Operation. If it returns false, ticket.Task runs later, also after an
@@ -70,7 +74,11 @@ func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error)
 		deliverDecision(ticket, context.Canceled)
 	case ticketGranted:
 		now := time.Now()
-		ticket.window.recordLatency(ticket.Operation, latency, err, now)
+		operation := ticket.Operation
+		if gate.stall.isActive(now.Sub(gate.origin)) {
+			operation.TargetLatency += stallAllowance // A smaller window would only add its queue to the waits for a core.
+		}
+		ticket.window.recordLatency(operation, latency, err, now)
 		ticket.window.setState(ticket, ticketIdle)
 		deliverDecisions(ticket.window, now)
 	}

@@ -97,3 +97,24 @@ func TestWaitingTicketCompletesExactlyOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitsForACoreDoNotShrinkTheWindow(t *testing.T) {
+	for _, testCase := range []struct {
+		queueTime       time.Duration
+		hitCount        int
+		expectsDecrease bool
+	}{{0, 1000, true}, {minStallTime, 0, true}, {minStallTime, 1000, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := NewGate()
+			for range 10 {
+				_ = runCold(t.Context(), gate, Operation{Priority: wire.PriorityNew, TargetLatency: 200 * time.Millisecond}, func() error {
+					runTurn(gate, 400*time.Millisecond, testCase.queueTime, testCase.hitCount)
+					return nil
+				})
+			}
+			if limitBytes := gate.coldWindow.limit.bytes; (limitBytes < initialLimitBytes) != testCase.expectsDecrease {
+				t.Errorf("testCase=%+v limitBytes=%d", testCase, limitBytes)
+			}
+		})
+	}
+}

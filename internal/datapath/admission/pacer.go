@@ -3,50 +3,79 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
-const (
-	// Background work is unlimited up to minPacedDelay of scheduling delay. Its rate then falls, and from maxPacedDelay
-	// on it is minBytesPerSecond: 8 videos of the mean size, or 30 times a node's share of the fleet's demotions.
-	minPacedDelay     = time.Millisecond
-	maxPacedDelay     = 7 * time.Millisecond
-	minBytesPerSecond = 64 << 20
-	// videoCostBytes is charged for the messages and index entries of each video, so that a node handles at least
-	// 128 of the smallest ones a second.
-	videoCostBytes = 512 << 10
-)
+// videoCostBytes is charged for the messages and index entries of each video, so that a node handles at least
+// 128 of the smallest ones a second.
+const videoCostBytes = 512 << 10
 
-// Pacer limits the rate of background work while the process waits for cores. It is safe for concurrent use.
+// Pacer limits the byte rate of one class while the process waits for cores. It is safe for concurrent use.
 type Pacer struct {
 	getSchedulingDelay func() time.Duration
+	waiterCount        atomic.Int64
+	// front is full while a waiter is first in the queue. Only that one sleeps, so a long queue ends with the delay.
+	front chan struct{}
 
-	mutex       sync.Mutex
-	nextStartAt time.Time
+	mutex sync.Mutex
+	rate  byteRate
 }
 
-// NewPacer returns a Pacer.
-func NewPacer(getSchedulingDelay func() time.Duration) *Pacer {
-	return &Pacer{getSchedulingDelay: getSchedulingDelay}
+// NewPacer returns the Pacer of ClassHot, ClassStarted, ClassUpload or ClassBackground. A delay of 0 paces nothing.
+func NewPacer(class Class, getSchedulingDelay func() time.Duration) *Pacer {
+	policy := getRatePolicy(class)
+	return &Pacer{
+		getSchedulingDelay: getSchedulingDelay, front: make(chan struct{}, 1),
+		rate: byteRate{ratePolicy: policy, bytesPerSecond: policy.initialBytesPerSecond},
+	}
 }
 
 // IsActive reports whether batches are being paced, and so should be small.
-func (pacer *Pacer) IsActive() bool { return pacer.getSchedulingDelay() > minPacedDelay }
+func (pacer *Pacer) IsActive() bool { return pacer.getSchedulingDelay() > pacer.rate.targetDelay }
 
-// Wait returns when a batch of videoCount videos, which encodes or writes sizeBytes, may start. Its cost delays
-// the next batch.
+// Wait returns when a batch of videoCount videos, which processes sizeBytes, may start, or when ctx ends. Its cost
+// delays the next batch.
 func (pacer *Pacer) Wait(ctx context.Context, videoCount int, sizeBytes int64) {
-	excessDelay := min(pacer.getSchedulingDelay(), maxPacedDelay) - minPacedDelay
-	if excessDelay <= 0 {
-		return
+	sizeBytes += int64(videoCount) * videoCostBytes
+	if !pacer.trySkipQueue(sizeBytes) {
+		pacer.waitInQueue(ctx, sizeBytes)
 	}
-	bytesPerSecond := minBytesPerSecond * float64(maxPacedDelay-minPacedDelay) / float64(excessDelay)
-	cost := time.Duration(float64(sizeBytes+int64(videoCount)*videoCostBytes) / bytesPerSecond * float64(time.Second))
+}
+
+func (pacer *Pacer) trySkipQueue(sizeBytes int64) bool {
+	return pacer.waiterCount.Load() == 0 && pacer.tryStartBytes(sizeBytes) == 0
+}
+
+func (pacer *Pacer) tryStartBytes(sizeBytes int64) (sleepTime time.Duration) {
+	schedulingDelay := pacer.getSchedulingDelay()
+	if schedulingDelay == 0 {
+		return 0
+	}
 	pacer.mutex.Lock()
-	delay := max(time.Until(pacer.nextStartAt), 0)
-	pacer.nextStartAt = time.Now().Add(delay + cost)
-	pacer.mutex.Unlock()
-	wait.Sleep(ctx, delay)
+	defer pacer.mutex.Unlock()
+	return pacer.rate.tryStartBytes(time.Now(), schedulingDelay, sizeBytes)
+}
+
+func (pacer *Pacer) tryStartView(sizeBytes int64) bool {
+	schedulingDelay := pacer.getSchedulingDelay()
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return pacer.rate.tryStartView(time.Now(), schedulingDelay, sizeBytes)
+}
+
+func (pacer *Pacer) waitInQueue(ctx context.Context, sizeBytes int64) {
+	pacer.waiterCount.Add(1)
+	select {
+	case pacer.front <- struct{}{}:
+		sleepTime := pacer.tryStartBytes(sizeBytes)
+		for sleepTime > 0 && wait.Sleep(ctx, sleepTime) {
+			sleepTime = pacer.tryStartBytes(sizeBytes)
+		}
+		<-pacer.front
+	case <-ctx.Done():
+	}
+	pacer.waiterCount.Add(-1)
 }

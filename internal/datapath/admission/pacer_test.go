@@ -2,6 +2,7 @@ package admission
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync"
 	"testing"
@@ -12,7 +13,7 @@ import (
 )
 
 func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {
-	const batchCount = 11
+	const batchCount = 20
 	testCases := map[string]struct {
 		schedulingDelay time.Duration
 		videoCount      int
@@ -20,37 +21,129 @@ func TestPacerLimitsBytesBySchedulingDelay(t *testing.T) {
 		expectedGap     time.Duration
 	}{
 		"idle":                 {0, 4, 30 << 20, 0},
-		"at the threshold":     {minPacedDelay, 4, 30 << 20, 0},
-		"busy":                 {(minPacedDelay + maxPacedDelay) / 2, 4, 30 << 20, time.Second / 4},
+		"at the threshold":     {2 * time.Millisecond, 4, 30 << 20, 0},
+		"busy":                 {2*time.Millisecond + saturatedDelay/2, 4, 30 << 20, time.Second / 4},
 		"saturated, real size": {time.Hour, 4, 30 << 20, time.Second / 2},
 		"saturated, tiny":      {time.Hour, 128, 128, time.Second},
 	}
 	for name, testCase := range testCases {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, startedAt := NewPacer(func() time.Duration { return testCase.schedulingDelay }), time.Now()
+			pacer := NewPacer(ClassBackground, func() time.Duration { return testCase.schedulingDelay })
+			startedAt := time.Now()
 			var batches sync.WaitGroup
 			for range batchCount {
 				batches.Go(func() { pacer.Wait(t.Context(), testCase.videoCount, testCase.sizeBytes) })
 			}
 			batches.Wait()
-			if gap := (time.Since(startedAt) / (batchCount - 1)).Round(time.Millisecond); gap != testCase.expectedGap {
+			if gap := (time.Since(startedAt) / (batchCount - 1)).Round(time.Millisecond); (gap - testCase.expectedGap).Abs() > testCase.expectedGap/100 {
 				t.Errorf("%s: gap=%v expectedGap=%v", name, gap, testCase.expectedGap)
 			}
 		})
 	}
 }
 
-func TestOnlyLargeUploadsArePacedAndOnlyWhileCoresAreShort(t *testing.T) {
+// In the model, uploads always have another chunk, and a request waits for a tenth of the admitted work.
+func TestRateFindsAnyCapacity(t *testing.T) {
+	const step, duration = time.Millisecond, 30 * time.Second
+	for _, capacity := range []float64{4 << 20, 64 << 20, 2 << 30} {
+		rate := NewPacer(ClassUpload, nil).rate
+		var backlog, longestBacklog, busyTime time.Duration
+		for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+			schedulingDelay := backlog / 10
+			for rate.tryStartBytes(time.Unix(0, int64(elapsed)), schedulingDelay, videoid.ChunkBytes) == 0 {
+				backlog += time.Duration(videoid.ChunkBytes / capacity * float64(time.Second))
+			}
+			if elapsed > time.Second {
+				longestBacklog = max(longestBacklog, backlog)
+			}
+			busyTime += min(backlog, step)
+			backlog -= min(backlog, step)
+		}
+		if busyTime < duration*8/10 || longestBacklog/10 > 20*time.Millisecond {
+			t.Errorf("capacity=%.0f busyTime=%v longestDelay=%v", capacity, busyTime, longestBacklog/10)
+		}
+	}
+}
+
+// startViewers returns a gate whose node serves hitsPerSecond until the test ends.
+func startViewers(t *testing.T, hitsPerSecond int, schedulingDelay time.Duration) *Gate {
+	gate := NewGate()
+	gate.StartPacing(func() time.Duration { return schedulingDelay })
+	var viewers sync.WaitGroup
+	t.Cleanup(viewers.Wait)
+	viewers.Go(func() {
+		for t.Context().Err() == nil {
+			runTurn(gate, time.Second/time.Duration(hitsPerSecond), 0, 1)
+		}
+	})
+	time.Sleep(2 * time.Second)
+	return gate
+}
+
+func TestOnlyLargeUploadsArePacedAndOnlyWhileViewersWait(t *testing.T) {
 	for _, testCase := range []struct {
-		sizeBytes                         int
-		schedulingDelay, expectedDuration time.Duration
-	}{{16 << 20, minPacedDelay, 0}, {videoid.ChunkBytes, time.Second, 0}, {16 << 20, time.Second, 3 * time.Second}} {
+		sizeBytes, hitsPerSecond                  int
+		schedulingDelay, minDuration, maxDuration time.Duration
+	}{
+		{16 << 20, 100, time.Millisecond, 0, 400 * time.Millisecond},
+		{videoid.ChunkBytes, 100, time.Second, 0, 0},
+		{16 << 20, 2, time.Second, 0, 0},
+		{16 << 20, 100, time.Second, 15 * time.Second, 16 * time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, startedAt := NewPacer(func() time.Duration { return testCase.schedulingDelay }), time.Now()
-			readBytes, err := io.Copy(io.Discard, pacer.PaceUpload(t.Context(), bytes.NewReader(make([]byte, testCase.sizeBytes))))
+			gate := startViewers(t, testCase.hitsPerSecond, testCase.schedulingDelay)
+			startedAt := time.Now()
+			body := gate.PaceUpload(t.Context(), bytes.NewReader(make([]byte, testCase.sizeBytes)))
+			readBytes, err := io.Copy(io.Discard, body)
 			duration := time.Since(startedAt)
-			if err != nil || readBytes != int64(testCase.sizeBytes) || (duration-testCase.expectedDuration).Abs() > duration/20 {
+			isInRange := duration >= testCase.minDuration && duration <= testCase.maxDuration
+			if err != nil || readBytes != int64(testCase.sizeBytes) || !isInRange {
 				t.Errorf("testCase=%+v readBytes=%d duration=%v err=%v", testCase, readBytes, duration, err)
+			}
+		})
+	}
+}
+
+func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
+	for _, testCase := range []struct {
+		transferCount   int
+		schedulingDelay time.Duration
+		expectsBacklog  bool
+	}{{minBacklogCount - 1, time.Second, false}, {2 * minBacklogCount, 7 * time.Millisecond, false}, {100, time.Second, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := startViewers(t, 100, testCase.schedulingDelay)
+			ctx, cancel := context.WithCancel(t.Context())
+			var transfers sync.WaitGroup
+			for range testCase.transferCount {
+				transfers.Go(func() {
+					for ctx.Err() == nil {
+						startedAt := time.Now()
+						gate.PaceRead(ctx, ClassStarted, 8<<20)
+						if waitTime := time.Since(startedAt); waitTime > maxReadWaitTime {
+							t.Errorf("testCase=%+v waitTime=%v", testCase, waitTime)
+						}
+					}
+				})
+			}
+			time.Sleep(3*time.Second + time.Microsecond)
+			admittedCounts := map[Class]int{}
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				for _, class := range []Class{ClassHot, ClassStarted} {
+					if gate.AdmitLargeView(class, 1<<20) {
+						admittedCounts[class]++
+					}
+				}
+			}
+			isRefusing := admittedCounts[ClassStarted] < 100
+			if isRefusing != testCase.expectsBacklog || admittedCounts[ClassStarted] < 10 || admittedCounts[ClassHot] < 100 {
+				t.Errorf("testCase=%+v admittedCounts=%v", testCase, admittedCounts)
+			}
+			cancel()
+			transfers.Wait()
+			time.Sleep(backlogPeriod)
+			if gate.HasBackloggedReads() {
+				t.Errorf("testCase=%+v: the backlog outlasts its transfers", testCase)
 			}
 		})
 	}

@@ -12,8 +12,14 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 )
 
-// rankPeriod is the time in which the rank of a key passes through all values.
-const rankPeriod = 4 * time.Second
+const (
+	// rankPeriod is the time in which the rank of a key passes through all values.
+	rankPeriod = 4 * time.Second
+	// At any pressure, each class gets one request per hitsPerReservedRequest, and saves up to maxReservedCount.
+	// Refusing fewer requests than that would free little, and would starve the class behind saturating readers.
+	hitsPerReservedRequest = 1000
+	maxReservedCount       = 16
+)
 
 // coreGate is the part of a Gate that admits requests by the pressure on the cores.
 type coreGate struct {
@@ -21,12 +27,31 @@ type coreGate struct {
 	hitCount     atomic.Int64  // Since the latest sample.
 	pressureBits atomic.Uint64 // A float64.
 	sampledAt    atomic.Int64  // A time.Duration since origin.
-	refusedCount [ClassCount]atomic.Uint64
+	// The node has hot reads to protect; its loops wait for a core; it refuses large views.
+	viewers, stall, backlog expiringFlag
+	reservedHits            [ClassCount]atomic.Int64
+	refusedCount            [ClassCount]atomic.Uint64
+
+	getSchedulingDelay func() time.Duration
+	pacers             [ClassCount]*Pacer
 
 	controllerMutex sync.Mutex
 	controller      coreController
 	connections     connectionBudget
 }
+
+// expiringFlag is true until a time.
+type expiringFlag struct{ expiresAt atomic.Int64 }
+
+func (flag *expiringFlag) setFor(now, lifetime time.Duration) {
+	flag.expiresAt.Store(int64(now + lifetime))
+}
+
+func (flag *expiringFlag) isActive(now time.Duration) bool {
+	return max(int64(now), 0) < flag.expiresAt.Load()
+}
+
+func (gate *coreGate) readClock() time.Duration { return time.Since(gate.origin) }
 
 // CountHit counts a read that was served from memory.
 func (gate *coreGate) CountHit() { gate.hitCount.Add(1) }
@@ -35,10 +60,21 @@ func (gate *coreGate) CountHit() { gate.hitCount.Add(1) }
 func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 	gate.controllerMutex.Lock()
 	defer gate.controllerMutex.Unlock()
-	now := time.Since(gate.origin)
-	pressure := gate.controller.addSample(now, sample.MinQueueTime, gate.hitCount.Swap(0))
+	now := gate.readClock()
+	hitCount := gate.hitCount.Swap(0)
+	for class := range gate.reservedHits {
+		reserved := &gate.reservedHits[class]
+		reserved.Add(min(hitCount, maxReservedCount*hitsPerReservedRequest-reserved.Load()))
+	}
+	pressure := gate.controller.addSample(now, sample.MinQueueTime, hitCount)
 	gate.connections.addSample(now, sample.MinQueueTime, sample.EventCount)
 	gate.pressureBits.Store(math.Float64bits(pressure))
+	if gate.controller.hitsPerSecond >= minViewedHitsPerSecond {
+		gate.viewers.setFor(now, viewerLifetime)
+	}
+	if gate.controller.isStalled() {
+		gate.stall.setFor(now, stallAllowance)
+	}
 	gate.sampledAt.Store(int64(now))
 }
 
@@ -47,14 +83,14 @@ func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 func (gate *coreGate) AdmitConnection() (isAdmitted, isLimited bool) {
 	gate.controllerMutex.Lock()
 	defer gate.controllerMutex.Unlock()
-	now := time.Since(gate.origin)
+	now := gate.readClock()
 	return gate.connections.trySpendConnection(now), now < gate.connections.backlogEndsAt
 }
 
 // getExcessPressure returns the pressure above toleratedPressure. Without any it reads no clock.
 func (gate *coreGate) getExcessPressure() float64 {
 	excess := math.Float64frombits(gate.pressureBits.Load()) - toleratedPressure
-	if excess <= 0 || time.Since(gate.origin)-time.Duration(gate.sampledAt.Load()) > sampleLifetime {
+	if excess <= 0 || gate.readClock()-time.Duration(gate.sampledAt.Load()) > sampleLifetime {
 		return 0
 	}
 	return excess
@@ -71,7 +107,9 @@ func (gate *coreGate) AdmitRequest(class Class, key uint64) bool {
 		return true
 	}
 	rank := (key%uint64(rankPeriod) + uint64(time.Now().UnixNano())) % uint64(rankPeriod)
-	if float64(rank) >= refusedShare*float64(rankPeriod) {
+	reserved := &gate.reservedHits[class]
+	if float64(rank) >= refusedShare*float64(rankPeriod) || reserved.Load() >= hitsPerReservedRequest {
+		reserved.Add(-min(reserved.Load(), hitsPerReservedRequest))
 		return true
 	}
 	gate.refusedCount[class].Add(1)
@@ -96,7 +134,16 @@ func (gate *coreGate) RegisterMetrics(registerer prometheus.Registerer) {
 		Name: "coralreel_admission_pressure",
 		Help: "Lack of cores. Above 0 the node refuses uploads, above 1 cold views, and above 2 uncached views.",
 	}, gate.getExcessPressure)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "coralreel_admission_scheduling_delay_seconds", Help: "Recent mean wait for a core, or 0 without hot reads.",
+	}, func() float64 { return gate.getViewersDelay().Seconds() })
 	for class := range ClassCount {
+		if pacer := gate.pacers[class]; pacer != nil {
+			factory.NewGaugeFunc(prometheus.GaugeOpts{
+				Name: "coralreel_admission_paced_transfers", Help: "Large transfers that wait for a lack of cores, by class.",
+				ConstLabels: prometheus.Labels{"class": class.String()},
+			}, func() float64 { return float64(pacer.waiterCount.Load()) })
+		}
 		if _, isRefusable := getStage(class); isRefusable {
 			factory.NewCounterFunc(prometheus.CounterOpts{
 				Name: "coralreel_admission_refusals_total", Help: "Requests that were refused for a lack of cores, by class.",

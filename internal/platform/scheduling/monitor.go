@@ -1,6 +1,5 @@
-// Package scheduling measures how long this process waits for a core. That delay is a node's only
-// estimate of its own overload: it paces background work. The same samples decide how often the event loops
-// poll (policy.go).
+// Package scheduling measures how long this process waits for a core. That delay paces large transfers and
+// background work. The use of the cores decides how often the event loops poll (policy.go).
 package scheduling
 
 import (
@@ -8,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/metrics"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,41 +18,36 @@ import (
 
 const sampleInterval = 500 * time.Millisecond
 
-// usage is what all threads and goroutines of the process have done in some period.
+// usage is what all threads of the process have done in some period.
 type usage struct {
 	running, waiting time.Duration // On a core, and in the kernel's run queue.
-	threadRunCount   uint64
-	// goroutineWaiting is the time that a sample of goroutineRunCount runs spent in the runtime's run queue.
-	goroutineWaiting  time.Duration
-	goroutineRunCount uint64
 }
 
 // subtract never returns a negative time, although the counters of a thread vanish with it.
 func (current usage) subtract(previous usage) usage {
 	return usage{
 		running: max(current.running-previous.running, 0), waiting: max(current.waiting-previous.waiting, 0),
-		threadRunCount:    current.threadRunCount - min(previous.threadRunCount, current.threadRunCount),
-		goroutineWaiting:  current.goroutineWaiting - previous.goroutineWaiting,
-		goroutineRunCount: current.goroutineRunCount - previous.goroutineRunCount,
 	}
-}
-
-// getDelay returns the mean time from becoming runnable to running.
-func (current usage) getDelay() time.Duration {
-	return current.waiting/time.Duration(max(current.threadRunCount, 1)) +
-		current.goroutineWaiting/time.Duration(max(current.goroutineRunCount, 1))
 }
 
 // Monitor holds the scheduling delay of the process. The zero value is ready, and is safe for concurrent use.
 type Monitor struct {
-	delay        atomic.Int64
+	probe        delayProbe
+	isSampling   atomic.Bool
 	pollInterval atomic.Int64
 	requestCount atomic.Int64 // Since the latest sample.
 }
 
 // GetDelay returns the recent mean time for which runnable work has waited for a core. It is 0
 // while no client makes requests, because nobody is harmed by the wait then.
-func (monitor *Monitor) GetDelay() time.Duration { return time.Duration(monitor.delay.Load()) }
+func (monitor *Monitor) GetDelay() time.Duration {
+	if !monitor.isSampling.Load() {
+		return 0
+	}
+	delay := monitor.probe.pollDelay()
+	// A loop may keep the only processor between its polls, and a probe then waits for two of them.
+	return max(delay-2*monitor.GetPollInterval(), delay/4)
+}
 
 // GetPollInterval implements eventloop.Options.GetPollInterval.
 func (monitor *Monitor) GetPollInterval() time.Duration {
@@ -80,7 +73,8 @@ func (monitor *Monitor) Run(ctx context.Context, onError func(error)) {
 // sampleUntilIdle returns after an interval without a request, because a sample would be a large part of an idle node's work.
 func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy) error {
 	defer monitor.pollInterval.Store(0)
-	defer monitor.delay.Store(0)
+	monitor.isSampling.Store(true)
+	defer monitor.isSampling.Store(false)
 	previous, err := readUsage()
 	monitor.requestCount.Store(0)
 	for err == nil {
@@ -91,7 +85,6 @@ func (monitor *Monitor) sampleUntilIdle(ctx context.Context, policy *pollPolicy)
 		var current usage
 		current, err = readUsage()
 		growth, requestCount := current.subtract(previous), monitor.requestCount.Swap(0)
-		monitor.delay.Store(int64(monitor.GetDelay()+growth.getDelay()) / 2)
 		monitor.pollInterval.Store(int64(policy.computeInterval(growth, requestCount, time.Since(startedAt))))
 		previous = current
 	}
@@ -111,14 +104,6 @@ func readUsage() (total usage, err error) {
 		}
 		total.running += time.Duration(statistics.RunningNanoseconds)
 		total.waiting += time.Duration(statistics.WaitingNanoseconds)
-		total.threadRunCount += statistics.RunTimeslices
-	}
-	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	metrics.Read(samples)
-	histogram := samples[0].Value.Float64Histogram()
-	for index, count := range histogram.Counts {
-		total.goroutineWaiting += time.Duration(count) * time.Duration(max(histogram.Buckets[index], 0)*float64(time.Second))
-		total.goroutineRunCount += count
 	}
 	return total, nil
 }

@@ -27,6 +27,8 @@ type ReadRequest struct {
 	ReceivedAt    time.Time
 	// QueueTime is how long the request waited for its event loop before ReceivedAt.
 	QueueTime time.Duration
+	// IsAdmitted lets ServeReadOnLoop tell ServeRead that it has charged the request.
+	IsAdmitted bool
 }
 
 // convertReadRequest returns the ReadRequest for a request that net/http parsed, if it is one.

@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/coralreel/coralreel/internal/core/videoid"
+)
+
+// A few large videos a second fill a core without any backlog on the loops. So all of a transfer but its first chunk
+// waits for the Pacer of its class, which keeps the run queues short for first chunks. Clients that wait for each
+// response are only slowed by that. Independent viewers accumulate in the Pacer, until new views are refused.
+
+const (
+	// readSliceBytes share one wait, whose wake-ups cost as much as sending several chunks.
+	readSliceBytes = 2 << 20
+	// These keep a paced transfer far from the timeouts of its client and of an upload's targets.
+	maxReadWaitTime   = 4 * time.Second
+	maxUploadWaitTime = time.Second
+	// A backlog starts when minBacklogCount responses each wait backlogWaitTime for a slice. It ends backlogPeriod
+	// after the last such wait or refusal.
+	minBacklogCount = 16
+	backlogWaitTime = 500 * time.Millisecond
+	backlogPeriod   = time.Second
+	// minViewedHitsPerSecond is more than one player requests. Below it, no transfer is paced.
+	minViewedHitsPerSecond = 5
+	// viewerLifetime outlasts a paced response, which counts as a hit only at its end.
+	viewerLifetime = 10 * time.Second
+)
+
+// StartPacing must precede the use of the gate. Without it, no transfer waits.
+func (gate *coreGate) StartPacing(getSchedulingDelay func() time.Duration) {
+	gate.getSchedulingDelay = getSchedulingDelay
+}
+
+// getViewersDelay returns the scheduling delay, or 0 if it harms no hot reads.
+func (gate *coreGate) getViewersDelay() time.Duration {
+	if gate.getSchedulingDelay == nil || !gate.viewers.isActive(gate.readClock()) {
+		return 0
+	}
+	return gate.getSchedulingDelay()
+}
+
+// PaceRead waits until a response may send the next grantedBytes of remainingBytes. class is ClassHot for a response
+// from the cache, and otherwise ClassStarted.
+func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes int64) (grantedBytes int64) {
+	grantedBytes = min(remainingBytes, readSliceBytes)
+	waitTime := gate.paceBytes(ctx, class, grantedBytes, maxReadWaitTime)
+	if waitTime >= backlogWaitTime &&
+		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
+		gate.backlog.setFor(gate.readClock(), backlogPeriod)
+	}
+	return grantedBytes
+}
+
+// paceBytes returns the time that it has waited.
+func (gate *coreGate) paceBytes(ctx context.Context, class Class, sizeBytes int64, timeout time.Duration) time.Duration {
+	pacer := gate.pacers[class]
+	if pacer.trySkipQueue(sizeBytes) {
+		return 0
+	}
+	queuedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pacer.waitInQueue(ctx, sizeBytes)
+	return time.Since(queuedAt)
+}
+
+// AdmitLargeView reports whether to start a response of several chunks. class is as for PaceRead.
+//
+// During a backlog a view is charged in whole at its start. A queue alone would admit a flood of retries before the
+// first of them waits in it, and read-ahead does most of a miss's work before that.
+func (gate *coreGate) AdmitLargeView(class Class, sizeBytes int64) bool {
+	if !gate.HasBackloggedReads() || gate.pacers[class].tryStartView(sizeBytes) {
+		return true
+	}
+	gate.backlog.setFor(gate.readClock(), backlogPeriod)
+	gate.refusedCount[ClassHot].Add(1)
+	return false
+}
+
+// HasBackloggedReads reports whether AdmitLargeView may refuse a view.
+func (gate *coreGate) HasBackloggedReads() bool { return gate.backlog.isActive(gate.readClock()) }
+
+// pacedBody is an upload's body that waits after each chunk.
+type pacedBody struct {
+	ctx          context.Context
+	gate         *coreGate
+	body         io.Reader
+	unpacedBytes int64
+}
+
+// PaceUpload returns body, slowed while hot reads wait for cores. A video of one chunk never waits.
+func (gate *coreGate) PaceUpload(ctx context.Context, body io.Reader) io.Reader {
+	return &pacedBody{ctx: ctx, gate: gate, body: body}
+}
+
+func (paced *pacedBody) Read(buffer []byte) (int, error) {
+	for ; paced.unpacedBytes > videoid.ChunkBytes; paced.unpacedBytes -= videoid.ChunkBytes {
+		paced.gate.paceBytes(paced.ctx, ClassUpload, videoid.ChunkBytes, maxUploadWaitTime)
+	}
+	byteCount, err := paced.body.Read(buffer)
+	paced.unpacedBytes += int64(byteCount)
+	return byteCount, err
+}
