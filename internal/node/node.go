@@ -157,6 +157,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}
 	process.followMap(dataPath)
 	background.Go(dataPath.Run)
+	background.Go(func() { limitGarbage(dataPathCtx) })
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() { neighbors.Run(dataPathCtx) })
 	background.Go(func() {

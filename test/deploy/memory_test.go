@@ -19,7 +19,6 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
@@ -96,13 +95,10 @@ func TestMemoryStaysBounded(t *testing.T) {
 			if t.Logf("peakMiB=%d", peakMiB); peakMiB > maxPeakMiB {
 				t.Errorf("peakMiB=%d exceeds maxPeakMiB=%d", peakMiB, maxPeakMiB)
 			}
-			// Some runs exceed the test's first limit: see journal/restored-memory-coalescing-and-certificate-tests.md.
-			const originalOverheadMiB = 700
-			var violation error
-			if peakMiB > cacheMiB+originalOverheadMiB {
-				violation = fmt.Errorf("peakMiB=%d exceeds cacheMiB=%d plus originalOverheadMiB=%d", peakMiB, cacheMiB, originalOverheadMiB)
+			const maxOverheadMiB = 700
+			if peakMiB > cacheMiB+maxOverheadMiB {
+				t.Errorf("peakMiB=%d exceeds cacheMiB=%d plus maxOverheadMiB=%d", peakMiB, cacheMiB, maxOverheadMiB)
 			}
-			knownbug.ExpectRace(t, violation)
 		})
 	}
 	for _, other := range cluster.Nodes {
