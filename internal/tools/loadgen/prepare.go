@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,11 +18,11 @@ import (
 )
 
 const (
-	batchTimeout     = time.Minute
-	maxRetryCount    = 8
-	firstRetryDelay  = 100 * time.Millisecond
-	progressInterval = 5 * time.Second
-	tierPollInterval = time.Second
+	batchTimeout      = time.Minute
+	maxRetryCount     = 8
+	maxShedRetryCount = 32
+	progressInterval  = 5 * time.Second
+	tierPollInterval  = time.Second
 
 	// A verification repeats its failed reads with fewer in flight.
 	retryConcurrencyDivisor = 32
@@ -204,14 +205,16 @@ func isTransient(err error) bool {
 	return isConnectionError(err) || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
 }
 
-// retryTransient repeats action after a connection error, a 503 or a 504, with exponential backoff.
+// retryTransient repeats action after a connection error, a 503 or a 504, with jittered exponential backoff. A node
+// that sheds load is making progress, perhaps for other instances, so it gets more attempts.
 func retryTransient(ctx context.Context, action func() error) error {
 	for retryCount := 0; ; retryCount++ {
 		err := action()
-		if !isTransient(err) || retryCount == maxRetryCount {
+		if !isTransient(err) || retryCount == maxShedRetryCount ||
+			retryCount >= maxRetryCount && !strings.Contains(err.Error(), "the node is overloaded") {
 			return err
 		}
-		if !wait.Sleep(ctx, firstRetryDelay<<retryCount) {
+		if !wait.Sleep(ctx, drawRetryDelay(min(retryCount, maxRetryCount-1))) {
 			return errors.Join(err, ctx.Err())
 		}
 	}
