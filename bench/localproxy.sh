@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Runs a shipped proxy without TLS on 127.0.0.1, for one region of the local cluster in $CORALREEL_DIR.
+#
+# Usage: localproxy.sh BINARY haproxy|nginx REGION PORT DIRECTORY
+set -euo pipefail
+if (($# != 5)); then
+	sed -n '2,/^set /s/^# \?//p' "$0" >&2
+	exit 2
+fi
+binary=$1 proxy=$2 region=$3 address=127.0.0.1:$4 directory=$5
+deploy_directory=$(dirname "$0")/../deploy
+mkdir -p "$directory"
+if [[ $proxy == haproxy ]]; then
+	sed -E -e "s/bind :443.*/bind $address/; /default-server ssl|(user|group) haproxy/d" \
+		-e 's/maxconn 104000/maxconn 8000/; s/maxconn 100000/maxconn 7500/' \
+		"$deploy_directory/haproxy/haproxy.cfg" >"$directory/haproxy.cfg"
+	"$binary" routes --region "$region" "$directory/haproxy.cfg"
+	exec haproxy -db -f "$directory/haproxy.cfg"
+fi
+sed -E "s/listen 443.*/listen $address;/; /ssl_/d; s|https://|http://|" \
+	"$deploy_directory/nginx/coralreel.conf" >"$directory/coralreel.conf"
+cat >"$directory/nginx.conf" <<CONFIGURATION
+daemon off; master_process off; pid nginx.pid; error_log error.log; events { worker_connections 16000; }
+http { $(printf '%s_temp_path .; ' client_body proxy fastcgi uwsgi scgi) access_log off; include coralreel.conf; }
+CONFIGURATION
+"$binary" routes --region "$region" "$directory/coralreel.conf"
+exec nginx -p "$directory" -c "$directory/nginx.conf"
