@@ -190,6 +190,13 @@ groups:
         annotations:
           summary: Region {{ $labels.region }} refuses cold reads because it is overloaded.
           first_step: "Find the client that scans the library, or add nodes."
+      - alert: CoralreelCoresExhausted
+        expr: sum by (region) (rate(coralreel_admission_refusals_total[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Region {{ $labels.region }} refuses requests because its nodes lack cores.
+          first_step: "Look for one starved machine in coralreel_admission_scheduling_delay_seconds, or add nodes."
       - alert: CoralreelDemotionStalled
         expr: sum(coralreel_demotion_queue_videos) > 0 and sum(rate(coralreel_demotions_total[30m])) == 0
         for: 1h

@@ -97,6 +97,7 @@ tests:
       - { series: 'coralreel_demotion_queue_videos{instance="a"}', values: 9x400 }
       - { series: 'coralreel_demotions_total{instance="a"}', values: 4x400 }
       - { series: 'coralreel_shed_rebuilds_total{region="east"}', values: 0+1x400 }
+      - { series: 'coralreel_admission_refusals_total{region="east"}', values: 0+1x400 }
       - { series: 'coralreel_disk_failed{instance="a", class="fast"}', values: 1x400 }
       - { series: 'coralreel_disk_stalled{instance="a", class="fast"}', values: 1x400 }
       - { series: 'coralreel_storage_erasure_overdue_volumes{instance="a"}', values: 1x400 }
@@ -132,6 +133,7 @@ tests:
           - { labels: '{alertname="CoralreelPartition"}', value: 1 }
           - { labels: '{alertname="CoralreelReadsSlow"}', value: 1 }
           - { labels: '{alertname="CoralreelRebuildsShed"}', value: 1 }
+          - { labels: '{alertname="CoralreelCoresExhausted"}', value: 1 }
           - { labels: '{alertname="CoralreelRepairStalled"}', value: 1 }
           - { labels: '{alertname="CoralreelRequestsFailing"}', value: 1 }
           - { labels: '{alertname="CoralreelSlowHardware"}', value: 1 }
