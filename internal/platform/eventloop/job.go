@@ -31,7 +31,6 @@ const (
 type runningJob struct {
 	job            Job
 	loop           *Loop
-	startedAt      Instant
 	previous, next *runningJob
 	run            func() // runOffLoop, bound once
 }
@@ -63,7 +62,6 @@ func (list *jobList) getOldest(kind JobKind) *runningJob {
 func (loop *Loop) StartJob(job Job, kind JobKind) {
 	running := loop.newRunningJob()
 	running.job = job
-	running.startedAt = loop.now
 	running.next = &loop.jobs.heads[kind]
 	running.previous = running.next.previous
 	running.previous.next = running

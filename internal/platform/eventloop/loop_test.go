@@ -78,10 +78,9 @@ func TestDeferredTasksFollowPostedTasksAndTimers(t *testing.T) {
 	})
 }
 
-func TestBlockedShortJobsDelayNoOtherAndShowInSamples(t *testing.T) {
+func TestBlockedShortJobsDelayNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var latest Sample
-		loop := startGroup(t, Options{ObserveSample: func(sample Sample) { latest = sample }}).SelectLoop()
+		loop := startGroup(t, Options{}).SelectLoop()
 		var completionTimes []Instant
 		complete := func(loop *Loop) { completionTimes = append(completionTimes, loop.GetTime()) }
 		runAndWait(loop, func() {
@@ -91,8 +90,8 @@ func TestBlockedShortJobsDelayNoOtherAndShowInSamples(t *testing.T) {
 		})
 		time.Sleep(2 * time.Second)
 		runAndWait(loop, func() {
-			if !slices.Equal(completionTimes, []Instant{0, time.Second}) || latest.OldestJobAge[JobShort] != time.Second {
-				t.Errorf("completionTimes=%v latestSample=%+v", completionTimes, latest)
+			if !slices.Equal(completionTimes, []Instant{0, time.Second}) {
+				t.Errorf("completionTimes=%v", completionTimes)
 			}
 		})
 		time.Sleep(2 * time.Second)

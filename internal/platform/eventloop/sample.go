@@ -22,7 +22,6 @@ type Sample struct {
 	Elapsed, BusyTime     time.Duration
 	// MinQueueTime is the shortest wait of the oldest event of a turn. It is 0 if the loop has run out of work.
 	MinQueueTime time.Duration
-	OldestJobAge [jobKindCount]time.Duration // By JobKind.
 }
 
 type sampler struct {
@@ -54,11 +53,6 @@ func (loop *Loop) reportSample() {
 	sample := Sample{
 		LoopIndex: loop.index, EventCount: state.eventCount,
 		Elapsed: loop.now - state.startedAt, BusyTime: state.busyTime, MinQueueTime: state.minQueueTime,
-	}
-	for kind := range JobKind(jobKindCount) {
-		if oldest := loop.jobs.getOldest(kind); oldest != nil {
-			sample.OldestJobAge[kind] = loop.now - oldest.startedAt
-		}
 	}
 	*state = sampler{startedAt: loop.now, minQueueTime: never, hasReportedStandingQueue: sample.MinQueueTime > time.Millisecond}
 	if group.options.ObserveSample != nil {
