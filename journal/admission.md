@@ -48,3 +48,8 @@ The scheduling delay is sampled every 500 ms, so the first second is probably un
 - **One limit for cores and links.** The windows measure links by the latency of rebuilds, which the loops cannot see. They stay, as state machines over tickets.
 - **A signal for large videos.** A parked loop does not see its own wake-up delay, and a few large reads a second fill a core. `TCP_INFO`'s `last_data_recv` would give a request's true wait.
   Closed-loop clients on a starved machine look the same, so that needs a rule which refuses them nothing, probably by pacing the later chunks of responses.
+
+## Memory
+
+The live heap stayed within its budgets, and garbage doubled it. A node now sets the runtime's soft limit each second, to one and a half times the live heap and at least 576 MiB.
+A fixed limit would collect continuously once the budgets, which add up to more, are in use. A lower `GOGC` would cost the standard mix, whose heap is small.

@@ -13,7 +13,7 @@ Ending a waiting cold read instead would truncate an admitted view, and a lower 
 **Cost.** Up to a quarter more connections, each for one request. A hot video that the node neither stores nor has cached still gets `503` there, because only another node knows its tier.
 An independent review showed that checking only both ends of a range let cold views fill the reserve.
 
-**Open: `/healthz` gets `503` at the limit.** That rightly moves traffic off one full node, but once all are full, a load balancer sends no hot read either.
-Passing the check was not tried, because nginx would then send uploads to a node that refuses them. `TestHealthCheckPassesWhileColdReadsHoldEveryConnection` is the expected failure.
+**Health checks use the reserve too.** Their `503` moved traffic off one full node, but once all were full, a load balancer sent no hot read either.
+They now fail only when the reserve is full as well. The cost is that a proxy can send an upload to a node that refuses it. `TestHealthCheckPassesWhileColdReadsHoldEveryConnection` covers it.
 
 **Tests.** `gateway.TestHotReadIsServedWhileColdReadsHoldEveryConnection` and `TestReserveForHotReadsIsBounded`.
