@@ -52,7 +52,10 @@ prepare_variant() {
 	local port=$((${PROXY_PORT:-8080} + $2)) region=${regions[$2]}
 	case $1 in
 	'') variant_flags=() ;;
-	kill) if (($2 == 0)); then variant_flags=(--fault kill); else variant_flags=(); fi ;;
+	kill)
+		variant_flags=(--warm-up 1s)
+		if (($2 == 0)); then variant_flags+=(--fault kill); fi
+		;;
 	node)
 		list_values pid "$CORALREEL_DIR/cluster.json" | sed -n 1p | pin_processes "$NODE_CORE"
 		variant_flags=(--region east --proxy "$(list_values url "$CORALREEL_DIR/cluster.json" | sed -n 1p)")
