@@ -35,6 +35,15 @@ Each variant was a switch in shared memory (`experiments/` in commit `e8d7699`, 
 
 The loads are ordinary reads, because Go has no prefetch instruction. A short loop over many requests is enough for the processor to overlap them.
 
+For these variants, half of the nodes ran another binary under the mix, and then the other half. The figures are three slices of 5 s.
+
+| Variant | Change in CPU time, % | Kept |
+| --- | --- | --- |
+| Prefetching for the heat tables and the heat log (commit `d0bb2fa`) | +1.8, -1.2, -0.7 | No |
+| Huge pages for a cache of 48 MiB, which larger ones have anyway | -1.0, +0.8, +2.2 | No |
+| Huge pages for all of the binary's code, instead of three quarters | -0.2, +0.2, -0.3 | No |
+| A yield before each turn's writes, and responses of up to 64 KiB on the loop | -1.7, +0.2, -0.1 | No |
+
 **Wrong guesses.** Fixed cores were expected to keep a node's memory in the second-level cache, and `sendfile` to spare the other nodes' caches. Neither shows.
 
 ## The cache's two queues
@@ -44,15 +53,15 @@ A miss costs four small hits, or about fifteen real-size ones. One node's share 
 | Simulated load | Probation has a tenth | It has 40% | **It adapts** | One queue | Ideal LRU | Unlimited cache |
 | --- | --- | --- | --- | --- | --- | --- |
 | Small mix, 88,000 reads/s | 12.3 | 13.2 | 11.6 | 11.7 | 11.6 | 10.5 |
-| Small mix, 150,000 | 12.8 | 13.4 | 12.5 | 12.2 | 11.8 | 10.5 |
-| Real-size mix, 600 | 11.7 | 13.5 | 11.1 | 11.0 | 11.1 | 10.7 |
-| Real-size mix, 1,500 | 12.9 | 14.3 | 12.3 | 11.9 | 11.7 | 11.0 |
-| Zipf over 50,000 small videos | 22.5 | 25.7 | 22.4 | 25.5 | 26.4 | 3.6 |
-| Zipf, with 30% of reads on a stream of new videos | 36.9 | 39.9 | 36.7 | 42.9 | 44.2 | 22.1 |
-| Real size, hot videos of four times the cache | 49.2 | 53.5 | 50.1 | 53.9 | 55.0 | 13.3 |
+| Small mix, 150,000 | 12.8 | 13.4 | 12.4 | 12.2 | 11.8 | 10.5 |
+| Real-size mix, 600 | 11.7 | 13.5 | 11.0 | 11.0 | 11.1 | 10.7 |
+| Real-size mix, 1,500 | 12.9 | 14.3 | 12.2 | 11.9 | 11.7 | 11.0 |
+| Zipf over 50,000 small videos | 22.5 | 25.7 | 22.2 | 25.5 | 26.4 | 3.6 |
+| Zipf, with 30% of reads on a stream of new videos | 36.9 | 39.9 | 36.5 | 42.9 | 44.2 | 22.1 |
+| Real size, hot videos of four times the cache | 49.2 | 53.5 | 48.8 | 53.9 | 55.0 | 13.3 |
 
 One queue is best for the standard mix, and loses up to six points on the other loads. So the two queues stay, and a miss moves capacity to the queue that has just evicted its chunk.
-That removes 5 to 9% of the mix's misses that are not cold, and costs 2% more in the last row. One or two hit counts instead of three gained nothing.
+That removes 6 to 10% of the mix's misses that are not cold, and loses in no row. One or two hit counts instead of three gained nothing.
 Keeping a segment only if 90% of it was read gained 0.1 points, for up to three times the copying.
 
 ## Large TLS transfers starved the loop

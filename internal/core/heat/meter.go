@@ -31,9 +31,6 @@ func (meter *RateMeter) AddViews(key uint64, views float64, now time.Time) {
 	}
 }
 
-// PrefetchKey is Table.PrefetchKey.
-func (meter *RateMeter) PrefetchKey(key uint64) { meter.table.PrefetchKey(key) }
-
 // GetViewsPerSecond returns the rate of key, which is 0 from 80 s after its last view.
 func (meter *RateMeter) GetViewsPerSecond(key uint64, now time.Time) float64 {
 	return meter.table.GetHeat(key, meter.convertTime(now)).Counts[ScaleShort] * math.Ln2 / meterHalfLife.Seconds()

@@ -3,8 +3,6 @@ package heat
 import (
 	"math"
 	"math/rand/v2"
-
-	"github.com/coralreel/coralreel/internal/core/prefetch"
 )
 
 // evictionSampleCount is how many entries a full table compares to select one for eviction.
@@ -42,13 +40,6 @@ func (t *Table) GetHeat(key uint64, now Time) Heat {
 		return stored.getHeat(now)
 	}
 	return Heat{}
-}
-
-// PrefetchKey loads the entry of key into the processor's cache. It gains only in a short loop over many keys.
-func (t *Table) PrefetchKey(key uint64) {
-	if index, ok := t.indexes[key]; ok {
-		prefetch.LoadValue(&t.entries[index].key)
-	}
 }
 
 func (t *Table) findEntry(key uint64) *entry {

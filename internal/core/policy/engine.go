@@ -98,9 +98,6 @@ func (e *Engine) RecordViews(video Video, views float64, now time.Time) {
 	}
 }
 
-// PrefetchKey is heat.Table.PrefetchKey.
-func (e *Engine) PrefetchKey(key uint64) { e.table.PrefetchKey(key) }
-
 // ShouldPromote reports whether this region should store replicas of a video that it has none of.
 func (e *Engine) ShouldPromote(video Video, now time.Time) bool {
 	return e.decidePromotion(video, now).needsReplicas()

@@ -28,7 +28,7 @@ const (
 	// entryOverheadBytes is the heap memory of an entry, doubled for the garbage collector's headroom.
 	entryOverheadBytes = 512
 	// minSegmentCount scales packed segments down in a small cache.
-	minSegmentCount = 24
+	minSegmentCount = 32
 	// minPackedCount is the number of chunks that always fit in a packed segment. Larger chunks are not packed.
 	minPackedCount = 4
 )

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coralreel/coralreel/internal/core/prefetch"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
@@ -14,8 +13,6 @@ const (
 	maxEntryCount = 1 << 16
 	// maxLogLength is the number of reads that are merged together.
 	maxLogLength = 1024
-	// prefetchLength is the number of log entries that are loaded together, because each would be a cache miss.
-	prefetchLength = 8
 )
 
 type entry struct {
@@ -42,11 +39,7 @@ func (counter *counter) addEntry(added *entry) {
 	if len(counter.log)+len(counter.entries) == 0 {
 		counter.firstEntries.Fire()
 	}
-	if length := len(counter.log); length%prefetchLength == 0 && length+prefetchLength <= cap(counter.log) {
-		prefetch.LoadValue((*[prefetchLength]entry)(counter.log[length : length+prefetchLength]))
-	}
-	counter.log = append(counter.log, *added)
-	if len(counter.log) == maxLogLength {
+	if counter.log = append(counter.log, *added); len(counter.log) == maxLogLength {
 		counter.mergeLogLocked()
 	}
 }

@@ -126,11 +126,6 @@ func (tracker *Tracker) RecordHeat(entries []wire.Heat) (hotIDs []videoid.ID) {
 	now := time.Now()
 	tracker.isChanged = true
 	for index := range entries {
-		hash := entries[index].ID.GetHash()
-		tracker.currentRates.PrefetchKey(hash)
-		tracker.engine.PrefetchKey(hash)
-	}
-	for index := range entries {
 		entry := &entries[index]
 		tracker.currentRates.AddViews(entry.ID.GetHash(), float64(entry.Views), now)
 		if reset, isReset := tracker.resets[pin.GetKey(entry.ID)]; isReset && now.Sub(reset.appliedAt) < time.Duration(entry.AgeMillis)*time.Millisecond {
