@@ -32,6 +32,7 @@ type loopRead struct {
 
 // A loopRead is several tasks, each of which needs a type of its own.
 type (
+	startTask       loopRead
 	deadlineTask    loopRead
 	continuationJob loopRead
 )
@@ -49,8 +50,17 @@ func (reader *Reader) StartRead(loop *eventloop.Loop, id videoid.ID, receiver Ch
 	stream.deadline = time.Now().Add(fetch.StartTimeout)
 	stream.priority = wire.PriorityNew
 	stream.waiter = waiter
+	// The caller may recover from a panic, which would leave a flight that never ends.
+	loop.Post((*startTask)(read))
+}
+
+// RunOnLoop implements eventloop.Task.
+func (task *startTask) RunOnLoop(loop *eventloop.Loop) {
+	read := (*loopRead)(task)
+	stream := &read.stream
+	reader := stream.reader
 	// A cached chunk has missed because it needs a lookup.
-	if reader.CheckServable(id) != nil || reader.Cache.Contains(id, 0) {
+	if reader.CheckServable(stream.id) != nil || reader.Cache.Contains(stream.id, 0) {
 		loop.StartJob((*continuationJob)(read), eventloop.JobLong)
 		return
 	}
@@ -58,7 +68,7 @@ func (reader *Reader) StartRead(loop *eventloop.Loop, id videoid.ID, receiver Ch
 	goal.Request.WantsTrace = true
 	read.trace.EnterPhase(readtrace.PhasePeer, loop.GetTime())
 	if hasAnswer := reader.flights.JoinFlight(&goal, &stream.waiter); hasAnswer {
-		loop.Post(read)
+		read.RunOnLoop(loop)
 	} else if !stream.waiter.HasStarted { // A fetch enforces the timeout of its own goal.
 		read.timer.Task = (*deadlineTask)(read)
 		loop.SetTimer(&read.timer, loop.GetTime()+goal.Timeout)

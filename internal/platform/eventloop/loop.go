@@ -2,9 +2,10 @@
 //
 // Rules:
 //  1. An object belongs to one loop, and other goroutines reach it only through Post.
-//  2. Code on a loop never blocks. It touches no file or log handler, and takes no lock that is held across I/O.
+//  2. Code on a loop never blocks. It waits for no disk or log handler, and takes no lock that is held across I/O.
 //  3. One step on a loop processes at most MaxInlineBytes. Larger ones run as jobs.
 //  4. A completion runs once, on the loop that started the operation, and never inside the call that started it.
+//  5. A panic in a task ends the process, because the objects of a loop share their state.
 package eventloop
 
 import (
@@ -19,7 +20,7 @@ const (
 	MaxInlineBytes        = 64 << 10
 	eventsPerClockReading = 16
 	// maxPostedRoundCount lets a miss end in one turn, although each of its steps posts the next.
-	maxPostedRoundCount = 4
+	maxPostedRoundCount = 5
 )
 
 // Instant is the monotonic time since the start of a Group.
