@@ -8,7 +8,8 @@
 #                           alone on NODE_CORE; kill, with the busiest node killed, which must be the last load
 #   GENERATOR=PATH          the coralreel binary that sends the load (default SERVER_BINARY)
 #   SERVER_CORES=0-3        the cores of all nodes and controllers
-#   GENERATOR_CORES=4-31    the cores of the generators and proxies, which need about five times as many
+#   GENERATOR_CORES=4-31    the cores of the generators, which need about five times as many
+#   PROXY_CORES=LIST        the cores of the proxies (default GENERATOR_CORES)
 #   BENCH_FLAGS='...'       further flags of `coralreel bench`
 #   RESULT_DIRECTORY=PATH   keeps each run's whole report there, as text and as JSON
 #   BASE_PORT=0             the cluster's first port; 0 finds free ones
@@ -61,7 +62,8 @@ prepare_variant() {
 		variant_flags=(--region east --proxy "$(list_values url "$CORALREEL_DIR/cluster.json" | sed -n 1p)")
 		;;
 	haproxy | nginx)
-		taskset -c "$generator_cores" "$(dirname "$0")/localproxy.sh" "$server" "$1" "$region" "$port" "$directory/$region" >&2 &
+		taskset -c "${PROXY_CORES:-$generator_cores}" "$(dirname "$0")/localproxy.sh" \
+			"$server" "$1" "$region" "$port" "$directory/$region" >&2 &
 		sleep 0.5
 		variant_flags=(--region "$region" --proxy "http://127.0.0.1:$port")
 		;;
