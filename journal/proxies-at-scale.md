@@ -36,9 +36,13 @@ The relay also makes every node answer every 300 ms. One timestamp per node, tha
 
 | Age | Rule | It ends |
 | --- | --- | --- |
-| Over 20 ms | New reads ignore their route, and go to the node with the fewest connections | 3 s in which a hung node's hot reads took 500 ms. A wrong verdict costs a hop, and repeats nothing |
+| Over 20 ms | New reads go to the next node of the list | 3 s in which a hung node's hot reads took 500 ms. A wrong verdict costs a hop, and repeats nothing |
 | Over 150 ms | A read that has waited 500 ms moves | The repetitions in an overload, and up to eight of a slow read among idle nodes |
 | Cleared during a check | The check passes although it timed out | The removal of a node that is only overloaded |
+
+The diverted reads first went to the node with the fewest connections, on the guess that a hung node soon has the most. On real nodes, cold reads hold connections too,
+so it took 13 more reads every 500 ms. With one of three nodes paused at 1,000 reads a second, 68 reads then waited 500 ms, and another run had a hot p99 of 504 ms.
+With the successor, 12 and 13 did, and hot p99 was 10 and 11 ms.
 
 HAProxy decides once per attempt. So a read that has been in its node for some hundred milliseconds when that hangs is no longer moved. Before, that held from the second attempt.
 

@@ -3,11 +3,11 @@
 package deploy
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,7 +41,7 @@ func TestProxiesSpreadTheOpenTransfersOfAVideo(t *testing.T) {
 	}).withMockRoutes()
 	// The limits of the rate and the delay would spread these reads too.
 	for name, proxyURL := range map[string]string{
-		"haproxy": site.startPlainHAProxy("add(50)", "add(5000)", "gt 20 }", "gt 20000 }"),
+		"haproxy": site.startPlainHAProxy("add(50)", "add(5000)", "gt 20\n", "gt 20000\n"),
 		"nginx":   site.startPlainNginx("burst=100", "burst=5000", "25ms", "20s"),
 	} {
 		nodeNames := make(chan string)
@@ -72,7 +72,7 @@ func TestProxiesSpreadFrequentReadsOfAVideo(t *testing.T) {
 	site := newNamingSite(t, "none", "").withMockRoutes()
 	// Lower rates suit a busy machine, whose delays must not spread the reads instead.
 	for name, proxyURL := range map[string]string{
-		"haproxy": site.startPlainHAProxy("add(50)", "add(2)", "gt 20 }", "gt 20000 }"),
+		"haproxy": site.startPlainHAProxy("add(50)", "add(2)", "gt 20\n", "gt 20000\n"),
 		"nginx":   site.startPlainNginx("50r/s", "1r/s", "25ms", "20s"),
 	} {
 		readCounts := map[string]int{}
@@ -89,11 +89,11 @@ func TestProxiesSpreadFrequentReadsOfAVideo(t *testing.T) {
 func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
 	t.Parallel()
 	var isHung atomic.Bool
-	var hungReadCount atomic.Int64
+	nodeNames := make(chan string, 1) // of the node that has received a read
 	site := newMockSite(t, func(nodeName string, writer http.ResponseWriter, request *http.Request) {
 		if isHung.Load() && nodeName == routedNodeName {
 			if request.URL.Path == mockVideoPath {
-				hungReadCount.Add(1)
+				nodeNames <- nodeName
 			}
 			<-t.Context().Done()
 		}
@@ -101,26 +101,30 @@ func TestProxiesAvoidAHungNodeWithinTheHotReadLimit(t *testing.T) {
 	}).withMockRoutes()
 	haproxyURL := site.startPlainHAProxy("inspect-delay 500ms", "inspect-delay 1h", "timeout server 1s", "timeout server 1h",
 		"timeout check 2s", "timeout check 1h")
-	proxyURLs := []string{haproxyURL, site.startPlainNginx("400ms", "1h")}
-	for _, proxyURL := range proxyURLs {
-		waitUntilRouted(t, proxyURL)
-	}
+	nginxURL := site.startPlainNginx("400ms", "1h")
+	waitUntilRouted(t, haproxyURL)
+	waitUntilRouted(t, nginxURL)
 	isHung.Store(true)
-	// This read finds the node hung, unless a health check has done so.
-	firstReadCtx, endFirstRead := context.WithCancel(t.Context())
-	go func() {
-		defer endFirstRead()
-		_, _ = fetchBody(haproxyURL + mockVideoPath)
-	}()
-	testcluster.WaitUntil(t, "the first read has reached a node", func() error {
-		if hungReadCount.Load() == 0 && firstReadCtx.Err() == nil {
-			return errors.New("it has not")
-		}
-		return nil
-	})
-	time.Sleep(25 * time.Millisecond)
-	for _, proxyURL := range proxyURLs {
-		waitUntilAvoided(t, http.MethodGet, proxyURL+mockVideoPath+"?", routedNodeName)
+	// The first read finds the node hung. On a busy machine the successor can be late too, and then any node may get one.
+	for proxyURL, expectedNames := range map[string][]string{haproxyURL: {"east-2"}, nginxURL: {"east-0", "east-2"}} {
+		testcluster.WaitUntil(t, "10 consecutive reads avoid the hung node", func() error {
+			for range 10 {
+				go func() {
+					if body, err := fetchBody(proxyURL + mockVideoPath); err == nil && t.Context().Err() == nil {
+						nodeNames <- string(body)
+					}
+				}()
+				select {
+				case nodeName := <-nodeNames:
+					if !slices.Contains(expectedNames, nodeName) {
+						return fmt.Errorf("nodeName=%s expectedNames=%q", nodeName, expectedNames)
+					}
+				case <-time.After(5 * time.Second):
+					return errors.New("a read has reached no node")
+				}
+			}
+			return nil
+		})
 	}
 }
 
