@@ -31,7 +31,7 @@ const (
 	// The last pass takes a cached chunk past the sends that copy it.
 	warmingPassCount     = 5
 	smallReadConcurrency = 64
-	realConcurrency      = 6
+	realConcurrency      = 32
 	// The first search for a peak starts from the calibrated rate, and each later one from the last peak.
 	firstPeakStep = 1.25
 	laterPeakStep = 1.059
