@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/coralreel/coralreel/client"
@@ -146,9 +145,7 @@ func (c *consistencyCheck) checkJournal(inventory journalInventory, end head) {
 
 // checkRows checks that each extent of a row is in the store, and is counted in s3_videos.
 func (c *consistencyCheck) checkRows(ctx context.Context) error {
-	var reportMutex sync.Mutex
-	return scanAllRows(ctx, c.database, func(rows []row) error {
-		var objectCount int64
+	return scanRange(ctx, c.database, scanRowsStatement, allRows, func(rows []row) error {
 		var videoIDs, rowKeys []string
 		for _, scannedRow := range rows {
 			extents, err := decodeExtents(scannedRow)
@@ -160,18 +157,15 @@ func (c *consistencyCheck) checkRows(ctx context.Context) error {
 				rowKeys = append(rowKeys, scannedRow.Key)
 			}
 			if getKind(scannedRow.Key) == kindObject {
-				objectCount++
+				c.report.ObjectCount++
 			}
 		}
+		c.report.ExtentCount += int64(len(videoIDs))
 		const selectCounted = "SELECT video_id FROM s3_videos WHERE reference_count > 0 AND video_id %s"
 		countedIDs, err := queryVideoIDs(ctx, c.database, selectCounted, videoIDs)
 		if err != nil {
 			return err
 		}
-		reportMutex.Lock()
-		defer reportMutex.Unlock()
-		c.report.ObjectCount += objectCount
-		c.report.ExtentCount += int64(len(videoIDs))
 		for extentIndex, videoID := range videoIDs {
 			if err := c.checkExtent(ctx, rowKeys[extentIndex], videoID, countedIDs[videoID]); err != nil {
 				return err

@@ -86,10 +86,10 @@ func testForeignJournalStopsFsck(t testing.TB, f *fixture) {
 	requireEqual(t, "foreignCount", f.requireEqualRebuild().ForeignCount, 1)
 }
 
-func TestConcurrentScansReadEachRowOnce(t *testing.T) {
+func TestScansReadEachRowOnce(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, createSQLitePath)
-		const nameCount = 3*scanPageRowCount - 4 // With the bucket, the rows end exactly at the end of a page.
+		const nameCount = 3*scanPageRowCount - 1 // With the bucket, the rows end exactly at the end of a page.
 		f.preloadNames(nameCount)
 		requireSuccess(t, f.WriteCheckpoint(t.Context()))
 		requireEqual(t, "rebuiltCount", f.requireEqualRebuild().ObjectCount, nameCount)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -129,10 +128,7 @@ func (x *Index) uploadPages(ctx context.Context, start head) (pageIDs []string, 
 			return registerJournalVideos(ctx, x.database, *video)
 		})
 	}
-	var mutex sync.Mutex
-	scanErr := scanAllRows(ctx, x.database, func(scannedRows []row) error {
-		mutex.Lock()
-		defer mutex.Unlock()
+	scanErr := scanRange(ctx, x.database, scanRowsStatement, allRows, func(scannedRows []row) error {
 		for _, scannedRow := range scannedRows {
 			if pageBytes > checkpointPageBytes {
 				startUpload()

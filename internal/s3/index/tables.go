@@ -1,11 +1,8 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/sqldb"
@@ -21,8 +18,6 @@ const (
 	scanSummariesStatement = scanPrefix + "NULL" + scanSuffix
 	// scanPageRowCount is the number of rows that a long scan reads with one statement.
 	scanPageRowCount = 1000
-	// scanConcurrency leaves most connections of a pool to the polls and the writer.
-	scanConcurrency = 6
 )
 
 // readRange returns the first limit rows of keys. statement is scanRowsStatement or scanSummariesStatement.
@@ -65,24 +60,6 @@ func scanRange(ctx context.Context, q sqldb.Querier, statement string, keys keyR
 			return err
 		}
 	}
-}
-
-// scanAllRows is scanRange for whole rows of the whole table, but it reads and visits several pages concurrently.
-// The end of a page comes from the primary key's index alone, which costs a small fraction of reading its rows.
-func scanAllRows(ctx context.Context, q sqldb.Querier, visit func([]row) error) error {
-	const selectPageEnd = "SELECT row_key FROM s3_rows WHERE row_key >= ? ORDER BY row_key LIMIT 1 OFFSET ?"
-	scans, ctx := errgroup.WithContext(ctx)
-	scans.SetLimit(scanConcurrency)
-	for start := allRows.start; start != allRows.end; {
-		keys := keyRange{start, allRows.end}
-		// A page that is not full needs no second statement.
-		if _, err := sqldb.QueryRow(ctx, q, selectPageEnd, []any{[]byte(start), scanPageRowCount - 1}, &keys.end); err != nil {
-			return cmp.Or(scans.Wait(), err)
-		}
-		scans.Go(func() error { return scanRange(ctx, q, scanRowsStatement, keys, visit) })
-		start = keys.end
-	}
-	return scans.Wait()
 }
 
 // loadRows adds the stored rows among rowKeys to rows. It skips the keys that rows already has.
