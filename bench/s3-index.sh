@@ -67,6 +67,7 @@ measure_engine() {
 	run_generator "$1" -objects "$name_count" "$listing" list-prefixes
 	time_command "$1" checkpoint
 	time_command "$1" fsck
+	run_generator "$1" -key-suffix .new -objects 1 put delete >/dev/null # The first write after a rebuild takes seconds.
 	run_generator "$1" -key-suffix .new -objects "$write_count" -connections 4096 put
 	run_generator "$1" -key-suffix .new -objects "$write_count" -connections 64 delete
 	run_generator "$1 5KB" -key-suffix .new -objects $((write_count / 4)) -connections 1024 -size 5KB put

@@ -159,7 +159,7 @@ func newIndex(opened storage, options Options) *Index {
 }
 
 func (x *Index) acquireResources() (err error) {
-	x.readPool, err = sqldb.Open(x.options.Database)
+	x.readPool, err = sqldb.OpenSecondPool(x.database, x.options.Database)
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,11 @@ func (x *Index) startLoops(ctx context.Context) error {
 	if _, err := readVerifiedHead(ctx, x.database, x.key); err != nil {
 		return err
 	}
-	if err := x.pollHead(ctx); err != nil {
+	err := x.pollHead(ctx)
+	if errors.Is(err, ErrStaleDatabase) && sqldb.SwitchHost(x.database) {
+		err = x.pollHead(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := x.metrics.registerAll(x.options.Registerer); err != nil {

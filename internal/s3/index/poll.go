@@ -77,6 +77,7 @@ func (x *Index) joinPoll(ctx context.Context) error {
 		err := x.pollHead(pollContext)
 		if errors.Is(err, ErrStaleDatabase) {
 			x.metrics.isOutdated.Set(1)
+			sqldb.SwitchHost(x.database) // This server may be a former primary.
 		}
 		if pollContext.Err() != nil {
 			x.primaryLosses.Fire()

@@ -71,13 +71,49 @@ func openPostgreSQL(address string) (Database, error) {
 	if len(hostConfigs) == 1 {
 		connectTimeout = singleHostTimeout
 	}
-	for _, hostConfig := range hostConfigs {
+	for hostIndex, hostConfig := range hostConfigs {
 		hostConfig.ConnectTimeout = cmp.Or(hostConfig.ConnectTimeout, connectTimeout)
-		connector.hosts = append(connector.hosts, stdlib.GetConnector(*hostConfig))
+		requireActiveHost := stdlib.OptionResetSession(func(context.Context, *pgx.Conn) error {
+			if connector.activeHostIndex.Load() != int64(hostIndex) {
+				return driver.ErrBadConn
+			}
+			return nil
+		})
+		connector.hosts = append(connector.hosts, stdlib.GetConnector(*hostConfig, requireActiveHost))
 	}
-	connections := sql.OpenDB(connector)
+	return connector.openPool(), nil
+}
+
+type postgresPool struct {
+	pool
+	connector *failoverConnector
+}
+
+func (c *failoverConnector) openPool() postgresPool {
+	connections := sql.OpenDB(c)
 	connections.SetConnMaxIdleTime(maxConnectionIdleTime)
-	return newPool(connections, PostgreSQL, maxConnectionCount), nil
+	return postgresPool{newPool(connections, PostgreSQL, maxConnectionCount), c}
+}
+
+// OpenSecondPool returns another pool for the location of database. Both always use the same host.
+func OpenSecondPool(database Database, location string) (Database, error) {
+	if postgres, isPostgres := database.(postgresPool); isPostgres {
+		return postgres.connector.openPool(), nil
+	}
+	return Open(location)
+}
+
+// SwitchHost makes database give up its connections, and try its other hosts first. It reports whether it has any.
+func SwitchHost(database Database) bool {
+	postgres, isPostgres := database.(postgresPool)
+	if !isPostgres || len(postgres.connector.hosts) == 1 {
+		return false
+	}
+	c := postgres.connector
+	if hostIndex := c.activeHostIndex.Swap(noHostIndex); hostIndex != noHostIndex {
+		c.firstHostIndex.Store((hostIndex + 1) % int64(len(c.hosts)))
+	}
+	return true
 }
 
 // splitByHost returns a configuration for each host of config. The fallbacks of one differ only in their use of TLS.
@@ -105,7 +141,11 @@ func splitByHost(config *pgx.ConnConfig) []*pgx.ConnConfig {
 type failoverConnector struct {
 	hosts          []driver.Connector
 	firstHostIndex atomic.Int64
+	// activeHostIndex is the only host whose connections are reused, so that no pool mixes two primaries.
+	activeHostIndex atomic.Int64
 }
+
+const noHostIndex = -1
 
 func (c *failoverConnector) Connect(ctx context.Context) (driver.Conn, error) {
 	var errs []error
@@ -114,6 +154,7 @@ func (c *failoverConnector) Connect(ctx context.Context) (driver.Conn, error) {
 		connection, err := c.hosts[hostIndex].Connect(ctx)
 		if err == nil {
 			c.firstHostIndex.Store(hostIndex)
+			c.activeHostIndex.Store(hostIndex)
 			return connection, nil
 		}
 		errs = append(errs, err)
