@@ -44,6 +44,13 @@ gateway can confirm them, so a batch that began after a lease's start also prove
 | A takeover can start by deleting | An existing test: an outdated rehearsal of `rebuild` fenced the live database | It confirms its markers first |
 | A takeover can keep the oldest marker | The simulation: a server whose takeover was interrupted shared only that one, and served a stale read | It replaces the oldest in a second step |
 | A rebuild is safe beside a former primary's writer | The simulation, twice: the listing missed a segment that was acknowledged just afterwards | None. `rebuild` only reads, so that it works when deletions fail. The manual requires stopped gateways, and the simulated operator now obeys it |
+| The writer's own check of the server suffices to end its term | The process test, in about 1 run of 7: that statement also waited for the silent primary, for 30 s | A poll of another server ends the term again |
+| A gateway may answer `503` until somebody stops the former primary | The process test, in 1 run of 100: the paused primary answered again, and pools kept their connections to it | A process uses one host at a time, and leaves an outdated one |
+
+## A hung node
+
+With one of twelve nodes paused, writes took up to 10.2 s, before and after the leases. Each batch makes three requests that the client does not hedge, and all writes
+wait for that batch. The index now repeats them after 1 s, and deletes the duplicate of an upload.
 
 ## Real processes
 

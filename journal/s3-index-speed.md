@@ -77,8 +77,19 @@ A listed key takes 25 to 30 µs, of which the index takes 3 to 5. The rest is sp
 
 | Further option | Result, in single runs on a loaded machine | Decision |
 | --- | --- | --- |
-| A recursive query for common prefixes on PostgreSQL | 42,416 prefixes a second through the protocol at 10 million names. The index alone had listed 5,656 at 300,000 | Built. SQLite, at 6,574, is now the worst gap |
+| A recursive query for common prefixes on PostgreSQL | 42,416 prefixes a second through the protocol at 10 million names. The index alone had listed 5,656 at 300,000 | Built. SQLite, at 6,574, was then the worst gap |
 | `WITHOUT ROWID` tables in SQLite | At 500,000 names, 304,510 instead of 188,220 listed keys a second, but 6,675 instead of 8,069 writes | Not used, because only writes have a target |
+
+## SQLite at 10 million names
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| The recursive query for common prefixes | 36,993 to 39,975 prefixes a second in three runs on idle cores. Before, single runs on loaded cores gave 6,574, and 7,599 at 3 million names | Built |
+| Four pages of a checkpoint upload beside its scan | A checkpoint takes 1.07 times as long as the same scan by `fsck`. In the earlier run it took 1.9 times as long | Built |
+| Six connections scan concurrently | 75 to 78 s for `fsck`. At a million names on four loaded cores, 9.4 s and 15.5 CPU-seconds, against 7.4 and 8.5 with one. The driver's page cache has one mutex | Removed. It is in `7460f17a`, and in the manual's runs |
+| `mmap_size`; a read cache of 16 MiB; no outer sort | 10.9, 10.0 and 9.0 µs of CPU per scanned row instead of 10.5, in one run each | Not used |
+
+A scan reads rows in the order of their keys, but they are stored in the order of their insertion. Finding them takes 43% of its CPU time.
 
 [The manual](../docs/s3-index.md#speed) has the runs at 10 million names.
 Tables that exceed the memory, a synchronous standby in another region, and 5,600 writes a second that each store an extent are not measured.
