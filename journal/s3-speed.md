@@ -40,19 +40,52 @@ A TLS connection cannot use `sendfile`.
 - **A cache on the Go heap** (commit `0ac3e95`) dropped each chunk after 4 s, and admitted by a read count that rose as space ran out. It gave 1,443 to 1,480 MB per CPU-second
   for 24 videos and 886 to 997 for 200, in another series. With 256 MiB configured, the process had 600 MB. The nodes' cache replaced it: about 400 MB, less code, and
   pages that outlive a renewal, which `sendfile` needs to pay off. A chunk's generation is the time of its last request to a node.
-  Its cost is that a stalled client pins a segment of 2 MiB, which lowers the hit rate, but not the memory bound.
+  A blocked write pinned a segment of 2 MiB, so 128 slow viewers could pin the default cache. A write that waits for 10 ms now continues from a private copy of its chunk.
+  A TLS write cannot be interrupted, so it always uses a copy. With 24 videos, that gave 2,240 to 2,444 MB per CPU-second against 2,289 to 2,469 before, on 4 idle cores.
   The first version lacked the nodes' [reservations for send buffers](sendfile-pinned-huge-pages.md), so 2,864 paused downloads kept 3.8 GiB of evicted pages beside a cache of 64 MiB.
 - **A GET path without the library** would approach the own route's 62 to 84 µs, but would be a second implementation of SigV4 and of policies. Instead, a plain GET
   jumps from the library's first object route to its last, so all its checks still run.
 - **A cache of verified signatures** was not built. It would help a benchmark that repeats URLs, and not viewers who each have their own.
 
-## What remains
+## Policies, redirects, pacing and TLS
 
-- In a small GET, the library's signature check has 17% of the gateway's profile, allocation and collection about 20%, and system calls 20%. It still parses a policy's JSON for each request.
-- A redirect to one fixed node is fast only while that node has the video in memory. With 200 videos it fetches from its peers, and p99 exceeds a second. A proxy that routes by video was not measured.
-- Uploads are the worst gap: 2.7 times MinIO's CPU for small objects, and 6 to 8 times at real size. For 266 MB on a loaded machine, the nodes took 4.9 to 6.2 CPU-seconds
-  through the gateway, and 4.7 to 7.4 for the same native uploads. The gateway added 1.4 to 1.5, of which MD5 and SHA-256 are about 60%. So four fifths of the cost are the six
-  encrypted and verified copies, against MinIO's one, and no change of the gateway closes the gap. None was made.
+Each row compares two gateways on the same nodes, in three alternating runs on 4 cores. The values are per CPU-second. The runs on idle cores differ in all
+the changes of that step, of which only the named one concerns their workload. The others differ in one change, on a loaded machine.
+
+| Change | Workload | Cores | Without it | With it |
+| --- | --- | --- | --- | --- |
+| No parsing of the policy below an unconditional grant | Small GETs with a policy | Idle | 5,409; 6,026; 5,602 | 6,632; 6,615; 7,373 |
+| Redirect to a holder instead of one node | MB, 200 videos | Idle | 1,131; 1,089; 1,130 | 4,435; 4,866; 5,108 |
+| A health check serves the redirects of 250 ms | The same | Loaded | 4,727; 4,332; 4,598 | 5,255; 4,904; 5,186 |
+| No BBR for nearby clients, [as on nodes](hot-serving.md) | MB, 24 videos | Loaded | 1,455; 2,041; 2,057 | 3,348; 3,589; 3,425 |
+| The same | The same over TLS | Loaded | 798; 1,017; 1,217 | 627; 879; 991 |
+| One write per 256 KiB of TLS records | The same over TLS | Loaded | 627; 879; 991 | 1,674; 1,256; 1,544 |
+
+- The root key's GETs also rose in the first row's runs, by 14 to 21%, for a reason that was not found. So those runs do not separate the gain of that change. In a profile, the policy had 11% of the gateway's time.
+  The shortcut is no second evaluator of policies: it applies only if every selected statement is an `Allow` without a condition, and the library decides all else.
+- BBR's pacing had been joining the TLS records into large packets, so its removal alone made TLS slower. With the generator on the gateway's cores, the batches only regain that loss.
+- A viewer cannot fail over after a redirect, so the gateway checks the node first, and forbids caching of that redirect.
+- With 200 videos and a warm-up of 2 s, the same gateway gave 558 to 1,113 MB per CPU-second, and its results rose with each repetition on one cluster. The benchmark now warms the nodes' caches first.
+
+## Uploads
+
+Uploads are the worst gap: about 2.8 times MinIO's CPU for small objects, and 7 times at real size. The gateway's share is a quarter of either.
+At real size, MD5 and SHA-256 are 43% of that share, and S3 requires both. The rest are the six encrypted and verified copies, against MinIO's one, so no change of the gateway closes the gap.
+
+One large PUT was limited by latency instead. It streamed one extent at a time, and a native upload of 64 MiB takes at least 0.6 s on the same loaded cluster.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Four extents at once from the spool, and MD5 on a second goroutine: one PUT of 1 GiB, on 8 idle cores | 167; 166; 162 MB/s | 209; 205; 204 |
+| The same on 16 cores | 164; 166; 163 | 231; 235; 232 |
+| Uploads above the limit of 1,024 wait: 4,096 concurrent small PUTs | `SlowDown` | All 10,000 succeed |
+| Buffers grow from 16 KiB, instead of 1 MiB each: small PUTs per CPU-second | 376; 493; 509 | 470; 477; 510 |
+
+The two changes of the first row were not timed apart. The times include the client's own SHA-256 pass, and MinIO reaches 320 to 330 MB/s.
+Page faults had 15% of the gateway's profile for small PUTs, but the guess that smaller buffers would save CPU time was wrong.
+The copies for the MD5 goroutine first raised the memory of ten concurrent parts from 39 to 72 MB. Reads of 128 KiB, and a buffer of that size while an extent streams, brought it to 38 to 41 MB.
+
+Every streamed byte now passes through a file after the client's checksum was computed, and before the video's ID is. A CRC-32 covers that gap.
 
 ## Repeating a streamed extent
 
