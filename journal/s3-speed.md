@@ -61,7 +61,7 @@ the changes of that step, of which only the named one concerns their workload. T
 | The same | The same over TLS | Loaded | 798; 1,017; 1,217 | 627; 879; 991 |
 | One write per 256 KiB of TLS records | The same over TLS | Loaded | 627; 879; 991 | 1,674; 1,256; 1,544 |
 
-- The root key's GETs also rose in the first row's runs, by 14 to 21%, for a reason that was not found. So those runs do not separate the gain of that change. In a profile, the policy had 11% of the gateway's time.
+- The root key's GETs also rose in the first row's runs, by 14 to 21%, and a later series of the new code gave 5,394 to 6,872 with the policy. So the gain of that change is within the noise. In a profile, the policy had 11% of the gateway's time.
   The shortcut is no second evaluator of policies: it applies only if every selected statement is an `Allow` without a condition, and the library decides all else.
 - BBR's pacing had been joining the TLS records into large packets, so its removal alone made TLS slower. With the generator on the gateway's cores, the batches only regain that loss.
 - A viewer cannot fail over after a redirect, so the gateway checks the node first, and forbids caching of that redirect.
