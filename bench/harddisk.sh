@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures whole cold views of real-size videos on a local cluster whose capacity disks are modelled hard disks, and
-# prints one line per load. It needs root, FUSE, loop devices, mkfs.ext4, curl and jq, and memory for twice the library.
+# prints one line per load, with the seeks and the disk time per rebuild.
+# It needs root, FUSE, loop devices, mkfs.ext4, curl and jq, and memory for twice the library.
 #
 # Usage: harddisk.sh SERVER_BINARY LOAD...
 #   A LOAD is views per second, followed by any of these, as in 95+demotions+repair:
@@ -111,10 +112,11 @@ run_load() {
 	scrub_rate=$((($(sum_metric coralreel_scrubbed_records_total) - scrubbed_count) / (SECONDS - started_at)))
 	jq -r --arg load "$load" --argjson disks "$disks" --argjson disk_count "$disk_count" --argjson scrub_rate $scrub_rate \
 		--argjson seconds "$duration_seconds" '
-		.summary.kinds.cold as $cold | .summary.servers as $servers | ([.summary.verified_reads, 1] | max) as $views |
+		.summary.kinds.cold as $cold | .summary.servers as $servers | ([$servers.rebuilds, 1] | max) as $rebuilds |
 		(.failures["status 503"].count // 0) as $refused | ([$disks[].busy_seconds] | add) as $busy |
-		[$load, ($views / $seconds | round), ($cold.success_p99_ms | round), $refused, ($cold.failure_p99_ms // 0 | round),
-			$cold.failures - $refused, (10 * $disks.read.seeks / $views | round / 10), (1000 * $busy / $views | round),
+		[$load, (.summary.reads_per_second | round), ($rebuilds / $seconds | round),
+			($cold.success_p99_ms | round), $refused, ($cold.failure_p99_ms // 0 | round),
+			$cold.failures - $refused, (10 * $disks.read.seeks / $rebuilds | round / 10), (1000 * $busy / $rebuilds | round),
 			(100 * $busy / $disk_count / $seconds | round), $disks.flush.seeks, $servers.demotions,
 			$servers.demotion_queue_videos, $servers.repaired_records, $scrub_rate, (.summary.lag_p99_ms | round)] | @tsv' "$result"
 	[[ -z $uploader_pid ]] || wait "$uploader_pid" || exit_code=1
@@ -141,7 +143,7 @@ sleep 10 # The released replicas are erased meanwhile.
 sync --file-system "${volumes[@]}"
 take_disk_usage >/dev/null
 evict_segments &
-printf '%s\t' load views/s p99_ms refused refusal_p99_ms failed seeks/view disk_ms/view busy_% flushes demotions demotion_queue \
+printf '%s\t' load views/s rebuilds/s p99_ms refused refusal_p99_ms failed seeks disk_ms busy_% flushes demotions demotion_queue \
 	repaired scrubbed/s
 echo lag_ms
 exit_code=0 load_index=0

@@ -107,6 +107,7 @@ func (message *shardMessage) HandleReply(loop *eventloop.Loop, _ int) {
 		var results []wire.ShardResult
 		if isAnswered && len(response.Results) == len(message.request.Ranges) {
 			results = response.Results[index*rangeCount:][:rangeCount]
+			fetch.machine.recordDiskTime(response.DiskTime)
 		}
 		if needsAdvance := fetch.machine.applyShards(now, ended.tag, ranges, results); !needsAdvance {
 			continue

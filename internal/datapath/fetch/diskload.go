@@ -40,6 +40,14 @@ func (machine *Machine) lacksDiskTime() bool {
 	return !admission.HasDiskTime(backlog, hash)
 }
 
+// recordDiskTime keeps the longest wait for a disk out of the latency that the gate's window follows. The window would
+// otherwise shrink, and move the disks' queues to this node, where lacksDiskTime cannot see them and starts wait in them.
+func (machine *Machine) recordDiskTime(diskTime time.Duration) {
+	if !machine.isBackground() {
+		machine.diskTime = max(machine.diskTime, diskTime)
+	}
+}
+
 // findBusySlots returns the slots of region whose holders have far more work than the others.
 func (machine *Machine) findBusySlots(region int) (busySlots clustermap.SlotSet) {
 	if !machine.driver.HasDiskBacklogs() {

@@ -59,7 +59,8 @@ type progress struct {
 	failAt     time.Duration // See Goal.Timeout.
 	// extraShardBytes counts what was requested from other regions beyond a rebuild's minimum.
 	extraShardBytes int64
-	isInspecting    bool // An inspection can outlast its round.
+	diskTime        time.Duration // See recordDiskTime.
+	isInspecting    bool          // An inspection can outlast its round.
 	roundProgress
 
 	state          state

@@ -43,7 +43,7 @@ func (fetch *Fetch) raiseTicket() {
 
 // ReleaseBytes implements driver.
 func (fetch *Fetch) ReleaseBytes(err error) {
-	fetch.fetcher.options.Gate.ReleaseBytes(&fetch.ticket, fetch.loop.GetTime()-fetch.grantedAt, err)
+	fetch.fetcher.options.Gate.ReleaseBytes(&fetch.ticket, fetch.loop.GetTime()-fetch.grantedAt-fetch.machine.diskTime, err)
 }
 
 // TrySpendRetry implements driver.

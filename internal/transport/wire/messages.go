@@ -158,6 +158,8 @@ type ReadShardsResponse struct {
 	Trace   *readtrace.Trace // Nil unless the request has WantsTrace.
 	// DiskBacklog is the disk time of the clients' requests that wait for one of the holder's capacity disks.
 	DiskBacklog time.Duration
+	// DiskTime is how long this request has waited for the holder's disks. It is 0 if that was negligible.
+	DiskTime time.Duration
 }
 
 // BadShardReport tells a holder what one of its shards must hash to.

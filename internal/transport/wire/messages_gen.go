@@ -3336,8 +3336,8 @@ func (z *ReadShardsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -3356,6 +3356,7 @@ func (z *ReadShardsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.DiskBacklog)
+	o = msgp.AppendDuration(o, z.DiskTime)
 	return
 }
 
@@ -3420,6 +3421,14 @@ func (z *ReadShardsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3443,7 +3452,7 @@ func (z *ReadShardsResponse) Msgsize() (s int) {
 	} else {
 		s += (*encodedTrace)(z.Trace).Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.DurationSize
 	return
 }
 

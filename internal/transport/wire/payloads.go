@@ -79,7 +79,7 @@ func (response *ReadChunksResponse) Release() {
 
 // AppendTo implements PayloadMessage.
 func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
-	appendArrayHeader(vector, 3)
+	appendArrayHeader(vector, 4)
 	appendArrayHeader(vector, len(response.Results))
 	for _, result := range response.Results {
 		appendArrayHeader(vector, 3)
@@ -89,6 +89,7 @@ func (response *ReadShardsResponse) AppendTo(vector *buffer.Vector) {
 	}
 	vector.Fields = appendTrace(vector.Fields, response.Trace)
 	vector.Fields = msgp.AppendDuration(vector.Fields, response.DiskBacklog)
+	vector.Fields = msgp.AppendDuration(vector.Fields, response.DiskTime)
 }
 
 // SetOwner implements PayloadMessage.
