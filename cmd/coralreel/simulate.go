@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func newSimulateCommand() *cobra.Command {
 		"`NAME` of the synthetic trace: "+strings.Join(policysim.ListWorkloadNames(), ", "))
 	flagSet.StringVar(&flags.logPath, "log", "", "access log `FILE` to use instead of a synthetic trace; - is standard input")
 	flagSet.Uint16Var(&flags.sliceKiB, "slice-kib", 0, "divide each read into range requests of this many KiB, as a CDN does")
-	flagSet.DurationVar(&flags.halfLife, "half-life", policy.DefaultHalfLife, "value of heat.half_life")
+	flagSet.DurationVar(&flags.halfLife, "half-life", policy.DefaultHalfLife, "value of heat.half_life; doubled by default from width 11")
 	flagSet.IntVar(&flags.stripeWidth, "stripe-width", config.Default().Stripe.Width, "value of stripe.width")
 	flagSet.Float64Var(&flags.budgetPercent, "budget-percent", 100*policysim.DefaultBudgetShare,
 		"fast-tier budget, all copies counted, in percent of the library's bytes")
@@ -130,6 +131,9 @@ func (flags *simulateFlags) validateSimulationFlags() error {
 func (flags *simulateFlags) runSimulation() error {
 	if err := flags.validateSimulationFlags(); err != nil {
 		return err
+	}
+	if !flags.command.Flags().Changed("half-life") {
+		flags.halfLife = policy.GetDefaultHalfLife(flags.stripeWidth)
 	}
 	trace, err := flags.loadTrace()
 	if err != nil {
@@ -260,7 +264,7 @@ func readReplaySettings(directory string) (config.Heat, error) {
 	if err != nil {
 		return config.Heat{}, err
 	}
-	halfLife := settings.Heat.HalfLife
+	halfLife := cmp.Or(settings.Heat.HalfLife, policy.GetDefaultHalfLife(settings.Stripe.Width))
 	if halfLife < minReplayHalfLife || halfLife > maxReplayHalfLife || settings.Cache.MemoryBytes != 0 {
 		return config.Heat{}, fmt.Errorf("the cluster has heat.half_life=%s and cache.memory_bytes=%d, but a replay needs a half-life from %s to %s and no cache: "+
 			"start it with --set heat.half_life=2s --set cache.memory_bytes=0", halfLife, settings.Cache.MemoryBytes, minReplayHalfLife,

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/policy"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
@@ -136,11 +138,13 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		background.Wait()
 		process.prepareRollback(store)
 	}()
+	// The first group's width never changes, so all nodes agree.
+	halfLife := cmp.Or(configuration.Heat.HalfLife, policy.GetDefaultHalfLife(process.agent.GetMap().GetWidth(0)))
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
 		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
 		MaxStorageRatio: configuration.Heat.MaxStorageRatio,
-		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: configuration.Heat.HalfLife, CacheBytes: configuration.Cache.MemoryBytes,
+		ReportMoveEnds:  process.agent.ReportMoveEnds, HalfLife: halfLife, CacheBytes: configuration.Cache.MemoryBytes,
 		RepairBytesPerSecond: configuration.Repair.BytesPerSecond, ScrubInterval: configuration.Scrub.Interval,
 		GetSchedulingDelay: process.scheduling.GetDelay, Loops: process.loops, Gate: gate,
 		Logger: process.logger, Registerer: process.metrics,

@@ -79,8 +79,8 @@ type Controller struct {
 
 // Heat configures tiering.
 type Heat struct {
-	HalfLife        time.Duration
-	MaxStorageRatio float64 // 0 means no limit.
+	HalfLife        time.Duration // 0 means policy.GetDefaultHalfLife.
+	MaxStorageRatio float64       // 0 means no limit.
 }
 
 // Cache configures the in-memory cache of video bytes.
@@ -115,7 +115,6 @@ type Log struct{ Level slog.Level }
 func Default() Config {
 	return Config{
 		HTTP:   HTTP{CacheMaxAge: time.Hour, MaxConnections: 10_000, DrainPeriod: 3 * time.Second, AccessLogSampling: 100},
-		Heat:   Heat{HalfLife: 2 * time.Hour},
 		Cache:  Cache{MemoryBytes: 256 << 20},
 		Repair: Repair{Delay: 15 * time.Minute, BytesPerSecond: 160 << 20},
 		Scrub:  Scrub{Interval: 14 * 24 * time.Hour},
