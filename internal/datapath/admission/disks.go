@@ -5,8 +5,8 @@ import "time"
 // The share of new views that are refused rises from 0 at toleratedDiskBacklog to 1 at maxDiskBacklog. Hard disks that
 // are 80% busy seldom reach the first.
 const (
-	toleratedDiskBacklog = 150 * time.Millisecond
-	maxDiskBacklog       = 270 * time.Millisecond
+	toleratedDiskBacklog = 120 * time.Millisecond
+	maxDiskBacklog       = 220 * time.Millisecond
 )
 
 // HasDiskTime reports whether a new view may start on disks that have backlog of clients' requests. key is the hash of

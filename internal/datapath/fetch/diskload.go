@@ -8,36 +8,55 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
+	"github.com/coralreel/coralreel/internal/transport/health"
 )
 
 const (
-	// busyDiskBacklog is about four reads of a hard disk. A holder with more gets no hedge, and one that exceeds its
-	// region's median by more is asked last.
+	// busyDiskBacklog is about four reads of a hard disk. A holder with more gets no hedge.
 	busyDiskBacklog = 40 * time.Millisecond
+	// remoteSpareCount is the number of holders in the other region that a rebuild does not need, at any width.
+	remoteSpareCount = 3
 	// maxBusySlotsCount bounds the views whose busy holders a node remembers.
 	maxBusySlotsCount = 4096
 )
 
-// getMedianBacklog describes the disks of a region's holders. A few slow ones, which a rebuild can replace, do not raise it.
-func (machine *Machine) getMedianBacklog(region int) time.Duration {
+// getRegionBacklog returns the longest backlog of a region's holders, except for the spareCount busiest.
+func (machine *Machine) getRegionBacklog(region, spareCount int) time.Duration {
+	if !machine.driver.HasDiskBacklogs() {
+		return 0
+	}
 	backlogs := make([]time.Duration, 0, clustermap.MaxWidth)
 	for _, slot := range machine.slots[region*machine.width:][:machine.width] {
 		backlogs = append(backlogs, machine.driver.GetDiskBacklog(slot.Node))
 	}
 	slices.Sort(backlogs)
-	return backlogs[len(backlogs)/2]
+	return backlogs[max(len(backlogs)-1-spareCount, 0)]
 }
 
-// lacksDiskTime reports whether the fetch starts a view that the disks of its two regions have no time for.
+// lacksDiskTime reports whether the fetch starts a view that the disks of its two regions have no time for. One slow
+// disk in this region, which a hedge can replace, refuses nothing.
 func (machine *Machine) lacksDiskTime() bool {
 	request := &machine.goal.Request
 	if !machine.isRefusable() || request.IsHot || request.Range.Count == 0 || !machine.driver.HasDiskBacklogs() {
 		return false
 	}
 	hash := request.Range.ID.GetHash()
-	remoteRegion := machine.orderRemoteRegions(hash)[0]
-	backlog := max(machine.getMedianBacklog(machine.region), machine.getMedianBacklog(remoteRegion))
+	backlog := machine.getRegionBacklog(machine.region, 1)
+	if machine.width > remoteSpareCount {
+		backlog = max(backlog, machine.getRegionBacklog(machine.orderRemoteRegions(hash)[0], remoteSpareCount))
+	}
+	if request.IsHedge { // The first resolver has refused the view, or is waiting for the same disks.
+		backlog *= 3
+	}
 	return !admission.HasDiskTime(backlog, hash)
+}
+
+// getDiskAllowance returns the wait for the disks of region for which no holder is late.
+func (machine *Machine) getDiskAllowance(region int) time.Duration {
+	if machine.isRefusable() { // A start overtakes the backlog.
+		return 0
+	}
+	return health.BacklogDrainFactor * machine.getRegionBacklog(region, 1)
 }
 
 // recordDiskTime keeps the longest wait for a disk out of the latency that the gate's window follows. The window would
@@ -48,16 +67,23 @@ func (machine *Machine) recordDiskTime(diskTime time.Duration) {
 	}
 }
 
-// findBusySlots returns the slots of region whose holders have far more work than the others.
+// findBusySlots returns the busiest slots of region, as many as a rebuild can do without. Among equals the video's
+// hash decides, which spreads the views over all holders.
 func (machine *Machine) findBusySlots(region int) (busySlots clustermap.SlotSet) {
 	if !machine.driver.HasDiskBacklogs() {
 		return 0
 	}
-	limit := machine.getMedianBacklog(region) + busyDiskBacklog
-	for slot := region * machine.width; slot < (region+1)*machine.width; slot++ {
-		if machine.driver.GetDiskBacklog(machine.slots[slot].Node) > limit {
-			busySlots = busySlots.With(slot)
+	rotation := int(machine.goal.Request.Range.ID.GetHash() >> 32 % uint64(machine.width))
+	for range remoteSpareCount {
+		busiestSlot, longestBacklog := 0, time.Duration(-1)
+		for index := range machine.width {
+			slot := region*machine.width + (rotation+index)%machine.width
+			backlog := machine.driver.GetDiskBacklog(machine.slots[slot].Node)
+			if !busySlots.Has(slot) && backlog > longestBacklog {
+				busiestSlot, longestBacklog = slot, backlog
+			}
 		}
+		busySlots = busySlots.With(busiestSlot)
 	}
 	return busySlots
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,8 +19,11 @@ func (fake *fakeDriver) RecordBusySlots(_ *videoid.ID, slots clustermap.SlotSet)
 	fake.busySlots = slots
 }
 func (fake *fakeDriver) GetBusySlots(*videoid.ID) clustermap.SlotSet { return fake.busySlots }
-func (*fakeDriver) HasDiskBacklogs() bool                            { return true }
 func (*fakeDriver) CountDiskRefusal()                                {}
+
+func (fake *fakeDriver) HasDiskBacklogs() bool {
+	return slices.ContainsFunc(fake.nodes, func(node fakeNode) bool { return node.diskBacklog > 0 })
+}
 
 func (fake *fakeDriver) setDiskBacklog(backlog time.Duration, slots ...int) {
 	for _, slot := range slots {
@@ -44,9 +48,9 @@ func TestSaturatedDisksRefuseOnlyNewColdViews(t *testing.T) {
 		expectedErr    error
 		expectedSlots  []int
 	}{
-		"most local disks":   {start, []int{0, 1, 2}, wire.ErrOverloaded, nil},
-		"most remote disks":  {start, []int{5, 6, 7}, wire.ErrOverloaded, nil},
-		"a few disks":        {start, []int{0, 1, 5, 6}, nil, localSlots},
+		"two local disks":    {start, []int{0, 1}, wire.ErrOverloaded, nil},
+		"most remote disks":  {start, []int{5, 6, 7, 8}, wire.ErrOverloaded, nil},
+		"replaceable disks":  {start, []int{0, 5, 6, 7}, nil, localSlots},
 		"the unused region":  {start, []int{10, 11, 12, 13, 14}, nil, localSlots},
 		"a popular video":    {hotStart, localSlots, nil, localSlots},
 		"a view in progress": {video.createStartedGoal(1, 2), localSlots, nil, []int{0, 1, 2, 3, 4, 5, 6}},
@@ -63,11 +67,11 @@ func TestSaturatedDisksRefuseOnlyNewColdViews(t *testing.T) {
 func TestViewKeepsTheHoldersThatWereLeastBusyAtItsStart(t *testing.T) {
 	fake := newFakeDriver(t, createVideo(t, testWidth, largeVideoBytes))
 	fake.avoidThirdRegion()
-	fake.setDiskBacklog(100*time.Millisecond, 5)
+	fake.setDiskBacklog(100*time.Millisecond, 5, 8, 9)
 	fake.requireFetch(fake.createRebuildGoal(0, 1), nil, 0, 1, 2, 3, 4)
 
 	fake.calls = nil
-	fake.setDiskBacklog(0, 5)
+	fake.setDiskBacklog(0, 5, 8, 9)
 	fake.setDiskBacklog(100*time.Millisecond, 6)
 	fake.requireFetch(fake.createStartedGoal(1, 2), nil, 0, 1, 2, 3, 4, 6, 7)
 }
@@ -79,7 +83,7 @@ func TestHedgeAvoidsBusyDisksUntilTheRequestIsOverdue(t *testing.T) {
 		expectedCallCount  int
 	}{
 		"idle disks":               {0, 50 * time.Millisecond, 8},
-		"busy disks":               {100 * time.Millisecond, 50 * time.Millisecond, 7},
+		"busy disks":               {100 * time.Millisecond, 450 * time.Millisecond, 7},
 		"busy disks and one stall": {100 * time.Millisecond, 3 * time.Second, 8},
 	} {
 		fake := newFakeDriver(t, video)

@@ -149,7 +149,8 @@ func (machine *Machine) addShardSources(region int) {
 	}
 	shardBytes := machine.getShardBytes()
 	link := machine.driver.EstimateLink(machine.slots[region*machine.width].Node, shardBytes)
-	latency := regionLatency{minimum: link.roundTrip, limit: link.latencyLimit}
+	diskAllowance := machine.getDiskAllowance(region)
+	latency := regionLatency{minimum: link.roundTrip, limit: link.latencyLimit + diskAllowance, diskAllowance: diskAllowance}
 	// The limit follows the median, but this request's connection may be in slow start.
 	if slowStartLimit := computeSlowStartLatency(shardBytes, link.roundTrip) - link.roundTrip; slowStartLimit > latency.limit {
 		latency.limit = slowStartLimit

@@ -56,6 +56,8 @@ type regionLatency struct {
 	minimum time.Duration
 	// limit is the latency above which a request is late.
 	limit time.Duration
+	// diskAllowance is the part of limit for the queues of the disks. overdueFactor does not apply to it.
+	diskAllowance time.Duration
 	// slowNodeLimit is the time for which a request to a slow node is still counted on.
 	slowNodeLimit time.Duration
 	// allowsSlowStart says that limit includes the further round trips of a connection in slow start. Even that delivers
@@ -177,7 +179,7 @@ func (plan *plan) addExpectedParts(expected *expectedParts, asked *source, now t
 	case isOnTime:
 		expected.onTime |= asked.parts
 	case !isHealthy || asked.isParent:
-	case elapsed < overdueFactor*plan.getLimit(asked):
+	case elapsed < overdueFactor*(plan.getLimit(asked)-latency.diskAllowance)+latency.diskAllowance:
 		expected.late |= asked.parts
 		expected.lateCount++
 	default:

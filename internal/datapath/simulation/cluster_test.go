@@ -52,6 +52,7 @@ type settings struct {
 	maxStorageRatio   float64
 	cacheBytes        int64
 	schedulingDelay   time.Duration // How long each process seems to wait for a core.
+	diskAccessTime    time.Duration // See hardDiskStore.
 	skipsReadyWait    bool          // The scenario starts while some holders may still be catching up.
 
 	formatVersion clustermap.FormatVersion // Of the first map; 0 means the newest. See finalizeUpgrade.
@@ -319,7 +320,7 @@ func (process *process) open(disk *memorystore.Store) {
 	dataPath, err := datapath.Open(process.ctx, datapath.Options{
 		Loops:              loops,
 		GetSchedulingDelay: func() time.Duration { return cluster.schedulingDelay },
-		Name:               process.name, Store: disk, Maps: process.maps, Caller: process, Signer: cluster.signer,
+		Name:               process.name, Store: cluster.wrapStore(disk), Maps: process.maps, Caller: process, Signer: cluster.signer,
 		ReportMoveEnds: func(ends []placement.MoveEnd) { cluster.withLock(func() { process.moveEnds = ends }) },
 		HalfLife:       cluster.halfLife, CacheBytes: cluster.cacheBytes, RepairBytesPerSecond: 4 << 20, ScrubInterval: scrubInterval,
 		MaxStorageRatio: cluster.maxStorageRatio,

@@ -17,7 +17,7 @@ func (view View) RecordDiskBacklog(node clustermap.NodeIndex, backlog time.Durat
 	}
 }
 
-// GetDiskBacklog returns the least time for which the disks of node still have clients' requests to serve.
+// GetDiskBacklog estimates the disk time of the clients' requests that wait for a disk of node.
 func (view View) GetDiskBacklog(node clustermap.NodeIndex) time.Duration {
 	return view.getPeer(node).diskBacklog.GetBacklog()
 }

@@ -39,8 +39,6 @@ type Options struct {
 
 // Store implements blobstore.Store.
 type Store struct {
-	diskBacklog atomic.Int64 // a time.Duration
-
 	maxStagedBytes atomic.Int64
 
 	options Options

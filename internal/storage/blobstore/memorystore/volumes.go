@@ -137,7 +137,4 @@ func (store *Store) CheckWritable() error {
 }
 
 // GetDiskBacklog implements blobstore.Store.
-func (store *Store) GetDiskBacklog() time.Duration { return time.Duration(store.diskBacklog.Load()) }
-
-// SetDiskBacklog sets the result of GetDiskBacklog. It delays no read.
-func (store *Store) SetDiskBacklog(backlog time.Duration) { store.diskBacklog.Store(int64(backlog)) }
+func (*Store) GetDiskBacklog() time.Duration { return 0 }
