@@ -19,12 +19,15 @@ type Class uint8
 const (
 	ClassStart      Class = iota // A client waits for its first bytes.
 	ClassView                    // The rest of a view, or a write that a client waits for.
-	ClassBackground              // Demotion, repair, scrubbing and compaction.
+	ClassBackground              // Work at a limited rate: writes of stripes, verifications and compaction.
+	ClassRepair                  // The reads of repair, which use whatever time is left.
 	ClassCount
 )
 
 // String returns the class's label in metrics.
-func (class Class) String() string { return [ClassCount]string{"start", "view", "background"}[class] }
+func (class Class) String() string {
+	return [ClassCount]string{"start", "view", "background", "repair"}[class]
+}
 
 // classLimits bounds the wait of each class. After deadline, a request precedes the rest of its class whatever its
 // position, and follows at most maxSkipCount further requests of higher classes.
@@ -34,7 +37,8 @@ var classLimits = [ClassCount]struct {
 }{
 	ClassStart:      {deadline: 25 * time.Millisecond},
 	ClassView:       {deadline: 400 * time.Millisecond, maxSkipCount: 3},
-	ClassBackground: {deadline: 250 * time.Millisecond, maxSkipCount: 12},
+	ClassBackground: {deadline: 100 * time.Millisecond, maxSkipCount: 8},
+	ClassRepair:     {deadline: 250 * time.Millisecond, maxSkipCount: 12},
 }
 
 const (
@@ -139,7 +143,7 @@ func (queue *queue) selectClass(now time.Duration) (_ Class, exists bool) {
 	if freeCount <= 0 || len(queue.active) > 0 && queue.needsIdleDevice() {
 		return 0, false
 	}
-	for class := ClassBackground; class > ClassStart; class-- {
+	for class := ClassCount - 1; class > ClassStart; class-- {
 		if queue.isOverdue(now, class) && queue.classes[class].skipCount >= classLimits[class].maxSkipCount {
 			return class, true
 		}

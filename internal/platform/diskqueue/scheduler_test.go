@@ -113,7 +113,7 @@ func TestNoClassStarves(t *testing.T) {
 			disk.startClosedLoop(class, 20, time.Minute)
 		}
 		disk.callers.Wait()
-		for class, minCount := range [ClassCount]int{3600, 1200, 400} { // Of 6,000.
+		for class, minCount := range [ClassCount]int{3300, 1100, 550, 400} { // Of 6,000.
 			if disk.counts[class] < minCount {
 				t.Errorf("class=%s counts=%v minCount=%d", Class(class), disk.counts, minCount)
 			}

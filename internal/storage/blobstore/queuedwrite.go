@@ -16,7 +16,7 @@ const (
 	// A commit costs a hard disk about five seeks, whatever its size. While views start on that disk, background commits
 	// are commitInterval apart, unless maxDeferredBytes are queued. With the deadline of their class, that stays below
 	// the second after which a peer counts a holder as stalled.
-	commitInterval   = 500 * time.Millisecond
+	commitInterval   = 400 * time.Millisecond
 	maxDeferredBytes = 4 << 20
 	// maxWritebackBytes is the most that a commit sends to a hard disk in one request.
 	maxWritebackBytes = 4 << 20
