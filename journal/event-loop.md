@@ -97,7 +97,7 @@ A small insertion into the cache can commit a huge page, or evict a segment and 
 The simulation runs the same loops, one to three per node, without sockets. Frames and method numbers are those of release 0.4.0, and new fields are appended, so nothing needs a format version.
 
 **No file is read on a loop,** not even from the page cache. A read also takes the store's locks and may open a file or read the index, and `RWF_NOWAIT` submits I/O on a miss.
-`ReadShards` and `ReadChunks` therefore keep their blocking code, with every guard of `localstore`, and run as jobs.
+`ReadShards` and `ReadChunks` therefore keep their blocking code, with every guard of `localstore`, and run as jobs. Small cached records [were later moved to the loop](peer-side-of-reads.md#a-read-that-cannot-block).
 
 ## Single steps
 
