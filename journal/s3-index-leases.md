@@ -50,16 +50,20 @@ gateway can confirm them, so a batch that began after a lease's start also prove
 ## A hung node
 
 With one of twelve nodes paused, writes took up to 10.2 s, before and after the leases. Each batch makes three requests that the client does not hedge, and all writes
-wait for that batch. The index now repeats them after 1 s, and deletes the duplicate of an upload.
+wait for that batch. The index now repeats them after 1 s, and deletes the duplicate of an upload. The slowest write then took 1.2 s, also with a region paused.
 
 ## Real processes
 
-Three gateways, three PostgreSQL 15 servers over TCP with `ANY 1 (*)`, twelve nodes and 80 ms between regions shared four loaded cores. In one run,
-none of 7,550 checked reads was stale.
+Three gateways, three PostgreSQL 15 servers over TCP with `ANY 1 (*)`, twelve nodes and 80 ms between regions shared four loaded cores. In two runs,
+none of 11,643 checked reads was stale.
 
 | Fault | Until each remaining gateway had acknowledged a write |
 | --- | --- |
-| The writer is killed; paused | 3.7 s; 3.5 s |
-| The primary is killed, and a standby promoted | 5.1 s |
-| The primary and one gateway are paused, a standby is promoted, and both resume later | 9.6 s |
-| The primary crashes and restarts | 9.8 s |
+| The writer is killed or paused | 3.5 to 3.9 s |
+| The primary is killed, and a standby promoted | 5.1 and 5.6 s |
+| The primary and one gateway are paused, and a standby is promoted | 9.6 and 7.2 s |
+| Both resume, and nobody stops that primary | 6.7 s, in the second run |
+| The primary crashes and restarts | 9.8 and 7.8 s |
+
+A single write took 0.22 s with and without the leases. On four saturated cores, three alternating runs on PostgreSQL gave 3,973 to 4,118 PUTs a second
+before, and 3,476 to 3,810 after. Those builds also differed in the protocol layer and the nodes.
