@@ -33,7 +33,7 @@ read -ra up_flags <<<"${UP_FLAGS-}"
 warm_up_seconds=5 duration_seconds=${DURATION_SECONDS:-20}
 directory=$(mktemp -d -p /dev/shm)
 export CORALREEL_DIR=$directory/cluster
-volumes=()
+volumes=() library_flags=()
 
 remove_cluster() {
 	set +e
@@ -66,6 +66,17 @@ mount_disks() {
 	done
 }
 
+# Uploads in parts, because a video takes six replicas until its part is demoted.
+prepare_library() {
+	local video_count=${COLD_VIDEOS:-1500}
+	local part_count=$((video_count / 100 + 1))
+	for ((index = 0; index < part_count; index++)); do
+		library_flags+=(--library "$directory/$index.library")
+		"$generator" bench prepare --size real --hot-videos $part_count --reserve-videos $part_count --cold-videos "$video_count" \
+			--shard "$index/$part_count" --library "$directory/$index.library" >&2
+	done
+}
+
 # Makes the library behave like one that is far larger than the page cache.
 evict_segments() {
 	while sleep 3; do
@@ -89,7 +100,7 @@ wipe_node() {
 
 run_load() {
 	local load=$1 rate=${1%%+*} disk_count=${#volumes[@]} result=${RESULTS:-$directory}/$2-$1.json uploader_pid=
-	local flags=(--size real --warm-up "${warm_up_seconds}s" --duration "${duration_seconds}s" --json)
+	local flags=(--size real --warm-up "${warm_up_seconds}s" --duration "${duration_seconds}s" --json "${library_flags[@]}")
 	if [[ $load == *+outage* ]]; then
 		"$server" dev kill west >&2
 		flags+=(--region 'east,central')
@@ -138,7 +149,7 @@ start_cluster --nodes-per-region "${NODES:-10}" --capacity-disks "${DISKS:-1}" \
 "$server" dev down >&2
 mount_disks
 start_cluster
-"$generator" bench prepare --size real --hot-videos 8 --reserve-videos 4 --cold-videos "${COLD_VIDEOS:-1500}" >&2
+prepare_library
 sleep 10 # The released replicas are erased meanwhile.
 sync --file-system "${volumes[@]}"
 take_disk_usage >/dev/null

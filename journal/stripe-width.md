@@ -205,3 +205,30 @@ The widths alternated three times, and the busiest node was killed in each run. 
 
 The expected rise in CPU, for 21 fragments per rebuild instead of 15, is smaller than the spread of the runs. Cold p99 exceeded its limit of 200 ms twice at each width, and the cause was not investigated.
 The mix fixes its share of rebuilds, so it cannot show what a larger fast tier gains.
+
+## A half-life for wide stripes
+`sparse` took more disk time at width 12, because the idle timeout and the views that a promotion needs kept it from filling its budget. Both are promises in units of the half-life,
+so the half-life is the one lever that changes neither. It was chosen on seed 9001, with two extra seeks per rebuild. Cells are the rebuild share and the disk ms per read.
+
+| Half-life | `sparse`, 9 | `sparse`, 12 | `standard`, 9 | `standard`, 12 |
+| --- | --- | --- | --- | --- |
+| 2h | 13.88%, 27.6 | 11.74%, 30.3 | 10.69%, 18.9 | 4.80%, 11.1 |
+| 3h | 13.64%, 27.4 | 9.71%, 25.9 | 10.75%, 19.0 | 4.68%, 10.9 |
+| 4h | 13.50%, 27.2 | 8.45%, 23.1 | 10.82%, 19.1 | 4.62%, 10.7 |
+| 8h | 13.56%, 27.4 | 7.42%, 21.0 | 11.58%, 20.4 | 4.65%, 10.8 |
+
+The default is now 4h for a cluster that was created with a width of 11 or more. One default of 4h would cost width 9 only 1%, but would change the timing of every existing cluster.
+Following the current upload width would give nodes different half-lives until each had restarted.
+
+These are seeds 9101 and 9102, and up to 9105 for `standard`, on which nothing was tuned. A rebuild now takes [one extra seek](disk-queues.md).
+
+| Workload | Rebuild share, %: 9 | 12 | Disk ms per read: 9 | 12 |
+| --- | --- | --- | --- | --- |
+| `standard` | 9.78 to 11.15 | 4.33 to 4.86 | 16.7 to 18.8 | 9.8 to 10.9 |
+| `dense` | 10.44 to 10.89 | 4.49 to 4.56 | 17.2 to 17.9 | 9.6 to 9.8 |
+| `fast-decay` | 8.08 to 8.11 | 3.43 to 3.63 | 13.8 to 13.8 | 7.8 to 8.2 |
+| `volatile` | 8.86 to 8.97 | 3.63 to 3.86 | 15.0 to 15.2 | 8.2 to 8.7 |
+| `slow-decay` | 13.61 to 13.68 | 5.91 to 6.34 | 22.8 to 23.0 | 13.1 to 14.0 |
+| `crawled` | 19.15 to 19.26 | 13.43 to 13.65 | 32.5 to 32.6 | 29.5 to 30.0 |
+| `flat` | 43.60 to 43.69 | 28.30 to 28.40 | 71.7 to 71.8 | 60.6 to 60.9 |
+| `sparse` | 12.75 to 12.92 | 8.07 to 8.23 | 24.5 to 24.8 | 21.6 to 22.0 |

@@ -5,8 +5,8 @@ const (
 	seekSeconds        = 0.008
 	diskBytesPerSecond = 200e6
 	// extraSeeksPerRebuild is the seeks of a rebuild beyond one per data fragment.
-	// A cluster of width 9 on emulated hard disks takes 17 per cold view. Other widths are assumed to add as many.
-	extraSeeksPerRebuild = 2
+	// A cluster of width 9 on modelled hard disks takes about 16 per rebuild. Other widths are assumed to add as many.
+	extraSeeksPerRebuild = 1
 )
 
 // diskLoad is the work of all capacity disks: rebuilds, including those of promotions, and stripe writes.

@@ -14,7 +14,7 @@ func TestDiskLoadOfARebuildIsIndependentOfSlices(t *testing.T) {
 		width                          int
 		expectedSeeks, expectedSeconds float64
 	}{
-		{trace, 9, 8.5, 0.088}, {trace, 12, 11.5, 0.112}, {SliceTrace(newColdTrace(Read{Fraction: 1}), 1<<20), 9, 17, 0.176},
+		{trace, 9, 8, 0.084}, {trace, 12, 11, 0.108}, {SliceTrace(newColdTrace(Read{Fraction: 1}), 1<<20), 9, 16, 0.168},
 	} {
 		result := simulateTrace(t, testCase.trace, Options{StripeWidth: testCase.width}).Policies[0]
 		if result.SeeksPerRead != testCase.expectedSeeks || math.Abs(result.DiskSecondsPerRead-testCase.expectedSeconds) > 1e-6 {
