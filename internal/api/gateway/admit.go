@@ -56,7 +56,7 @@ func (read *videoRead) paceTransfer(ctx context.Context, remaining byteRange) {
 // admitView reports whether the cores have room for a view that starts with part.
 func (read *videoRead) admitView(part byteRange) bool {
 	gate, isLarge := read.server.options.Gate, part.end > videoid.ChunkBytes
-	if !gate.IsRefusing(admission.ClassHot) && (!isLarge || !gate.HasBackloggedReads()) {
+	if !gate.IsRefusing(admission.ClassHot) && (!isLarge || !gate.IsLimitingLargeViews()) {
 		return true
 	}
 	_, lastChunk := part.getChunkIndexes()
@@ -87,7 +87,7 @@ func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 }
 
 func (server *Server) admitUpload() error {
-	if server.options.Gate.HasBackloggedReads() || !server.options.Gate.AdmitRequest(admission.ClassUpload, rand.Uint64()) {
+	if !server.options.Gate.AdmitUpload() {
 		return errNoCores
 	}
 	return nil

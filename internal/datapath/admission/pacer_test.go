@@ -135,14 +135,21 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 					}
 				}
 			}
+			if !gate.AdmitUpload() {
+				t.Errorf("testCase=%+v: the only upload is refused", testCase)
+			}
 			isRefusing := admittedCounts[ClassStarted] < 100
-			if isRefusing != testCase.expectsBacklog || admittedCounts[ClassStarted] < 10 || admittedCounts[ClassHot] < 100 {
+			if isRefusing != testCase.expectsBacklog || admittedCounts[ClassStarted] < 7 || admittedCounts[ClassHot] < 100 {
 				t.Errorf("testCase=%+v admittedCounts=%v", testCase, admittedCounts)
 			}
 			cancel()
 			transfers.Wait()
-			time.Sleep(backlogPeriod)
-			if gate.HasBackloggedReads() {
+			time.Sleep(backlogPeriod / 2)
+			for range (maxMissLimitPeriod + backlogPeriod) / time.Millisecond { // A client retries without a delay.
+				time.Sleep(time.Millisecond)
+				gate.AdmitLargeView(ClassStarted, 1<<20)
+			}
+			if gate.IsLimitingLargeViews() {
 				t.Errorf("testCase=%+v: the backlog outlasts its transfers", testCase)
 			}
 		})

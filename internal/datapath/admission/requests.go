@@ -27,13 +27,14 @@ type coreGate struct {
 	hitCount     atomic.Int64  // Since the latest sample.
 	pressureBits atomic.Uint64 // A float64.
 	sampledAt    atomic.Int64  // A time.Duration since origin.
-	// The node has hot reads to protect; its loops wait for a core; it refuses large views.
-	viewers, stall, backlog expiringFlag
-	reservedHits            [ClassCount]atomic.Int64
-	refusedCount            [ClassCount]atomic.Uint64
+	viewers      expiringFlag  // The node has hot reads to protect.
+	stall        expiringFlag  // Its loops wait for a core.
+	reservedHits [ClassCount]atomic.Int64
+	refusedCount [ClassCount]atomic.Uint64
 
-	getSchedulingDelay func() time.Duration
-	pacers             [ClassCount]*Pacer
+	backlog, recentBacklog, missLimit expiringFlag // Of large views.
+	getSchedulingDelay                func() time.Duration
+	pacers                            [ClassCount]*Pacer
 
 	controllerMutex sync.Mutex
 	controller      coreController

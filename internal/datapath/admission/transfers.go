@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -19,10 +20,15 @@ const (
 	maxReadWaitTime   = 4 * time.Second
 	maxUploadWaitTime = time.Second
 	// A backlog starts when minBacklogCount responses each wait backlogWaitTime for a slice. It ends backlogPeriod
-	// after the last such wait or refusal.
+	// after the last such wait.
 	minBacklogCount = 16
 	backlogWaitTime = 500 * time.Millisecond
 	backlogPeriod   = time.Second
+	// Refusals prolong the limit on misses, whose retries would start the next backlog at once. They do so only for
+	// maxMissLimitPeriod, because a few clients that retry without a delay would otherwise sustain it.
+	maxMissLimitPeriod = 10 * time.Second
+	// missCostFactor applies to an uncached view while cached ones are paced too, so that it is refused first.
+	missCostFactor = 8
 	// minViewedHitsPerSecond is more than one player requests. Below it, no transfer is paced.
 	minViewedHitsPerSecond = 5
 	// viewerLifetime outlasts a paced response, which counts as a hit only at its end.
@@ -49,7 +55,10 @@ func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes 
 	waitTime := gate.paceBytes(ctx, class, grantedBytes, maxReadWaitTime)
 	if waitTime >= backlogWaitTime &&
 		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
-		gate.backlog.setFor(gate.readClock(), backlogPeriod)
+		now := gate.readClock()
+		gate.backlog.setFor(now, backlogPeriod)
+		gate.missLimit.setFor(now, backlogPeriod)
+		gate.recentBacklog.setFor(now, maxMissLimitPeriod)
 	}
 	return grantedBytes
 }
@@ -72,16 +81,32 @@ func (gate *coreGate) paceBytes(ctx context.Context, class Class, sizeBytes int6
 // During a backlog a view is charged in whole at its start. A queue alone would admit a flood of retries before the
 // first of them waits in it, and read-ahead does most of a miss's work before that.
 func (gate *coreGate) AdmitLargeView(class Class, sizeBytes int64) bool {
-	if !gate.HasBackloggedReads() || gate.pacers[class].tryStartView(sizeBytes) {
+	now := gate.readClock()
+	isLimited := gate.backlog.isActive(now) || class != ClassHot && gate.IsLimitingLargeViews()
+	if class != ClassHot && gate.pacers[ClassHot].IsActive() {
+		sizeBytes *= missCostFactor
+	}
+	if !isLimited || gate.pacers[class].tryStartView(sizeBytes) {
 		return true
 	}
-	gate.backlog.setFor(gate.readClock(), backlogPeriod)
+	if gate.recentBacklog.isActive(now) {
+		gate.missLimit.setFor(now, backlogPeriod)
+	}
 	gate.refusedCount[ClassHot].Add(1)
 	return false
 }
 
-// HasBackloggedReads reports whether AdmitLargeView may refuse a view.
-func (gate *coreGate) HasBackloggedReads() bool { return gate.backlog.isActive(gate.readClock()) }
+// IsLimitingLargeViews reports whether AdmitLargeView may refuse a view.
+func (gate *coreGate) IsLimitingLargeViews() bool { return gate.missLimit.isActive(gate.readClock()) }
+
+// AdmitUpload reports whether the cores have room for a new upload.
+func (gate *coreGate) AdmitUpload() bool {
+	if gate.IsLimitingLargeViews() && gate.pacers[ClassUpload].waiterCount.Load() > 0 {
+		gate.refusedCount[ClassUpload].Add(1)
+		return false
+	}
+	return gate.AdmitRequest(ClassUpload, rand.Uint64())
+}
 
 // pacedBody is an upload's body that waits after each chunk.
 type pacedBody struct {
