@@ -163,11 +163,12 @@ func (fetch *Fetch) OpenBatch() (localDelay, remoteDelay time.Duration) {
 		}
 		next.remote.scheduleBatch(fetch.loop, sendAt)
 	}
-	if !next.local.isOpen {
-		next.local.scheduleBatch(fetch.loop, max(now+next.localInterval, next.remote.sendAt))
+	local := fetch.selectBatch(fetch.Region)
+	if !local.isOpen {
+		local.scheduleBatch(fetch.loop, max(now+next.localInterval, next.remote.sendAt))
 	}
 	next.rebuildCount++
-	return max(next.local.sendAt-now, 0), max(next.remote.sendAt-now, 0)
+	return max(local.sendAt-now, 0), max(next.remote.sendAt-now, 0)
 }
 
 // startPeriod sets the intervals, and returns the wait of the first batch.
@@ -187,13 +188,17 @@ func (batches *batchSet) startPeriod(roundTrip time.Duration) time.Duration {
 
 func (fetch *Fetch) getBatches() *batchSet { return &fetch.fetcher.batches[fetch.loop.GetIndex()] }
 
+// selectBatch gives the longer wait only to a rebuild that also needs another region, which one of width 3 does not.
+func (fetch *Fetch) selectBatch(region int) *batch {
+	if group := fetch.machine.getGroup(); region == fetch.Region && fetch.GetDataFragmentCount(group) > fetch.GetWidth(group) {
+		return &fetch.getBatches().local
+	}
+	return &fetch.getBatches().remote
+}
+
 // AddToBatch implements driver. The gate bounds the length of a batch.
 func (fetch *Fetch) AddToBatch(tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest) {
-	next := &fetch.getBatches().remote
-	if fetch.Nodes[node].Region == fetch.Region {
-		next = &fetch.getBatches().local
-	}
-	next.addRequest(fetch, tag, node, request)
+	fetch.selectBatch(fetch.Nodes[node].Region).addRequest(fetch, tag, node, request)
 }
 
 func (batch *batch) addRequest(fetch *Fetch, tag int, node clustermap.NodeIndex, request *wire.ReadShardsRequest) {

@@ -94,15 +94,19 @@ func (cluster *silentCluster) batchReads(fetch *Fetch, region, readCount int) (m
 	return maxDelay
 }
 
-func TestLocalReadsOfBusyPeriodShareOneMessage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, 3, 3), roundTrip: 80 * time.Millisecond}
-		fetch := createIdleFetch(t, cluster)
-		cluster.batchReads(fetch, 0, 64)
-		if maxDelay := cluster.batchReads(fetch, 0, 64); cluster.messageCount != 1 || maxDelay >= cluster.roundTrip {
-			t.Errorf("messageCount=%d maxDelay=%v, expected 1 within a round trip", cluster.messageCount, maxDelay)
-		}
-	})
+func TestLocalReadsOfBusyPeriodShareOneMessageIfRebuildsCrossRegions(t *testing.T) {
+	for width, expectedMessageCount := range map[int]int{3: 3, 4: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &silentCluster{clusterMap: placementtest.CreateMap(t, width, width), roundTrip: 80 * time.Millisecond}
+			fetch := createIdleFetch(t, cluster)
+			cluster.batchReads(fetch, 0, 64)
+			maxDelay := cluster.batchReads(fetch, 0, 64)
+			if cluster.messageCount != expectedMessageCount || maxDelay >= cluster.roundTrip {
+				t.Errorf("width=%d: messageCount=%d maxDelay=%v, expected %d within a round trip",
+					width, cluster.messageCount, maxDelay, expectedMessageCount)
+			}
+		})
+	}
 }
 
 func TestHedgesOfOneTurnShareOneMessageAtOnce(t *testing.T) {
