@@ -1,11 +1,13 @@
 package demotion
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
 	"github.com/coralreel/coralreel/internal/core/videoid/videotest"
 )
 
@@ -34,24 +36,35 @@ func TestHigherRankWaitsWhileBacklogAdvances(t *testing.T) {
 	expectSelectedCount(maxDeferral, minProgressCount, len(due)-minProgressCount)
 }
 
+// A batch releases a period's uploads to the groups of its node. In between, the queue grows at a constant rate.
 func TestBatchesOfOneCellAreEvenlySpread(t *testing.T) {
-	const nodeCount, period = 30, 6 * time.Second
-	var delays []time.Duration
-	now := time.Unix(1e9, 0)
-	for node := range clustermap.NodeIndex(nodeCount) {
-		batchAt := getNextBatchTime(now, period, node)
-		if next := getNextBatchTime(batchAt.Add(period/2), period, node); next.Sub(batchAt) != period {
-			t.Errorf("node=%d: a late batch has moved the phase: interval=%v", node, next.Sub(batchAt))
+	const period = 6 * time.Second
+	clusterMap, now := placementtest.CreateMap(t, 9, 10), time.Unix(1e9, 0)
+	for _, failed := range []clustermap.NodeIndex{clustermap.NoNode, clusterMap.Groups[0].Slots[0].Node} {
+		intervals := map[time.Duration]time.Duration{} // By the delay of the batch.
+		for _, group := range clusterMap.Groups {
+			owner := group.Slots[0].Node
+			if owner == failed {
+				owner = group.Slots[1].Node
+			}
+			fraction := computePhase(clusterMap, owner, func(node clustermap.NodeIndex) bool { return node != failed })
+			batchAt := getNextBatchTime(now, period, fraction)
+			if delay := batchAt.Sub(now); delay < period/3 || delay > period*4/3 {
+				t.Errorf("node=%d delay=%v", owner, delay)
+			}
+			if next := getNextBatchTime(batchAt.Add(period/2), period, fraction); next.Sub(batchAt) != period {
+				t.Errorf("node=%d: a late batch has moved the phase: interval=%v", owner, next.Sub(batchAt))
+			}
+			intervals[batchAt.Sub(now)] += period / time.Duration(len(clusterMap.Groups))
 		}
-		delays = append(delays, batchAt.Sub(now))
-	}
-	slices.Sort(delays)
-	previous := period / 3
-	for _, delay := range append(delays, period*4/3) {
-		if delay < previous || delay-previous > 2*period/nodeCount {
-			t.Fatalf("previous=%v delay=%v", previous, delay)
+		delays := slices.Sorted(maps.Keys(intervals))
+		for index, delay := range delays {
+			next := delays[(index+1)%len(delays)]
+			gap, expectedGap := (next-delay+period)%period, (intervals[delay]+intervals[next])/2
+			if (gap-expectedGap).Abs() > time.Millisecond || gap > 2*period/10 {
+				t.Errorf("failed=%d delay=%v: gap=%v expectedGap=%v", failed, delay, gap, expectedGap)
+			}
 		}
-		previous = delay
 	}
 }
 
