@@ -74,6 +74,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Heat policy](heat-policy.md)
 - [The cost of a demotion](demotion-cost.md)
 - [Batching releases, and keeping the idle timeout](batched-releases.md)
+- [The cost of an upload with its demotion](write-cost.md)
 - [Upload weights that follow free space](upload-weights.md)
 - [The cost of an upload and its demotion](write-cost.md)
 

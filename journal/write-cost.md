@@ -1,77 +1,90 @@
-# The cost of an upload and its demotion
+# The cost of an upload with its demotion
 
-## Problem
+**Problem.** Writes were 27% of the small mix in 0.4.0: 9 ms and 45 calls per video. [Batched releases](batched-releases.md) had removed a part of that. The target was 2.2 ms.
 
-Upload and demotion were a fifth of the real-size mix, at about an eighth of their roofline. The target was half the CPU time per video, at both sizes.
-**It is missed:** the gain is 30% at 8.3 MB and 10% at 8.3 KB.
+All figures are from local clusters on tmpfs and 4 cores of a guest with a load average of 100 to 200. They have 30 nodes and a half-life of 2 s, unless a table says otherwise.
 
-## What one video does
+## Small videos
 
-At width 9, from its upload to its last unlinked replica. Bytes are in multiples of the video. The rows with "by design" are counted from the code.
+`coralreel bench --workload uploads --rate 230`, against two clusters at the same time on the same cores, in three pairs of 18 s.
 
-| | 8.3 MB, 0.2.0 | Now | 8.3 KB, 0.2.0 | Now | Needed for |
-| --- | --- | --- | --- | --- | --- |
-| Bytes hashed, by design | 10 | 10 | 10 | 10 | The ID, six targets' checks against it, and three encoders' |
-| Reed-Solomon passes, by design | 6 | 6 | 6 | 6 | Each region's encoding and its proof |
-| Bytes written, by design | 7.85 | 7.85 | 7.8 | 7.8 | Six replicas and the stripe. Small ones are also compacted |
-| Bytes read, by design | 4.85 | 4.85 | 4.8 | 4.8 | Three encoders, and the verification before a release |
-| Bytes sent through TLS, by design | about 7.5 | the same | about 7.4 | the same | Every stored byte, once |
-| Calls, by design | 198, and 72 per batch | the same | 6, and about 140 per batch | the same | |
-| Fsyncs of segments | 38 to 40 | 39 to 40 | 7.9 | 8.3 | Six replicas; fragments, markers and drops per batch |
-| Log lines | 4 | 4 to 6 | 0.3 | 0.3 | One per holder and batch, for each deletion |
-| Allocations | 17,600 | 14,200 | 1,000 | 875 | |
-| Bytes allocated | 197 MB | 5 MB | 404 KB | 182 KB | |
-| Policy evaluations of an unwatched replica before it is due, by design, at the default half-life | 1,440 | 15 | 1,440 | 15 | |
-| **CPU time** | 356, 319, 359 ms | **251, 249, 274 ms** | 3.90, 3.97, 3.92 ms | **3.51, 3.44, 3.70 ms** | |
-
-CPU time, allocations and fsyncs are from three alternating runs of `84f4a81` and `4143952`, with 30 nodes on 12 cores of an idle AMD EPYC guest, on tmpfs.
-They include the idle nodes, and the same period's changes to the transport and the store.
-
-```sh
-go test -tags external ./test/e2e -run '^$' -bench UploadAndDemotion -benchtime 5s
-```
-
-## Changes
-
-Every digest, read and fsync serves a guard, so only copies, allocations and scans could go. No change was timed alone on an idle machine:
-its own gain is a count, or a share of a profile from a loaded one.
-
-| Change | Alone, at real size |
-| --- | --- |
-| Chunks travel in pooled buffers, and replies drive a transfer without goroutines per chunk | With the transport's buffers, 181 to 127 MB allocated per video |
-| Digests reuse their hasher, which has 18 KB | 7% of the bytes then allocated |
-| A start shard is stored without a join | 9% of them |
-| Stripes in a pool with size classes | **Failed.** Videos of any size, seconds apart, missed it, and page faults were 20% of the profile |
-| One kept buffer per encoder | 26 to 15 MB allocated per video of mixed sizes, and page faults fell to 9%, although in a longer run |
-| reedsolomon 1.15.0 | 1.14.2 used AVX2 in place of GFNI above ten data shards. Encoding 4 MiB took 6.7 instead of 10.1 ms in one loaded run |
-| Data shards are read from the chunk itself | One copy less per encoding; not measured |
-| A replica waits in a calendar queue until its predicted release | **Nothing in the small mix:** at a half-life of 2 s the scan was 0.5% before and after. It is kept for the default half-life |
-
-## What remains
-
-The real-size profile is flat: file writes 14% and unlinking 5%, nearly all of it the kernel's page handling; TCP 15%; AES-GCM 10%; wake-ups and
-the runtime's monitor about 20%; page faults 9%; reads 6%; BLAKE3 5%; copies 5%. The small one follows its ten calls per video: socket writes
-are 19%, and the scheduler 20%. In a steady small mix, the frames of upload, demotion, promotion and repair together were 8.5%.
-
-| Option | Estimate | Why not |
+| Per video, with all background work | `fdc1667a` | After |
 | --- | --- | --- |
-| Reuse a released replica's file | A fifth at real size | Its pages are still cached only if time is compressed, and it complicates erasure |
-| Four chunks per call | A tenth at real size | Four times the memory per stalled upload |
-| Verify fragments as they are written | 27 calls and 1.8 reads less | The verification must follow the lease that it justifies |
-| One region coordinates a cell, in larger batches | One call in ten at the small size | Its queue would vary far more |
-| A longer batch period | Up to two calls in ten at the small size | Nothing in a deployment, where the period is already at its cap |
+| CPU ms | 5.16, 5.35, 6.44 | 4.47, 4.59, 5.19 |
+| Commits of a log, of which 6 store the replicas | 8.3 | 7.4 |
+| Allocations | 1,450 to 1,640 | 1,240 to 1,290 |
+| System calls, in one run each | 283 | 217 |
 
-## A flat queue
+Beside 0.4.0 it took 4.29, 4.69 and 5.27 ms, against 4.71, 5.12 and 5.76. Nobody watches these videos, so 0.4.0 batches them too.
 
-A node started a batch after a random spacing, so the cluster's queue was a sum of 30 independent sawtooths. Each node now has a fixed phase,
-and the phases are evenly spread. At 100 uploads a second, the queue's standard deviation fell from 11% to 5% of its mean, in one run each.
-With a node killed, its mean was 2,316 before and 2,199, 2,373, 2,310 and 2,380 in the next four quarters of a minute; with one paused, 2,525 and then 2,546, 2,375, 2,380 and 2,510.
-Two single samples can still differ by more than 10%: a saturated mix with a paused node went from 5,942 to 6,935, while it demoted 16,684 videos for 16,125 uploads.
+About a third of that is the waking of idle processes, which reads have already paid for. Beside 9,000 hot reads a second, the same uploads added 1.8, 2.3 and 1.9 ms each, and 2.3, 2.8 and 3.0 ms on 0.4.0.
+Those two ran one after the other, and the cost of the reads fell during each, so both are too low. **The cost inside the standard mix was not measured again.**
 
-## The storage ratio
+| Change | Alone |
+| --- | --- |
+| The check before the ID pings the six targets, and the other three candidates only after a failure or 150 ms. The event loop answers it | 3 calls fewer |
+| One region of a cell has the first coordinator rank, not a region per group | A third of the batches: 0.22 instead of 0.66 reads that verify fragments, and 1 commit fewer |
+| A short page of the index no longer sorts every recent change | The sample of stripes fell from 4.9% to 2.8% of the profile |
+| Writes run on pooled goroutines | Stack growth was 1.8% of the profile, and is below 0.9% |
+| A repeated commit opens its segment once | The opens were 4.5% of the profile of a backlog. Not timed |
 
-The test measured 1.8675 against a target of 1.86, and start shards were blamed. They take 0.0505, and a local start without any one of nine holders
-needs at least 15 × 9/8 shards per region, so their 17 cannot be fewer. With 15, the ratio would fall by 0.013, and every slow holder would cost a round trip.
+A mix of 36,000 reads a second now makes 7.3 pings, 5.8 writes of replicas and 7.9 calls of demotion per upload. The last are paid per batch, so they fall as the rate rises.
 
-The excess was the files of 30 empty nodes, 55 KB each, beside only 199 MB of video. Without them the test measures **1.8573**, and with them about 1.866.
-It now limits the two apart. A library of 600 videos [measured](first-chunk.md) 1.858 with every file.
+### Who coordinates
+
+Each encoder calls every node of its region, so a batch's cost follows its encoders, and those follow its groups. These are estimates for unwatched videos, except the queue.
+
+| Coordinators per cell | Calls per period of 6 s | The cell's queue at 230 uploads a second, with a node killed |
+| --- | --- | --- |
+| 30 | 4,300 | 4,980 to 5,770 replicas |
+| 10, with phases by node index | 2,500 | 4,540 to 6,430. That exceeds a second of uploads, and a run of the mix was not steady |
+| **10, with phases in proportion to their groups** | 2,500 | 4,990 to 5,900, and 6,250 just after the kill |
+| One, with a batch per second | 1,800 | Not built. It needs a new message, and the ranks as its fallback |
+| One, with a batch per period | 420 | Not built. The queue would swing by six seconds of uploads, and all nodes would work at once |
+
+### What remains
+
+Six pings and six writes are 24 messages, and nearly each is a system call of its own. The pings are the price of [a refusal that publishes nothing](refused-upload-stayed-published.md).
+
+## A large library
+
+Nine nodes of width 3 with a half-life of 1 s took 1.4 million videos of 64 bytes, from 1,400 concurrent clients. These are single runs.
+
+| Videos demoted per second | 60,000 to 400,000 per node | Over a million |
+| --- | --- | --- |
+| `fdc1667a` | 3,590 | 3,250 |
+| After | 3,790 | 3,460 |
+
+Set reconciliation had already ended the collapse of 0.4.0.
+
+**What went wrong.** With the coordinators in one region, the rate at first fell to 1,500 at 770,000 videos, and the queue grew to 84,000 replicas per node.
+A third of the coordinators ran a third of the batches at once, and the scans of that queue, four a second, then took 18% of the CPU.
+A coordinator now runs nine batches, and the interval of the scans grows with the queue. The two were not measured apart.
+
+## Real size
+
+Nothing was changed. In a profile of uploads with their demotions:
+
+| Work | Share |
+| --- | --- |
+| Writing, reading and unlinking files | 25% |
+| AES-GCM | 13% |
+| TCP | 12% |
+| Page faults, mostly while the encoders' buffers first grow | 9% |
+| All ten digests | About 6% |
+| Checksums | 3% |
+
+**Wrong guess:** that hashing a video ten times matters. Each digest is the check of one node that stores or encodes the bytes, and costs under 1%.
+
+**Direct I/O** was tried in a script that makes the store's calls for 8 MiB on ext4, in three alternating rounds. A stored chunk has 262,400 bytes, so each direct write covers its neighbors' edge pages too.
+
+| Ms for six replicas, of which three are read | Page cache | Direct writes |
+| --- | --- | --- |
+| CPU to write and fsync | 24.0 to 26.3 | 18.1 to 20.5 |
+| CPU to read | 1.9 to 2.1 | 5.2 to 6.6 |
+| CPU to unlink | 5.6 to 6.6 | 2.3 to 2.9 |
+| Wall time to write | 52 to 56 | 68 to 72 |
+
+It saves 3 to 9 ms of about 250, makes a write a third slower, and would have to read an edge page for each chunk that arrives out of order. It was not built.
+
+**One upload** of 250 MB ran at 112 to 141 MB/s over a round trip of 80 ms. With 32 MiB in flight instead of 16 it ran at 95 to 151 MB/s, and one upload could hold its gateway's whole budget. The limit stays.
