@@ -87,6 +87,8 @@ The start of a small read still ran inside its HTTP handler, which recovers, so 
 | Gateways hold their requests until the resolver's batch leaves | Calculated: no gain at equal latency |
 | A rotation period of 128 ms | -2.4% ±2.1. Not kept: it doubles the backlog that a period leaves on a machine of one core, and was not measured near a peak |
 | The rotation ignores that a node is slow as a holder | +0.1% ±2.2 |
+| Prefetch a connection, its TLS state, the call and the fetch | +0.7% ±1.6, by the switch under a load of misses only |
+| Receive small messages straight into the buffer of `crypto/tls` | -0.2% ±1.8, in the same run |
 | One connection per pair | Calculated: a tenth fewer writes of `ReadChunks`. A caller sends about one bare acknowledgement per two responses. It gained nothing in `bench/floor` |
 | The first 2 MiB of the executable, which hold the runtime, on a huge page | Under 1%, on every second node |
 
