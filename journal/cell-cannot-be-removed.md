@@ -16,4 +16,7 @@ On processes the removal was still refused, also after `repair.delay`: a silent 
 
 On 75 processes, a cell of 39 nodes with 3,100 of 6,000 small videos drained in 33 s. With its nodes killed, an export verified every video.
 
-**Tests.** `TestAddedCellCanBeRemoved`, `TestOnlyAWholeSilentCellCanBeAbandoned`, and in the simulation `TestDrainedCellKeepsItsVideosAndDeletions`.
+An independent test then drained a cell whose nodes were all stopped. The merge was accepted, no slot could move, and `remove --accept-data-loss` was
+refused from then on, because those nodes were no longer a whole cell. A merge now needs both cells within the fault budget.
+
+**Tests.** `TestAddedCellCanBeRemoved`, `TestCellsMergeOnlyIfBothRun`, `TestOnlyAWholeSilentCellCanBeAbandoned`, and in the simulation `TestDrainedCellKeepsItsVideosAndDeletions`.

@@ -43,6 +43,9 @@ func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegio
 	}
 	if len(change.Drain)+len(change.Remove) > 0 && next.AllowsFormat(clustermap.FormatVersion2) {
 		mergeDepartingCells(next, change.FreeBytes)
+		if err := checkMergedCellsRun(current, next, change.IsSilent); err != nil {
+			return noRegion, err
+		}
 	}
 	if hasDepartures {
 		if err := checkSpareMachines(next); err != nil {

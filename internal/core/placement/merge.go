@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -70,4 +71,31 @@ func abandonsSilentCells(current, next *clustermap.Map, change Change) bool {
 		}
 	}
 	return change.AcceptsDataLoss
+}
+
+// checkMergedCellsRun rejects a merge whose slots could not move, because a group of either cell is silent beyond the
+// fault budget. Nothing undoes a merge, and abandonsSilentCells no longer applies after it.
+func checkMergedCellsRun(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool) error {
+	isReceiver := map[int]bool{}
+	for index, group := range current.Groups {
+		if cell := next.Groups[index].Cell; cell != group.Cell {
+			isReceiver[cell] = true
+		}
+	}
+	for index, group := range current.Groups {
+		if !isReceiver[next.Groups[index].Cell] {
+			continue
+		}
+		var silent clustermap.SlotSet
+		for slotIndex, slot := range group.Slots {
+			if isSilent[slot.Node] && next.Nodes[slot.Node].State != clustermap.StateRemoved {
+				silent = silent.With(slotIndex)
+			}
+		}
+		if !current.IsWithinFaultBudget(uint32(index), silent) {
+			return fmt.Errorf("cell %d cannot merge, because more than one region plus two machines of group %d are silent: "+
+				"start its nodes; a cell in which no node runs is removed only with --accept-data-loss", group.Cell, index)
+		}
+	}
+	return nil
 }

@@ -80,3 +80,23 @@ func TestOnlyAWholeSilentCellCanBeAbandoned(t *testing.T) {
 		}
 	}
 }
+
+func TestCellsMergeOnlyIfBothRun(t *testing.T) {
+	before := fleet{3, 26, 1, false}.createMap(t)
+	for name, testCase := range map[string]struct {
+		isSilent   func(clustermap.Node) bool
+		isAccepted bool
+	}{
+		"silent departing cell": {func(node clustermap.Node) bool { return node.Cell == 1 }, false},
+		"silent receiving cell": {func(node clustermap.Node) bool { return node.Cell == 0 }, false},
+		"silent region":         {func(node clustermap.Node) bool { return node.Region == 0 }, true},
+	} {
+		change := Change{Drain: listCellNames(before, 1), IsSilent: map[clustermap.NodeIndex]bool{}}
+		for index, node := range before.Nodes {
+			change.IsSilent[clustermap.NodeIndex(index)] = testCase.isSilent(node)
+		}
+		if _, err := PlanChange(before, change); (err == nil) != testCase.isAccepted {
+			t.Errorf("%s: err=%v", name, err)
+		}
+	}
+}
