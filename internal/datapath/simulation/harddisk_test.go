@@ -13,6 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/platform/diskqueue"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
+	"github.com/coralreel/coralreel/internal/transport/peer"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -36,6 +37,8 @@ func (settings *settings) wrapStore(store blobstore.Store) blobstore.Store {
 }
 
 func (store *hardDiskStore) GetDiskBacklog() time.Duration { return store.queue.GetBacklog() }
+
+func (*hardDiskStore) TryReadPayload(blobstore.Key, uint32, []byte) bool { return false }
 
 func (store *hardDiskStore) ReadRange(read blobstore.Range) ([]byte, *buffer.Buffer, error) {
 	if read.Kind != blobstore.KindFragment || read.Length == 0 {
@@ -122,6 +125,33 @@ func TestSaturatedHardDisksRefuseTheExcessAtOnce(t *testing.T) {
 		}
 		if later := cluster.offerViews(videos, 2, duration); len(later.refusals) > 0 {
 			t.Errorf("refusalCount=%d after the overload", len(later.refusals))
+		}
+	})
+}
+
+func TestWholeBatchCountsInTheDiskBacklog(t *testing.T) {
+	t.Parallel()
+	const accessTime, videoCount = 10 * time.Millisecond, 12
+	hardDisks := getScenarioSettings()
+	hardDisks.diskAccessTime = accessTime
+	runSimulation(t, hardDisks, func(cluster *cluster) {
+		var request wire.ReadShardsRequest
+		for index := range videoCount {
+			uploaded, err := cluster.uploadVideo(cluster.getHolder(0), uint64(index), smallVideoBytes)
+			cluster.requireSuccess(err)
+			cluster.requireSuccess(cluster.demoteVideo(cluster.getHolder(0), uploaded))
+			request.Ranges = append(request.Ranges, wire.ShardRange{Range: wire.ChunkRange{ID: uploaded.id, Count: 1}})
+		}
+		backlogs := make(chan time.Duration, 1)
+		time.AfterFunc(accessTime*3/2, func() { backlogs <- cluster.getLocalStore(0).Blobs.GetDiskBacklog() })
+		view := cluster.getProcess(cluster.getHolder(0)).dataPath.Network.GetView()
+		response, err := peer.Call(cluster.ctx, view, view.Self, wire.ReadShards, &request, peer.Options{})
+		cluster.requireSuccess(err)
+		defer response.Release()
+		isMissing := func(result wire.ShardResult) bool { return len(result.Shards) == 0 }
+		// One read has ended, and two are in the device.
+		if backlog := <-backlogs; backlog != (videoCount-3)*accessTime || slices.ContainsFunc(response.Results, isMissing) {
+			t.Errorf("backlog=%v isShardMissing=%t", backlog, slices.ContainsFunc(response.Results, isMissing))
 		}
 	})
 }
