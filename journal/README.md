@@ -89,6 +89,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Heat, pins and cursors in their own files](value-files.md)
 - [Completeness claims stay outside the log](claims-in-the-log.md)
 - [Stalled and slow disks](stalled-disks.md)
+- [Queueing each disk's requests in the node](disk-queues.md)
 - [Ordering the repair backlog, and sharing rebuilds without waiting](repair-backlog.md)
 - [Repair traffic: whole fragments, or verified partial sums](repair-traffic.md)
 - [Repair rounds and deletion probes that cost by what changed](idle-repair.md)

@@ -232,3 +232,5 @@ These are seeds 9101 and 9102, and up to 9105 for `standard`, on which nothing w
 | `crawled` | 19.15 to 19.26 | 13.43 to 13.65 | 32.5 to 32.6 | 29.5 to 30.0 |
 | `flat` | 43.60 to 43.69 | 28.30 to 28.40 | 71.7 to 71.8 | 60.6 to 60.9 |
 | `sparse` | 12.75 to 12.92 | 8.07 to 8.23 | 24.5 to 24.8 | 21.6 to 22.0 |
+
+At width 15, which `init` never chooses, `sparse` still takes more disk time than at 9: 26.4 ms on seed 9101.
