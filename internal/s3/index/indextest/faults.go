@@ -3,6 +3,7 @@
 package indextest
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"path/filepath"
@@ -19,22 +20,46 @@ import (
 const socketName = ".s.PGSQL.5432"
 
 // PauseServer stops all processes of the server. Its connections stay open, and new ones get no answer.
-func (p *PostgreSQL) PauseServer() { p.signalProcesses(syscall.SIGSTOP) }
+func (p *PostgreSQL) PauseServer() {
+	testsupport.RequireSuccess(p.t, p.process.Process.Signal(syscall.SIGSTOP))
+	// The signal does not interrupt a fork, whose child would be missing from the list and keep answering.
+	p.waitUntilStopped(p.process.Process.Pid)
+	p.signalChildren(syscall.SIGSTOP)
+}
 
 // ResumeServer ends a pause.
-func (p *PostgreSQL) ResumeServer() { p.signalProcesses(syscall.SIGCONT) }
+func (p *PostgreSQL) ResumeServer() {
+	p.signalChildren(syscall.SIGCONT)
+	_ = p.process.Process.Signal(syscall.SIGCONT) // It fails only if the server has exited.
+}
 
-// signalProcesses signals the children one by one, because each has a process group of its own.
-func (p *PostgreSQL) signalProcesses(signal syscall.Signal) {
-	// A signal fails only if its process has exited.
-	_ = p.process.Process.Signal(signal)
+// signalChildren signals them one by one, because each has a process group of its own.
+func (p *PostgreSQL) signalChildren(signal syscall.Signal) {
+	for _, childPID := range p.listChildPIDs() {
+		_ = syscall.Kill(childPID, signal) // It fails only if the child has exited.
+	}
+}
+
+func (p *PostgreSQL) listChildPIDs() (childPIDs []int) {
 	processes, err := procfs.AllProcs()
 	testsupport.RequireSuccess(p.t, err)
 	for _, process := range processes {
 		if status, err := process.Stat(); err == nil && status.PPID == p.process.Process.Pid {
-			_ = syscall.Kill(process.PID, signal)
+			childPIDs = append(childPIDs, process.PID)
 		}
 	}
+	return childPIDs
+}
+
+// waitUntilStopped also accepts a zombie, which a stopped parent does not reap.
+func (p *PostgreSQL) waitUntilStopped(pid int) {
+	process, err := procfs.NewProc(pid)
+	testsupport.RequireSuccess(p.t, err)
+	testsupport.WaitUntil(p.t, 2*time.Minute, fmt.Sprintf("pid=%d has stopped", pid), func() bool {
+		status, err := process.Stat()
+		testsupport.RequireSuccess(p.t, err)
+		return status.State == "T" || status.State == "Z"
+	})
 }
 
 // Proxy forwards connections to a server, and can cut one client process off from it.
