@@ -45,7 +45,7 @@ gateway can confirm them, so a batch that began after a lease's start also prove
 | A takeover can keep the oldest marker | The simulation: a server whose takeover was interrupted shared only that one, and served a stale read | It replaces the oldest in a second step |
 | A rebuild is safe beside a former primary's writer | The simulation, twice: the listing missed a segment that was acknowledged just afterwards | None. `rebuild` only reads, so that it works when deletions fail. The manual requires stopped gateways, and the simulated operator now obeys it |
 | The writer's own check of the server suffices to end its term | The process test, in about 1 run of 7: that statement also waited for the silent primary, for 30 s | A poll of another server ends the term again |
-| A gateway may answer `503` until somebody stops the former primary | The process test, in 1 run of 100: the paused primary answered again, and pools kept their connections to it | A process uses one host at a time, and leaves an outdated one |
+| A gateway may answer `503` until somebody stops the former primary | The process test, in 1 run of 100: the paused primary answered again, and pools kept their connections to it. `SIGSTOP` does not interrupt a fork, so the test could miss a backend: 24 escaped 108 pauses that followed new connections | A process uses one host at a time, and leaves an outdated one. The test lists the backends once the postmaster has stopped |
 
 ## A hung node
 

@@ -7,9 +7,13 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// splitPath decodes the path before it splits it, as the library does.
-func splitPath(escapedPath string) (bucketName, key string) {
+// splitEscapedPath decodes the path before it splits it, as the library does.
+func splitEscapedPath(escapedPath string) (bucketName, key string) {
 	path, _ := url.PathUnescape(escapedPath) // The library refuses a malformed path.
+	return splitPath(path)
+}
+
+func splitPath(path string) (bucketName, key string) {
 	bucketName, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	return bucketName, key
 }

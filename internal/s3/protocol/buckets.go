@@ -197,7 +197,7 @@ func isPolicyQuery(request *fasthttp.RequestCtx) bool {
 	if !request.IsGet() || !query.Has("policy") && !query.Has("policyStatus") {
 		return false
 	}
-	_, key := splitPath(string(request.URI().PathOriginal()))
+	_, key := splitPath(string(request.URI().PathOriginal())) // The library has decoded it.
 	return key == ""
 }
 

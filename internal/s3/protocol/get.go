@@ -238,8 +238,9 @@ func (b *objectBackend) GetObjectAttributes(ctx context.Context, input *s3.GetOb
 		ETag:         backend.TrimEtag(&object.ETag),
 		ObjectSize:   &object.SizeBytes,
 		StorageClass: getStorageClass(object.StorageClass),
-		LastModified: &object.ModifiedAt,
 	}
+	// The library would send output.LastModified in the format of asctime, which minio-go cannot parse.
+	getRequest(ctx).Response.Header.SetLastModified(object.ModifiedAt)
 	if object.Checksum.Value != "" {
 		output.Checksum = &types.Checksum{ChecksumType: types.ChecksumType(object.Checksum.Type)}
 		value, _, _ := strings.Cut(object.Checksum.Value, "-") // Here S3 omits the number of parts.

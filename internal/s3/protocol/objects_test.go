@@ -20,8 +20,10 @@ import (
 	"testing"
 	"time"
 
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -361,4 +363,17 @@ func TestStoredHeaderStaysOneField(t *testing.T) {
 			f.expectReply(f.sendRequest(http.MethodGet, path, ""), http.StatusOK, "content", "Set-Cookie: ")
 		}
 	}
+}
+
+func TestAttributesHaveTheDateFormatOfHead(t *testing.T) {
+	f := startFixture(t)
+	f.allowAnonymousAccess()
+	f.putObject(newPut("clip", "content"))
+	output, err := f.root.GetObjectAttributes(t.Context(), &s3.GetObjectAttributesInput{
+		Bucket: new(testBucket), Key: new("clip"), ObjectAttributes: []types.ObjectAttributes{types.ObjectAttributesEtag},
+	})
+	f.requireSuccess(err)
+	header := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response).Header
+	expectedDates := f.sendRequest(http.MethodHead, "/videos/clip", "").header["Last-Modified"]
+	f.expectEqual("Last-Modified", header["Last-Modified"], expectedDates)
 }

@@ -39,6 +39,16 @@ func TestDenyCoversKeysWithAsterisks(t *testing.T) {
 	}
 }
 
+func TestPolicyParameterEvadesNoDeny(t *testing.T) {
+	f := startFixture(t)
+	f.requireSuccess(f.putPolicy(`
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+			"Resource": ["arn:aws:s3:::videos/private/100%", "arn:aws:s3:::videos/public/*"]},
+		{"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/private/*"}`))
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/private/100%25?policy", ""), http.StatusForbidden, "")
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/public/100%25?policy", ""), http.StatusNotFound, "NoSuchKey")
+}
+
 func TestGrantCoversKeysWithAsterisks(t *testing.T) {
 	f := startFixture(t)
 	user := f.createAccessKey("USER")

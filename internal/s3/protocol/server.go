@@ -134,7 +134,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 func (s *Server) routeRequest(c fiber.Ctx) error {
 	uri := c.Request().URI()
 	path := getPathStylePath(uri, s.backend.Domain)
-	bucketName, key := splitPath(path)
+	bucketName, key := splitEscapedPath(path)
 	switch {
 	case strings.HasPrefix(path, access.ReadPathPrefix):
 		return s.runOperation(c, "SignedRead", func() error { return s.serveSignedRead(c, path) })
