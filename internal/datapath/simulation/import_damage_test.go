@@ -3,10 +3,12 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
 func (cluster *cluster) importVideo(gateway *node, subject *video) error {
@@ -39,6 +41,28 @@ func TestImportRestoresLatentDamageInBothTiers(t *testing.T) {
 			cluster.requireSuccess(err)
 			time.Sleep(time.Minute)
 			cluster.withLock(func() { subject.isDeleteRequested = false })
+		}
+	})
+}
+
+// The import's first inspection fails, so it sends the video as a new one, and the holders answer with their markers.
+func TestImportCountsNoMarkerOfLostStripe(t *testing.T) {
+	simulateScenario(t, func(cluster *cluster) {
+		subject := cluster.createColdVideoOfSize(smallVideoBytes)
+		cluster.withLock(func() { subject.isDeleteRequested = true }) // It suspends the durability invariant.
+		for slot := range cluster.getMap().GetAllSlots(0).All() {
+			cluster.corruptRecords(cluster.getHolder(slot), subject, fragmentRecords)
+			_, _ = cluster.getLocalStore(slot).ReadFragment(subject.id, slot) // The failed read discards the fragment.
+		}
+		var hasWritten atomic.Bool
+		cluster.failSteps(func(current step) bool {
+			if isRequest(current, wire.WriteReplica) {
+				hasWritten.Store(true)
+			}
+			return isRequest(current, wire.Inspect) && !hasWritten.Load()
+		})
+		if err := cluster.importVideo(cluster.getSpareNode(0), subject); !errors.Is(err, wire.ErrCommitted) {
+			cluster.fail(subject, "the import of a video without fragments has err=%v, expected wire.ErrCommitted", err)
 		}
 	})
 }

@@ -171,3 +171,19 @@ func TestMachineAcknowledgesOnlyDurableVideos(t *testing.T) {
 		}
 	})
 }
+
+func TestSealOfFormerHolderDoesNotCount(t *testing.T) {
+	before := placementtest.CreateMap(t, 3, 3)
+	after := before.Clone()
+	slots := after.Groups[0].Slots
+	slots[0], slots[2] = slots[2], slots[0]
+	subject := &machine{clusterMap: before, targets: primaries}
+	subject.startStaging(testStart)
+	subject.finishStaging()
+	subject.handleNewVersion(after, testStart)
+	subject.startStoring(bodyState{endedAt: testStart}, nil, testStart)
+	subject.answerSlots(subject.takeActions(testStart).seal, wire.StatusOK, testStart)
+	if expected := clustermap.SlotSet(primaries).Without(0); subject.final.acknowledged != expected {
+		t.Errorf("acknowledged=%09b expected=%09b", subject.final.acknowledged, expected)
+	}
+}

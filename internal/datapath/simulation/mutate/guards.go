@@ -21,6 +21,11 @@ func listGuards() []guard {
 			"TestUploadOfDisconnectedClientIsKept",
 		},
 		{
+			"an import counts no commit marker as a replica", "internal/datapath/upload/transfer.go",
+			"acceptsMarker: !transfer.isImport", "acceptsMarker: true",
+			"TestImportCountsNoMarkerOfLostStripe",
+		},
+		{
 			"an acknowledgement needs the caller's slot version", "internal/datapath/localstore/store.go",
 			"return local.checkGroupVersion(id.GetGroup(), epoch)", "return nil",
 			"TestGatewayWithOldMapGetsNoAcknowledgement",
