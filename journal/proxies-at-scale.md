@@ -13,7 +13,7 @@ Only the chosen one was built, so the others have reasons and no measurements.
 | nginx with its cache on a tmpfs | Ends the power loss and the stall. A full tmpfs or key zone still fails reads, and it duplicates the nodes' caches |
 | nginx for TLS and HTTP/2, in front of HAProxy | One set of rules, but every byte passes two proxies, and HAProxy cannot check a node before a read |
 | A proxy in Go, on the client's failover | It could hedge, and would need no reload. But it is a new server that faces the internet |
-| Only nginx | It keeps every promise, but HAProxy's users would have to migrate, and its faults proved fixable |
+| Only nginx | HAProxy's users would have to migrate, its faults proved fixable, and it behaves better in an overload |
 | **Both, without a cache, with generated servers and routes** | Chosen. A read through nginx takes two connections instead of six, and a takedown needs no purge |
 
 The cost is that the nodes now serve the reads that nginx's cache did. They are sized for that, and those reads now count as heat.
@@ -30,7 +30,7 @@ These are single runs on four busy cores, with one mock TLS server behind 800 lo
 | **Relayed, with `timeout connect 5s`** | 12 | 0.75 | All, after 6 s |
 
 The wrong guess was that pooling suffices. The first 1,700 handshakes took longer than the timeout, so none ever entered the pool.
-nginx needs no CPU while idle, which is why the manual prefers it.
+nginx needs no CPU while idle.
 
 The relay also makes every node answer every 300 ms. One timestamp per node, that of its first unanswered request, then serves three rules:
 
@@ -57,6 +57,7 @@ HAProxy decides once per attempt. So a read that has been in its node for some h
 One run each, on nine nodes.
 
 - 4,000 clients overloaded three nodes behind HAProxy, and half of the reads took over 1 s. The nodes got 44,133 requests for 44,130 reads, and none failed.
+- Behind nginx none failed either, but it sent four fifths of the reads to the other regions, because the checks timed out.
 - A packet filter cut one node off. The last upload that failed began 3.5 s later through HAProxy, and 2.7 s later through nginx.
 
 ## A verification whose client has left
@@ -68,6 +69,24 @@ No option of either proxy keeps a socket open through a reload. But the loss is 
 | `tcp_orphan_retries` | Pause | Received, of 300,000 bytes |
 | --- | --- | --- |
 | 0, the default | 12 minutes | 128,000, then a reset |
-| 16 | 12 minutes | All |
+| 16 | 12 minutes; 1 hour | All; 128,000, then a reset |
+| **40** | 1 hour | All |
 
-The wrong guess was that the count of probes stops at `tcp_retries2`, so that 16 would never expire. With probes every second, it expired after 16. Forty probes take 63 minutes.
+The wrong guess was that the count of probes stops at `tcp_retries2`, so that 16 would never expire. With probes every second, it expired after 16.
+
+## What routing gains
+The target for the routed real-size mix was 2.2 times the bytes per CPU-second of 0.4.0 without routing. **It was missed.** The figures exclude any proxy.
+
+| Mix | Unrouted | Routed | Method |
+| --- | --- | --- | --- |
+| Real size, CPU ms per read | 0.4.0: 8.0, 7.9, 7.2 | 5.3, 6.2, 5.9, or 1.2 to 1.5 times | Both clusters at once on four busy cores, 120 reads/s, 300 cold videos, three runs of 30 s |
+| The same | 5.4, or 1.2 GB per CPU-second | 3.8, or 1.7 GB | One run of one build, 600 reads/s, a node killed, five clusters side by side |
+| Small, CPU µs per read | 96 | 82 | The same run, 27,000 reads/s |
+
+Routing removes only the misses. Cold reads, uploads and demotions cost the same.
+A proxy takes 3.8 ms per real-size read and 93 to 101 µs per small one (`bench/proxies.sh`, one run at a low rate, no TLS), which is about what the nodes take.
+So routing pays where a proxy exists anyway, and in the Go client. One core of nginx did not sustain 8,000 small reads a second.
+
+## A node's connections
+After the small mix at 25 reads/s per node, a node had 191 connections and 211 goroutines among 48 nodes, and 332 and 140 among 99. So an idle connection no longer has a goroutine,
+but their number still grows with the region. A run of 300 nodes on four cores starved before its load began.
