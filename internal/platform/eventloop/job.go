@@ -73,9 +73,12 @@ func (loop *Loop) StartJob(job Job, kind JobKind) {
 	case JobBytes:
 		loop.group.byteJobs.addJob(running)
 	case JobLong:
-		loop.group.workers.Go(running.run)
+		loop.StartWorker(running.run)
 	}
 }
+
+// StartWorker is StartJob with JobLong for work without a completion, whose end therefore wakes no loop.
+func (loop *Loop) StartWorker(run func()) { loop.group.workers.Go(run) }
 
 // RunSized is StartJob with JobBytes, except that up to MaxInlineBytes job.RunOffLoop runs before it returns.
 func (loop *Loop) RunSized(job Job, sizeBytes int) {

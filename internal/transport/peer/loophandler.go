@@ -96,7 +96,6 @@ type Served[Request, Response any] struct {
 	responder  rpc.Responder
 	loop       *eventloop.Loop
 	cancelTask eventloop.Task
-	jobKind    eventloop.JobKind
 	// response and err are the results of the job of RunHandler.
 	response *Response
 	err      error
@@ -124,12 +123,16 @@ func (served *Served[Request, Response]) runCancelTask(loop *eventloop.Loop) {
 
 // RunHandler runs the function that Handle has registered for the method as a job, and sends its result.
 //
-// The responses of short jobs share the writes of a turn. Any other job sends its own, which saves two hand-offs, and
+// The responses of short jobs share the writes of a turn. A long job sends its own, which saves two hand-offs, and
 // encrypts a large payload on the core that has just read it.
 func (served *Served[Request, Response]) RunHandler(loop *eventloop.Loop, kind eventloop.JobKind) {
 	served.cancelTask = nil
-	served.jobKind = kind
-	loop.StartJob((*handlerJob[Request, Response])(served), kind)
+	job := (*handlerJob[Request, Response])(served)
+	if kind == eventloop.JobLong {
+		loop.StartWorker(job.runAndRespond)
+	} else {
+		loop.StartJob(job, kind)
+	}
 }
 
 type handlerJob[Request, Response any] Served[Request, Response]
@@ -137,13 +140,13 @@ type handlerJob[Request, Response any] Served[Request, Response]
 func (job *handlerJob[Request, Response]) RunOffLoop() {
 	network := job.handler.network
 	job.response, job.err = getFunction(network, job.handler.method)(network.ctx, job.Origin, &job.Request)
-	if job.jobKind != eventloop.JobShort {
-		job.responder.SendResponse(nil, job.response, job.err)
-	}
 }
 
 func (job *handlerJob[Request, Response]) RunOnLoop(loop *eventloop.Loop) {
-	if job.jobKind == eventloop.JobShort {
-		job.responder.SendResponse(loop, job.response, job.err)
-	}
+	job.responder.SendResponse(loop, job.response, job.err)
+}
+
+func (job *handlerJob[Request, Response]) runAndRespond() {
+	job.RunOffLoop()
+	job.responder.SendResponse(nil, job.response, job.err)
 }
