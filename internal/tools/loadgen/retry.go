@@ -18,6 +18,9 @@ const (
 	maxRetryingInFlightCount = 1 << 20
 	// maxRetryingConnectionCount keeps one instance within a limit of 20,000 descriptors. Each node has an equal share.
 	maxRetryingConnectionCount = 16_000
+	// maxEndpointConnectionCount keeps three instances within the even ephemeral ports of Linux. Beyond those, each
+	// connect to one address searches the whole range, and the generator lags by seconds.
+	maxEndpointConnectionCount = 4000
 )
 
 var errConnectionLimit = errors.New("not sent: the generator has too many connections to the node")
@@ -37,6 +40,7 @@ func (c *client) enableImmediateDials() {
 	for _, r := range c.regions {
 		for _, e := range r.endpoints {
 			e.maxBusyCount = max(1, maxRetryingConnectionCount/int64(len(c.regions)*len(r.endpoints)))
+			e.maxBusyCount = min(e.maxBusyCount, maxEndpointConnectionCount)
 		}
 	}
 }
