@@ -135,17 +135,17 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 					}
 				}
 			}
-			if !gate.AdmitUpload() {
-				t.Errorf("testCase=%+v: the only upload is refused", testCase)
+			if isAdmitted := gate.AdmitUpload(); isAdmitted == testCase.expectsBacklog {
+				t.Errorf("testCase=%+v isUploadAdmitted=%t", testCase, isAdmitted)
 			}
 			isRefusing := admittedCounts[ClassStarted] < 100
-			if isRefusing != testCase.expectsBacklog || admittedCounts[ClassStarted] < 7 || admittedCounts[ClassHot] < 100 {
+			if isRefusing != testCase.expectsBacklog || admittedCounts[ClassStarted] < 10 || admittedCounts[ClassHot] < 100 {
 				t.Errorf("testCase=%+v admittedCounts=%v", testCase, admittedCounts)
 			}
 			cancel()
 			transfers.Wait()
 			time.Sleep(backlogPeriod / 2)
-			for range (maxMissLimitPeriod + backlogPeriod) / time.Millisecond { // A client retries without a delay.
+			for range (maxLimitPeriod + backlogPeriod) / time.Millisecond { // A client retries without a delay.
 				time.Sleep(time.Millisecond)
 				gate.AdmitLargeView(ClassStarted, 1<<20)
 			}

@@ -13,8 +13,6 @@ const (
 	// maxRateHeadroom bounds a rate as a multiple of the throughput, above which no delay was measured.
 	maxRateHeadroom         = 2
 	unlimitedBytesPerSecond = 1 << 40
-	// viewShare of a rate goes to new views during a backlog. The rest drains the queue.
-	viewShare = 0.75
 	// minSleepTime saves the wake-ups of shorter waits, whose cost accumulates instead.
 	minSleepTime = 2 * time.Millisecond
 )
@@ -24,16 +22,18 @@ type ratePolicy struct {
 	targetDelay time.Duration
 	// minBytesPerSecond keeps the class from starving, and initialBytesPerSecond is its rate after a pause.
 	minBytesPerSecond, initialBytesPerSecond float64
+	// viewShare of the rate goes to new views during a backlog. The rest drains the queue.
+	viewShare float64
 }
 
 // getRatePolicy gives each class a minimum of a few percent of a core. That of background work is 8 videos of the
 // mean size, so that repair keeps up. Only uploads start slowly, because most of their cost follows on other nodes.
 func getRatePolicy(class Class) ratePolicy {
 	return [ClassCount]ratePolicy{
-		ClassHot:        {10 * time.Millisecond, 32 << 20, unlimitedBytesPerSecond},
-		ClassStarted:    {6 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond},
-		ClassUpload:     {3 * time.Millisecond, 1 << 20, 32 << 20},
-		ClassBackground: {2 * time.Millisecond, 64 << 20, unlimitedBytesPerSecond},
+		ClassHot:        {10 * time.Millisecond, 32 << 20, unlimitedBytesPerSecond, 0.75},
+		ClassStarted:    {6 * time.Millisecond, 8 << 20, unlimitedBytesPerSecond, 0.125},
+		ClassUpload:     {3 * time.Millisecond, 1 << 20, 32 << 20, 0},
+		ClassBackground: {2 * time.Millisecond, 64 << 20, unlimitedBytesPerSecond, 0},
 	}[class]
 }
 
@@ -50,7 +50,7 @@ func (rate *byteRate) addSample(now time.Time, schedulingDelay time.Duration) {
 	elapsed := min(now.Sub(rate.updatedAt), time.Minute)
 	rate.updatedAt = now
 	rate.recentBytes *= math.Exp(-elapsed.Seconds() / ratePeriod.Seconds())
-	rate.unpaidViewBytes = max(rate.unpaidViewBytes-viewShare*rate.bytesPerSecond*elapsed.Seconds(), 0)
+	rate.unpaidViewBytes = max(rate.unpaidViewBytes-rate.viewShare*rate.bytesPerSecond*elapsed.Seconds(), 0)
 	maxRate := maxRateHeadroom * rate.recentBytes / ratePeriod.Seconds()
 	minRate := rate.minBytesPerSecond
 	if excessDelay := schedulingDelay - rate.targetDelay; excessDelay > 0 {
@@ -81,7 +81,7 @@ func (rate *byteRate) tryStartBytes(now time.Time, schedulingDelay time.Duration
 // tryStartView charges sizeBytes, unless the previous views need more than ratePeriod at viewShare of the rate.
 func (rate *byteRate) tryStartView(now time.Time, schedulingDelay time.Duration, sizeBytes int64) bool {
 	rate.addSample(now, schedulingDelay)
-	if rate.unpaidViewBytes > viewShare*rate.bytesPerSecond*ratePeriod.Seconds() {
+	if rate.unpaidViewBytes > rate.viewShare*rate.bytesPerSecond*ratePeriod.Seconds() {
 		return false
 	}
 	rate.unpaidViewBytes += float64(sizeBytes)

@@ -32,9 +32,9 @@ type coreGate struct {
 	reservedHits [ClassCount]atomic.Int64
 	refusedCount [ClassCount]atomic.Uint64
 
-	backlog, recentBacklog, missLimit expiringFlag // Of large views.
-	getSchedulingDelay                func() time.Duration
-	pacers                            [ClassCount]*Pacer
+	backlog, recentBacklog, refusal expiringFlag // Of large views.
+	getSchedulingDelay              func() time.Duration
+	pacers                          [ClassCount]*Pacer
 
 	controllerMutex sync.Mutex
 	controller      coreController

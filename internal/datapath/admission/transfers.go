@@ -24,11 +24,9 @@ const (
 	minBacklogCount = 16
 	backlogWaitTime = 500 * time.Millisecond
 	backlogPeriod   = time.Second
-	// Refusals prolong the limit on misses, whose retries would start the next backlog at once. They do so only for
-	// maxMissLimitPeriod, because a few clients that retry without a delay would otherwise sustain it.
-	maxMissLimitPeriod = 10 * time.Second
-	// missCostFactor applies to an uncached view while cached ones are paced too, so that it is refused first.
-	missCostFactor = 8
+	// Refusals prolong the limit, because their retries would start the next backlog at once. They do so only for
+	// maxLimitPeriod, because a few clients that retry without a delay would otherwise sustain it.
+	maxLimitPeriod = 10 * time.Second
 	// minViewedHitsPerSecond is more than one player requests. Below it, no transfer is paced.
 	minViewedHitsPerSecond = 5
 	// viewerLifetime outlasts a paced response, which counts as a hit only at its end.
@@ -57,8 +55,7 @@ func (gate *coreGate) PaceRead(ctx context.Context, class Class, remainingBytes 
 		gate.pacers[ClassHot].waiterCount.Load()+gate.pacers[ClassStarted].waiterCount.Load() >= minBacklogCount {
 		now := gate.readClock()
 		gate.backlog.setFor(now, backlogPeriod)
-		gate.missLimit.setFor(now, backlogPeriod)
-		gate.recentBacklog.setFor(now, maxMissLimitPeriod)
+		gate.recentBacklog.setFor(now, maxLimitPeriod)
 	}
 	return grantedBytes
 }
@@ -81,27 +78,25 @@ func (gate *coreGate) paceBytes(ctx context.Context, class Class, sizeBytes int6
 // During a backlog a view is charged in whole at its start. A queue alone would admit a flood of retries before the
 // first of them waits in it, and read-ahead does most of a miss's work before that.
 func (gate *coreGate) AdmitLargeView(class Class, sizeBytes int64) bool {
-	now := gate.readClock()
-	isLimited := gate.backlog.isActive(now) || class != ClassHot && gate.IsLimitingLargeViews()
-	if class != ClassHot && gate.pacers[ClassHot].IsActive() {
-		sizeBytes *= missCostFactor
-	}
-	if !isLimited || gate.pacers[class].tryStartView(sizeBytes) {
+	if !gate.IsLimitingLargeViews() || gate.pacers[class].tryStartView(sizeBytes) {
 		return true
 	}
-	if gate.recentBacklog.isActive(now) {
-		gate.missLimit.setFor(now, backlogPeriod)
+	if now := gate.readClock(); gate.recentBacklog.isActive(now) {
+		gate.refusal.setFor(now, backlogPeriod)
 	}
 	gate.refusedCount[ClassHot].Add(1)
 	return false
 }
 
 // IsLimitingLargeViews reports whether AdmitLargeView may refuse a view.
-func (gate *coreGate) IsLimitingLargeViews() bool { return gate.missLimit.isActive(gate.readClock()) }
+func (gate *coreGate) IsLimitingLargeViews() bool {
+	now := gate.readClock()
+	return gate.backlog.isActive(now) || gate.refusal.isActive(now)
+}
 
 // AdmitUpload reports whether the cores have room for a new upload.
 func (gate *coreGate) AdmitUpload() bool {
-	if gate.IsLimitingLargeViews() && gate.pacers[ClassUpload].waiterCount.Load() > 0 {
+	if gate.refusal.isActive(gate.readClock()) {
 		gate.refusedCount[ClassUpload].Add(1)
 		return false
 	}
