@@ -39,6 +39,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The owner names the resolver, without a vote](owner-names-the-resolver.md)
 - [One state machine for every fetch](fetch-machine.md)
 - [The peers' side of a read: fewer messages and hand-offs](peer-side-of-reads.md)
+- [The cost of real-size misses and cold reads](real-size-reads.md)
 - [Flow control, hedges and timeouts of reads](flow-control.md)
 - [One admission controller](admission.md)
 - [Explaining a slow read](slow-reads.md)

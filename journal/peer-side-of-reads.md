@@ -109,7 +109,7 @@ These are shares of one profile each, after 50 s. The last row overlaps the thir
 | Loops, the Go scheduler and its monitor, with their system calls | 12% | 30% |
 
 Only two copies between `crypto/tls` and the socket are ours, and they save a system call per record. Fewer passes need [our own TLS records](event-loop.md#our-own-tls-records-are-not-shipped).
-The last row follows a cold view's 43 calls for shards, each of which wakes an idle process. Ranges of 8 MiB would save an estimated 10%, but double what an abandoned view wastes between regions.
+The last row follows a cold view's 43 calls for shards, each of which wakes an idle process. Ranges of 8 MiB would save an estimated 10%, but double what an abandoned view wastes between regions. [A prototype](real-size-reads.md) did not show that gain.
 
 **One node as the target of all redirects** had a p99 above 1 s. That is the queue of a closed loop. Hits end at once, so nearly all connections wait in misses, which share one node's ciphers and digests.
 

@@ -1,0 +1,86 @@
+# The cost of real-size misses and cold reads
+
+**Problem.** Against release 0.4.0, a real-size cold read should give 1.45 times the bytes per CPU-second, and the real-size mix 1.3 times.
+**Both targets are missed**, and none of the local changes below comes near them.
+
+## Method
+
+Two clusters of 30 nodes ran at the same time on the same 4 cores of an AMD EPYC guest, on tmpfs, with one processor per node. Other work kept the guest's load average between 65 and 185.
+One client sent both clusters the same whole views: 30 cold ones a second, or 50 of pinned videos for misses. The caches were off.
+A prototype was switched on in one cluster for 0.6 to 1.3 s at a time, and the clusters exchanged roles.
+Identical clusters differed by up to 3% for cold reads and 6% for misses, and single intervals of misses were off by up to a third. So **a change of CPU time below about 3% for cold reads, or 10% for misses, is not established**.
+
+| MB per CPU-second | Release 0.4.0 | Now | Ratio in each run | Target |
+| --- | --- | --- | --- | --- |
+| Cold reads, runs of 4 s | 306 | 324 | 1.00, 1.05, 1.08, 1.11 | 1.45 |
+| Misses, runs of 3 s | 467 | 472 | 0.99, 1.01, 1.04 | |
+| The mix at 200 reads/s, with 6 hot videos and caches of 96 MiB, runs of 12 s | 1,100; 1,300; 1,400 | 1,200; 1,300; 1,300 | About 1 | 1.3 |
+
+"Now" also had the change for the monitor thread, which was not kept. Each mix had its own `coralreel bench`, which compared every byte. The other client checked only the status.
+
+## Where the time goes
+
+The first gateway of a cold view is its resolver, so a rebuilt byte takes one hop between nodes, like that of a miss. It is passed over 16 times.
+These are the shares of one profile each. Profiling added a sixth to the CPU time, which probably inflates the last two rows.
+
+| | Passes | Cold read | Miss |
+| --- | --- | --- | --- |
+| The holder reads its file | 1 | 9% | 11% |
+| It checks each block, and moves it over the checksums | 2 | 3% | 3% |
+| AES-GCM | 2 | 14% | 18% |
+| Copies into the record, the batch, the input of `crypto/tls` and the message | 4 | 7% | 6% |
+| The kernel zeroes socket pages, sends and receives | 3 | 14% | 14% |
+| Decoding, which a miss lacks | 1 | 2% | |
+| The digest | 1 | 5% | 9% |
+| The kernel zeroes pages and sends to the viewer | 2 | 8% | 10% |
+| The Go scheduler, its monitor thread and the polls | | 16% | 14% |
+| Everything else, with background work | | 22% | 15% |
+
+| Per view, before the changes | Cold read | Miss |
+| --- | --- | --- |
+| Writes to peers, with pings and background calls | 83 to 105 | 45 to 48 |
+| Reads from peers | 108 to 138 | 53 to 57 |
+| Writes to the viewer, of 256 KiB each | 31 | 32 |
+| `epoll_pwait` | 353 to 427 | 284 to 293 |
+| All system calls | 830 to 990 | 620 to 650 |
+| Context switches | 156 to 177 | 124 to 126 |
+
+Release 0.4.0 makes 263 context switches per cold view. The event loop removed a third of them, which gained only the 6% above.
+
+## Options
+
+Figures are changes of CPU time. Those marked with an asterisk are from a run with caches of 32 MiB, without its first round, which demotions may have disturbed.
+
+| Change, alone | Cold read | Miss | Decision |
+| --- | --- | --- | --- |
+| A long handler ends without waking its loop | -2%, and 16% fewer `epoll_pwait`; +1%* | -2% | **Kept.** It removes a completion that did nothing |
+| The gateway fetches 4 MiB instead of 1, with the same read-ahead | -6%, and -2% in one run of 8 s | +5% | No. A hedge would repeat, and a stream hold, four times as much |
+| The resolver fetches 8 MiB instead of 4 | +7%; -1%* | | No. A switch makes the pools allocate other sizes, so this method is biased against it |
+| A loop receives large messages itself | +1% | -2% | No. It would delay small reads |
+| `SO_RCVLOWAT` until the end of a large message | +2%* | 0% | No. It would also hide the progress of a slow link |
+| A loop's first read uses the large buffer | +2%* | | No |
+| `TCP_NOTSENT_LOWAT` of 2 MiB between nodes | 0%* | +1% | No |
+| A handler writes its whole response, and not one batch | | -2% | No. With one processor, small reads would wait for it |
+| A batch starts in a large buffer, and never grows | -1%* | 0% | No |
+| Raw reads of a replica's own file | | -1% | No. On a disk, its read-ahead could block the processor |
+| A response wakes the monitor thread after 32 raw calls instead of 8, and sets socket options by raw calls | With the first row: 0% in two clusters, and 6 to 8% fewer context switches | The same: -1% and +1% | No |
+| No pings that watch the links between regions | -5% | | Only a bound. They detect a cut link, and busy nodes send none |
+
+With four processors per node, the first and the fourth row gave -1% for cold reads, and 0% and +6% for misses.
+
+**Wrong guess:** that the hand-offs between loops and jobs were a large cost, because the scheduler's share is large. Removing any one of them changed the counts, and hardly the time.
+The probable cost is the wake-up of an idle process for each message, on cold processor caches, which no change inside that process avoids.
+
+## Larger designs
+
+A cold read must lose another 27% of its CPU time. These are estimates from the shares above, and none was built.
+
+| Design | Cold read | Miss | Price |
+| --- | --- | --- | --- |
+| AES-GCM with VAES, at the [measured](event-loop.md#our-own-tls-records-are-not-shipped) 2.4 times the speed | -8% | -10% | Waits for the standard library |
+| Kernel TLS between nodes, if its cipher uses VAES. It includes the first row, and removes the four copies | -15% | -16% | Keys must leave `crypto/tls`, and key updates and alerts become ours. Not tested on any kernel |
+| With kernel TLS, holders use `sendfile`, and the receiver checks the blocks | A further -6% | -8% | A new message format. A holder learns of its corrupt record only from a report |
+| One call per holder and view, whose shards follow the resolver's credits | -5 to -10% | | New flow control and hedges. Each credit still wakes the holder, and the 8 MiB row above does not support this estimate |
+| The holder sends to the viewer | | About -45% | It exists as [routing by video](route-by-video.md), which the standard mix forbids |
+
+So the target for cold reads needs the second, third and fourth design together. Two thirds of the mix's profile are outside the sends to viewers, so kernel TLS with `sendfile` would give the mix about 1.2 times.
