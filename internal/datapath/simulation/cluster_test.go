@@ -79,6 +79,9 @@ type cluster struct {
 	network
 	interceptor func(step) error
 	history
+
+	// unfinishedDrops has the node of each *memorystore.Write that has dropped its records, and has not returned yet.
+	unfinishedDrops sync.Map
 }
 
 // node is what outlives a process: an identity, a disk, and the map on that disk.
@@ -362,6 +365,10 @@ func (process *process) handleWrite(write memorystore.Write) error {
 	}
 	if !canBlock {
 		return nil
+	}
+	if write.IsApplied && write.Operation == memorystore.OperationDrop {
+		cluster.unfinishedDrops.Store(&write, process.index)
+		defer cluster.unfinishedDrops.Delete(&write)
 	}
 	time.Sleep(cluster.drawDiskLatency())
 	if err := cluster.intercept(step{process: process, write: &write}); err != nil {

@@ -10,7 +10,9 @@ import (
 
 	"github.com/coralreel/coralreel/internal/api/status"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/datapath/localstore"
 	"github.com/coralreel/coralreel/internal/platform/wait"
+	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 )
 
 const statusSeedCount = 24
@@ -46,6 +48,17 @@ func (cluster *cluster) addIndexedRecordsLocked(indexed indexedRecords) {
 	}
 }
 
+// addReplicasOfUnfinishedDrops covers a drop that is concurrent with a status: its node reports the replica until the store returns.
+func (cluster *cluster) addReplicasOfUnfinishedDrops(indexed indexedRecords) {
+	for write, holder := range cluster.unfinishedDrops.Range {
+		for subject, recordsByNode := range indexed {
+			if slices.Contains(write.(*memorystore.Write).Keys, localstore.GetReplicaKey(subject.id)) {
+				recordsByNode[holder.(clustermap.NodeIndex)] |= replicaRecord
+			}
+		}
+	}
+}
+
 // collectCheckedStatus fails the run if the status is safer than the records of an acknowledged video. It leaves out the
 // videos that are written meanwhile, and counts each record that existed at the start or at the end.
 func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
@@ -56,6 +69,7 @@ func (cluster *cluster) collectCheckedStatus(running *process) status.Cluster {
 			indexed[subject] = map[clustermap.NodeIndex]recordSet{}
 		}
 		cluster.addIndexedRecordsLocked(indexed)
+		cluster.addReplicasOfUnfinishedDrops(indexed)
 		eventCount, crashCount = len(cluster.events), cluster.counts["crashes"]
 	})
 	actual := status.CollectStatus(running.ctx, view)
