@@ -139,8 +139,8 @@ func (cluster *cluster) checkVerdictLocked(actual *status.Cluster, assessedMap *
 		isSafeToStop := slices.ContainsFunc(actual.Nodes, func(reported status.Node) bool { return reported.Name == member.name && reported.IsSafeToStop })
 		isOnMachine := func(held machineRecords) bool { return held.machine == member.machine }
 		isInOtherCell := int(member.index) < len(assessedMap.Nodes) && assessedMap.Nodes[member.index].Cell != group.Cell
-		if isInOtherCell && !slices.ContainsFunc(machines, isOnMachine) {
-			continue // It neither holds the video nor can receive its repair.
+		if isInOtherCell && actual.AtRiskVideos == 0 && !slices.ContainsFunc(machines, isOnMachine) {
+			continue // The group is unassessed, and this node neither holds the video nor can receive its repair.
 		}
 		if isSafeToStop && !slices.DeleteFunc(slices.Clone(machines), isOnMachine).survivesFailures(isReadable) {
 			cluster.failLocked(subject, "the status calls node=%s safe to stop, but this video needs it: records=%v", member.name, recordsByNode)
