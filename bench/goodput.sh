@@ -63,7 +63,7 @@ prepare_variant() {
 		;;
 	haproxy | nginx)
 		taskset -c "${PROXY_CORES:-$generator_cores}" "$(dirname "$0")/localproxy.sh" \
-			"$server" "$1" "$region" "$port" "$directory/$region" >&2 &
+			"$generator" "$1" "$region" "$port" "$directory/$region" >&2 &
 		sleep 0.5
 		variant_flags=(--region "$region" --proxy "http://127.0.0.1:$port")
 		;;

@@ -20,13 +20,16 @@ const (
 // connectionBudget limits new connections while clients are late on the existing ones. A client whose request waits
 // opens another connection, which costs several hits. The zero value is full.
 type connectionBudget struct {
-	debt                     float64 // In connections.
-	updatedAt, backlogEndsAt time.Duration
+	debt                                       float64 // In connections.
+	updatedAt, backlogStartedAt, backlogEndsAt time.Duration
 }
 
 func (budget *connectionBudget) addSample(now, queueTime time.Duration, eventCount int) {
 	budget.debt = max(budget.debt-float64(eventCount)/eventsPerConnection, 0)
 	if queueTime > eventloop.LateQueueTime {
+		if now >= budget.backlogEndsAt {
+			budget.backlogStartedAt = now
+		}
 		budget.backlogEndsAt = now + backlogLifetime
 	}
 }
@@ -42,4 +45,9 @@ func (budget *connectionBudget) trySpendConnection(now time.Duration) bool {
 	}
 	budget.debt++
 	return true
+}
+
+// hasLastingBacklog is false after a single stall.
+func (budget *connectionBudget) hasLastingBacklog(now time.Duration) bool {
+	return now < budget.backlogEndsAt && now-budget.backlogStartedAt > 2*backlogLifetime
 }

@@ -36,3 +36,15 @@ func TestConnectionsAreLimitedOnlyWhileClientsAreLate(t *testing.T) {
 		}
 	}
 }
+
+func TestSingleStallIsNoLastingBacklog(t *testing.T) {
+	for stallPeriod, expectsBacklog := range map[time.Duration]bool{50 * time.Millisecond: true, 500 * time.Millisecond: false} {
+		var budget connectionBudget
+		for now := stallPeriod; now <= time.Second; now += stallPeriod {
+			budget.addSample(now, 80*time.Millisecond, 0)
+		}
+		if budget.hasLastingBacklog(time.Second) != expectsBacklog {
+			t.Errorf("stallPeriod=%v expectsBacklog=%t", stallPeriod, expectsBacklog)
+		}
+	}
+}

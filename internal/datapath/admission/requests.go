@@ -80,12 +80,12 @@ func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 }
 
 // AdmitConnection reports whether the cores have room for one more connection of a client, and if so counts it.
-// isLimited says that clients are late, so that the budget applies.
+// isLimited says that clients have been late for longer than one stall.
 func (gate *coreGate) AdmitConnection() (isAdmitted, isLimited bool) {
 	gate.controllerMutex.Lock()
 	defer gate.controllerMutex.Unlock()
 	now := gate.readClock()
-	return gate.connections.trySpendConnection(now), now < gate.connections.backlogEndsAt
+	return gate.connections.trySpendConnection(now), gate.connections.hasLastingBacklog(now)
 }
 
 // getExcessPressure returns the pressure above toleratedPressure. Without any it reads no clock.
