@@ -86,8 +86,8 @@ func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 	return true
 }
 
-func (server *Server) admitUpload() error {
-	if !server.options.Gate.AdmitUpload() {
+func (server *Server) admitUpload(sizeBytes int64) error {
+	if !server.options.Gate.AdmitUpload(sizeBytes) {
 		return errNoCores
 	}
 	return nil

@@ -26,7 +26,7 @@ func (server *Server) handleUpload(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	if err := server.admitUpload(); err != nil {
+	if err := server.admitUpload(request.ContentLength); err != nil {
 		return response{}, err
 	}
 	if attemptKey := request.Header.Get(httputil.UploadAttemptField); attemptKey != "" {

@@ -135,7 +135,10 @@ func TestOnlyManySlowTransfersAreABacklog(t *testing.T) {
 					}
 				}
 			}
-			if isAdmitted := gate.AdmitUpload(); isAdmitted == testCase.expectsBacklog {
+			if !gate.AdmitUpload(videoid.ChunkBytes) {
+				t.Errorf("testCase=%+v: an upload of one chunk is refused", testCase)
+			}
+			if isAdmitted := gate.AdmitUpload(8 << 20); isAdmitted == testCase.expectsBacklog {
 				t.Errorf("testCase=%+v isUploadAdmitted=%t", testCase, isAdmitted)
 			}
 			isRefusing := admittedCounts[ClassStarted] < 100

@@ -94,9 +94,10 @@ func (gate *coreGate) IsLimitingLargeViews() bool {
 	return gate.backlog.isActive(now) || gate.refusal.isActive(now)
 }
 
-// AdmitUpload reports whether the cores have room for a new upload.
-func (gate *coreGate) AdmitUpload() bool {
-	if gate.refusal.isActive(gate.readClock()) {
+// AdmitUpload reports whether the cores have room for a new upload. sizeBytes is negative if it is unknown.
+func (gate *coreGate) AdmitUpload(sizeBytes int64) bool {
+	isLarge := sizeBytes < 0 || sizeBytes > videoid.ChunkBytes
+	if isLarge && gate.refusal.isActive(gate.readClock()) {
 		gate.refusedCount[ClassUpload].Add(1)
 		return false
 	}
