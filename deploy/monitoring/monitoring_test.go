@@ -21,6 +21,7 @@ import (
 const (
 	manualPath       = "../../docs/monitoring.md"
 	maxSeriesPerNode = 300
+	maxSeriesPerDisk = 11
 )
 
 var (
@@ -156,20 +157,27 @@ func checkDescriptions(t *testing.T, exposition string) {
 // checkCardinality allows only label values that are short constants or directories: no ID, node name or address fits.
 func checkCardinality(t *testing.T, exposition string) {
 	constantPattern := regexp.MustCompile(`^([a-z_]{1,24}|[2-5]xx)$`)
-	seriesCount := 0
+	directoryPattern := regexp.MustCompile(`directory="[^"]*"`)
+	seriesCounts := map[string]int{} // By disk, with "" for the node's other series.
 	for line := range strings.Lines(exposition) {
 		if strings.HasPrefix(line, "#") {
 			continue
 		}
-		seriesCount++
+		seriesCounts[directoryPattern.FindString(line)]++
 		for _, label := range labelPattern.FindAllStringSubmatch(line, -1) {
 			if strings.HasPrefix(line, "coralreel_") && label[1] != "le" && label[1] != "directory" && !constantPattern.MatchString(label[2]) {
 				t.Errorf("label %s may be unbounded: %s", label[1], line)
 			}
 		}
 	}
-	if seriesCount > maxSeriesPerNode {
-		t.Errorf("seriesCount=%d maxSeriesPerNode=%d", seriesCount, maxSeriesPerNode)
+	for directory, seriesCount := range seriesCounts {
+		maxCount := maxSeriesPerDisk
+		if directory == "" {
+			maxCount = maxSeriesPerNode
+		}
+		if seriesCount > maxCount {
+			t.Errorf("seriesCount=%d maxCount=%d %s", seriesCount, maxCount, directory)
+		}
 	}
 }
 
