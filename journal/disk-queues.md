@@ -27,7 +27,8 @@ The roofline is 15 seeks and 8.3 MB, or 162 ms, so 30 disks serve at most 185 vi
   Choosing the least busy six, a decay four times as slow, and admission by the busiest holder that a view needs gave 203 ms together.
 - **Demotion waited behind repair,** which keeps up to 16 reads at each disk, and some holders counted as stalled. Repair's reads got a class of their own.
 - **A volume stayed failed after a stall.** The queue checks for a stall before each read, also in a replay, and a disk's blocked operations end in any order. That error is now transient.
-- **The first benchmark on idle cores returned nothing.** It timed out, probably for lack of memory: the library had six replicas until all of it was uploaded.
+- **Two runs of three and four clusters side by side on an idle machine hung, and returned nothing.** Memory was suspected, because the library had six replicas until all of it was uploaded.
+  Uploading it in parts did not help, and the cause is unknown. So the [published figures](../docs/storage.md#on-modelled-hard-disks) are of a shared machine, and did not alternate with the earlier build.
 
 The three figures at 200 views/s are single runs on a machine with a load above 100, where the generator itself lagged by 24 to 135 ms. They show the direction only.
 The classes, the reserved slot, the larger window and the shared flushes were not timed one by one. The model cannot show any gain from offset order.

@@ -5,7 +5,8 @@ const (
 	seekSeconds        = 0.008
 	diskBytesPerSecond = 200e6
 	// extraSeeksPerRebuild is the seeks of a rebuild beyond one per data fragment.
-	// A cluster of width 9 on modelled hard disks takes about 16 per rebuild. Other widths are assumed to add as many.
+	// A cluster of width 9 on modelled hard disks takes 15 per rebuild, although its page cache serves a few fragments.
+	// Other widths are assumed to add as many.
 	extraSeeksPerRebuild = 1
 )
 
