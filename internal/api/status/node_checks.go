@@ -64,11 +64,15 @@ func (condition nodeCheck) detect(cluster *Cluster) Finding {
 }
 
 // detectNearlyFullNodes names only the node if a tier is nearly full although none of its disks is.
+// Full disks come first, because the summary has only the first names.
 func detectNearlyFullNodes(cluster *Cluster) Finding {
 	var names []string
 	for index := range cluster.Nodes {
 		if node := &cluster.Nodes[index]; isNearlyFull(node) {
-			names = append(names, node.listDisksOrName(func(_ *Node, disk Disk) bool { return disk.isNearlyFull() })...)
+			fullNames := node.selectDiskNames(func(_ *Node, disk Disk) bool { return disk.State == DiskFull })
+			otherNames := node.listDisksOrName(func(_ *Node, disk Disk) bool { return disk.isNearlyFull() })
+			otherNames = slices.DeleteFunc(otherNames, func(name string) bool { return slices.Contains(fullNames, name) })
+			names = append(slices.Insert(names, 0, fullNames...), otherNames...)
 		}
 	}
 	if names == nil {
