@@ -142,6 +142,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Runs behind the figures of release 0.1.0: the heat policy](runs-tiering.md)
 - [Runs behind the figures of release 0.1.0: components and operations](runs-operations.md)
 - [Runs behind the figures: one machine](runs-speed.md)
+- [Costs that must not grow with the library](library-size.md)
 - [Runs on separate machines](runs-machines.md)
 - [Where the slowest hot reads spend their time on separate machines](hot-tail-on-machines.md)
 

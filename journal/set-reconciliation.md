@@ -21,7 +21,7 @@ Messages and index reads follow the difference, but building a sketch still visi
 | 3.4 million | 0.3 to 0.8 s | 1.5 to 2.3 s | 297 MiB |
 | 34 million | 0.7 to 1.6 s | 7.4 to 13.2 s | 820 MiB |
 
-**Not measured:** the CPU time of a catch-up, and the duration of `status` under load or in a large cluster.
+[Another entry](library-size.md) has the CPU time of a catch-up. **Not measured:** the duration of `status` under load or in a large cluster.
 The simulation shows only that no bucket is listed (`TestCatchUpListsNoBucket`, `TestStatusInspectsOnlyDifferingVideos`).
 
 ## What went wrong
