@@ -37,6 +37,7 @@ volumes=() library_flags=()
 
 remove_cluster() {
 	set +e
+	trap '' INT TERM # A second signal would leave the nodes running.
 	"$server" dev down >&2
 	[[ -z ${RESULTS:-} ]] || cp -r "$CORALREEL_DIR/logs" "$RESULTS"
 	umount --lazy "${volumes[@]}" "$directory/modelled"
