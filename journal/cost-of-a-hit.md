@@ -80,3 +80,21 @@ One node served a cached 8.3 MB video to `wrk` at full speed, and one small read
 
 The last row gains little and loses a fifth of its throughput per core, so senders without TLS do not yield.
 A wait for the runtime's poll, as the workers use it, was rejected by reading: beside one goroutine that never blocks, all senders together would get one chunk per 10 ms.
+
+## The targets are missed
+
+Three steady runs of `36a2512` at 128,000 reads/s, with a node killed, took 56.1, 56.0 and 52.8 µs per read, against a target of 34. The second missed its limits. The guest's cores waited for the host's for 68, 101 and 4 s in these runs.
+The floor alone takes 28 to 33 µs, without uploads.
+
+These are three alternating runs of nine nodes on a busy guest, with the median first. Hits had one core, a calibrated rate per system and 3 s. The mixes had two cores, 150 reads/s and 11 s.
+
+| Load | This version | Release 0.4.0 | nginx |
+| --- | --- | --- | --- |
+| Small hit, CPU µs | 17.0 (13.9 to 18.7) | 20.6 (14.8 to 24.1), partly overloaded | 14.2 (12.4 to 15.1) |
+| Its p50; p99, ms | 3.7; 17 | 5.1; 647 | 0.9; 6.8 |
+| Real-size hit, GB per CPU-second | 7.1 (6.5 to 7.4) | 6.5 (6.4 to 7.1) | 4.4 (3.7 to 4.6) |
+| The same with TLS | 1.62 (1.57 to 1.63) | 1.79 (1.58 to 1.82) | 0.93 (0.83 to 1.03) |
+| Real-size mix, GB per CPU-second | 1.88 (1.75 to 2.41) | 3.45 (1.78 to 3.90) | |
+| The same with TLS | 1.26 (1.07 to 1.54) | 1.30 (1.18 to 1.63) | |
+
+No real-size gain shows. The plain mix may have regressed: its ranges overlap and a run has only about four uploads, but the cause of the difference is unknown.
