@@ -2,8 +2,8 @@
 
 **Problem.** Release 0.4.0 took a log for intact in two cases that it could not decide. The node then counted in read quorums without a tombstone that it had acknowledged.
 
-1. An index rebuild found invalid bytes in the last commit of a segment. They are a torn commit, or [a corrupt tombstone](corrupt-last-tombstone-passed-for-torn-tail.md).
-2. The log was shorter than `STATE` said, and `checkpoint.tmp` was missing. That is a restore, or [a rollback to 0.3.0](intact-log-counted-as-truncated.md).
+1. An index rebuild found invalid bytes in the last commit of a segment. They are a torn commit, or [a corrupt tombstone](bugs/deletion/corrupt-last-tombstone-passed-for-torn-tail.md).
+2. The log was shorter than `STATE` said, and `checkpoint.tmp` was missing. That is a restore, or [a rollback to 0.3.0](bugs/storage/intact-log-counted-as-truncated.md).
 
 ## Invalid bytes
 

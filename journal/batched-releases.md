@@ -1,6 +1,6 @@
 # Batching releases, and keeping the idle timeout
 
-**Problem.** [The fix of late releases](release-after-idle-timeout.md) made a watched video due only when its release was urgent, which bypasses the batch period and the coordinator rank.
+**Problem.** [The fix of late releases](bugs/tiering/release-after-idle-timeout.md) made a watched video due only when its release was urgent, which bypasses the batch period and the coordinator rank.
 The standard mix reads every upload, so each owner started a batch at every scan, and three regions coordinated the same videos.
 
 | Option | Result |

@@ -12,9 +12,9 @@ The runs are too short for a steady state, and below the peak, which was not mea
 | Hot p99, ms | failed, 9.5, failed | 8.7, 10.9, 7.9 |
 
 The host starved the guest in the first and third small run of 0.3.0, so only its second is comparable. Neither size shows a cost beyond the noise.
-Near saturation on two shared cores, [two runs](overload-fails-hot-reads.md) had a hot p99 of 160 ms against 70 ms; that is unexplained.
+Near saturation on two shared cores, [two runs](bugs/reads/overload-fails-hot-reads.md) had a hot p99 of 160 ms against 70 ms; that is unexplained.
 
-The same method at 4c409d2, after the fixes that add [a vote on the resolver](second-resolver.md) and [a round trip to small uploads](refused-upload-stayed-published.md):
+The same method at 4c409d2, after the fixes that add [a vote on the resolver](bugs/reads/second-resolver.md) and [a round trip to small uploads](bugs/uploads/refused-upload-stayed-published.md):
 
 | Small, 48,000 reads/s | 0.3.0 | Fixed |
 | --- | --- | --- |
@@ -43,10 +43,10 @@ The median CPU time per read is 1.02 times that of 0.3.0, which is within the no
 | CPU seconds of the whole run | 680, 633, 606 | 949, 944, 886 |
 
 A small read now costs 1.15 times as much, probably because small videos vote on their resolver too. Most of the whole run's increase lies outside the reads:
-it first uploads and demotes 60,000 videos, and each `demote` now [reserves a version](pin-versions.md). Neither cause was profiled.
+it first uploads and demotes 60,000 videos, and each `demote` now [reserves a version](bugs/tiering/pin-versions.md). Neither cause was profiled.
 An independent review on a busy machine saw a bulk `promote` take twice as long, and 5.7 times for the node's own region, but no slower `demote`.
 
-| Small, 48,000 reads/s (01225c9, with [tombstone lookups](holders-served-deletions-of-gap.md)) | 0.3.0 | Fixed |
+| Small, 48,000 reads/s (01225c9, with [tombstone lookups](bugs/deletion/holders-served-deletions-of-gap.md)) | 0.3.0 | Fixed |
 | --- | --- | --- |
 | CPU µs per read | 70.0, 71.5, 69.2 | 81.7, 81.6, 78.6 |
 | Hot p99, ms | 6.8, 6.7, 6.7 | 6.8, 6.7, 6.6 |

@@ -39,8 +39,8 @@ The others wait in the bubble's own queue, at whose front or back the seed puts 
 | Failure | Cause | Fix |
 | --- | --- | --- |
 | `TestStatusSeeds` panicked, once in 850 schedules | The oracle looked up a group in a map that preceded it | It now requires that such a status claims no whole fault budget |
-| Rebalancing took over 100 plans | [A bug of the planner](slow-rebalancing.md) | Fixed |
+| Rebalancing took over 100 plans | [A bug of the planner](bugs/membership/slow-rebalancing.md) | Fixed |
 | Two latency tests failed with `-skip-ready-wait` | A node that is still catching up asks another region for tombstones, as it must | They wait until the cluster is ready, with the same limits |
-| An expected failure occurred with 5 seeds of 72 | It needed a periodic message at the right instant | [The test sends those messages](answering-holder-is-hedged-late.md) |
+| An expected failure occurred with 5 seeds of 72 | It needed a periodic message at the right instant | [The test sends those messages](bugs/reads/answering-holder-is-hedged-late.md) |
 
 A recorded seed repeats its interleaving only at its own commit. Later it still repeats its schedule, so a bug of the product also gets a directed test.

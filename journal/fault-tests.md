@@ -253,7 +253,7 @@ upload is 1.5 MiB instead of 0.75. Without a cache:
 | `TestListDuringMovesWithRegionDown`, in 6 of 25 runs | `cluster drain` returns once the node that it chose has the new map. The test killed that node and the controllers, and asked east-0, which still had epoch 1. With the drain sent to west-0, 8 of 8 runs failed. | It waits for the map on east-0, and requires every planned move to be unfinished: 12 of 12 passed that way. `waitForRepair` requires one epoch on all nodes. |
 | `TestNginxCachesVideosButNoErrors` and the demotion wave, once each | The shared disk stalled for many seconds, and nodes refused uploads, as they should. | CI keeps the clusters' data on `/dev/shm`. These tests kill processes, which never tested `fsync`. |
 | `TestFailedNodeCostsNoRequest` | Without a warm-up, the generator subtracted a failover that preceded its first sample. | The generator counts it. |
-| `TestMonitoringMatchesRunningCluster` | One collection counted running controllers as unreachable on an overloaded machine. | It polled, until [the status asked twice](late-controller-counted-unreachable.md). |
+| `TestMonitoringMatchesRunningCluster` | One collection counted running controllers as unreachable on an overloaded machine. | It polled, until [the status asked twice](bugs/status/late-controller-counted-unreachable.md). |
 | `TestClusterScenarios`, in 2 of 4 runs | A product fault. After Raft's tick was slowed, a leader took up to 3 s to step down, but `recover` waited 2.5 s and then claimed a quorum. | The wait derives from the election timeout, and continues while a minority names a leader. Both a leader and a follower are tested as the survivor. |
 | The wave and `TestThirtyNodes`, on 2 cores only | Verification was shed; repair of 20,000 videos took over 90 s; targets that dropped out of an upload kept its chunks for their 2 minutes. | With fewer than 8 cores, the wave repeats shed reads, and its 90 s for repair grow in proportion. The 90 s for space start once `coralreel_staged_uploads` is 0. |
 | None; found by reading | A cluster's ports were reserved only during `dev up`, so another test could take those of stopped processes. | A test holds its reservation until it ends. |
@@ -308,7 +308,7 @@ After the fix of the backfill, the simulation's directed tests except `TestFault
 ## Also seen
 
 - `coralreel_demotions_total` reached 41,611 for 40,000 videos that were all due after a restart. Probably two coordinators
-  each count a video when one's release is delayed by more than the other's whole demotion. [Fixed later](demotions-counted-twice.md).
+  each count a video when one's release is delayed by more than the other's whole demotion. [Fixed later](bugs/tiering/demotions-counted-twice.md).
 - `cluster grow --yes` failed ten times in a row while moves were ending, because each plan's epoch was outdated
   before it could be applied. `--yes` now applies a change at any epoch.
 - A new cluster refused 454 uploads in its first 4 s. `coralreel_storage_sync_seconds` showed `fdatasync` calls of 1 to 4 s on the shared disk.

@@ -43,8 +43,8 @@ It rejects such maps instead, and its heartbeat carries its version. That proves
 Verified and presumed slots had their own stored list, two quorum rules and four outcomes of a comparison. A repair that 0.3.0 may have left unfinished now loads as a loss.
 Loading it only as `LacksVideos` would not do: the previous holder of a moving slot has no slot state, and a failed volume would count as rebuilt.
 
-Four known issues ended, because they needed a process older than 0.4.0 beside a newer one: [a listing that omits videos](stopped-upgrade-blocks-listing.md), [an unknown status](status-omitted-videos-of-stopped-holder.md),
-[a rollback with a failed disk](rollback-with-failed-disk.md) and [a slow upload](uploads-failed-although-storable.md). A fifth, [an absent node among unverified ones](death-during-upgrade-left-status-unknown.md), became an upgrade step.
+Four known issues ended, because they needed a process older than 0.4.0 beside a newer one: [a listing that omits videos](bugs/upgrades/stopped-upgrade-blocks-listing.md), [an unknown status](bugs/status/status-omitted-videos-of-stopped-holder.md),
+[a rollback with a failed disk](bugs/upgrades/rollback-with-failed-disk.md) and [a slow upload](bugs/uploads/uploads-failed-although-storable.md). A fifth, [an absent node among unverified ones](bugs/upgrades/death-during-upgrade-left-status-unknown.md), became an upgrade step.
 
 `CanCompareGroups` looked like a pure compatibility flag, and removing its test broke three simulation tests: the second attempt of a status passed no reports, to select no delegate.
 

@@ -71,4 +71,4 @@ would eject a healthy node. So every 64th request takes the oldest. Neither chan
 ## The margin of the steady state
 
 The demotion queue could grow by a tenth of the run's uploads, which for five minutes is more than its whole length. The margin is now a tenth of the queue, or the
-replicas of one second's uploads if that is more. At real size the queue has a few videos, and went from 13 to 38 replicas in one run, so Poisson noise was allowed too, until [that was undone](restored-demotion-tests.md).
+replicas of one second's uploads if that is more. At real size the queue has a few videos, and went from 13 to 38 replicas in one run, so Poisson noise was allowed too, until [that was undone](bugs/tests/restored-demotion-tests.md).

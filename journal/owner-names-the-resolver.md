@@ -1,10 +1,10 @@
 # The owner names the resolver, without a vote
 
-**Problem.** Every cold view waited for a [vote of three candidates](second-resolver.md), although most videos have one reader. For a kilobyte video that was two of its four calls besides the shard reads.
+**Problem.** Every cold view waited for a [vote of three candidates](bugs/reads/second-resolver.md), although most videos have one reader. For a kilobyte video that was two of its four calls besides the shard reads.
 
 | Option | Outcome |
 | --- | --- |
-| Each candidate decides alone | [Tried before](small-video-had-two-resolvers.md): 46 of 240 bursts with a short pause rebuilt twice |
+| Each candidate decides alone | [Tried before](bugs/reads/small-video-had-two-resolvers.md): 46 of 240 bursts with a short pause rebuilt twice |
 | The shard reads tell the candidates who resolves | Not built. It needs no message, but a batch delays it by up to 36 ms, which is when a hedge arrives |
 | A small video's resolver depends only on its ID | Left to the [event loop](event-loop.md), because it multiplies the calls for shards, and a call is still expensive |
 | Gateways skip the candidate, by a published filter of replicas | Not built. That design needs no filter |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Pins had their own, weaker replication: two of one region's three candidates, a version that five nodes [reserved in memory](pin-versions.md), a demotion record only where one seemed necessary,
+Pins had their own, weaker replication: two of one region's three candidates, a version that five nodes [reserved in memory](bugs/tiering/pin-versions.md), a demotion record only where one seemed necessary,
 and an exchange every 5 s. Four expected failures followed, three of them inside the fault budget:
 
 | Failure | Cause |

@@ -42,7 +42,7 @@ A TLS connection cannot use `sendfile`.
   pages that outlive a renewal, which `sendfile` needs to pay off. A chunk's generation is the time of its last request to a node.
   A blocked write pinned a segment of 2 MiB, so 128 slow viewers could pin the default cache. A write that waits for 10 ms now continues from a private copy of its chunk.
   A TLS write cannot be interrupted, so it always uses a copy. With 24 videos, that gave 2,240 to 2,444 MB per CPU-second against 2,289 to 2,469 before, on 4 idle cores.
-  The first version lacked the nodes' [reservations for send buffers](sendfile-pinned-huge-pages.md), so 2,864 paused downloads kept 3.8 GiB of evicted pages beside a cache of 64 MiB.
+  The first version lacked the nodes' [reservations for send buffers](bugs/http/sendfile-pinned-huge-pages.md), so 2,864 paused downloads kept 3.8 GiB of evicted pages beside a cache of 64 MiB.
 - **A GET path without the library** would approach the own route's 62 to 84 µs, but would be a second implementation of SigV4 and of policies. Instead, a plain GET
   jumps from the library's first object route to its last, so all its checks still run.
 - **A cache of verified signatures** was not built. It would help a benchmark that repeats URLs, and not viewers who each have their own.

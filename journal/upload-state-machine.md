@@ -19,7 +19,7 @@ The restart in another group and its read-back stay, because without a session n
 | A slow upload got `503`, "the holder has released its replica" | A demotion overtook it, and late targets refuse a committed video | The gateway inspects that holder, and counts its commit marker. The refusal alone checks no version, and may be about another node's marker | `TestUploadSucceedsIfDemotionOvertakesIt` |
 | On slow disks, a drain made an upload five times as slow | A new version of the group discarded the running seals, and had every candidate fetch the video | The seals continue, and their holders then only confirm. A seal that has not started uses the new version | `TestDrainDuringSlowSealRepeatsNoWrite` |
 | The replacements of an abandoned upload went on copying | Nothing canceled their calls | They end with the call. Those of repair do not, because a copy that outlasts its call's timeout would then never finish | `TestAbandonedUploadCancelsItsReplacements` |
-| [A late failure](late-refusal-in-repeated-stall.md) | | | |
+| [A late failure](bugs/uploads/late-refusal-in-repeated-stall.md) | | | |
 
 **What went wrong.** The first version kept the chunks of a target whose disk was full after the acknowledgement, and renewed their lease forever.
 The machine's property test found that after 262 cases.

@@ -44,7 +44,7 @@ Each encoder calls every node of its region, so a batch's cost follows its encod
 
 ### What remains
 
-Six pings and six writes are 24 messages, and nearly each is a system call of its own. The pings are the price of [a refusal that publishes nothing](refused-upload-stayed-published.md).
+Six pings and six writes are 24 messages, and nearly each is a system call of its own. The pings are the price of [a refusal that publishes nothing](bugs/uploads/refused-upload-stayed-published.md).
 
 ## A large library
 

@@ -17,7 +17,7 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// TestHotReadsSurviveACPUOverload shows an open bug: see journal/overload-fails-hot-reads.md.
+// TestHotReadsSurviveACPUOverload shows an open bug: see journal/bugs/reads/overload-fails-hot-reads.md.
 // Signals limit the node to about 1% of the time, so that the overload does not starve other tests.
 func TestHotReadsSurviveACPUOverload(t *testing.T) {
 	const periodCount, readsPerPeriod, readTimeout = 30, 20, 4 * time.Second

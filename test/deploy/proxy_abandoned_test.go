@@ -16,7 +16,7 @@ import (
 	"github.com/coralreel/coralreel/test/deploy/testcluster"
 )
 
-// See journal/haproxy-keeps-abandoned-verification.md.
+// See journal/bugs/proxies/haproxy-keeps-abandoned-verification.md.
 func TestHAProxyEndsVerificationWhenItsClientCloses(t *testing.T) {
 	t.Parallel()
 	verificationPath := mockVideoPath + "/verification"

@@ -90,7 +90,7 @@ func checkCrossRegionTraffic(c cluster) {
 	})
 	c.expect(largeRebuildCount == 3, "largeRebuildCount=%v, expected one per region, however many chunks", largeRebuildCount)
 	c.Logf("cross-region bytes per byte of a burst through every node: %.4f, with hedges of %.4f", burstRatio, hedgeRatio)
-	// See journal/traffic-test-counted-hedges.md. Only hedges may exceed the limit.
+	// See journal/bugs/tests/traffic-test-counted-hedges.md. Only hedges may exceed the limit.
 	maxBurstRatio := 3 * readRatio * 1.15
 	violation := checkCondition(burstRatio < maxBurstRatio, "burstRatio=%.3f, expected one rebuild per region at %.3f", burstRatio, readRatio)
 	c.expect(burstRatio-hedgeRatio < maxBurstRatio, "%v, even without hedgeRatio=%.3f", violation, hedgeRatio)

@@ -76,7 +76,7 @@ func TestImportFromSmallerClusterUsesEveryCell(t *testing.T) {
 	}
 }
 
-// See journal/import-filled-one-cell.md.
+// See journal/bugs/export/import-filled-one-cell.md.
 func TestImportIntoGrownClusterUsesEveryCell(t *testing.T) {
 	f := fleet{9, 16, 1, false}
 	grown := applyChange(t, f.createMap(t), Change{Add: f.buildAllRegions(16, 16), Grow: true}).Map

@@ -26,7 +26,7 @@ func (cluster *cluster) starveNodes(duration time.Duration) (waitForEnd func()) 
 	return schedules.Wait
 }
 
-// Nodes that wait for a shared core stay congested if the waiting makes them send more. See journal/lasting-congestion.md.
+// Nodes that wait for a shared core stay congested if the waiting makes them send more. See journal/bugs/reads/lasting-congestion.md.
 func TestStarvedIdleNodesSendNoMoreRequests(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		const duration = 30 * time.Second

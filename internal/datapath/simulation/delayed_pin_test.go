@@ -19,7 +19,7 @@ func (cluster *cluster) checkNotPinned(subject *video) error {
 	return nil
 }
 
-// See journal/delayed-pin-outlives-demotion.md.
+// See journal/bugs/tiering/delayed-pin-outlives-demotion.md.
 func TestDemotionEndsEarlierPinThatArrivesLater(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, delayed := cluster.createHotVideo(), cluster.getHolder(0)

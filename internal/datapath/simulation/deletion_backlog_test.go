@@ -101,7 +101,7 @@ func TestRegionWithGapServesLastReplicas(t *testing.T) {
 	})
 }
 
-// See journal/holders-served-deletions-of-gap.md.
+// See journal/bugs/deletion/holders-served-deletions-of-gap.md.
 func TestHolderServesNoDeletedVideoAfterGap(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, deleted *video) {
 		kept := cluster.createHotVideo()

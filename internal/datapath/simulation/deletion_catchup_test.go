@@ -53,7 +53,7 @@ func TestFullHolderPurgesCachesOfPulledTombstone(t *testing.T) {
 	})
 }
 
-// The backlog must arrive in the end. Until then the lookups wait behind it: see journal/pulled-deletions.md.
+// The backlog must arrive in the end. Until then the lookups wait behind it: see journal/bugs/deletion/pulled-deletions.md.
 func TestBacklogOnSlowLinkMeetsDeletionDeadline(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, gateway *node, subject *video) {
 		heal := cluster.isolateRegion(0)

@@ -8,7 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// Nodes that wait for a core lose most calls to timeouts, while their peers stay connected. See journal/lasting-congestion.md.
+// Nodes that wait for a core lose most calls to timeouts, while their peers stay connected. See journal/bugs/reads/lasting-congestion.md.
 func TestCongestedNodesBoundDeletionCalls(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		const burstDuration, measuredDuration, maxCallsPerSecond = 2 * time.Minute, 2 * time.Minute, 2.0

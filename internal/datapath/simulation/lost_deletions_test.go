@@ -24,7 +24,7 @@ func (cluster *cluster) deleteAndCrashHolders(subject *video) (holders []*node) 
 	return holders
 }
 
-// See journal/power-loss-after-delete.md for this test and the next.
+// See journal/bugs/deletion/power-loss-after-delete.md for this test and the next.
 func TestDeletionReachesCachesWhileEveryHolderStaysDown(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		cluster.deleteAndCrashHolders(subject)
@@ -84,7 +84,7 @@ func TestLogsOfPausedNodesCountAsMissing(t *testing.T) {
 	}
 }
 
-// Only the candidates of regions 1 and 2 get the deletion, and they all lose power. See journal/power-loss-after-delete.md.
+// Only the candidates of regions 1 and 2 get the deletion, and they all lose power. See journal/bugs/deletion/power-loss-after-delete.md.
 func TestHolderThatMissedDeletionServesNoReplicaAfterPowerLoss(t *testing.T) {
 	simulateCachedVideo(t, func(cluster *cluster, _ *node, subject *video) {
 		survivor, informed := cluster.getHolder(0), cluster.getHolders(3, 4, 5, 6, 7, 8)

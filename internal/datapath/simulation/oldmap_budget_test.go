@@ -7,7 +7,7 @@ import (
 )
 
 // The nodes without a slot fail before the upload, so the video loses exactly a region plus two machines. No rule against
-// an old map may block this read: see journal/old-map-served-deleted.md.
+// an old map may block this read: see journal/bugs/deletion/old-map-served-deleted.md.
 func TestVideoUploadedAfterFailuresSurvivesBudgetAndRestart(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		holders := cluster.getHolders(0, 1, 2, 3, 4, 5, 6, 7, 8)

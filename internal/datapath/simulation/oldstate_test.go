@@ -58,7 +58,7 @@ func TestSilentNodesOutsideGroupDoNotBlockRestart(t *testing.T) {
 }
 
 // The restarted nodes have the same disks and messages as in TestSilentNodesOutsideGroupDoNotBlockRestart: see
-// journal/old-map-served-deleted.md.
+// journal/bugs/deletion/old-map-served-deleted.md.
 func TestOldMapServesNoDeletedVideo(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		knownbug.ExpectFailure(cluster.t, checkNotServed(cluster, deleteUnderNewerMap(cluster, placement.Change{})))
@@ -72,7 +72,7 @@ func simulateWithoutSpareNodes(t *testing.T, scenario func(*cluster)) {
 	runSimulation(t, settings, scenario)
 }
 
-// The restarted nodes cannot tell this from the loss of a region plus two machines: see journal/old-map-served-deleted.md.
+// The restarted nodes cannot tell this from the loss of a region plus two machines: see journal/bugs/deletion/old-map-served-deleted.md.
 func TestOldMapWithoutTheAddedNodeServesNoDeletedVideo(t *testing.T) {
 	simulateWithoutSpareNodes(t, func(cluster *cluster) {
 		deleted := deleteUnderNewerMap(cluster, placement.Change{Add: []placement.NodeSpec{describeNode("central", 3, 3)}})
@@ -80,7 +80,7 @@ func TestOldMapWithoutTheAddedNodeServesNoDeletedVideo(t *testing.T) {
 	})
 }
 
-// Nor this: see journal/restore-in-place-served-deleted.md.
+// Nor this: see journal/bugs/deletion/restore-in-place-served-deleted.md.
 func TestBlockSnapshotServesNoDeletedVideo(t *testing.T) {
 	simulateWithoutSpareNodes(t, func(cluster *cluster) {
 		subject, err := cluster.uploadVideo(cluster.getHolder(0), 1, smallVideoBytes)

@@ -13,7 +13,7 @@ import (
 	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
-// See journal/refused-import-stays-at-risk.md.
+// See journal/bugs/export/refused-import-stays-at-risk.md.
 func TestRefusedImportLeavesNoVideoAtRisk(t *testing.T) {
 	var violation error
 	simulateScenario(t, func(cluster *cluster) {

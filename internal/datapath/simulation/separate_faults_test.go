@@ -8,7 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// See journal/audit-adds-up-separate-faults.md.
+// See journal/bugs/deletion/audit-adds-up-separate-faults.md.
 func TestAuditKeepsCachesAfterSeparateFaults(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		members, predecessor := cluster.listRegionNodes(0), cluster.getHolder(0)

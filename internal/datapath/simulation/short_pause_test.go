@@ -8,7 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// See journal/paused-senders-confirmed-gap.md.
+// See journal/bugs/deletion/paused-senders-confirmed-gap.md.
 func TestDeletionDuringShortPauseReachesCachesAfterCut(t *testing.T) {
 	simulateLargeCache(t, func(cluster *cluster, subject *video) {
 		holders := cluster.getHolders(3, 4, 5)

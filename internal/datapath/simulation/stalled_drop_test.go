@@ -7,7 +7,7 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 )
 
-// A drop that outlasts its slot list fences the group on that one holder. See journal/stalled-drop-blocked-group.md.
+// A drop that outlasts its slot list fences the group on that one holder. See journal/bugs/deletion/stalled-drop-blocked-group.md.
 func TestStalledDropKeepsNoRestartedHolderFromServing(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		cold, subject := cluster.createColdVideo(), cluster.createHotVideo()

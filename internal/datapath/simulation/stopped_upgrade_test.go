@@ -106,7 +106,7 @@ func TestUpgradeWithoutLastHolderKeepsGroupUnassessed(t *testing.T) {
 	}
 }
 
-// The running nodes have the same state as after a finished repair: see journal/stopped-upgrade-blocks-listing.md.
+// The running nodes have the same state as after a finished repair: see journal/bugs/upgrades/stopped-upgrade-blocks-listing.md.
 func TestListingFailsAfterUpgradeWithoutLastHolder(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		subject, lastHolder := cluster.upgradeWithoutLastHolder()

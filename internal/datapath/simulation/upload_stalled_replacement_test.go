@@ -11,7 +11,7 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// See journal/late-refusal-in-repeated-stall.md.
+// See journal/bugs/uploads/late-refusal-in-repeated-stall.md.
 func TestUploadWhoseReplacementStallsFailsInTime(t *testing.T) {
 	simulateScenario(t, func(cluster *cluster) {
 		cluster.waitUntilReady()

@@ -12,7 +12,7 @@ import (
 	"github.com/coralreel/coralreel/internal/storage/blobstore/memorystore"
 )
 
-// See journal/failed-disk-gave-unknown-outcome.md.
+// See journal/bugs/uploads/failed-disk-gave-unknown-outcome.md.
 func TestUploadThatNeedsUnwritableNodeIsRefusedBeforeID(t *testing.T) {
 	for name, injectFault := range map[string]func(*memorystore.Store, int){
 		"the disk has failed": (*memorystore.Store).FailVolume, "the disk is stalled": (*memorystore.Store).StallVolume,

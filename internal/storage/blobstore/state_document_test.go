@@ -54,7 +54,7 @@ func TestLateCopyIsReportedUntilValueIsRemoved(t *testing.T) {
 	}
 }
 
-// See journal/quorum-of-absent-volumes.md.
+// See journal/bugs/deletion/quorum-of-absent-volumes.md.
 func TestValuesSurviveStartWithoutVolumeOfReplicas(t *testing.T) {
 	harness := newMemoryHarness(t)
 	storetest.PutRecords(t, harness, storetest.NewRecords(0, 20, blobstore.KindReplica, 100)...)

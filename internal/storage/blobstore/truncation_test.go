@@ -79,7 +79,7 @@ func TestCompactedEndOfLogIsNoTruncation(t *testing.T) {
 	}
 }
 
-// See journal/older-log-beside-newer-state.md.
+// See journal/bugs/deletion/older-log-beside-newer-state.md.
 func TestOlderLogOnFullDiskClearsValues(t *testing.T) {
 	harness, fillDisks := newFillableHarness(t)
 	tombstones := storetest.NewRecords(0, 2, blobstore.KindTombstone, 0)

@@ -1,7 +1,7 @@
 // Package knownbug marks the tests of open bugs and of inherent limits as expected failures.
 //
 // Such a test fails as usual if its setup breaks. It passes the result of its one check of the
-// promise to this package. The README's known issues name it, or docs/guarantees.md for an inherent limit.
+// promise to this package. docs/known-issues.md names it, or docs/guarantees.md for an inherent limit.
 package knownbug
 
 // T is the part of testing.TB that this package uses.
@@ -16,7 +16,7 @@ func ExpectFailure(t T, violation error) {
 	t.Helper()
 	if violation == nil {
 		t.Errorf("the expected failure did not occur: make this a regression test, " +
-			"and remove its entry from README.md or docs/guarantees.md")
+			"and remove its entry from docs/known-issues.md or docs/guarantees.md")
 		return
 	}
 	t.Logf("expected failure: %v", violation)

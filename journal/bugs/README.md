@@ -1,0 +1,340 @@
+# Bugs
+
+One file per bug found since 0.3.0: its finder, symptom, cause, fix, cost and test. An entry describes the code of its time.
+The [known issues](../../docs/known-issues.md) list the bugs that are open today, and the [journal](../README.md) has the design decisions.
+
+- [Reads, caches and overload](#reads-caches-and-overload)
+- [The HTTP servers](#the-http-servers)
+- [Uploads](#uploads)
+- [Deletion and erasure](#deletion-and-erasure)
+- [Tiering and pins](#tiering-and-pins)
+- [The local store](#the-local-store)
+- [Repair, scrubbing and listing](#repair-scrubbing-and-listing)
+- [Membership and placement](#membership-and-placement)
+- [Controllers](#controllers)
+- [Status and the dashboard](#status-and-the-dashboard)
+- [Export and import](#export-and-import)
+- [The Go client and the command line](#the-go-client-and-the-command-line)
+- [nginx and HAProxy](#nginx-and-haproxy)
+- [Configuration and deployment](#configuration-and-deployment)
+- [Upgrades and rollbacks](#upgrades-and-rollbacks)
+- [Tests and tools](#tests-and-tools)
+
+## Reads, caches and overload
+
+- [Open: a holder that answers other calls is hedged late](reads/answering-holder-is-hedged-late.md)
+- [The cache expired chunks that were seconds old](reads/cache-expired-new-chunks.md)
+- [A failed reload emptied the replica table](reads/emptied-replica-table.md)
+- [Busy cores made cold reads hedge healthy holders](reads/hedges-on-busy-cores.md)
+- [Hot reads queued behind cold reads, and behind other clients](reads/hot-reads-behind-cold-ones.md)
+- [Open: starved nodes stay congested after the load has ended](reads/lasting-congestion.md)
+- [`HEAD`, `upload --resume` and a repeated `export` missed damage that no node had noticed](reads/latent-damage-confirmed.md)
+- [A node index from a newer map crashed a candidate](reads/node-index-from-newer-map.md)
+- [Latency and connections at scale: not fixed](reads/open-latency-at-scale.md)
+- [An overload fails hot reads (open)](reads/overload-fails-hot-reads.md)
+- [A recovered panic would have blocked a chunk until a restart](reads/panic-leaked-flight-and-window.md)
+- [A small cold read waited for a resolver that had just missed its vote](reads/paused-arbiter-was-elected.md)
+- [One short pause made many later ranges fetch a spare remote shard](reads/recovered-holder-was-hedged.md)
+- [On a full link, a hedge admitted the views that their resolver had refused](reads/refused-start-admitted-by-hedge.md)
+- [A returning region fetched a video twice](reads/returning-region-fetches-twice.md)
+- [One failed sample ended the scheduling monitor](reads/scheduling-monitor-ended.md)
+- [A late candidate made a burst rebuild a video twice](reads/second-resolver.md)
+- [A gateway waited for a silent parent in a fan-out tree](reads/silent-parent.md)
+- [A silent holder cost a large range four round trips](reads/silent-shard-holder.md)
+- [Two slow disks failed the reads of a video with four healthy replicas](reads/slow-local-replicas.md)
+- [One slow, paused or killed resolver failed the cold reads of its region](reads/slow-or-lost-resolver.md)
+- [A burst rebuilt a kilobyte video twice in one region](reads/small-video-had-two-resolvers.md)
+- [New requests waited for a resolver that was already suspect](reads/suspect-resolver-delayed-reads.md)
+- [`HEAD`, `304` and `Stat` confirmed videos that nobody could read](reads/unreadable-video-confirmed.md)
+- [A viral video whose start was cached queued behind cold reads](reads/viral-slices-behind-cold-reads.md)
+
+## The HTTP servers
+
+- [A client without a token held admin connections](http/admin-write-timeout.md)
+- [curl repeated an upload whose connection was closed](http/closed-upload-was-resent.md)
+- [Waiting cold reads kept hot reads out](http/cold-reads-held-every-connection.md)
+- [Declarations of a whole or a partial body](http/declared-upload-parts.md)
+- [A dropped digest trailer was not missed](http/dropped-digest-trailer.md)
+- [A half-close ended an upload or a later slice that waited](http/half-close-refuses-waiting-upload.md)
+- [A half-close truncated an admitted view](http/half-close-truncated-view.md)
+- [A burst of multi-range reads deadlocked a gateway](http/multi-range-deadlock.md)
+- [`OPTIONS *` bypassed the admin listener's framing check](http/options-asterisk-bypassed-framing-check.md)
+- [Paused players on HTTPS were outside every memory budget](http/paused-tls-players.md)
+- [A QuickTime movie that starts with a `free` box](http/quicktime-detection.md)
+- [Reads outlived their clients](http/reads-outlived-their-clients.md)
+- [At the connection limit, the `503` could precede its request](http/refusal-before-request.md)
+- [A refused upload was reset if its client paused](http/refused-upload-reset.md)
+- [Paused players kept evicted huge pages in memory](http/sendfile-pinned-huge-pages.md)
+- [A trailer with a bare LF was accepted](http/trailer-bare-lf.md)
+- [A verification continued after its client had left](http/verification-outlived-its-client.md)
+
+## Uploads
+
+- [Refused uploads counted as deleted videos](uploads/abort-markers.md)
+- [Canceled uploads stayed in the send queues](uploads/canceled-uploads-stayed-queued.md)
+- [A disk that had failed earlier gave uploads `504`](uploads/failed-disk-gave-unknown-outcome.md)
+- [On full links an upload crossed regions three times](uploads/full-link-resent-uploads.md)
+- [The fsync of a large upload counted as a stalled disk](uploads/large-upload-counted-as-stall.md)
+- [An upload failed late when disks had just stalled](uploads/late-refusal-in-repeated-stall.md)
+- [An upload's refusal took minutes](uploads/late-upload-refusal.md)
+- [Pending aborts made a gateway refuse every upload](uploads/pending-aborts-blocked-gateway.md)
+- [A refusal after a cut took up to 5.5 s](uploads/refusal-waited-for-reconnection.md)
+- [An upload was refused although no node had its tombstone](uploads/refusal-without-tombstone.md)
+- [A refused or abandoned upload stayed published](uploads/refused-upload-stayed-published.md)
+- [An upload that restarted twice stalled](uploads/second-restart-stalled-upload.md)
+- [A second wait for a tombstone delayed a refusal beyond 5 s](uploads/second-tombstone-wait-delayed-refusal.md)
+- [Uploads failed although the cluster could store them](uploads/uploads-failed-although-storable.md)
+
+## Deletion and erasure
+
+- [Separate faults emptied every cache](deletion/audit-adds-up-separate-faults.md)
+- [A corrupt last tombstone passed for a torn tail](deletion/corrupt-last-tombstone-passed-for-torn-tail.md)
+- [A flood of deletions never ended](deletion/endless-deletion-flood.md)
+- [Evicted records returned beside their tombstones](deletion/evicted-records-returned.md)
+- [A full node kept deleted videos in its cache](deletion/evicted-video-stayed-cached.md)
+- [A full copy-on-write volume erased nothing](deletion/full-btrfs-erased-nothing.md)
+- [Bulk deletes beside a full node became slow](deletion/full-node-slows-bulk-deletes.md)
+- [Holders served deleted videos after a long cut](deletion/holders-served-deletions-of-gap.md)
+- [An interrupted scan kept the bytes of a deleted video](deletion/interrupted-scan-kept-deleted-bytes.md)
+- [A node that started in an isolated region kept deleted videos](deletion/isolated-start-kept-deleted-videos.md)
+- [A lost drop kept the bytes of a deleted video](deletion/lost-drop-kept-deleted-bytes.md)
+- [Maintenance took the space that deletes need](deletion/maintenance-took-space-of-deletes.md)
+- [Nodes that restart on an old map can serve deleted videos](deletion/old-map-served-deleted.md)
+- [Older log files beside a newer STATE served deleted videos](deletion/older-log-beside-newer-state.md)
+- [One restart emptied every cache](deletion/one-restart-emptied-every-cache.md)
+- [A deleted video was served without the fast disks that had its tombstones](deletion/overflowed-tombstones.md)
+- [A partial CHECKPOINT.tmp took the space of deletes](deletion/partial-checkpoint-file-took-space-of-deletes.md)
+- [Paused nodes confirmed deletions that they had missed](deletion/paused-senders-confirmed-gap.md)
+- [Caches kept a video whose holders died right after its delete](deletion/power-loss-after-delete.md)
+- [A node that nobody calls served deleted videos](deletion/pulled-deletions.md)
+- [A pull forgot the gap that it had skipped](deletion/pulled-gap-was-forgotten.md)
+- [Nodes with absent volumes formed a tombstone quorum](deletion/quorum-of-absent-volumes.md)
+- [A read that had waited was answered after its video's deletion](deletion/read-answered-after-deletion.md)
+- [A removed node served a cached video after it had reported its removal](deletion/removed-node-served-cache-hit.md)
+- [A restart cleared the alert for overdue erasure](deletion/restart-cleared-erasure-alert.md)
+- [A restart on a full disk kept the records of deleted videos](deletion/restart-on-full-disk-kept-deleted-records.md)
+- [A restarted gateway cached a deleted video](deletion/restarted-gateway-caches-deleted-video.md)
+- [A restore in place made deleted videos readable](deletion/restore-in-place-served-deleted.md)
+- [A resumed node emptied every cache](deletion/resumed-node-emptied-every-cache.md)
+- [Revalidations filled the links, and trusted another node's cache](deletion/revalidation-filled-link.md)
+- [One stalled drop kept a whole group from serving](deletion/stalled-drop-blocked-group.md)
+- [Nodes of a larger region missed deletions](deletion/unequal-regions-miss-deletions.md)
+- [A node that could not write a tombstone served the video again](deletion/unwritten-tombstones.md)
+
+## Tiering and pins
+
+- [A corrupt record header discarded a node's pins](tiering/corrupt-header-discards-pins.md)
+- [A delayed pin outlived a later demotion](tiering/delayed-pin-outlives-demotion.md)
+- [A delayed `promote` overrode a later request](tiering/delayed-promotion-overrode-later-request.md)
+- [`demote` left a replica on a holder that had recovered](tiering/demote-skipped-recovered-holder.md)
+- [An interrupted `demote` ended the pins of a later `promote`](tiering/demotion-ended-later-pin.md)
+- [A pause of 0.3 s made a demotion send a fragment across regions](tiering/demotion-omitted-paused-holder.md)
+- [`demote` and `import` ignored `pause-demotion`](tiering/demotion-while-paused.md)
+- [`coralreel_demotions_total` counted videos twice](tiering/demotions-counted-twice.md)
+- [`demote` released the replicas, and then failed as unsafe](tiering/failed-demote-released-replicas.md)
+- [A full heat table ignored views in slices](tiering/full-heat-table-ignored-slices.md)
+- [Demoting a large video exceeded the memory bound](tiering/large-video-encoding-memory.md)
+- [The replica of a late target outlived a demotion](tiering/late-replica-outlived-demotion.md)
+- [Pins and heat were lost, and `demote` could leave a pin](tiering/lost-pins-and-heat.md)
+- [A holder that missed a `demote` kept its new replica](tiering/missed-forced-demotion.md)
+- [One version orders `promote` and `demote`](tiering/pin-versions.md)
+- [A promotion of many videos reported healthy nodes as unreachable](tiering/promotion-of-many-videos.md)
+- [Releases came later than the idle timeout](tiering/release-after-idle-timeout.md)
+- [`demote` waited for a stalled disk, and failed after its releases](tiering/release-on-stalled-disk.md)
+- [A replica followed a forced demotion](tiering/replica-after-forced-demotion.md)
+- [A resumed node ran an abandoned `demote`](tiering/resumed-coordinator-ended-later-pin.md)
+- [The stored pins broke a rollback to 0.3.0](tiering/rollback-restores-ended-pin.md)
+- [An upgrade let an earlier `demote` end a pin](tiering/upgrade-ended-later-pin.md)
+- [An upgrade replaces a pin by an earlier, shorter one](tiering/upgrade-restores-shorter-pin.md)
+- [An upgrade undid a `demote`](tiering/upgrade-undoes-demotion.md)
+- [A video was not demoted if its fragments took over 10 s to read](tiering/verification-outlasts-lease.md)
+
+## The local store
+
+- [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
+- [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
+- [An intact log counted as truncated](storage/intact-log-counted-as-truncated.md)
+- [A signal could fail a volume, and a start could shrink the ballast](storage/interrupted-system-calls.md)
+- [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)
+- [One disk at two paths erased itself](storage/one-disk-at-two-paths.md)
+- [Reclamation fell behind writes](storage/reclamation-fell-behind-writes.md)
+- [A node with full disks could not start with `--replace`](storage/replace-on-full-disk.md)
+- [A restart during an index rebuild left the node unsynchronized](storage/restart-during-index-rebuild.md)
+- [A restored node trusted an index that its files did not match](storage/restored-index.md)
+- [A shortage failed volumes until a restart](storage/shortage-failed-volumes.md)
+- [A frozen or slow volume blocked its node's start](storage/slow-volume-blocked-start.md)
+- [Stalled disks could exceed the thread limit](storage/stalled-disks-exceed-thread-limit.md)
+- [Crashes and full disks discarded a node's state](storage/state-copies-apart.md)
+- [A stopped index used a whole core](storage/stopped-index-used-a-core.md)
+- [Compaction and erasure delayed hot reads](storage/unpaced-reclamation.md)
+- [A volume was identified once, and then used by path](storage/volumes-used-by-path.md)
+
+## Repair, scrubbing and listing
+
+- [A holder took any number of large fragments at once](repair/concurrent-large-fragments.md)
+- [Erased fragments counted again after a restart](repair/erased-fragments-counted-again.md)
+- [The first nodes of a wiped region exceed repair's cross-region bound](repair/first-node-of-wiped-region.md)
+- [A handoff exceeded the repair rate](repair/handoff-bursts.md)
+- [Handoffs on stale evidence](repair/handoff-stale-evidence.md)
+- [confirm-copies ignored a volume that opened late](repair/late-copy-was-not-confirmed.md)
+- [Listings omitted the groups of a newer map](repair/listing-omitted-new-groups.md)
+- [Listings trusted nodes that were still being repaired](repair/listing-trusted-unrepaired-nodes.md)
+- [Promoted replicas moved without the repair rate's limit](repair/promoted-replicas-ignore-repair-rate.md)
+- [One rebuilt disk kept a copied cluster from serving](repair/rebuilt-disk-blocked-copies.md)
+- [A move dropped a replica before its new holder had one](repair/replica-dropped-without-copy.md)
+- [Verification read the page cache](repair/scrub-read-page-cache.md)
+- [The scrubber skipped the headers of replicas](repair/scrub-skipped-replica-headers.md)
+- [A stall sent the scrubber back to its start](repair/stall-reset-scrub.md)
+- [A failed save of the group table was never repeated](repair/unsaved-group-table.md)
+
+## Membership and placement
+
+- [Removing a cell](membership/cell-cannot-be-removed.md)
+- [Cells filled unevenly if uploads entered at few nodes](membership/cells-fill-by-gateway.md)
+- [A drain waited for a full node outside the move](membership/drain-with-full-primary.md)
+- [Drained nodes that were switched off counted as a mass failure](membership/drained-nodes-blocked-mark-downs.md)
+- [Drains that never ended](membership/drains-that-never-end.md)
+- [A move waits for a receiver that has become full (open)](membership/full-receiver.md)
+- [A small growth step left the old nodes full](membership/growth-left-new-nodes-empty.md)
+- [Full disks kept a node from following the map](membership/map-on-full-disks.md)
+- [A move ended before its new holder had saved its state](membership/move-ended-with-unsaved-state.md)
+- [A slot move waited for the leaving node's former coordinator rank](membership/move-waits-for-former-rank.md)
+- [A changed move made healthy holders withhold their fragments](membership/moving-slots-stopped-serving.md)
+- [One dead machine blocked new groups in a cluster of replaced nodes](membership/new-groups-after-replacements.md)
+- [A rebuilt region gave a cell too little capacity](membership/rebuilt-region-undersized-cell.md)
+- [A removal among old copies lost newer videos](membership/removal-among-old-copies.md)
+- [A removal ignored a lost region](membership/removal-ignored-lost-region.md)
+- [A removal relied on heartbeats instead of records](membership/removal-ignored-records.md)
+- [The planner accepted a removal that could never end](membership/removed-receiver-without-spare-machine.md)
+- [A drain never ended after its move was reversed](membership/reversed-drain-without-spare-machine.md)
+- [Slots did not return to a node whose disk had recovered](membership/slots-did-not-return.md)
+- [Rebalancing took over 100 plans](membership/slow-rebalancing.md)
+- [Growth and the Dead region runbook did not work as written](membership/small-cluster-growth-formed-no-cell.md)
+
+## Controllers
+
+- [A clone of a running controller resumed as the same etcd member](controllers/controller-clone-resumes.md)
+- [One controller's full or stalled disk blocked membership changes](controllers/controller-could-not-install-map.md)
+- [A controller with a damaged database panicked at every start](controllers/damaged-controller-database.md)
+- [A replaced controller evicted its replacement](controllers/replaced-controller-returned.md)
+- [A controller in a restart loop blocked mark-downs and removals](controllers/restarting-controller-blocked-repair.md)
+- [A former leader with a stalled disk kept claiming to lead](controllers/stalled-leader-claimed-quorum.md)
+
+## Status and the dashboard
+
+- [Open: `status` has no finding for a controller that stalls in an election](status/controller-stall-in-election.md)
+- ["Hottest videos" showed the policy's average](status/current-view-rate.md)
+- [The dashboard named wrong causes](status/dashboard-wrong-causes.md)
+- [A disk that was slow only at writing had no finding](status/disk-slow-at-writing.md)
+- [One failed write counted as a dead disk](status/failed-write-counted-as-dead-disk.md)
+- [Durable videos counted as at risk](status/false-at-risk.md)
+- [`status` blamed a controller's disk after a cut](status/false-controller-stall-after-cut.md)
+- [Fragments of a former slot counted for the new one](status/former-slot-fragments.md)
+- [One late answer made a running controller unreachable](status/late-controller-counted-unreachable.md)
+- [The end of a move hid a stopped last holder](status/move-forgot-stopped-last-holder.md)
+- [A reassigned move hid a stopped node with a last replica](status/move-forgot-stopped-receiver.md)
+- [The end of a move hid an unmounted disk with a last replica](status/move-forgot-unmounted-disk.md)
+- [A moving slot's duplicates hid missing fragments](status/moving-slot-duplicates.md)
+- [The status advised replacing a disk that was still opening](status/opening-disk-reported-as-failed.md)
+- [A node that pauses during a status delays it by more than 3 s](status/pause-during-status.md)
+- [The repair queue counted deleted videos](status/stale-repair-queue.md)
+- [The status's bound omitted videos of holders under repair](status/status-bound-omitted-videos.md)
+- [The status compares records](status/status-by-records.md)
+- [One node could not compare the records of a large or busy cluster](status/status-comparison-on-holders.md)
+- [A large hot library made the status unknown](status/status-of-large-hot-library.md)
+- [The status omitted the controllers' disks](status/status-omitted-controller-disks.md)
+- [The status omitted the videos of a stopped last holder](status/status-omitted-videos-of-stopped-holder.md)
+- [The status waited twice for a paused node](status/status-waits-twice.md)
+- [Traffic hid a missing replica](status/traffic-hides-missing-replica.md)
+- [Fragments of uncommitted stripes hid missing ones](status/uncommitted-fragments.md)
+- [A node that could not catch up was reported as slow](status/unready-node-reported-as-slow.md)
+- [Safe to stop with a certificate that no peer trusts](status/untrusted-certificate-safe-to-stop.md)
+
+## Export and import
+
+- [An export succeeded although the cluster had lost videos](export/export-missed-lost-videos.md)
+- [One export of the wrong cluster blocked every import](export/export-of-another-cluster.md)
+- [An export removed tombstones](export/export-removed-tombstones.md)
+- [A failed export invalidated a complete backup](export/failed-export-invalidated-backup.md)
+- [An import filled only the first cell](export/import-filled-one-cell.md)
+- [An import failed while a node was down](export/import-needed-active-machines.md)
+- [`import` reported an unreadable video as already present](export/import-skips-latent-damage.md)
+- [Open: a refused import can leave its video at risk](export/refused-import-stays-at-risk.md)
+- [One stray file stopped an import](export/stray-file-stopped-import.md)
+- [A repeated export failed on slow disks](export/verification-timed-out-on-slow-disks.md)
+
+## The Go client and the command line
+
+- [Admin commands asked an isolated node instead of the given ones](clients/admin-commands-ignored-endpoints.md)
+- [`download` ignored SIGTERM while its output was blocked](clients/blocked-output-ignored-sigterm.md)
+- [Commands refused a token with a byte order mark](clients/byte-order-mark-in-target.md)
+- [The Go client took a full link for a stall](clients/client-full-link.md)
+- [The Go client waited 200 ms for a hung node](clients/client-hedge.md)
+- [One hung node blocked a whole Go client](clients/client-http2.md)
+- [`Client.List` kept its first admin URLs](clients/client-list-endpoints.md)
+- [`upload` and `download` used other files than those named](clients/command-line-paths.md)
+- [A hangup lost the IDs of uploads in progress](clients/hangup-duplicated-uploads.md)
+- [A source whose `Seek` does nothing uploaded a suffix](clients/inert-seek.md)
+- [Ctrl-C on a pipeline stored a truncated video](clients/interrupted-pipeline.md)
+- [A listing ignored a load balancer beside a node's URL](clients/listing-ignored-load-balancer.md)
+- [The client took a token in a video's URL for a second ID](clients/query-token-counted-as-id.md)
+- [`upload --resume` trusted its file](clients/resume-verification.md)
+- [`delete` ignored further IDs in one argument](clients/several-ids-in-one-argument.md)
+- [A silent download failed only after 11 minutes](clients/silent-download-waited-eleven-minutes.md)
+- [A drain made the client repeat its uploads](clients/upload-check-on-another-node.md)
+
+## nginx and HAProxy
+
+- [Hot reads through HAProxy wait 500 ms for a hung node](proxies/haproxy-hot-latency.md)
+- [Behind HAProxy, a browser accepted a truncated video](proxies/haproxy-http2-hid-truncation.md)
+- [Behind HAProxy, a verification outlives its client](proxies/haproxy-keeps-abandoned-verification.md)
+- [nginx's cache after a power loss](proxies/nginx-cache-after-power-loss.md)
+- [nginx delayed a range, and never renewed a date](proxies/nginx-cache-fill.md)
+- [nginx failed beyond 128 viewers per worker](proxies/nginx-connection-limit.md)
+- [nginx dropped the declaration of a partial upload](proxies/nginx-dropped-part-declaration.md)
+- [nginx served a manifest as its video](proxies/nginx-manifest-as-video.md)
+- [nginx marked errors cacheable, and hid the age of a video](proxies/nginx-response-headers.md)
+- [nginx sent bytes at wrong offsets](proxies/nginx-slices.md)
+- [nginx truncated a range after a long pause](proxies/nginx-truncated-paused-range.md)
+- [nginx sent uploads to a hung node of the other region](proxies/nginx-unchecked-upload-in-other-region.md)
+- [The proxies kept using a draining node](proxies/proxies-draining-nodes.md)
+- [The proxies left new reads on hung nodes](proxies/proxies-hung-nodes.md)
+- [A reload of a proxy truncates paused reads](proxies/reload-truncates-paused-reads.md)
+- [The runbooks let an isolated region refill nginx's cache after a takedown](proxies/takedown-behind-isolated-nginx.md)
+
+## Configuration and deployment
+
+- [`init --add` gave an HTTPS cluster a plain HTTP node](deployment/added-node-scheme.md)
+- [`--check` accepted configurations that could not start](deployment/check-accepted-unstartable-configurations.md)
+- [etcd used credentials that the controller had not accepted](deployment/etcd-read-unvalidated-credentials.md)
+- [A failed reload applied the new tokens](deployment/failed-reload-applied-tokens.md)
+- [The Debian package failed to install if its group existed](deployment/package-with-existing-group.md)
+- [Rotation skipped a process directory that is a symbolic link](deployment/rotation-skipped-symbolic-links.md)
+- [A tokens file with bare CR line endings became one token](deployment/tokens-with-carriage-returns.md)
+
+## Upgrades and rollbacks
+
+- [A death late in an upgrade left the status unknown](upgrades/death-during-upgrade-left-status-unknown.md)
+- [A removal through an older node skipped the check](upgrades/removal-through-older-node.md)
+- [A removal trusted replaced nodes of an older release](upgrades/removal-trusted-replaced-older-nodes.md)
+- [A rollback to 0.2.0 with a failed disk counts as a lost machine (open)](upgrades/rollback-with-failed-disk.md)
+- [A node that was rolled back got no replay of deletions](upgrades/rolled-back-node-got-no-replay.md)
+- [A listing omitted videos after an upgrade without their last holder](upgrades/stopped-upgrade-blocks-listing.md)
+- [A node that was upgraded during a move counted as complete](upgrades/upgrade-during-move.md)
+- [A node that was upgraded during its repair counted as complete](upgrades/upgrade-during-repair.md)
+
+## Tests and tools
+
+- [The test of repair's order raced with the start of its holders](tests/backfill-test-raced-with-start.md)
+- [`bench prepare` ended at the first `504`](tests/bench-prepare-ended-at-504.md)
+- [The footprint test failed for a block of ext4's extent tree](tests/footprint-test-counted-extent-block.md)
+- [A node's first purge fell into a simulated scenario](tests/initial-purge-in-scenario.md)
+- [The test of an interrupted upload waited for uploads that its own pipe blocked](tests/interrupt-test-waited-for-blocked-uploads.md)
+- [Three latency limits were below the simulation's worst case](tests/latency-limits-below-simulated-jitter.md)
+- [The memory test outlasted the timeout of its own uploads](tests/memory-test-outlasted-upload-timeout.md)
+- [Three checks of demotion had been loosened](tests/restored-demotion-tests.md)
+- [Three loosened tests are restored, and one is not](tests/restored-memory-coalescing-and-certificate-tests.md)
+- [The simulation's test process grew without bound](tests/simulation-heap-grew-without-bound.md)
+- [The simulation judged a status by an older map](tests/status-oracle-used-older-map.md)
+- [The traffic test failed for one hedged shard](tests/traffic-test-counted-hedges.md)
+- [The load generator's failover test failed by chance](tests/uncounted-failover.md)

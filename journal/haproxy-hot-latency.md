@@ -1,23 +1,0 @@
-# Hot reads through HAProxy wait 500 ms for a hung node
-
-**Found by** an independent review of the promises.
-
-**Symptom.** For the 3 s until the health checks remove a hung node, its share of the reads takes 500 ms. With the load of [the client's hedge](client-hedge.md):
-
-| Proxy | p99 without a fault | p99 with one of three nodes paused |
-| --- | --- | --- |
-| nginx, whose cache has the hot videos | 15, 1.0 and 1.0 ms | 3.0, 68 and 1.7 ms. No read waited for its 400 ms |
-| HAProxy | 1.7, 7.7 and 1.7 ms | 503, 504 and 503 ms |
-| HAProxy with a move after 30 ms, on busier cores | 5, 20 and 211 ms | 267, 36 and 36 ms |
-
-**Cause.** HAProxy 2.6 cannot hedge. It can only close a request and repeat it, after one fixed delay per backend.
-
-**Tried.** The delay of 30 ms meets the limit, but was not kept. By its rules it cancels and repeats every read that crosses regions, and in an overload
-every hot read, each on a new TLS connection. A health check fast enough would remove working nodes at any short stall.
-
-The [count of each node's responses](proxies-hung-nodes.md) could spare the reads of working nodes at a delay of 30 ms. That was not run: HAProxy decides once per attempt,
-so a read whose node hangs just after answering another would wait for 10 minutes instead of 500 ms. The TLS handshake with a hung node also waits for `timeout connect`, which no such rule shortens.
-
-**Test.** `TestHAProxyHotReadsStayFastWithAHungNode`, which is expected to fail.
-
-**Later.** [The proxies for a region of 800 nodes](proxies-at-scale.md) supersede this entry and its expected failures.
