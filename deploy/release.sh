@@ -33,6 +33,7 @@ build_package() {
 	cp -r deploy/systemd/. "$root/lib/systemd/system"
 	install -D -m 0644 -t "$root/usr/lib/sysctl.d" deploy/sysctl/60-coralreel.conf
 	install -D -m 0644 -t "$root/usr/lib/modules-load.d" deploy/modules-load/coralreel.conf
+	install -D -m 0644 -t "$root/usr/share/coralreel" deploy/operator.sh
 	copy_documentation "$root/usr/share/doc/coralreel"
 	install deploy/debian/postinst deploy/debian/prerm "$root/DEBIAN"
 	installed_kib="$(du -sk --apparent-size "$root" | cut -f1)"

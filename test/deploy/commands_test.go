@@ -33,10 +33,19 @@ esac
 // pollLimit ends a loop that polls a failing command, which is its correct reaction.
 const pollLimit = "sleep() { ((++sleep_count < 3)) || exit 1; }\n"
 
-func readCommandBlocks(t *testing.T, path, firstHeading, nextHeading string) (blocks []string) {
+// sourceCommand loads deploy/operator.sh from the path at which the package installs it.
+const sourceCommand = "source /usr/share/coralreel/operator.sh\n"
+
+func readSourceFile(t *testing.T, path string) string {
 	content, err := os.ReadFile(testcluster.GetSourcePath(path))
 	testcluster.Require(t, err)
-	_, text, _ := strings.Cut(string(content), firstHeading)
+	return string(content)
+}
+
+// readCommandBlocks returns the shell blocks between two headings, with the content of its file in place of sourceCommand.
+func readCommandBlocks(t *testing.T, path, firstHeading, nextHeading string) (blocks []string) {
+	page := strings.ReplaceAll(readSourceFile(t, path), sourceCommand, readSourceFile(t, "deploy/operator.sh"))
+	_, text, _ := strings.Cut(page, firstHeading)
 	text, _, _ = strings.Cut(text, nextHeading)
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
 		blocks = append(blocks, match[1])
@@ -74,7 +83,7 @@ func runCommandBlock(directory, script, failingCall string) (calls []string, out
 }
 
 func TestFunctionsPassAddressesToSSHAndNamesToTheCLI(t *testing.T) {
-	definitions := readCommandBlocks(t, "docs/deployment.md", "Define these functions", "## TLS")[0]
+	definitions := readSourceFile(t, "deploy/operator.sh")
 	for host, name := range map[string]string{"10.0.0.1": "ip-10-0-0-1", "fd00::1": "ip-fd00--1", "ip-a.example.com": "ip-a.example.com"} {
 		directory := createOperatorDirectory(t)
 		testcluster.Require(t, os.Rename(filepath.Join(directory, "deployment/nodes/a"), filepath.Join(directory, "deployment/nodes", name)))

@@ -1,0 +1,99 @@
+# shellcheck shell=bash
+# Shell functions for docs/deployment.md and docs/runbooks.md. They need coralreel, ssh, rsync and jq.
+# Source this file in bash, in the directory that contains topology.toml and deployment/.
+#
+# ROLE is node or controller. HOST is a host of the topology file, whose processes must have their default names.
+# Every function returns at its first failed command, with a nonzero status.
+# shellcheck disable=SC2029 # The arguments of ssh are meant to expand on the operator's machine.
+
+set -o pipefail
+export CORALREEL_CA_FILE="$PWD/deployment/authority/ca.crt"
+
+# read_admin_token exports the first admin token as CORALREEL_TOKEN.
+read_admin_token() {
+	CORALREEL_TOKEN=$(head -1 deployment/authority/admin.tokens) && export CORALREEL_TOKEN
+}
+
+# get_name HOST prints the name of the node of HOST: the host name itself, or ip-10-0-0-1 for 10.0.0.1.
+get_name() {
+	echo "${1:?}" | sed -E '/^[0-9.]+$|:/{y/.:/--/;s/^/ip-/;}'
+}
+
+# list_hosts ROLE prints the host of each process in deployment/. It is the inverse of get_name, and fails if there is none.
+list_hosts() {
+	# shellcheck disable=SC2012 # Process names contain no special characters.
+	ls "deployment/${1}s" |
+		sed -E 's/-controller$//;/^ip(-[0-9]+){4}$/{s/ip-//;y/-/./;};/^ip(-[0-9a-f]*){3,}$/{s/ip-//;y/-/:/;}' |
+		grep .
+}
+
+# for_each_host ROLE FUNCTION [ARGUMENT] calls FUNCTION ROLE HOST ARGUMENT for one host after the other.
+for_each_host() {
+	local hosts host
+	hosts=$(list_hosts "$1") || return
+	for host in $hosts; do
+		"$2" "$1" "$host" "${3:-}" || return
+	done
+}
+
+# copy_configuration ROLE HOST [SUBDIRECTORY] copies the process's directory from deployment/ to /etc/coralreel/ROLE.
+copy_configuration() {
+	local name
+	name=$(get_name "$2")
+	[ "$1" = node ] || name=$name-controller
+	rsync -ac --chown=coralreel:coralreel "deployment/${1}s/$name/${3:-}/" "root@[$2]:/etc/coralreel/$1/${3:-}/"
+}
+
+# install_process ROLE HOST initialize|replace copies the configuration, formats the directories and starts the service.
+install_process() {
+	copy_configuration "$1" "$2" &&
+		ssh "root@$2" "systemctl start coralreel-$3@$1 && systemctl enable --now coralreel-$1"
+}
+
+# wait_until_safe HOST returns once no video would be at risk without HOST.
+wait_until_safe() {
+	until coralreel status --node "$(get_name "$1")"; do
+		sleep 5
+	done
+}
+
+# wait_for_controllers returns once the controllers have a quorum, and none reports a problem.
+wait_for_controllers() {
+	# Without "input", jq -e succeeds on the empty output of a failed command.
+	until coralreel cluster show --json | jq -en 'input | .has_quorum and all(.controllers[]; .problem == null)'; do
+		sleep 2
+	done
+}
+
+# restart_process ROLE HOST [PACKAGE] waits until the process is safe to stop, installs PACKAGE, and restarts the process.
+restart_process() {
+	if [ "$1" = node ]; then
+		wait_until_safe "$2"
+	else
+		wait_for_controllers
+	fi && ssh "root@$2" "${3:+dpkg -i $3 && }systemctl restart coralreel-$1"
+}
+
+# restart_with_credentials ROLE HOST copies the credentials and restarts the process, whether or not it is safe to stop.
+restart_with_credentials() {
+	copy_configuration "$1" "$2" credentials && ssh "root@$2" systemctl restart "coralreel-$1"
+}
+
+# reload_credentials ROLE HOST copies the credentials, and checks in the process's log that it has accepted them.
+reload_credentials() {
+	copy_configuration "$1" "$2" credentials &&
+		ssh "root@$2" "start=\$(date +%s) && systemctl reload coralreel-$1 && sleep 2 && \
+			journalctl -u coralreel-$1 --since @\$start | grep 'reloaded certificates and tokens'"
+}
+
+# distribute_credentials calls reload_credentials for every process.
+distribute_credentials() {
+	for_each_host controller reload_credentials && for_each_host node reload_credentials
+}
+
+# enable_tls node HOST restarts the node with its current configuration, and publishes its URLs from topology.toml.
+enable_tls() {
+	copy_configuration node "$2" &&
+		restart_process node "$2" &&
+		coralreel cluster set-urls topology.toml "$(get_name "$2")" --yes
+}
