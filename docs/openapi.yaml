@@ -674,6 +674,7 @@ components:
         unreachable_fragments: *fragments
         missing_fragments: *fragments # Their holders answered that they lack them.
         unreadable_reason: {type: string, description: Absent if there is a replica or there are enough fragments}
+        isolated: {type: boolean, description: "The holders of at most one region answer, so the other regions may serve a video that has an unreadable_reason"}
     Explanation:
       allOf:
         - $ref: "#/components/schemas/Placement"

@@ -87,7 +87,9 @@ func formatExplanation(id videoid.ID, explanation admin.Explanation) string {
 	fmt.Fprintf(table, "Video\t%s, %s, uploaded %s\n", formatSize(id.GetSizeBytes()), id.GetMediaType(),
 		id.GetCreatedAt().UTC().Format(time.RFC3339))
 	fmt.Fprintf(table, "Group\t%d\n", id.GetGroup())
-	if explanation.UnreadableReason != "" {
+	if explanation.UnreadableReason != "" && explanation.IsIsolated {
+		fmt.Fprintln(table, "UNKNOWN\tthe answering node reaches no other region and cannot read the video; ask a node of another region")
+	} else if explanation.UnreadableReason != "" {
 		fmt.Fprintf(table, "UNREADABLE\t%s\n", explanation.UnreadableReason)
 	}
 	if explanation.Tier == status.TierHot && len(explanation.Replicas) == 0 {

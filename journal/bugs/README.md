@@ -224,6 +224,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [Open: `status` has no finding for a controller that stalls in an election](status/controller-stall-in-election.md)
 - ["Hottest videos" showed the policy's average](status/current-view-rate.md)
+- [The dashboard showed six misleading states](status/dashboard-misleading-states.md)
 - [The dashboard named wrong causes](status/dashboard-wrong-causes.md)
 - [A disk that was slow only at writing had no finding](status/disk-slow-at-writing.md)
 - [One failed write counted as a dead disk](status/failed-write-counted-as-dead-disk.md)

@@ -143,6 +143,7 @@ func testOwnNodeFails(b browser, cluster *admintest.Cluster, _ string) {
 		b.waitForText(" s old")
 		b.requireNoText("Healthy", "\nyes", "any one machine", "nodes up", "all videos", "Failed to fetch")
 		b.waitForValue(`document.querySelectorAll("#regions .node:not(.unknown)").length === 0`, "true")
+		b.waitForValue(`[...document.querySelectorAll(".disks .badge")].map((badge) => badge.className)`, "badge unknown,badge unknown")
 		b.waitForValue(`[...document.querySelectorAll("#stale-links a")].map((link) => link.href)`, cluster.Nodes[3].AdminURL+"/dashboard/")
 		b.saveScreenshot("stale")
 		b.requireSuccess(fault.repair(b.Context(), "east-0"))
@@ -158,7 +159,7 @@ func testFarLinkIsCut(b browser, cluster *admintest.Cluster, _ string) {
 
 func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
 	b.requireSuccess(cluster.Cut(b.Context(), "west"))
-	b.waitForBanner("At risk", "Region west does not answer", "Do not restart its nodes", "west-0")
+	b.waitForBanner("At risk", "Region west does not answer", "Do not restart its nodes", "start its stopped machines", "west-0")
 	b.waitForValue(`document.querySelector("#regions > :last-child").innerText`, "Reads\nunknown")
 	b.waitForValue(`document.querySelector("#regions .node.critical") === null`, "true")
 	b.waitForText("≥ 0/s failed")
@@ -168,12 +169,21 @@ func testRegionIsCut(b browser, cluster *admintest.Cluster, videoHash string) {
 	b.waitForText("6 of 9")
 	b.runActions(chromedp.Click(chromedp.CSS("#promote")))
 	b.waitForText("Partly promoted in east and central; west confirmed 0 of 2 replicas")
+	b.waitForValue("document.activeElement.id", "promote")
 	b.requireNoText("missing")
 	b.saveScreenshot("promotion")
 
 	b.signIn(cluster.Nodes[6].AdminURL, cluster.Token)
 	b.waitForBanner("Unknown", "west-0 reaches neither east nor central", "Restart no node")
 	b.saveScreenshot("isolated")
+
+	// At width 3 a region reads a cold video by itself, unless it lacks a node.
+	b.requireSuccess(cluster.Pause(b.Context(), "west-2"))
+	b.evaluateText(`location.hash = "` + videoHash + `"`)
+	b.waitForText("The other regions may be serving it")
+	b.requireNoText("Unreadable")
+	b.saveScreenshot("isolated-video")
+	b.requireSuccess(cluster.Resume(b.Context(), "west-2"))
 	b.requireSuccess(cluster.Heal(b.Context()))
 }
 

@@ -153,6 +153,7 @@ export interface Explanation {
   unreachable_fragments?: FragmentLocation[];
   missing_fragments?: FragmentLocation[];
   unreadable_reason?: string;
+  isolated?: boolean;
   regions: { region: string; policy: Policy }[];
 }
 

@@ -77,7 +77,8 @@ func detectUnreachableRegions(cluster *Cluster) Finding {
 		return finding
 	}
 	finding.Summary = fmt.Sprintf("Region %s does not answer: it is cut off or down.", region)
-	finding.FirstStep = fmt.Sprintf("Do not restart its nodes. Send its clients to the other regions, then ask a node of %s: if it answers, repair the network.", region)
+	finding.FirstStep = fmt.Sprintf("Do not restart its nodes if they are running. Send its clients to the other regions, then ask a node of %s: "+
+		"if it answers, repair the network. Otherwise start its stopped machines and nodes.", region)
 	return finding
 }
 
@@ -162,7 +163,24 @@ func detectDegradedVideos(cluster *Cluster) Finding {
 	if cluster.AtRiskVideos == 0 && cluster.UnassessedGroups == 0 {
 		finding.Summary += " None is at risk."
 	}
+	if cause := explainDegradation(cluster); cause != "" {
+		finding.Summary += " " + cause
+	}
 	return finding
+}
+
+// explainDegradation returns the cause of degraded videos that has no finding of its own, or "".
+func explainDegradation(cluster *Cluster) string {
+	if cluster.MovingSlots > 0 {
+		return "Records are being copied for " + formatQuantity(cluster.MovingSlots, "moving slot") + "."
+	}
+	hasFault := func(node Node) bool {
+		return !node.IsReachable || node.FailedVolumes > 0 || slices.ContainsFunc(node.Disks, func(disk Disk) bool { return disk.IsStalled })
+	}
+	if slices.ContainsFunc(cluster.Nodes, hasFault) {
+		return ""
+	}
+	return "Every node answers, but some lack records that repair has yet to restore, as after a missed write or a replaced disk."
 }
 
 func detectLostQuorum(cluster *Cluster) Finding {

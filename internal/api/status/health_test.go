@@ -112,6 +112,11 @@ func TestDiagnose(t *testing.T) {
 			cluster.disconnectNode(4)
 			cluster.DegradedVideos = 90
 		}, VerdictDegraded, "degraded_videos unreachable_nodes", "90 videos below the target layout. None is at risk.", "start the node"},
+		{"slots move", func(cluster *Cluster) {
+			cluster.DegradedVideos = 90
+			cluster.MovingSlots = 4
+		}, VerdictDegraded, "degraded_videos", "copied for 4 moving slots", ""},
+		{"missed write", func(cluster *Cluster) { cluster.DegradedVideos = 1 }, VerdictDegraded, "degraded_videos", "some lack records", ""},
 		{"node down and its slots moved", func(cluster *Cluster) {
 			cluster.disconnectNode(4)
 			cluster.Nodes[4].State = "down"

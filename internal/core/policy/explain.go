@@ -2,7 +2,11 @@ package policy
 
 import (
 	"fmt"
+	"math"
+	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/coralreel/coralreel/internal/core/heat"
 )
@@ -61,25 +65,38 @@ func selectAction(result decision, withReplicas, withoutReplicas string) string 
 }
 
 func (e *Engine) formatReason(result decision, videoHeat heat.Heat, explanation Explanation, thresholdName string, threshold float64) string {
-	const rateFormat = "The predicted rate of %.3g views per half-life is %s the %s threshold of %.3g."
+	const rateFormat = "The predicted rate of %s views per half-life is %s the %s threshold of %s."
 	views := videoHeat.Counts[heat.ScaleLong]
 	switch result {
 	case decisionPinned:
 		return fmt.Sprintf("The video is pinned until %s.", explanation.PinnedUntil.UTC().Format(time.RFC3339))
 	case decisionStartup:
-		return fmt.Sprintf("The node started less than one half-life (%s) ago and releases nothing yet.", e.config.HalfLife)
+		return fmt.Sprintf("The node started less than one half-life (%s) ago and releases nothing yet.", formatDuration(e.config.HalfLife))
 	case decisionNewReplica:
 		return "The replica is too new for its demand to be known."
 	case decisionHighRate:
-		return fmt.Sprintf(rateFormat, explanation.ViewRate, "at or above", thresholdName, threshold)
+		return fmt.Sprintf(rateFormat, formatNumber(explanation.ViewRate), "at or above", thresholdName, formatNumber(threshold))
 	case decisionLowRate:
-		return fmt.Sprintf(rateFormat, explanation.ViewRate, "below", thresholdName, threshold)
+		return fmt.Sprintf(rateFormat, formatNumber(explanation.ViewRate), "below", thresholdName, formatNumber(threshold))
 	case decisionFewViews:
-		return fmt.Sprintf("Recent views in this region: %.3g. Promotion needs at least %d.", views, minPromotionViews)
+		return fmt.Sprintf("Recent views in this region: %s. Promotion needs at least %d.", formatNumber(views), minPromotionViews)
 	case decisionIdle:
 		if views > 0 {
-			return fmt.Sprintf("The video has had no read in this region for %.3g half-lives.", videoHeat.IdleTime)
+			return fmt.Sprintf("The video has had no read in this region for %s half-lives.", formatNumber(videoHeat.IdleTime))
 		}
 	}
 	return "The video has no recent reads in this region."
+}
+
+// formatNumber writes value without an exponent. It keeps only the decimals within three significant digits.
+func formatNumber(value float64) string {
+	const significantDigits, maxDecimals = 3, 9
+	decimalCount := min(max(significantDigits-1-math.Floor(math.Log10(value)), 0), maxDecimals)
+	scale := math.Pow(10, decimalCount)
+	return humanize.Commaf(math.Round(value*scale) / scale)
+}
+
+// formatDuration omits trailing units that are zero: it returns "2h" instead of "2h0m0s".
+func formatDuration(duration time.Duration) string {
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(duration.String())
 }

@@ -103,7 +103,8 @@ class Session {
     const button = getElement("upload-submit", HTMLButtonElement);
     const progress = getElement("upload-progress", HTMLProgressElement);
     const message = getElement("upload-message");
-    button.disabled = true;
+    if (button.ariaDisabled) return;
+    button.ariaDisabled = "true";
     progress.value = 0;
     progress.hidden = false;
     message.textContent = "";
@@ -116,7 +117,7 @@ class Session {
     } catch (error) {
       message.textContent = formatError(error);
     } finally {
-      button.disabled = false;
+      button.ariaDisabled = null;
       progress.hidden = true;
     }
   }

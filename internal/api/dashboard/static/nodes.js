@@ -92,8 +92,7 @@ export function renderNodes(status, sample, isCurrent) {
   });
   updateContent("regions", ...regions);
   renderLegend(measure);
-  if (selected)
-    updateContent("node-detail", ...createNodeDetail(selected, describeNode, describeStop(selected, status, isCurrent), sample));
+  if (selected) updateContent("node-detail", ...createNodeDetail(selected, describeNode, status, sample, isCurrent));
   else updateContent("node-detail", ...(query ? [createElement("p", "muted", "No node has that name.")] : []));
 }
 
@@ -164,15 +163,18 @@ function describeStop(node, status, isCurrent) {
   return node.safe_to_stop ? "yes" : `no: ${node.unsafe_to_stop_reason ?? status.health.unsafe_to_stop_reason}`;
 }
 
-/** @param {NodeStatus} node @param {NodeDescriber} describeNode @param {string} stopText @param {Sample | undefined} sample */
-function createNodeDetail(node, describeNode, stopText, sample) {
+/**
+ * @param {NodeStatus} node @param {NodeDescriber} describeNode @param {Status} status
+ * @param {Sample | undefined} sample @param {boolean} isCurrent
+ */
+function createNodeDetail(node, describeNode, status, sample, isCurrent) {
   const [colorClass, condition] = describeNode(node);
   const rates = sample?.nodes.get(node.name);
   const title = createElement("h3", "", `${node.name} `, createElement("span", `badge ${colorClass}`, condition));
   const identity = createFacts([
     ["Machine", `${node.machine} in ${node.region}, cell ${node.cell}`],
     ["State in the map", node.state],
-    ["Safe to stop", stopText],
+    ["Safe to stop", describeStop(node, status, isCurrent)],
   ]);
   if (!node.reachable) return [title, identity];
   const activity = createFacts([
@@ -181,17 +183,20 @@ function createNodeDetail(node, describeNode, stopText, sample) {
     ["Queued", `${formatNumber(node.repair_queue_records)} for repair, ${formatNumber(node.demotion_queue_replicas)} for demotion`],
     ["Version", node.version ?? "unknown"],
   ]);
-  return [
-    title,
-    createElement("div", "columns three", identity, activity, createElement("div", "disks", ...(node.disks ?? []).map(createDiskRow))),
-  ];
+  const diskRows = (node.disks ?? []).map((disk) => createDiskRow(disk, isCurrent));
+  return [title, createElement("div", "columns three", identity, activity, createElement("div", "disks", ...diskRows))];
 }
 
-/** @param {Disk} disk */
-function createDiskRow(disk) {
+/** @param {Disk} disk @param {boolean} isCurrent */
+function createDiskBadge(disk, isCurrent) {
+  if (!isCurrent) return createElement("span", "badge unknown", "unknown");
   const colorClass = disk.state === "healthy" ? "healthy" : disk.state === "failed" ? "critical" : "warning";
-  const state = createElement("span", `badge ${colorClass}`, disk.state.replace("_", " "));
-  const label = createElement("span", "", state, `${disk.class} disk`);
+  return createElement("span", `badge ${colorClass}`, disk.state.replace("_", " "));
+}
+
+/** @param {Disk} disk @param {boolean} isCurrent */
+function createDiskRow(disk, isCurrent) {
+  const label = createElement("span", "", createDiskBadge(disk, isCurrent), `${disk.class} disk`);
   const figures =
     disk.limit_bytes > 0
       ? createSpaceMeter(label, disk.allocated_bytes, disk.available_bytes, disk.class)

@@ -90,14 +90,25 @@ function attachActions(id, signal) {
   ]) {
     const button = getElement(name, HTMLButtonElement);
     const runChange = async () => {
-      button.disabled = true;
+      if (button.ariaDisabled) return;
+      button.ariaDisabled = "true"; // The disabled property would remove the keyboard focus.
       output.textContent = pendingText;
       const outcome = await change(id).catch(formatError);
-      button.disabled = false;
+      button.ariaDisabled = null;
       if (!signal.aborted) output.textContent = outcome;
     };
     button.addEventListener("click", runChange, { signal });
   }
+}
+
+/** Returns no content for a video that this node can read. @param {Explanation} video */
+function createReadabilityNotice(video) {
+  if (!video.unreadable_reason) return [];
+  if (!video.isolated) return [createElement("strong", "", "Unreadable"), video.unreadable_reason];
+  return [
+    createElement("strong", "", "Unknown"),
+    "This node reaches no other region, so it cannot read the video. The other regions may be serving it: ask a node there.",
+  ];
 }
 
 /** @param {Explanation} video @param {string} url */
@@ -109,11 +120,7 @@ function renderFacts(video, url) {
       : createElement("span", "", createElement("span", `badge ${video.tier}`, video.tier), TIER_DESCRIPTIONS[video.tier]);
   updateContent(
     "video-facts",
-    createElement(
-      "p",
-      "cluster-health critical",
-      ...(video.unreadable_reason ? [createElement("strong", "", "Unreadable"), video.unreadable_reason] : []),
-    ),
+    createElement("p", "cluster-health critical", ...createReadabilityNotice(video)),
     createFacts([
       ["Tier", tier],
       ["Size", formatBytes(video.size_bytes)],
