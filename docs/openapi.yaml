@@ -567,6 +567,34 @@ paths:
                 set_urls: &nodeURLs
                   type: array
                   items: {type: object, required: [name], properties: {name: {type: string}, url: {type: string}, admin_url: {type: string}}}
+                set_weights:
+                  type: object
+                  description: The new weights of nodes, by name
+                  additionalProperties: {type: integer, format: int64, minimum: 1, maximum: 4294967295}
+                set_addresses:
+                  type: array
+                  description: The complete new locations of nodes. Neither this nor a change of a controller can be combined with another change
+                  items:
+                    type: object
+                    required: [name, machine, address, url, admin_url]
+                    properties:
+                      name: {type: string}
+                      machine: {type: string}
+                      address: {type: string}
+                      external_address: {type: string}
+                      url: {type: string}
+                      admin_url: {type: string}
+                add_controller: &controllerSpec
+                  type: object
+                  required: [name, region, address, peer_url]
+                  properties:
+                    name: {type: string}
+                    region: {type: string}
+                    address: {type: string}
+                    external_address: {type: string}
+                    peer_url: {type: string}
+                move_controller: *controllerSpec
+                remove_controller: {type: string, description: The name of a controller}
                 apply: &apply {type: boolean, description: "Without it, the request only returns the plan"}
                 epoch: &expectedEpoch {type: integer, format: int64, description: The epoch that the map must have}
       responses:
@@ -885,6 +913,7 @@ components:
               leader: {type: string}
               problem: {type: string, description: Why the controller refuses changes}
               needs_recovery: {type: boolean}
+              is_excluded: {type: boolean, description: "It has reached a leader for 10 s or more, without voting under one"}
               disk:
                 type: object
                 description: The space of its data directory, counted up to 10 GiB
@@ -929,6 +958,11 @@ components:
           type: array
           items: {type: object, properties: {key: {type: string}, old_value: {type: string}, new_value: {type: string}, effects: *names}}
         changed_urls: *nodeURLs
+        changed_fields:
+          type: array
+          description: The addresses, machines and weights that change. An added controller has no old values, and a removed one no new values
+          items: {type: object, properties: {name: {type: string}, field: {type: string}, old_value: {type: string}, new_value: {type: string}}}
+        warnings: *names
         nodes:
           type: array
           nullable: true

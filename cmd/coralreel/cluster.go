@@ -32,6 +32,8 @@ That command fails if the map has changed in between. --yes does both steps.`
 	command.AddCommand(
 		flags.newShowCommand(), flags.newAddCommand(), flags.newRebuildRegionCommand(), flags.newRecoverCommand(), flags.newSetURLsCommand(),
 		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(), flags.newSetCommand(),
+		flags.newSetAddressCommand(), flags.newSetWeightCommand(),
+		flags.newAddControllerCommand(), flags.newMoveControllerCommand(), flags.newRemoveControllerCommand(),
 		flags.newChangeCommand(&cobra.Command{
 			Use: "drain NODE...", Short: "Move all slots off nodes, which serve until they are empty", Args: cobra.MinimumNArgs(1),
 			Example: "  coralreel cluster drain east-3\n  coralreel cluster drain east-3 --apply --epoch 17",
@@ -90,7 +92,6 @@ func (flags *clusterFlags) newAddCommand() *cobra.Command {
 		request := protocol.ChangeRequest{Add: nodes, Grow: shouldGrow}
 		if command.Flags().Changed("cell") {
 			request.Cell = cell
-			flags.minFormatVersion = clustermap.FormatVersion2
 		}
 		return request, err
 	})
@@ -108,17 +109,22 @@ func (flags *clusterFlags) newRebuildRegionCommand() *cobra.Command {
 	})
 }
 
-// findNewNodes returns the nodes of a topology file that the cluster map lacks, of which there must be one.
-func (flags *clusterFlags) findNewNodes(command *cobra.Command, topologyPath string) ([]protocol.NewNode, error) {
+func (flags *clusterFlags) loadTopologyAndMap(command *cobra.Command, topologyPath string) (provision.Topology, *clustermap.Map, error) {
 	topology, err := provision.ReadTopology(topologyPath)
 	if err != nil {
-		return nil, err
+		return topology, nil, err
 	}
 	client, err := flags.connect(command)
 	if err != nil {
-		return nil, err
+		return topology, nil, err
 	}
 	clusterMap, err := client.FetchMap(command.Context())
+	return topology, clusterMap, err
+}
+
+// findNewNodes returns the nodes of a topology file that the cluster map lacks, of which there must be one.
+func (flags *clusterFlags) findNewNodes(command *cobra.Command, topologyPath string) ([]protocol.NewNode, error) {
+	topology, clusterMap, err := flags.loadTopologyAndMap(command, topologyPath)
 	if err != nil {
 		return nil, err
 	}

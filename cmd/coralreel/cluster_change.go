@@ -29,6 +29,9 @@ func (flags *clusterFlags) newChangeCommand(command *cobra.Command,
 		if err != nil {
 			return err
 		}
+		if request.NeedsFormatVersion2() {
+			flags.minFormatVersion = clustermap.FormatVersion2
+		}
 		return apply.run(arguments, func(ctx context.Context, client *membership.Client, epoch *clustermap.Epoch) (stagedPlan, error) {
 			request.Apply, request.Epoch = epoch != nil, epoch
 			// While moves end, the map changes faster than a plan can be applied. --yes accepts any plan.
@@ -66,6 +69,14 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		printChangedURLs(&text, plan.ChangedURLs)
 		return text.String()
 	}
+	if request.CountMemberChanges() > 0 {
+		fmt.Fprintf(&text, "  %s\n", describeMemberChange(request.MemberChange))
+		printChangedFields(&text, plan.ChangedFields)
+		for _, warning := range plan.Warnings {
+			fmt.Fprintf(&text, "\n  Warning: %s.\n", warning)
+		}
+		return text.String()
+	}
 	if isPaused := request.IsDemotionPaused; isPaused != nil {
 		fmt.Fprintf(&text, "  Demotion becomes %s. No data moves.\n", formatDemotion(*isPaused))
 		return text.String()
@@ -83,6 +94,7 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		fmt.Fprintf(&text, "  Not drained: %s. Their videos are degraded until repair has rebuilt the records.\n", formatNodeNames(names))
 		text.WriteString("  For a node that still works, run 'coralreel cluster drain' first.\n")
 	}
+	printChangedFields(&text, plan.ChangedFields)
 	if len(plan.Nodes) > 0 {
 		printNodeChanges(&text, plan.Nodes)
 	}

@@ -14,13 +14,13 @@ func newControllerCommand() *cobra.Command {
 
 Controllers store the cluster map in an embedded etcd, and reassign the slots of
 failed nodes. Reads, uploads and deletes work without them.`,
-		Example: `  coralreel controller --config east-0-controller/coralreel.toml --initialize   # first start of a new cluster
+		Example: `  coralreel controller --config east-0-controller/coralreel.toml --initialize   # first start
   coralreel controller --config east-0-controller/coralreel.toml                # every later start
   coralreel controller --config east-0-controller/coralreel.toml --replace      # after the loss of its disk`,
 		Args: cobra.NoArgs,
 	}
 	flags := addProcessFlags(command,
-		"first start of a new cluster: format the empty data directory",
+		"first start of a new controller: format the empty data directory",
 		"the disk was lost: format the data directory, rejoin the others and catch up")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		configuration, logger, err := flags.load()
@@ -28,10 +28,14 @@ failed nodes. Reads, uploads and deletes work without them.`,
 			return err
 		}
 		defer flags.logOutput.Flush()
-		if flags.isCheck {
-			return flags.reportCheck(controller.CheckConfiguration(configuration, controller.RunOptions(flags.format), logger))
+		options := controller.RunOptions{
+			Initialize: flags.format.Initialize, Replace: flags.format.Replace, FormatOnly: flags.format.FormatOnly,
+			FlushLog: flags.logOutput.Flush,
 		}
-		return controller.Run(command.Context(), configuration, controller.RunOptions(flags.format), logger)
+		if flags.isCheck {
+			return flags.reportCheck(controller.CheckConfiguration(configuration, options, logger))
+		}
+		return controller.Run(command.Context(), configuration, options, logger)
 	}
 	return command
 }

@@ -21,6 +21,7 @@ type initFlags struct {
 	outputDirectory    string
 	isExample          bool
 	isAdding           bool
+	isUpdating         bool
 	isJSON             bool
 }
 
@@ -30,7 +31,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init TOPOLOGY_FILE",
 		Short: "Generate the secrets and the per-process directories of a cluster",
 		Long: `Generate a cluster's secrets, and one self-contained directory per node and controller
-with its configuration, credentials and bootstrap map. Nothing is ever overwritten.
+with its configuration, credentials and bootstrap map. Only --update overwrites files.
 
 Both HTTP listeners get TLS under the cluster's CA, unless the topology supplies certificates
 or says plaintext = true. stripe.width defaults to the machines of the smallest region, up to 9.
@@ -38,10 +39,15 @@ A larger fleet gets up to 12, with one spare machine.
 
 With --add, write the directories of the nodes that were appended to the topology of a
 running cluster. Those that its map lacks are added to the map, and slots start to move to them.
-Any other difference from the cluster is an error or a warning, and is not applied.`,
+Any other difference from the cluster is an error or a warning, and is not applied.
+
+With --update, make the directories follow the running cluster, after 'coralreel cluster' has changed
+an address or a controller. It writes the directory of an added controller, the listen addresses and
+the certificate of a moved process, and the current map for every process. The cluster does not change.`,
 		Example: `  coralreel init --example > topology.toml
   coralreel init topology.toml --output deployment
   coralreel init topology.toml --output deployment --add
+  coralreel init topology.toml --output deployment --update
   coralreel init topology.toml --output successor --authority deployment/authority`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return runInit(command, arguments, flags) },
@@ -49,9 +55,10 @@ Any other difference from the cluster is an error or a warning, and is not appli
 	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "deployment", "output `DIR`")
 	command.Flags().BoolVar(&flags.isExample, "example", false, "print an example topology file")
 	command.Flags().BoolVar(&flags.isAdding, "add", false, "add the topology's new nodes to the running cluster of --output")
+	command.Flags().BoolVar(&flags.isUpdating, "update", false, "make the directories of --output follow the running cluster")
 	command.Flags().StringVar(&flags.authorityDirectory, "authority", "", authorityFlagUsage)
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print the written directories as JSON")
-	command.MarkFlagsMutuallyExclusive("add", "authority")
+	command.MarkFlagsMutuallyExclusive("add", "update", "authority")
 	return command
 }
 
@@ -71,8 +78,8 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 	if err != nil {
 		return err
 	}
-	if flags.isAdding {
-		return runAddNodes(command, topology, flags)
+	if flags.isAdding || flags.isUpdating {
+		return changeDeployment(command, topology, flags)
 	}
 	deployment, err := provision.CreateCluster(topology, flags.outputDirectory, flags.authorityDirectory)
 	if errors.Is(err, fs.ErrExist) {
@@ -101,9 +108,13 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 	return nil
 }
 
-func runAddNodes(command *cobra.Command, topology provision.Topology, flags initFlags) error {
+func changeDeployment(command *cobra.Command, topology provision.Topology, flags initFlags) error {
 	output := command.OutOrStdout()
-	issued, warnings, err := provision.AddNodes(command.Context(), topology, flags.outputDirectory)
+	writeDirectories := provision.AddNodes
+	if flags.isUpdating {
+		writeDirectories = provision.UpdateDirectories
+	}
+	issued, warnings, err := writeDirectories(command.Context(), topology, flags.outputDirectory)
 	for _, warning := range warnings {
 		fmt.Fprintln(command.ErrOrStderr(), "coralreel: not applied:", warning)
 	}
@@ -115,6 +126,11 @@ func runAddNodes(command *cobra.Command, topology provision.Topology, flags init
 			"authority_directory": provision.GetAuthorityDirectory(flags.outputDirectory),
 			"processes":           issued,
 		})
+	case flags.isUpdating:
+		for _, process := range issued {
+			fmt.Fprintf(output, "%s is new or has moved: copy it to its machine.\n", process.Directory)
+		}
+		fmt.Fprintf(output, "Every directory in %s has the current map.\n", flags.outputDirectory)
 	case len(issued) == 0:
 		fmt.Fprintf(output, "Every node of the topology already has a directory in %s.\n", flags.outputDirectory)
 	default:

@@ -21,6 +21,7 @@ func listClusterChecks() []check {
 		{"no_quorum", "NO QUORUM", detectLostQuorum},
 		{"unreachable_controllers", "Controller unreachable", detectUnreachableControllers},
 		{"controller_disks", "Controller disks", detectControllerDiskFaults},
+		{"excluded_controllers", "Controller not voting", detectExcludedControllers},
 	}
 }
 

@@ -88,6 +88,10 @@ func TestDiagnose(t *testing.T) {
 		{"controller with a stalled disk", func(cluster *Cluster) {
 			cluster.ControlPlane.Controllers[2].Problem = protocol.ProblemStalled
 		}, VerdictDegraded, "controller_disks", "west-controller may be stalled", "kernel log"},
+		{"controller that stalls in an election", func(cluster *Cluster) {
+			cluster.ControlPlane.Controllers[2].Problem = "no quorum"
+			cluster.ControlPlane.Controllers[2].IsExcluded = true
+		}, VerdictDegraded, "excluded_controllers", "does not vote: west-controller", "disk for a stall"},
 		{"stalled disk", func(cluster *Cluster) {
 			cluster.Nodes[4].Disks = []Disk{{Directory: "/a"}, {Directory: "/b", IsStalled: true}}
 		}, VerdictDegraded, "stalled_disks", "central-1:/b", "kernel log"},

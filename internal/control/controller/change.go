@@ -70,6 +70,14 @@ func (c *controller) attemptChange(ctx context.Context, request protocol.ChangeR
 	if err != nil {
 		return refuseChange(protocol.RefusalInvalid, err)
 	}
+	if request.CountMemberChanges() > 0 {
+		err := c.checkRunningMembers(ctx, active, current, next)
+		if errors.Is(err, errStillRunning) && !request.Apply {
+			plan.Warnings = append(plan.Warnings, err.Error())
+		} else if err != nil {
+			return refuseChange(protocol.RefusalInvalid, err)
+		}
+	}
 	plan.IsApplied = request.Apply
 	if !request.Apply || next == current {
 		return protocol.ChangeReply{Plan: plan}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
-	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
@@ -50,10 +49,9 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 	if err := configuration.Stripe.CheckWidth(current.ListWidths()); err != nil {
 		return nil, err
 	}
-	index, ok := protocol.FindController(current, configuration.Name)
-	if !ok {
-		return nil, fmt.Errorf("name=%q is not a controller in map_file=%q", configuration.Name, configuration.MapFile)
+	if !c.isController(configuration.Name) {
+		return nil, fmt.Errorf("name=%q is not a controller in the cluster map of epoch=%d: it was removed, or map_file=%q predates its addition",
+			configuration.Name, current.Epoch, configuration.MapFile)
 	}
-	c.self = current.Controllers[index]
 	return c, nil
 }

@@ -40,6 +40,10 @@ func TestClusterScenarios(t *testing.T) {
 		"leader supersedes generation":   func(t *testing.T, cluster *controltest.Cluster) { testOldGenerationIsSuperseded(t, cluster, 0) },
 		"follower supersedes generation": func(t *testing.T, cluster *controltest.Cluster) { testOldGenerationIsSuperseded(t, cluster, 1) },
 		"concurrent changes all commit":  testConcurrentChangesAllCommit,
+		"leader is replaced":             testLeaderIsReplacedUnderNewName,
+		"controllers move with disks":    testControllersMoveWithTheirDisks,
+		"lost majority moves":            testLostMajorityMovesAfterRecovery,
+		"node moves":                     testNodeMovesOnlyIfStoppedOrReachable,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { scenario(t, controltest.Start(t)) }) })
 	}

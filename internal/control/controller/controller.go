@@ -11,6 +11,7 @@
 //   - Each generation of epochs belongs to one etcd cluster. A controller that learns
 //     of a higher generation stops its member and joins that generation's cluster.
 //   - A member whose log is empty or known to be outdated never votes: it rejoins as a learner.
+//   - A log is resumed only by the process that a majority of the controllers reaches at that controller's address.
 package controller
 
 import (
@@ -21,6 +22,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -50,17 +52,19 @@ const (
 
 // RunOptions say how to treat an empty data directory. With neither set it is an error.
 type RunOptions struct {
-	// Initialize is for the first start of a new cluster. The directory must be empty.
+	// Initialize is for the first start of a controller. The directory must be empty.
 	Initialize bool
 	// Replace is for a lost disk: the controller rejoins the others and catches up.
 	Replace bool
 	// FormatOnly returns after formatting. The next start, which needs no option, completes the operation.
 	FormatOnly bool
+	// FlushLog, if set, waits until the logger has written its lines. It is called before etcd ends the process.
+	FlushLog func()
 }
 
 type controller struct {
 	configuration config.Config
-	self          clustermap.Controller
+	flushLog      func() // may be nil
 	incarnation   uint64 // random and not 0; identifies this run of the process
 	startedAt     time.Time
 	credentials   *secrets.Credentials
@@ -113,17 +117,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		_ = listener.Close()
 		return err
 	}
-	c.transport, err = rpc.NewTransport(rpc.Options{
-		Credentials:   c.credentials,
-		SourceAddress: configuration.Network.SourceAddress,
-		Resolve: func(peer string) (rpc.Route, bool) {
-			return protocol.ResolveRoute(c.store.GetMap(), c.self.Region, peer)
-		},
-		GetEpoch:         func() uint64 { return uint64(c.store.GetMap().Epoch) },
-		GetFormatVersion: func() clustermap.FormatVersion { return c.store.GetMap().FormatVersion },
-		Handler:          c.handleRPC,
-		Logger:           logger,
-	})
+	c.transport, err = c.newTransport(c.store.GetMap)
 	if err != nil {
 		_ = listener.Close()
 		return err
@@ -147,12 +141,42 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	return tasks.Wait()
 }
 
+// newTransport returns a transport that takes its peers' addresses from the result of getRouteMap.
+func (c *controller) newTransport(getRouteMap func() *clustermap.Map) (*rpc.Transport, error) {
+	return rpc.NewTransport(rpc.Options{
+		Credentials:      c.credentials,
+		SourceAddress:    c.configuration.Network.SourceAddress,
+		Resolve:          func(peer string) (rpc.Route, bool) { return c.resolveRoute(getRouteMap(), peer) },
+		GetEpoch:         func() uint64 { return uint64(c.store.GetMap().Epoch) },
+		GetFormatVersion: func() clustermap.FormatVersion { return c.store.GetMap().FormatVersion },
+		Handler:          c.handleRPC,
+		Logger:           c.logger,
+	})
+}
+
+// resolveRoute returns the route to peer in routeMap. A removed controller has no region there, and uses external addresses.
+func (c *controller) resolveRoute(routeMap *clustermap.Map, peer string) (rpc.Route, bool) {
+	self, isController := findController(routeMap, c.configuration.Name)
+	if !isController {
+		self.Region = -1
+	}
+	return protocol.ResolveRoute(routeMap, self.Region, peer)
+}
+
+// isController reports whether the published map has a controller of that name.
+func (c *controller) isController(name string) bool {
+	_, isFound := protocol.FindController(c.store.GetMap(), name)
+	return isFound
+}
+
 func openController(configuration config.Config, options RunOptions, logger *slog.Logger) (*controller, error) {
 	c, err := loadController(configuration, logger)
 	if err != nil {
 		return nil, err
 	}
 	owner := identity{Format: c.store.GetMap().FormatVersion, ClusterID: c.store.GetMap().ClusterID, Name: configuration.Name}
+	// Only the first map of a cluster has no etcd yet. A controller that was added later joins the others.
+	owner.IsFounder = options.Initialize && c.store.GetMap().Epoch == clustermap.FirstEpoch
 	if c.directory, err = openDataDirectory(configuration.Controller.DataDirectory, owner, options); err != nil {
 		return nil, err
 	}
@@ -162,6 +186,7 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 	c.incarnation, c.recoveries, c.rounds = rand.Uint64()|1, make(chan recoveryRequest), make(chan leaderRound, 1)
 	c.startedAt, c.mapChanges, c.heartbeats.sources = time.Now(), wait.NewTrigger(), wait.NewTrigger()
 	c.store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
+	c.flushLog = options.FlushLog
 	c.lastRound.Store(&pollRound{})
 	c.waitReason.Store(new("starting"))
 	return c, nil
@@ -224,7 +249,7 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 
 // getState describes this controller without using the network.
 func (c *controller) getState() protocol.ControllerState {
-	state := protocol.ControllerState{Epoch: c.store.GetMap().Epoch}
+	state := protocol.ControllerState{Epoch: c.store.GetMap().Epoch, IsExcluded: c.lastRound.Load().isExcluded()}
 	active := c.getSession()
 	if active == nil {
 		state.Role, state.Problem = protocol.RoleWaiting, *c.waitReason.Load()
@@ -248,6 +273,8 @@ func (c *controller) getState() protocol.ControllerState {
 		state.Problem = errBehind.Error()
 	case !round.isSampleSufficient:
 		state.Problem = errUnverified.Error()
+	case slices.ContainsFunc(active.ListVoters(), func(name string) bool { return !c.isController(name) }):
+		state.Problem = "the quorum still counts a removed controller"
 	}
 	return state
 }

@@ -51,16 +51,16 @@ func openDataDirectory(path string, owner identity, options RunOptions) (*dataDi
 	if options.Initialize && options.Replace {
 		return nil, errors.New("--initialize and --replace exclude each other")
 	}
-	directory := &dataDirectory{path: path, identity: owner}
+	directory := &dataDirectory{path: path}
 	data, err := os.ReadFile(filepath.Join(path, identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		if !options.Initialize && !options.Replace {
-			return nil, fmt.Errorf("controller.data_directory=%q is not formatted: mount its disk, or pass --initialize for a new cluster, or --replace if the disk was lost", path)
+			return nil, fmt.Errorf("controller.data_directory=%q is not formatted: mount its disk, or pass --initialize for a new controller, or --replace if the disk was lost", path)
 		}
 		if fileutil.Exist(directory.getEtcdPath()) {
 			return nil, fmt.Errorf("controller.data_directory=%q has no %s but is not empty: remove %q first", path, identityFileName, directory.getEtcdPath())
 		}
-		directory.identity.IsFounder = options.Initialize
+		directory.identity = owner
 		return directory, nil
 	}
 	if err == nil {

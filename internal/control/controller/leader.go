@@ -80,6 +80,7 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 	if err := errors.Join(
 		round.session.PromoteLearners(etcdContext, func(name string) bool { return round.replies[name].IsMember }),
 		round.session.CompactHistory(etcdContext),
+		round.session.ClearSpaceAlarms(etcdContext),
 	); err != nil {
 		return err
 	}
@@ -87,6 +88,9 @@ func (l *leader) actOnRound(ctx context.Context, round leaderRound) error {
 	defer l.changeMutex.Unlock()
 	current, err := l.readVerifiedMap(ctx, round.session)
 	if err != nil {
+		return err
+	}
+	if err := l.reconcileMembers(ctx, round.session, current); err != nil {
 		return err
 	}
 	if time.Since(round.startedAt) > liveness.MaxObservationGap {

@@ -19,6 +19,7 @@ var (
 	errNoMajority = errors.New("waiting for a majority of the controllers to start")
 	errNoLeader   = errors.New("this controller has no usable log and reaches no leader; start the other controllers, " +
 		"or run `coralreel cluster recover` if a majority has lost its disks")
+	errRemoved = errors.New("this controller was removed from the cluster: stop it, and delete its data directory")
 )
 
 type joinRequest struct {
@@ -71,6 +72,9 @@ func (c *controller) runMember(ctx context.Context) (err error) {
 
 // superviseSession publishes the member's map, and stops a member that is removed or superseded.
 func (c *controller) superviseSession(ctx context.Context, active *session) error {
+	if !c.isController(c.configuration.Name) {
+		return errors.Join(c.stopSession(), c.directory.invalidateMember())
+	}
 	select {
 	case <-active.NotifyStopped():
 		c.logger.Warn("this etcd member was removed from its cluster; rejoining")
@@ -100,7 +104,9 @@ func (c *controller) startSession(ctx context.Context) error {
 	generation := c.store.GetMap().Epoch.GetGeneration()
 	request := pollRequest{Generation: generation}
 	var err error
-	if !c.directory.hasMember(generation) {
+	if !c.isController(c.configuration.Name) {
+		err = errRemoved
+	} else if !c.directory.hasMember(generation) {
 		err = c.joinSession(ctx, generation, c.pollControllers(ctx, request))
 	} else if err = c.checkOwnAddress(ctx, request); err == nil {
 		err = c.resumeSession(generation, c.pollControllers(ctx, request))
@@ -117,11 +123,16 @@ func (c *controller) startSession(ctx context.Context) error {
 // checkOwnAddress fails if another process with this controller's certificate answers at its address in the map.
 // A failed call is no error: behind NAT or a proxy, a controller may be unable to reach its own address.
 func (c *controller) checkOwnAddress(ctx context.Context, request pollRequest) error {
-	reply, err := protocol.Call[pollReply](ctx, c.transport, c.self.Name, protocol.MethodPoll, pollTimeout, request)
+	reply, err := protocol.Call[pollReply](ctx, c.transport, c.configuration.Name, protocol.MethodPoll, pollTimeout, request)
 	if err == nil && reply.Incarnation != c.incarnation {
-		return fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it is a clone", c.self.Name, c.self.Address)
+		return fmt.Errorf("another process runs as controller=%s at address=%s: stop this one if it is a clone", c.configuration.Name, c.getOwnAddress())
 	}
 	return nil
+}
+
+func (c *controller) getOwnAddress() string {
+	self, _ := findController(c.store.GetMap(), c.configuration.Name)
+	return self.Address
 }
 
 func (c *controller) resumeSession(generation uint64, replies map[string]pollReply) error {
@@ -129,10 +140,14 @@ func (c *controller) resumeSession(generation uint64, replies map[string]pollRep
 	if err != nil {
 		return errors.Join(fmt.Errorf("the log is unreadable, so this controller will rejoin: %w", err), c.directory.invalidateMember())
 	}
-	switch chooseStartAction(lastIndex, replies, len(c.store.GetMap().Controllers)) {
-	case actionWait:
+	controllerCount := len(c.store.GetMap().Controllers)
+	switch action := chooseStartAction(lastIndex, replies, controllerCount); {
+	case action == actionWait:
 		return errNoMajority
-	case actionJoin:
+	case !isReachedByMajority(c.incarnation, replies, controllerCount):
+		return fmt.Errorf("waiting for a majority of the controllers to reach this process at address=%s; "+
+			"if this lasts, it is a clone, or has moved without `coralreel cluster move-controller`", c.getOwnAddress())
+	case action == actionJoin:
 		return errors.Join(fmt.Errorf("the log ends at index=%d and is outdated, so this controller will rejoin", lastIndex), c.directory.invalidateMember())
 	default:
 		if err := etcdmember.CheckDatabase(c.directory.getEtcdPath()); errors.Is(err, clustermap.ErrUnsupportedFormat) {
@@ -226,11 +241,13 @@ func (c *controller) stopSession() error {
 
 func (c *controller) newMemberOptions() etcdmember.Options {
 	return etcdmember.Options{
-		Name:          c.self.Name,
+		Name:          c.configuration.Name,
 		Directory:     c.directory.getEtcdPath(),
 		ListenAddress: c.configuration.Controller.PeerListenAddress,
 		SourceAddress: c.configuration.Network.SourceAddress,
 		Controllers:   c.store.GetMap().Controllers,
+		IsController:  c.isController,
+		FlushLog:      c.flushLog,
 		Credentials:   c.etcdFiles.GetPaths(),
 		Logger:        c.logger,
 		OnMapChange:   c.mapChanges.Fire,

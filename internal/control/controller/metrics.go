@@ -23,7 +23,7 @@ const (
 	maxMetricsConnections = 64
 )
 
-// serveMetrics serves GET /metrics until ctx ends. Without controller.metrics_listen_address it returns at once.
+// serveMetrics serves GET /metrics and /healthz until ctx ends. Without controller.metrics_listen_address it returns at once.
 func (c *controller) serveMetrics(ctx context.Context) error {
 	address := c.configuration.Controller.MetricsListenAddress
 	if address == "" {
@@ -35,6 +35,7 @@ func (c *controller) serveMetrics(ctx context.Context) error {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(c.newMetricsRegistry(), promhttp.HandlerOpts{DisableCompression: true}))
+	routes.HandleFunc("GET /healthz", c.serveHealth)
 	server := &http.Server{
 		Handler: routes, ReadTimeout: metricsTimeout, WriteTimeout: metricsTimeout, MaxHeaderBytes: maxMetricsHeaderBytes,
 		ErrorLog: slog.NewLogLogger(c.logger.Handler(), slog.LevelDebug),
@@ -44,6 +45,16 @@ func (c *controller) serveMetrics(ctx context.Context) error {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
 	return nil
+}
+
+// serveHealth answers 200 if this controller votes and accepts changes, and otherwise 503 with its problem.
+func (c *controller) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	if problem := c.getState().Problem; problem != "" {
+		http.Error(w, problem, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
 }
 
 func (c *controller) newMetricsRegistry() *prometheus.Registry {

@@ -18,19 +18,27 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		return nil, protocol.ChangePlan{}, err
 	}
 	change.FreeBytes, change.IsSilent = round.freeBytes, round.findSilentNodes(current)
-	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove) > 0 || change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
+	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove)+len(change.Weights) > 0 ||
+		change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
+	hasMemberChange := request.CountMemberChanges() > 0
 	switch {
+	case request.CountMemberChanges() > 1, hasMemberChange && (hasOtherChanges || request.HasSettings() || len(request.SetURLs) > 0):
+		return nil, protocol.ChangePlan{}, errors.New(
+			"set_addresses, add_controller, move_controller and remove_controller cannot be combined with another change")
 	case request.Cell != nil && (len(change.Add) == 0 || change.RebuildRegion != ""):
 		return nil, protocol.ChangePlan{}, errors.New("cell needs add, and cannot be combined with rebuild_region")
 	case request.HasSettings() && (hasOtherChanges || len(request.SetURLs) > 0):
 		return nil, protocol.ChangePlan{}, errors.New("settings cannot be combined with another change")
 	case len(request.SetURLs) > 0 && hasOtherChanges:
 		return nil, protocol.ChangePlan{}, errors.New("set_urls cannot be combined with another change")
+	case hasMemberChange:
+		return planMemberChange(current, request.MemberChange)
 	case len(request.SetURLs) > 0:
 		return planURLChange(current, request.SetURLs)
 	case !hasOtherChanges && !request.HasSettings():
-		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, set_urls, settings or is_demotion_paused")
+		return nil, protocol.ChangePlan{}, errors.New("the change is empty: set add, drain, remove, rebuild_region, min_group_count, grow, " +
+			"set_urls, set_weights, set_addresses, add_controller, move_controller, remove_controller, settings or is_demotion_paused")
 	}
 	next, plan := current, placement.Plan{}
 	if changesPlacement || change.UploadWidth != nil {
@@ -60,6 +68,11 @@ func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (pla
 	for _, name := range request.Remove {
 		change.Remove = append(change.Remove, matchName(name, nodeNames))
 	}
+	var err error
+	change.Weights, err = convertWeights(current, nodeNames, request.SetWeights)
+	if err != nil {
+		return change, err
+	}
 	for _, node := range request.Add {
 		spec := placement.NodeSpec{
 			Name: strings.TrimSpace(node.Name), Region: matchName(node.Region, current.Regions[:]), Machine: matchName(node.Machine, current.Machines),
@@ -75,6 +88,23 @@ func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (pla
 		change.Add = append(change.Add, spec)
 	}
 	return change, nil
+}
+
+func convertWeights(current *clustermap.Map, nodeNames []string, weightsByName map[string]uint32) (map[clustermap.NodeIndex]uint32, error) {
+	weights := map[clustermap.NodeIndex]uint32{}
+	for name, weight := range weightsByName {
+		index, err := findMemberNode(current, nodeNames, name)
+		switch {
+		case err != nil:
+			return nil, err
+		case weight == 0:
+			return nil, fmt.Errorf("node=%q cannot have weight=0: to empty it, use `coralreel cluster drain`", name)
+		case weights[index] != 0:
+			return nil, fmt.Errorf("node=%q is named twice", name)
+		}
+		weights[index] = weight
+	}
+	return weights, nil
 }
 
 // matchName returns the element of known that equals name apart from spaces and letter case, else the trimmed name.
@@ -97,6 +127,7 @@ func summarizePlan(current, next *clustermap.Map, plan placement.Plan) protocol.
 		Epoch: current.Epoch, NextEpoch: next.Epoch, Nodes: []protocol.NodeChange{},
 		MoveCount: len(plan.Moves), DeferredMoveCount: plan.DeferredMoveCount, AddedGroupCount: plan.AddedGroupCount,
 		ChangedSettings: listSettingChanges(current, next), MergedCells: map[int]int{},
+		ChangedFields: listFieldChanges(current, next),
 	}
 	for index, node := range current.Nodes {
 		if cell := next.Nodes[index].Cell; cell != node.Cell {

@@ -21,6 +21,9 @@ const (
 	pollTimeout  = 1500 * time.Millisecond
 )
 
+// exclusionRoundCount rounds take 10 s or more, which covers a join, and etcd's reconnection after a partition.
+const exclusionRoundCount = 20
+
 type pollRequest struct {
 	IsLeader       bool   `json:"is_leader,omitempty"`
 	Generation     uint64 `json:"generation,omitempty"`
@@ -38,9 +41,13 @@ type pollReply struct {
 	FreeBytes            map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
 	UploadCounts         map[clustermap.NodeIndex]int64 `json:"upload_counts,omitempty"`
 
+	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0. Release 0.4.0 omits it.
+	RequesterIncarnation *uint64 `json:"requester_incarnation"`
+
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool   `json:"is_member,omitempty"`
 	IsLeader     bool   `json:"is_leader,omitempty"`
+	HasLeader    bool   `json:"has_leader,omitempty"` // false for a learner
 	AppliedIndex uint64 `json:"applied_index,omitempty"`
 	// RequiredIndex is the index that the requester's log must reach if its disk is current.
 	RequiredIndex uint64 `json:"required_index,omitempty"`
@@ -61,7 +68,21 @@ type pollRound struct {
 	isSettled bool
 	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
 	freeBytes map[clustermap.NodeIndex]int64
+	// excludedRoundCount counts the consecutive rounds in which a leader answered, while this controller voted under none.
+	excludedRoundCount int
 }
+
+// updateExclusion sets excludedRoundCount for the controller named selfName. Polls use neither the disk nor
+// etcd's port, so they tell a fault of those from a partition, in which no leader answers.
+func (round *pollRound) updateExclusion(previous *pollRound, selfName string) {
+	for _, reply := range round.replies {
+		if reply.IsLeader && !round.replies[selfName].HasLeader {
+			round.excludedRoundCount = previous.excludedRoundCount + 1
+		}
+	}
+}
+
+func (round *pollRound) isExcluded() bool { return round.excludedRoundCount >= exclusionRoundCount }
 
 // findSilentNodes returns the members of current from which no controller has a recent heartbeat.
 func (round *pollRound) findSilentNodes(current *clustermap.Map) map[clustermap.NodeIndex]bool {
@@ -91,6 +112,7 @@ func (round *pollRound) updateSettlement(previous *pollRound, current *clusterma
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	current := c.store.GetMap()
 	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch}
+	reply.RequesterIncarnation = new(c.lastRound.Load().replies[peer].Incarnation)
 	responsive, reports := c.heartbeats.collectReports(current)
 	reply.Responsive, reply.HighestEpoch = responsive, c.getHighestEpoch()
 	reply.HighestFormatVersion = max(current.FormatVersion, c.heartbeats.getHighestFormatVersion())
@@ -107,6 +129,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	if active := c.getSession(); active != nil && active.generation == request.Generation {
 		status := active.GetStatus()
 		reply.IsMember, reply.IsLeader, reply.AppliedIndex = true, status.IsLeader, status.AppliedIndex
+		reply.HasLeader = status.Leader != "" && !status.IsLearner
 		reply.RequiredIndex = c.witness.getRequiredIndex(peer, active.generation, status)
 		// The witness's estimate can include entries that were committed just after the peer stopped.
 		// Discarding an intact log for those could cost the quorum, and the leader knows better.
@@ -164,6 +187,7 @@ func (p *poller) runRound(ctx context.Context) {
 	previous := p.lastRound.Load()
 	round.responsive, round.incarnations = observation.Responsive, observation.Incarnations
 	round.updateSettlement(previous, current, startedAt)
+	round.updateExclusion(previous, p.configuration.Name)
 	if round.freeBytes = previous.freeBytes; request.NeedsFreeBytes {
 		round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
 		for _, reply := range round.replies {
@@ -208,11 +232,11 @@ func (c *controller) getRaftStatus() (*session, etcdmember.Status) {
 
 // pollControllers returns the replies of the controllers that answer, this one included.
 func (c *controller) pollControllers(ctx context.Context, request pollRequest) map[string]pollReply {
-	replies := map[string]pollReply{c.self.Name: c.handlePoll(c.self.Name, request)}
+	replies := map[string]pollReply{c.configuration.Name: c.handlePoll(c.configuration.Name, request)}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for _, peer := range c.store.GetMap().Controllers {
-		if peer.Name == c.self.Name {
+		if peer.Name == c.configuration.Name {
 			continue
 		}
 		requests.Go(func() {

@@ -61,10 +61,13 @@ func (c *controller) bootstrapGeneration(ctx context.Context) (clustermap.Epoch,
 		return 0, fmt.Errorf("%w: %w", etcdmember.ErrUnusable, err)
 	}
 	base := c.store.GetMap()
-	founderIndex, _ := protocol.FindController(base, c.self.Name)
+	founderIndex, isController := protocol.FindController(base, c.configuration.Name)
+	if !isController {
+		return 0, errRemoved
+	}
 	generation := chooseGeneration(c.getHighestEpoch().GetGeneration(), founderIndex, len(base.Controllers))
 	next := createRecoveredMap(base, generation)
-	if err := c.bootstrapSession(generation, []clustermap.Controller{c.self}); err != nil {
+	if err := c.bootstrapSession(generation, []clustermap.Controller{base.Controllers[founderIndex]}); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootstrapTimeout)

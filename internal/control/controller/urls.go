@@ -15,9 +15,9 @@ import (
 func planURLChange(current *clustermap.Map, requested []protocol.NodeURLs) (*clustermap.Map, protocol.ChangePlan, error) {
 	next, nodeNames := current.Clone(), listNodeNames(current)
 	for _, urls := range requested {
-		index, isFound := current.FindNode(matchName(urls.Name, nodeNames))
-		if !isFound || current.Nodes[index].State == clustermap.StateRemoved {
-			return nil, protocol.ChangePlan{}, fmt.Errorf("node=%q is not in the cluster map, or was removed", urls.Name)
+		index, err := findMemberNode(current, nodeNames, urls.Name)
+		if err != nil {
+			return nil, protocol.ChangePlan{}, err
 		}
 		node := &next.Nodes[index]
 		node.URL, node.AdminURL = cmp.Or(trimURL(urls.URL), node.URL), cmp.Or(trimURL(urls.AdminURL), node.AdminURL)

@@ -84,3 +84,15 @@ func chooseStartAction(lastIndex uint64, replies map[string]pollReply, controlle
 	}
 	return actionResume
 }
+
+// isReachedByMajority reports whether a majority of the controllers, this one included, found incarnation when they last
+// polled this controller's address. A clone at another address never is, even while its original is stopped or cut off.
+func isReachedByMajority(incarnation uint64, replies map[string]pollReply, controllerCount int) bool {
+	confirmationCount := 0
+	for _, reply := range replies {
+		if reply.RequesterIncarnation == nil || *reply.RequesterIncarnation == incarnation {
+			confirmationCount++
+		}
+	}
+	return confirmationCount*2 > controllerCount
+}

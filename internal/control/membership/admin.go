@@ -124,13 +124,16 @@ func writeJSON(w http.ResponseWriter, value any) {
 }
 
 func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest) (protocol.ChangePlan, error) {
-	// A controller of release 0.4.0 would ignore these fields.
-	if (request.HasSettings() || request.Cell != nil) && !a.GetMap().AllowsFormat(clustermap.FormatVersion2) {
+	if request.NeedsFormatVersion2() && !a.GetMap().AllowsFormat(clustermap.FormatVersion2) {
 		if err := a.fetchControllersMap(ctx).RequireFormat(clustermap.FormatVersion2); err != nil {
 			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
 		}
 	}
-	return a.callController(ctx, protocol.MethodChange, request)
+	plan, err := a.callController(ctx, protocol.MethodChange, request)
+	if err == nil && plan.IsApplied && request.RemoveController != "" {
+		err = a.waitForControllerRemoval(ctx, plan.NextEpoch)
+	}
+	return plan, err
 }
 
 // callController sends request to one controller, once: a change whose outcome is unknown is never repeated.

@@ -3,10 +3,13 @@ package membership
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/wait"
 )
 
 // maxRemovalAttemptCount bounds the checks of a removal that conflicts with concurrent ones.
@@ -52,4 +55,21 @@ func (a *Agent) attemptRemoval(ctx context.Context, request protocol.ChangeReque
 		return plan, nil
 	}
 	return a.submitChange(ctx, request)
+}
+
+// waitForControllerRemoval returns once the quorum no longer counts the controller that the map at epoch has removed.
+// Until then it is one of the voters of which a majority must run, although it has stopped voting.
+func (a *Agent) waitForControllerRemoval(ctx context.Context, epoch clustermap.Epoch) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	hasCompletedRemoval := func(report ControllerReport) bool {
+		return report.Role == protocol.RoleLeader && report.Epoch >= epoch && report.Problem == ""
+	}
+	for !slices.ContainsFunc(a.GetControllerStatus(ctx).Controllers, hasCompletedRemoval) {
+		if !wait.Sleep(ctx, retryInterval) {
+			return fmt.Errorf("the map at epoch=%d has removed the controller, but no leader has confirmed the smaller quorum: "+
+				"stop no other controller until `coralreel cluster show` lists no problem", epoch)
+		}
+	}
+	return nil
 }

@@ -24,14 +24,9 @@ import (
 func AddNodes(
 	ctx context.Context, topology Topology, outputDirectory string,
 ) (issued []IssuedProcess, warnings []string, err error) {
-	topology.IsPlaintext = topology.IsPlaintext || isPlaintextDeployment(outputDirectory)
-	clusterPlan, err := buildPlan(topology)
+	clusterPlan, authority, err := openDeployment(topology, outputDirectory)
 	if err != nil {
-		return nil, nil, fmt.Errorf("invalid topology: %w", err)
-	}
-	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
-	if err != nil {
-		return nil, nil, fmt.Errorf("adding nodes needs the output directory of the existing cluster: %w", err)
+		return nil, nil, err
 	}
 	var newNodes, existingNodes []placement.NodeSpec
 	var newProcesses []processPlan
@@ -66,6 +61,23 @@ func AddNodes(
 	}
 	warnings = append(clusterPlan.listUnappliedNodeChanges(clusterMap), clusterPlan.listUnappliedSettings(outputDirectory)...)
 	return listIssued(newProcesses, outputDirectory), warnings, nil
+}
+
+// openDeployment returns the plan of topology for the existing cluster of outputDirectory, and that cluster's authority.
+func openDeployment(topology Topology, outputDirectory string) (*plan, *secrets.Authority, error) {
+	topology.IsPlaintext = topology.IsPlaintext || isPlaintextDeployment(outputDirectory)
+	clusterPlan, err := buildPlan(topology)
+	if err != nil {
+		return nil, nil, fmt.Errorf("invalid topology: %w", err)
+	}
+	if len(clusterPlan.cluster.Nodes) == 0 {
+		return nil, nil, errors.New("the topology has no node")
+	}
+	authority, err := secrets.LoadAuthority(GetAuthorityDirectory(outputDirectory))
+	if err != nil {
+		return nil, nil, fmt.Errorf("--add and --update need the output directory of the existing cluster: %w", err)
+	}
+	return clusterPlan, authority, nil
 }
 
 // FindNewNodes returns the nodes of topology that clusterMap lacks.

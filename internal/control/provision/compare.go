@@ -34,7 +34,7 @@ func describeDifferences(pairs ...fieldPair) string {
 	return strings.Join(descriptions, "; ")
 }
 
-// checkFixedFields fails if the plan contradicts a part of clusterMap that no command can change.
+// checkFixedFields fails if the plan contradicts the stripe width of clusterMap, or the location of one of its processes.
 func (p *plan) checkFixedFields(clusterMap *clustermap.Map) error {
 	return errors.Join(p.checkWidthAndNodes(clusterMap), p.checkControllers(clusterMap))
 }
@@ -58,7 +58,7 @@ func (p *plan) checkWidthAndNodes(clusterMap *clustermap.Map) error {
 			fieldPair{"external_address", node.ExternalAddress, member.ExternalAddress})
 		if description != "" {
 			errs = append(errs, fmt.Errorf("the cluster already has a different node %s: %s; "+
-				"restore its entry, or replace it by a node with a new name", node.Name, description))
+				"restore its entry, or run `coralreel cluster set-address`, which changes all but the region", node.Name, description))
 		}
 	}
 	return errors.Join(errs...)
@@ -67,7 +67,8 @@ func (p *plan) checkWidthAndNodes(clusterMap *clustermap.Map) error {
 func (p *plan) checkControllers(clusterMap *clustermap.Map) error {
 	var errs []error
 	addError := func(name, description string) {
-		errs = append(errs, fmt.Errorf("the controllers of a cluster cannot change: controller %s: %s", name, description))
+		errs = append(errs, fmt.Errorf("controller %s: %s; restore the topology, or first run "+
+			"`coralreel cluster add-controller`, `move-controller` or `remove-controller`", name, description))
 	}
 	plannedNames := map[string]bool{}
 	for _, controller := range p.cluster.Controllers {
@@ -166,11 +167,9 @@ func (p *plan) compareWithDeployment(outputDirectory string) (warnings []string,
 			return nil, fmt.Errorf("read bootstrap map: path=%q: %w", path, err)
 		}
 	}
-	if newestMap == nil {
-		return nil, errors.New("the topology has no node")
-	}
 	if err := p.checkFixedFields(newestMap); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w\n(as of the bootstrap map of epoch %d: if the cluster has changed since, run `coralreel init --update`)",
+			err, newestMap.Epoch)
 	}
 	for _, warning := range p.listUnappliedNodeChanges(newestMap) {
 		warnings = append(warnings, fmt.Sprintf("%s (as of the bootstrap map of epoch %d)", warning, newestMap.Epoch))

@@ -118,7 +118,7 @@ func writeProcess(authority *secrets.Authority, process processPlan, encodedMap 
 		authority.IssueCredentials(process.name, filepath.Join(directory, credentialsDirectoryName)),
 		process.listener.issueCertificate(authority, directory),
 		writeSettings(config.Merge(process.settings, process.listener.settings), directory),
-		renameio.WriteFile(filepath.Join(directory, mapFileName), encodedMap, 0o644, renameio.WithTempDir(directory)))
+		writeFile(directory, mapFileName, encodedMap))
 }
 
 func writeSettings(settings config.Values, directory string) error {
@@ -126,7 +126,12 @@ func writeSettings(settings config.Values, directory string) error {
 	if err != nil {
 		return fmt.Errorf("encode configuration: name=%v: %w", settings["name"], err)
 	}
-	return renameio.WriteFile(filepath.Join(directory, ConfigFileName), encodedSettings, 0o644, renameio.WithTempDir(directory))
+	return writeFile(directory, ConfigFileName, encodedSettings)
+}
+
+// writeFile atomically creates or replaces a file that has no secret.
+func writeFile(directory, name string, contents []byte) error {
+	return renameio.WriteFile(filepath.Join(directory, name), contents, 0o644, renameio.WithTempDir(directory))
 }
 
 // publishDirectory fills a private staging directory and durably renames it to directory.

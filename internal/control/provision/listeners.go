@@ -115,21 +115,15 @@ func ListNodeURLs(topology Topology, names []string) ([]protocol.NodeURLs, error
 	if err != nil {
 		return nil, fmt.Errorf("invalid topology: %w", err)
 	}
-	var all, selected []protocol.NodeURLs
-	for _, node := range clusterPlan.cluster.Nodes {
-		all = append(all, protocol.NodeURLs{Name: node.Name, URL: node.URL, AdminURL: node.AdminURL})
-	}
+	nodes, err := clusterPlan.selectNodes(names)
 	if len(names) == 0 {
-		return all, nil
+		nodes = clusterPlan.cluster.Nodes
 	}
-	for _, name := range names {
-		index := slices.IndexFunc(all, func(node protocol.NodeURLs) bool { return node.Name == normalizeName(name) })
-		if index < 0 {
-			return nil, fmt.Errorf("node=%q is not in the topology", name)
-		}
-		selected = append(selected, all[index])
+	var urls []protocol.NodeURLs
+	for _, node := range nodes {
+		urls = append(urls, protocol.NodeURLs{Name: node.Name, URL: node.URL, AdminURL: node.AdminURL})
 	}
-	return selected, nil
+	return urls, err
 }
 
 // A topology written for release 0.1.0 describes a plain HTTP cluster without saying so. Nodes that are

@@ -24,11 +24,7 @@ const (
 	defaultDataRoot       = "/var/lib/coralreel"
 )
 
-var (
-	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
-	// The last label of a host name has a letter, which tells it from a mistyped IP address.
-	hostPattern = regexp.MustCompile(`^([a-z0-9][\w-]{0,62}\.)*(\d[\w-]*)?[a-z][\w-]*\.?$`)
-)
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 
 // plan is a validated topology with every default filled in.
 type plan struct {
@@ -219,7 +215,7 @@ func completeProcess(process Process, nameSuffix string, defaultPort int) (Proce
 	if isIPAddress(process.Host) {
 		defaultName = "ip-" + strings.NewReplacer(".", "-", ":", "-").Replace(process.Host)
 	}
-	if !isReachableHost(process.Host) {
+	if !endpointurl.IsReachableHost(process.Host) {
 		return Process{}, errors.New("host must be a host name or a unicast IP address, without a scheme or port")
 	}
 	process.Name = cmp.Or(normalizeName(process.Name), defaultName+nameSuffix)
@@ -247,9 +243,8 @@ func (p *plan) claimName(field, name string) error {
 
 func (p *plan) claimEndpoint(process Process, endpoint clustermap.Endpoint) error {
 	for _, address := range []string{endpoint.Address, cmp.Or(endpoint.ExternalAddress, endpoint.Address)} {
-		host, port, _ := net.SplitHostPort(address)
-		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || !isReachableHost(normalizeName(host)) {
-			return fmt.Errorf("address %q: expected HOST:PORT, to which other machines can connect", address)
+		if err := endpointurl.ValidateAddress("address", address); err != nil {
+			return err
 		}
 	}
 	return p.claimResource(fmt.Sprintf("address %q", cmp.Or(endpoint.ExternalAddress, endpoint.Address)), process.Name)
@@ -280,14 +275,6 @@ func chooseURL(explicitURL string, hasTLS bool, host string, port int) string {
 		scheme = "https://"
 	}
 	return cmp.Or(strings.TrimRight(strings.TrimSpace(explicitURL), "/"), scheme+joinAddress(host, port))
-}
-
-// isReachableHost reports whether host can be the destination of a TCP connection.
-func isReachableHost(host string) bool {
-	if address, err := netip.ParseAddr(host); err == nil {
-		return address.IsGlobalUnicast() || address.IsLoopback() || address.IsLinkLocalUnicast()
-	}
-	return hostPattern.MatchString(host)
 }
 
 func isIPAddress(text string) bool {

@@ -62,7 +62,7 @@ func registerNodes(
 			lastFailure = err
 		}
 		if !wait.Sleep(ctx, registrationRetryInterval) {
-			return nil, fmt.Errorf("add nodes to the cluster map, which needs a controller quorum (safe to repeat): %w", lastFailure)
+			return nil, fmt.Errorf("fetch the cluster map, or add nodes to it, which needs a controller quorum (safe to repeat): %w", lastFailure)
 		}
 	}
 }

@@ -7,7 +7,7 @@
 //	    credentials/           see package secrets
 //	    bootstrap.map          a cluster map that contains the process
 //
-// Invariants: nothing that exists is overwritten, except by RotateSecrets and EnableTLS,
+// Invariants: nothing that exists is overwritten, except by RotateSecrets, EnableTLS and UpdateDirectories,
 // and a directory appears only once it is complete.
 package provision
 

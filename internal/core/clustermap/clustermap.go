@@ -40,6 +40,9 @@ const NoNode NodeIndex = -1
 // a new generation.
 type Epoch uint64
 
+// FirstEpoch is the epoch of a new cluster's map.
+const FirstEpoch Epoch = 1
+
 const epochSequenceBits = 40
 
 // NewEpoch combines a generation and a sequence number.

@@ -10,12 +10,15 @@ import (
 
 const noRegion = -1
 
-// applyMembership applies the node states, additions and growth of change to
+// applyMembership applies the node states, weights, additions and growth of change to
 // next, which is a clone of current, and rejects a change that cannot succeed.
 // It returns the region to rebuild, or noRegion.
 func applyMembership(current, next *clustermap.Map, change Change) (rebuiltRegion int, err error) {
 	if err := applyStates(current, next, change); err != nil {
 		return noRegion, err
+	}
+	for index, weight := range change.Weights {
+		next.Nodes[index].Weight = weight
 	}
 	rebuiltRegion = noRegion
 	if change.RebuildRegion != "" {

@@ -51,14 +51,18 @@ type nodeRegistry struct {
 	nodeByMachine map[string]clustermap.NodeIndex
 }
 
-// addNodes appends active nodes to m, without assigning their cells.
-func addNodes(m *clustermap.Map, specs []NodeSpec) (regionNodes, error) {
-	registry := nodeRegistry{
+func newNodeRegistry(m *clustermap.Map) nodeRegistry {
+	return nodeRegistry{
 		m:             m,
 		nodeByName:    make(map[string]clustermap.NodeIndex),
 		nameByAddress: make(map[regionAddress]string),
 		nodeByMachine: make(map[string]clustermap.NodeIndex),
 	}
+}
+
+// addNodes appends active nodes to m, without assigning their cells.
+func addNodes(m *clustermap.Map, specs []NodeSpec) (regionNodes, error) {
+	registry := newNodeRegistry(m)
 	for index := range m.Nodes {
 		registry.registerNode(clustermap.NodeIndex(index))
 	}

@@ -49,6 +49,8 @@ type Change struct {
 	// any remaining slots to repair. MarkUp cancels the drain of a serving
 	// node; one that was marked down while draining goes on draining.
 	Drain, Remove, MarkDown, MarkUp []string
+	// Weights are the new, positive weights of existing nodes.
+	Weights map[clustermap.NodeIndex]uint32
 	// RebuildRegion names a lost region. All its nodes are removed, and the
 	// nodes in Add take over all its slots.
 	RebuildRegion string
@@ -82,7 +84,7 @@ type Plan struct {
 	Map *clustermap.Map
 	// Moves start in Map, in ascending order of group and slot.
 	Moves []Move
-	// ChangedNodeCount counts added nodes and changes of state.
+	// ChangedNodeCount counts added nodes, and changes of state or weight.
 	ChangedNodeCount                int
 	AddedGroupCount, AddedCellCount int
 	// DeferredMoveCount counts the moves that wait for another move to end or
@@ -115,7 +117,7 @@ func CreateMap(spec ClusterSpec) (*clustermap.Map, error) {
 
 func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 	m := &clustermap.Map{
-		ClusterID: spec.ClusterID, Epoch: 1, FormatVersion: clustermap.NewestFormatVersion,
+		ClusterID: spec.ClusterID, Epoch: clustermap.FirstEpoch, FormatVersion: clustermap.NewestFormatVersion,
 		UploadWidth: spec.Width, Controllers: slices.Clone(spec.Controllers),
 	}
 	if m.UploadWidth < clustermap.MinWidth || m.UploadWidth > clustermap.MaxWidth {
@@ -201,7 +203,7 @@ func (p *Plan) recordDifferences(current *clustermap.Map) {
 	p.AddedGroupCount = len(next.Groups) - len(current.Groups)
 	p.AddedCellCount = max(0, countCells(next)-current.GetCellCount())
 	for index, node := range next.Nodes {
-		if index >= len(current.Nodes) || node.State != current.Nodes[index].State {
+		if index >= len(current.Nodes) || node.State != current.Nodes[index].State || node.Weight != current.Nodes[index].Weight {
 			p.ChangedNodeCount++
 		}
 	}

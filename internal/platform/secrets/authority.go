@@ -125,12 +125,20 @@ func (authority *Authority) IssueCredentials(processName, directory string) erro
 	return nil
 }
 
-func (authority *Authority) writeCredentials(processName, directory string) error {
+// ValidateProcessName fails unless a certificate can be issued to processName.
+func ValidateProcessName(processName string) error {
 	if !processNamePattern.MatchString(processName) {
 		return errors.New("a name has 1 to 64 letters, digits, dots, hyphens or underscores, and starts with a letter or digit")
 	}
 	if strings.EqualFold(processName, ClusterServerName) {
 		return errors.New("the name is reserved")
+	}
+	return nil
+}
+
+func (authority *Authority) writeCredentials(processName, directory string) error {
+	if err := ValidateProcessName(processName); err != nil {
+		return err
 	}
 	existingKey, err := readClusterKey(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -106,7 +106,7 @@ func New(t *testing.T, options Options) *Cluster {
 	cluster.PrivateCA = newPrivateCA(t, t.TempDir())
 	cluster.Client = cluster.NewClient()
 	for _, region := range getRegions() {
-		cluster.Controllers = append(cluster.Controllers, cluster.newProcess("controller", region+"-controller", region))
+		cluster.AppendController(region+"-controller", region)
 		for index := range nodesPerRegion {
 			cluster.AppendNode(fmt.Sprintf("%s-%d", region, index), region)
 		}
@@ -140,6 +140,13 @@ func (cluster *Cluster) AppendNode(name, region string) *Process {
 	node := cluster.newProcess("node", name, region)
 	cluster.Nodes = append(cluster.Nodes, node)
 	return node
+}
+
+// AppendController adds a controller to Controllers, and so to the next WriteTopology.
+func (cluster *Cluster) AppendController(name, region string) *Process {
+	controller := cluster.newProcess("controller", name, region)
+	cluster.Controllers = append(cluster.Controllers, controller)
+	return controller
 }
 
 // GetProcesses returns the controllers and the nodes.

@@ -33,23 +33,11 @@ type Process struct {
 
 func (cluster *Cluster) newProcess(role, name, region string) *Process {
 	process := &Process{
-		Name: name, Region: region, cluster: cluster, role: role, port: cluster.nextPort,
+		Name: name, Region: region, cluster: cluster, role: role,
 		ConfigDirectory: filepath.Join(cluster.Directory, "deployment", role+"s", name),
 		DataDirectory:   filepath.Join(cluster.Directory, "data", name),
 	}
-	var addresses [portsPerProcess]string
-	for index := range addresses {
-		addresses[index] = cluster.AllocateAddress()
-	}
-	process.Address, process.AdminAddress, process.RPCAddress = addresses[0], addresses[1], addresses[2]
-	if role == "controller" {
-		process.RPCAddress = addresses[0]
-	}
-	scheme := "http://"
-	if cluster.options.HasTLS {
-		scheme = "https://"
-	}
-	process.URL, process.AdminURL = scheme+process.Address, scheme+process.AdminAddress
+	process.ChangePorts()
 	cluster.t.Cleanup(func() {
 		process.Kill()
 		if log := process.ReadLog(); cluster.t.Failed() && log != "" {
@@ -57,6 +45,25 @@ func (cluster *Cluster) newProcess(role, name, region string) *Process {
 		}
 	})
 	return process
+}
+
+// ChangePorts gives the process unused ports in the next WriteTopology.
+func (process *Process) ChangePorts() {
+	cluster := process.cluster
+	process.port = cluster.nextPort
+	var addresses [portsPerProcess]string
+	for index := range addresses {
+		addresses[index] = cluster.AllocateAddress()
+	}
+	process.Address, process.AdminAddress, process.RPCAddress = addresses[0], addresses[1], addresses[2]
+	if process.role == "controller" {
+		process.RPCAddress = addresses[0]
+	}
+	scheme := "http://"
+	if cluster.options.HasTLS {
+		scheme = "https://"
+	}
+	process.URL, process.AdminURL = scheme+process.Address, scheme+process.AdminAddress
 }
 
 func (process *Process) formatTopologyEntry() []string {

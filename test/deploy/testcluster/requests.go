@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 )
 
 // Request is an HTTP request. Token, Header and Body may be empty.
@@ -191,4 +192,16 @@ func (cluster *Cluster) WaitUntilHealthy() {
 		}
 		return nil
 	})
+}
+
+// WaitForControllers waits until every controller passes its health check.
+func (cluster *Cluster) WaitForControllers() {
+	cluster.t.Helper()
+	for _, controller := range cluster.Controllers {
+		WaitUntil(cluster.t, controller.Name+" is healthy", func() error {
+			healthURL := "http://" + net.JoinHostPort(cluster.options.Host, strconv.Itoa(controller.port+2)) + "/healthz"
+			_, err := cluster.TrySend(Request{Method: http.MethodGet, URL: healthURL}, http.StatusOK)
+			return err
+		})
+	}
 }

@@ -128,6 +128,17 @@ func (c *Cluster) getAddress(name string) string {
 	return c.addresses[name]
 }
 
+// ChangeAddresses gives the named process other addresses from its next start.
+func (c *Cluster) ChangeAddresses(name string) {
+	delete(c.addresses, name)
+	delete(c.addresses, name+"/peer")
+}
+
+// UpdateBootstrapMap replaces the bootstrap map of all processes with the map of node east-0.
+func (c *Cluster) UpdateBootstrapMap() {
+	testsupport.RequireSuccess(c.t, os.WriteFile(c.getMapPath(), c.Nodes["east-0"].GetMap().Encode(), 0o600))
+}
+
 func (c *Cluster) issueCredentials(name string) string {
 	directory := filepath.Join(c.directory, name+"-credentials")
 	testsupport.RequireSuccess(c.t, c.authority.IssueCredentials(name, directory))

@@ -10,15 +10,25 @@ import (
 
 // newZapLogger forwards etcd's log to logger, one level lower: etcd logs an error in every
 // normal join, and a warning every second while a peer is down.
-func newZapLogger(logger *slog.Logger, onPanic func()) *zap.Logger {
-	return zap.New(slogCore{logger.With("component", "etcd")}, zap.WithPanicHook(panicHook(onPanic)))
+func newZapLogger(options Options) *zap.Logger {
+	return zap.New(slogCore{options.Logger.With("component", "etcd")},
+		zap.WithPanicHook(terminationHook{[]func(){options.OnPanic, options.FlushLog}, zapcore.WriteThenPanic}),
+		zap.WithFatalHook(terminationHook{[]func(){options.FlushLog}, zapcore.WriteThenFatal}))
 }
 
-type panicHook func()
+// terminationHook runs the callbacks that are not nil, and then the action that ends the process.
+type terminationHook struct {
+	callbacks []func()
+	action    zapcore.CheckWriteAction
+}
 
-func (hook panicHook) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
-	hook()
-	panic(entry.Message)
+func (hook terminationHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, callback := range hook.callbacks {
+		if callback != nil {
+			callback()
+		}
+	}
+	hook.action.OnWrite(entry, fields)
 }
 
 // slogCore implements zapcore.Core.

@@ -14,9 +14,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,12 +30,12 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/endpointurl"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -49,7 +51,8 @@ const (
 	snapshotEntryCount = 32
 	retainedEntryCount = 16
 	retainedFileCount  = 2
-	quotaBytes         = 2 << 30
+	// A negative quota disables etcd's NOSPACE alarm, which refuses every write. CompactHistory bounds the database instead.
+	quotaBytes = -1
 
 	// The WAL makes every entry durable, so the database may commit rarely.
 	backendCommitInterval = time.Second
@@ -68,12 +71,16 @@ type Options struct {
 	SourceAddress string // local IP address of peer connections; may be empty
 	// Controllers are all controllers of the cluster, whether or not they are members.
 	Controllers []clustermap.Controller
-	Credentials secrets.Paths
+	// IsController reports whether the named process may connect now. Unlike Controllers, it follows the map.
+	IsController func(name string) bool
+	Credentials  secrets.Paths
 	// OnMapChange runs soon after the member has applied a new map, best effort. It must not block.
 	OnMapChange func()
 	// OnPanic runs before a panic inside etcd ends the process.
 	OnPanic func()
-	Logger  *slog.Logger
+	// FlushLog, if set, runs last before etcd ends the process.
+	FlushLog func()
+	Logger   *slog.Logger
 }
 
 // Member is a running etcd member. It is safe for concurrent use.
@@ -122,7 +129,7 @@ func newServerConfig(options Options) (etcdconfig.ServerConfig, error) {
 	if err != nil {
 		return etcdconfig.ServerConfig{}, err
 	}
-	logger := newZapLogger(options.Logger, options.OnPanic)
+	logger := newZapLogger(options)
 	return etcdconfig.ServerConfig{
 		Name:     options.Name,
 		DataDir:  options.Directory,
@@ -136,9 +143,10 @@ func newServerConfig(options Options) (etcdconfig.ServerConfig, error) {
 		ElectionTicks:              electionTicks,
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
-		// StrictReconfigCheck stays off: only members that cannot vote are removed and only learners
-		// are added, so no change risks the quorum, and the check would delay each by five seconds.
-		MaxLearners: len(options.Controllers),
+		// StrictReconfigCheck stays off: only members that the quorum does not need are removed and only
+		// learners are added, and the check would delay each change by five seconds.
+		// Every member applies MaxLearners to the log, so it must not depend on the map at a member's start.
+		MaxLearners: math.MaxInt,
 
 		SnapshotCount:          snapshotEntryCount,
 		SnapshotCatchUpEntries: retainedEntryCount,
@@ -159,6 +167,16 @@ func newServerConfig(options Options) (etcdconfig.ServerConfig, error) {
 	}, nil
 }
 
+// ValidatePeerURL fails unless other members can connect to peerURL.
+func ValidatePeerURL(peerURL string) error {
+	address, hasScheme := strings.CutPrefix(peerURL, "https://")
+	_, parseErr := types.NewURLs([]string{peerURL})
+	if !hasScheme || parseErr != nil || endpointurl.ValidateAddress("peer_url", address) != nil {
+		return fmt.Errorf("peer_url %q: expected https://HOST:PORT", peerURL)
+	}
+	return nil
+}
+
 func parsePeerURL(controller clustermap.Controller) (types.URLs, error) {
 	urls, err := types.NewURLs([]string{controller.PeerURL})
 	if err != nil || urls[0].Scheme != "https" {
@@ -175,15 +193,10 @@ func newTLSInfo(options Options) transport.TLSInfo {
 		ClientCertAuth: true,
 		MinVersion:     tls.VersionTLS13,
 		ServerName:     secrets.ClusterServerName,
-		// Certificates name processes, not hosts: AllowedCNs replaces the check of the client's address.
-		SkipClientSANVerify: true,
-		LocalAddr:           options.SourceAddress,
+		LocalAddr:      options.SourceAddress,
 	}
 	if address := net.ParseIP(info.LocalAddr); address != nil && address.To4() == nil {
 		info.LocalAddr = "[" + info.LocalAddr + "]" // etcd appends ":0".
-	}
-	for _, controller := range options.Controllers {
-		info.AllowedCNs = append(info.AllowedCNs, controller.Name)
 	}
 	return info
 }
@@ -203,8 +216,7 @@ func startMember(options Options, configuration etcdconfig.ServerConfig, expecte
 		return nil, fmt.Errorf("join etcd: a lagging peer assigned memberID=%x instead of expectedID=%x", actualID, expectedID)
 	}
 	// The port opens only now, because starting peers would wait on one that accepts but does not answer.
-	listener, err := transport.NewListenerWithOpts(options.ListenAddress, "https",
-		transport.WithTLSInfo(&configuration.PeerTLSInfo), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	listener, err := openPeerListener(options, configuration.PeerTLSInfo)
 	if err != nil {
 		server.Cleanup()
 		return nil, fmt.Errorf("%w: controller.peer_listen_address=%q: %w", ErrUnusable, options.ListenAddress, err)

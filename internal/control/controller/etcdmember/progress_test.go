@@ -27,7 +27,7 @@ func buildOptions(t *testing.T, cluster *controltest.Cluster, name string, contr
 	requireSuccess(t, err)
 	return etcdmember.Options{
 		Name: name, Directory: configuration.Controller.DataDirectory, ListenAddress: configuration.Controller.PeerListenAddress,
-		Controllers: controllers, Credentials: credentials.GetPaths(),
+		Controllers: controllers, IsController: func(string) bool { return true }, Credentials: credentials.GetPaths(),
 		OnMapChange: func() {}, OnPanic: func() {}, Logger: slog.New(slog.DiscardHandler),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -102,6 +103,19 @@ func (m *Member) CompactHistory(ctx context.Context) error {
 	}
 	if _, err := m.client.Compact(ctx, revision); err != nil {
 		return fmt.Errorf("compact etcd: revision=%d: %w", revision, err)
+	}
+	return nil
+}
+
+// ClearSpaceAlarms ends the NOSPACE alarms that a member of release 0.4.0 has raised. They are stored, and etcd never ends them.
+func (m *Member) ClearSpaceAlarms(ctx context.Context) error {
+	for _, alarm := range m.server.Alarms() {
+		if alarm.Alarm != etcdserverpb.AlarmType_NOSPACE {
+			continue
+		}
+		if _, err := m.client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
+			return fmt.Errorf("clear etcd's NOSPACE alarm: memberID=%x: %w", alarm.MemberID, err)
+		}
 	}
 	return nil
 }

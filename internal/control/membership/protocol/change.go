@@ -30,6 +30,9 @@ type ChangeRequest struct {
 	Grow             bool      `json:"grow,omitempty"`
 	MinGroupCount    int       `json:"min_group_count,omitempty"`
 	IsDemotionPaused *bool     `json:"is_demotion_paused,omitempty"`
+	// SetWeights has the new weights of existing nodes, by name.
+	SetWeights map[string]uint32 `json:"set_weights,omitempty"`
+	MemberChange
 	// Cell is the existing cell that the nodes of Add join. By default the planner chooses.
 	Cell *int `json:"cell,omitempty"`
 	// Neither SetURLs nor Settings can be combined with another change.
@@ -54,6 +57,11 @@ func CountRemovedNodes(current *clustermap.Map) (nodeCount int) {
 		}
 	}
 	return nodeCount
+}
+
+// NeedsFormatVersion2 reports whether a controller of release 0.4.0 would ignore a part of the request.
+func (request ChangeRequest) NeedsFormatVersion2() bool {
+	return request.HasSettings() || request.Cell != nil || len(request.SetWeights) > 0 || request.CountMemberChanges() > 0
 }
 
 // HasRemovals reports whether the request removes nodes.
@@ -82,6 +90,9 @@ type ChangePlan struct {
 	ChangedSettings []SettingChange `json:"changed_settings,omitempty"`
 	// MergedCells has, for each cell whose nodes all depart, the cell that receives its videos.
 	MergedCells map[int]int `json:"merged_cells,omitempty"`
+	// ChangedFields is the effect of SetWeights or of a MemberChange.
+	ChangedFields []FieldChange `json:"changed_fields,omitempty"`
+	Warnings      []string      `json:"warnings,omitempty"`
 }
 
 // NodeChange is the effect of a plan on one node.

@@ -98,6 +98,8 @@ type ControllerState struct {
 	Problem string `json:"problem,omitempty"`
 	// NeedsRecovery is true if etcd holds an older map than some process does.
 	NeedsRecovery bool `json:"needs_recovery,omitempty"`
+	// IsExcluded is true if the controller has long reached a leader, without voting under one.
+	IsExcluded bool `json:"is_excluded,omitempty"`
 	// SilentNodes and MassFailureRegions are set by the leader only.
 	SilentNodes        []string `json:"silent_nodes,omitempty"`
 	MassFailureRegions []string `json:"mass_failure_regions,omitempty"`

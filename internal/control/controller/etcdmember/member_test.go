@@ -1,0 +1,47 @@
+package etcdmember_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
+	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
+	"github.com/coralreel/coralreel/internal/platform/secrets"
+)
+
+func TestWritesResumeAfterSpaceAlarm(t *testing.T) {
+	_, bootstrap, options := provisionMember(t)
+	member, err := etcdmember.Bootstrap(options, "test", bootstrap.Controllers[:1])
+	requireSuccess(t, err)
+	stopAtEnd(t, member)
+	commitNextEpoch(t, member, bootstrap)
+	requireSuccess(t, member.RaiseSpaceAlarm(t.Context()))
+	if err := member.SwapMap(t.Context(), bootstrap.Epoch, membershiptest.AdvanceMap(bootstrap)); err == nil {
+		t.Fatal("the alarm did not refuse a write")
+	}
+	requireSuccess(t, member.ClearSpaceAlarms(t.Context()))
+	commitNextEpoch(t, member, bootstrap)
+}
+
+func TestPeerListenerAcceptsOnlyCurrentControllers(t *testing.T) {
+	cluster, bootstrap, options := provisionMember(t)
+	var isAdded atomic.Bool
+	options.IsController = func(name string) bool { return name == "added" && isAdded.Load() }
+	member, err := etcdmember.Bootstrap(options, "test", bootstrap.Controllers[:1])
+	requireSuccess(t, err)
+	stopAtEnd(t, member)
+	credentials, err := secrets.LoadCredentials(cluster.GetControllerConfig("added").CredentialsDirectory)
+	requireSuccess(t, err)
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientTLSConfig(options.Name), DisableKeepAlives: true}}
+	for _, isController := range []bool{false, true, false} {
+		isAdded.Store(isController)
+		response, err := client.Get(bootstrap.Controllers[0].PeerURL + "/version")
+		if err == nil {
+			requireSuccess(t, response.Body.Close())
+		}
+		if (err == nil) != isController {
+			t.Errorf("isController=%t err=%v", isController, err)
+		}
+	}
+}

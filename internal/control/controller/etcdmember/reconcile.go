@@ -1,0 +1,58 @@
+package etcdmember
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+)
+
+// ListVoters returns the names of the members that are not learners.
+func (m *Member) ListVoters() (names []string) {
+	for _, member := range m.server.Cluster().Members() {
+		if !member.IsLearner {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// ReconcileMembers removes the members that are not controllers of current, and gives the others their peer URLs there.
+// It does nothing if the stored map is not current.
+func (m *Member) ReconcileMembers(ctx context.Context, current *clustermap.Map) error {
+	m.reconfigurationMutex.Lock()
+	defer m.reconfigurationMutex.Unlock()
+	// The members are read before the epoch. The map that adds a controller precedes its member in the log,
+	// so a member that current lacks was removed from the map, and not added to a later one.
+	members := m.server.Cluster().Members()
+	epoch, err := m.readEpoch(ctx, clientv3.WithSerializable())
+	if err != nil || epoch != current.Epoch {
+		return err
+	}
+	for _, member := range members {
+		if err := m.reconcileMember(ctx, current, *member); err != nil {
+			return fmt.Errorf("change etcd member: name=%s epoch=%d: %w", member.Name, current.Epoch, err)
+		}
+	}
+	return nil
+}
+
+func (m *Member) reconcileMember(ctx context.Context, current *clustermap.Map, member membership.Member) error {
+	index, isController := protocol.FindController(current, member.Name)
+	if !isController {
+		_, err := m.server.RemoveMember(ctx, uint64(member.ID))
+		return err
+	}
+	peerURLs, err := parsePeerURL(current.Controllers[index])
+	if err != nil || slices.Equal(member.PeerURLs, peerURLs.StringSlice()) {
+		return err
+	}
+	member.PeerURLs = peerURLs.StringSlice()
+	_, err = m.server.UpdateMember(ctx, member)
+	return err
+}
