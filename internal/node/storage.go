@@ -39,6 +39,10 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 		FormatVersion:       bootstrapMap.FormatVersion,
 		MaxStartDelay:       diskmonitor.StallTimeout,
 		AllowsAnyFileSystem: os.Getenv(diskfault.ControlFileVariable) != "", // Only a local cluster sets it.
+		HasViewers: func() bool {
+			dataPath := process.dataPath.Load()
+			return dataPath != nil && dataPath.Gate.HasViewers()
+		},
 		OnVolumeChange: func() {
 			if dataPath := process.dataPath.Load(); dataPath != nil {
 				dataPath.HandleVolumeChange()

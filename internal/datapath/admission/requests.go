@@ -57,6 +57,9 @@ func (gate *coreGate) readClock() time.Duration { return time.Since(gate.origin)
 // CountHit counts a read that was served from memory.
 func (gate *coreGate) CountHit() { gate.hitCount.Add(1) }
 
+// HasViewers reports whether the node has recently served more hits than one player requests.
+func (gate *coreGate) HasViewers() bool { return gate.viewers.isActive(gate.readClock()) }
+
 // ObserveSample is eventloop.Options.ObserveSample.
 func (gate *coreGate) ObserveSample(sample eventloop.Sample) {
 	gate.controllerMutex.Lock()

@@ -40,7 +40,7 @@ func (gate *coreGate) StartPacing(getSchedulingDelay func() time.Duration) {
 
 // getViewersDelay returns the scheduling delay, or 0 if it harms no hot reads.
 func (gate *coreGate) getViewersDelay() time.Duration {
-	if gate.getSchedulingDelay == nil || !gate.viewers.isActive(gate.readClock()) {
+	if gate.getSchedulingDelay == nil || !gate.HasViewers() {
 		return 0
 	}
 	return gate.getSchedulingDelay()

@@ -43,7 +43,7 @@ func (store *DiskStore) ReclaimSpace() (err error) {
 	for _, volume := range store.volumes.Load().listHealthy() {
 		volume.maintenance.runMutex.Lock()
 		for round, isDone := 0, false; round < 20 && !isDone; round++ {
-			roundErr := store.reclaimSpace(volume, true)
+			roundErr := store.reclaimSpace(volume, true, true)
 			err, isDone = errors.Join(err, roundErr), roundErr != nil || len(volume.index.selectSegments(func(*segmentState) bool { return true })) == 0
 		}
 		volume.maintenance.runMutex.Unlock()

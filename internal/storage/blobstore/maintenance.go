@@ -131,7 +131,8 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	if !isShortOfSpace { // A round longer than erasureDelay has a backlog, and delays the erasures of the next.
 		volume.burstStartedAt, volume.pacingDeadline = time.Now(), now.Add(volume.erasureDelay)
 	}
-	err := store.reclaimSpace(volume, isShortOfSpace || isIdle)
+	hasViewers := store.options.HasViewers != nil && store.options.HasViewers()
+	err := store.reclaimSpace(volume, isShortOfSpace || isIdle, isShortOfSpace || isIdle && !hasViewers)
 	volume.pacingDeadline = time.Time{}
 	if err == nil { // Otherwise compaction may need the ballast's space.
 		err = volume.restoreBallast()

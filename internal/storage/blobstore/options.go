@@ -42,8 +42,10 @@ type Options struct {
 	OnLoss func(keys []Key)
 	// OnVolumeChange is called like OnLoss, after a volume has returned to service, or one with only replicas has failed.
 	OnVolumeChange func()
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// HasViewers, if set, reports whether the node serves hot reads, which a compaction would slow.
+	HasViewers func() bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 
 	residentLimit int // replaces maxResidentEntryCount in tests, so that few records reach Pebble
 }

@@ -1,7 +1,6 @@
 package blobstore_test
 
 import (
-	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -12,18 +11,17 @@ import (
 
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
 	"github.com/coralreel/coralreel/internal/storage/blobstore/storetest"
-	"github.com/coralreel/coralreel/internal/testutil/knownbug"
 )
 
 const reclamationStepDuration = time.Millisecond
 
 // traceReclamation drops the first droppedCount of 2,000 fragments, and returns the time from then to each later
 // operation of the given kind on their segment. Each such operation takes reclamationStepDuration.
-func traceReclamation(t *testing.T, droppedCount int, kind errorfs.OpKind) (offsets []time.Duration) {
+func traceReclamation(t *testing.T, droppedCount int, kind errorfs.OpKind, changes ...func(*blobstore.Options)) (offsets []time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		droppedAt := time.Now()
-		harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {
+		withTracing := withInjector(func(op errorfs.Op) error {
 			if offset := time.Since(droppedAt); offset > 0 && op.Kind == kind && strings.HasSuffix(op.Path, "0000000001.segment") {
 				mutex.Lock()
 				offsets = append(offsets, offset)
@@ -31,7 +29,8 @@ func traceReclamation(t *testing.T, droppedCount int, kind errorfs.OpKind) (offs
 				time.Sleep(reclamationStepDuration)
 			}
 			return nil
-		}))
+		})
+		harness := newMemoryHarness(t, append(changes, withTracing)...)
 		records := storetest.NewRecords(0, 2000, blobstore.KindFragment, 1000)
 		storetest.PutRecords(t, harness, records...)
 		harness.expectSuccess(harness.Drop(storetest.ListKeys(records[:droppedCount])))
@@ -69,16 +68,25 @@ func TestHoldersEraseAtDifferentTimes(t *testing.T) {
 	}
 }
 
-// Each volume paces only itself, so volumes that share a core and compact together still take all of it.
+// Each volume paces only itself, so volumes that share a core and compact together would take all of it.
 func TestHoldersWithoutWritesCompactAtDifferentTimes(t *testing.T) {
 	const holderCount = 5
+	withViewers := func(options *blobstore.Options) { options.HasViewers = func() bool { return true } }
 	startSeconds := map[time.Duration]bool{}
 	for range holderCount {
-		startSeconds[traceReclamation(t, 1995, errorfs.OpFileReadAt)[0].Truncate(time.Second)] = true
+		start := traceReclamation(t, 1995, errorfs.OpFileReadAt, withViewers)[0]
+		startSeconds[start.Truncate(time.Second)] = true
+		if start > time.Minute+2*time.Second {
+			t.Errorf("the compaction started after delay=%v", start)
+		}
 	}
-	var violation error
 	if len(startSeconds) == 1 {
-		violation = fmt.Errorf("all holders compacted in the same second: startSeconds=%v", startSeconds)
+		t.Errorf("all holders compacted in the same second: startSeconds=%v", startSeconds)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestHolderWithoutWritesOrViewersCompactsAtOnce(t *testing.T) {
+	if start := traceReclamation(t, 1995, errorfs.OpFileReadAt)[0]; start > 5*time.Second {
+		t.Errorf("the compaction started after delay=%v", start)
+	}
 }

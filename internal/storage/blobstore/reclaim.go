@@ -35,16 +35,19 @@ func shouldCompactWhenIdle(segment *segmentState) bool {
 }
 
 // shouldCompactWhenBusy accepts copying 2 live bytes per freed byte, for garbage that is worth a checkpoint.
-// It waits while the live bytes fall quickly: a bulk demotion would soon drop most of the records that
-// compaction copied.
-func (budget *spaceBudget) shouldCompactWhenBusy(segment *segmentState, now time.Time) bool {
+func (budget *spaceBudget) shouldCompactWhenBusy(segment *segmentState) bool {
+	minGarbageBytes := min(minBusyGarbageBytes, budget.getSegmentBytes()/2)
+	return segment.isDamaged || segment.getGarbageBytes() >= max(minGarbageBytes, segment.LiveBytes/2)
+}
+
+// updateCompactionDelay restarts the delay while the live bytes fall quickly: a bulk demotion would soon drop most of
+// the records that compaction copied.
+func (segment *segmentState) updateCompactionDelay(now time.Time) (hasElapsed bool) {
 	hasChanged := segment.LiveBytes > 2*segment.stableBytes || segment.LiveBytes < segment.stableBytes-segment.stableBytes/8
 	if hasChanged || segment.compactAt.IsZero() {
 		segment.deferCompaction(now)
 	}
-	isStable := segment.LiveBytes == 0 || !now.Before(segment.compactAt)
-	minGarbageBytes := min(minBusyGarbageBytes, budget.getSegmentBytes()/2)
-	return segment.isDamaged || isStable && segment.getGarbageBytes() >= max(minGarbageBytes, segment.LiveBytes/2)
+	return segment.isDamaged || segment.LiveBytes == 0 || !now.Before(segment.compactAt)
 }
 
 func (segment *segmentState) deferCompaction(now time.Time) {
@@ -53,7 +56,8 @@ func (segment *segmentState) deferCompaction(now time.Time) {
 }
 
 // reclaimSpace returns dead bytes to the file system, cheapest method first. Calls must not overlap.
-func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
+// isIdle selects shouldCompactWhenIdle, and skipsDelay ignores the delay of each segment.
+func (store *DiskStore) reclaimSpace(volume *volume, isIdle, skipsDelay bool) error {
 	if err := volume.checkHealthy(); err != nil {
 		return err
 	}
@@ -70,7 +74,10 @@ func (store *DiskStore) reclaimSpace(volume *volume, isIdle bool) error {
 		volume.markErasureDue()
 		return err
 	}
-	selected := volume.index.selectSegments(func(segment *segmentState) bool { return isIdle || volume.space.shouldCompactWhenBusy(segment, now) })
+	selected := volume.index.selectSegments(func(segment *segmentState) bool {
+		hasDelayElapsed := segment.updateCompactionDelay(now)
+		return (skipsDelay || hasDelayElapsed) && (isIdle || volume.space.shouldCompactWhenBusy(segment))
+	})
 	selected = selected[:min(len(selected), maxRoundSegmentCount)]
 	selected = slices.DeleteFunc(selected, func(number uint32) (isDeferred bool) {
 		// The live bytes of the active segment are also stable if new records replace dying ones. Sealed, it soon empties.

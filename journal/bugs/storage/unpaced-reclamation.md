@@ -14,13 +14,13 @@ Measured with stores on one core and tmpfs, a reader that takes half of that cor
 | 1 | 224 to 522 ms | 35 to 38 ms |
 | 8, which compact together | 425 to 883 ms | 358 to 673 ms |
 
-**Still open.** Volumes without writes compact at the same time, and eight of them still fill a shared core. Nor is the limit shown on a cluster. Three alternating pairs of
+**Not shown:** the limit on a cluster. Eight compactions that overlap still fill a shared core. Three alternating pairs of
 the small mix, on 30 nodes and 4 cores at 20,000 reads/s, had 3, 16 and 7 of 22 windows over 50 ms before, and 13, 5 and 17 after. The host was overloaded,
 and the generator itself lagged by 26 to 1,700 ms at p99, so those runs show nothing.
 
-Giving idle volumes the random delay of busy ones was tried too. It passes the package's tests, but frees space up to a minute later, and compactions that outlast the delay still overlap.
-Its effect on reads was not measured, so it was not kept.
+Volumes without writes still compacted in the same second. Giving all of them the random delay of busy ones would free space up to a minute later, also where no read gains from it.
+They now have that delay only while their node serves at least five hits a second. Compactions that outlast the delay can still overlap, and the effect on reads was not measured.
 
 **Cost.** Compaction and erasure take up to five times as long.
 
-**Tests.** `TestReclamationPausesBetweenSteps`, `TestHoldersEraseAtDifferentTimes`. `TestHoldersWithoutWritesCompactAtDifferentTimes` is the expected failure.
+**Tests.** `TestReclamationPausesBetweenSteps`, `TestHoldersEraseAtDifferentTimes`, `TestHoldersWithoutWritesCompactAtDifferentTimes` and `TestHolderWithoutWritesOrViewersCompactsAtOnce`.
