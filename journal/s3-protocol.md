@@ -24,7 +24,9 @@ An independent test against real processes found more. Each was answered with a 
 
 | Gap | Effect | Remedy |
 | --- | --- | --- |
-| A pattern's `*` is literal if the key has one at that position | A `Deny` of `private/*` let anybody read `private/*draft*.mp4`, and a grant did not cover such a key | Match with `?` for each `*` of the key. Conditions have the same fault and no hook, but their values are the client's choice anyway |
+| A pattern's `*` is literal if the key has one at that position | A `Deny` of `private/*` let anybody read `private/*draft*.mp4`, and a grant did not cover such a key | At first, matching with `?` for each `*` of the key, and refusing such a value of a condition. The next row replaced both |
+| `?` matches one byte | A `Deny` of `v/?` missed `v/é` | The library's hook gets each key and pattern separately, so both are encoded with a fixed width per character, and the keys in error messages are decoded again. Conditions have no hook, so the gateway compares an affected value itself, and passes a pattern with the same result. One byte per character would have limited a policy to 127 distinct non-ASCII characters |
+| Reads of a bucket's configuration reach no method of their own | `GET /bucket?versioning&versionId=3` succeeded | The hook that precedes every operation on a bucket validates them |
 | `aws:username` and three other condition keys are accepted, and never set | A `Deny` with one denied nothing | `NotImplemented` |
 | A form's `${filename}` is not replaced | Every browser upload overwrote the same key | `NotImplemented`, because the library discards the name |
 | A form's conditions and `Content-MD5` are not read, and its signature covers only its fields | An object was overwritten, a wrong body stored, and the query added unsigned metadata | Verify the digest, and refuse the others |

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -9,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/versity/versitygw/auth"
+
+	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
 // This file adapts bucket policies to the way in which versitygw evaluates them.
@@ -56,21 +57,6 @@ func findUnsupportedField(name string, value any) string {
 	return ""
 }
 
-// patternMarker starts the key pattern of each Resource in a result of SelectStatements. No client can learn it.
-var patternMarker = rand.Text()
-
-// PrepareMatch converts an operand of the library's comparison of an object key with the pattern of a Resource.
-//
-// That comparison takes a "*" of the pattern literally if the key has one at the same position, so "private/*" would
-// not match "private/*a". A key therefore gets "?" for "*", which also matches only wildcards. The library passes both
-// operands to one hook, and patternMarker distinguishes them.
-func PrepareMatch(keyOrPattern string) string {
-	if pattern, isPattern := strings.CutPrefix(keyOrPattern, patternMarker); isPattern {
-		return pattern
-	}
-	return strings.ReplaceAll(keyOrPattern, "*", "?")
-}
-
 // selectedStatement has arrays, which are the form that the library parses fastest.
 type selectedStatement struct {
 	Effect    auth.BucketPolicyAccessType
@@ -80,15 +66,24 @@ type selectedStatement struct {
 	Condition json.RawMessage `json:",omitempty"`
 }
 
-// SelectStatements returns the policy that the library evaluates, with PrepareMatch, for an access key, or with "",
-// for an anonymous request. action is the only one that the request needs, or "" if that is unknown.
-// The result lacks the statements that cannot apply.
-func SelectStatements(policy []byte, accessKeyID string, action auth.Action) ([]byte, error) {
+// Selection is a part of a policy, in the form that the library evaluates with PrepareMatch. It is immutable.
+type Selection struct {
+	// AllowedPrefixes are prefixes of "BUCKET/KEY" below which every request for the selected action is allowed.
+	// A request outside them may still be allowed, which only the library decides.
+	AllowedPrefixes []string
+	version         auth.PolicyVersion
+	statements      []selectedStatement
+	document        []byte
+}
+
+// SelectStatements returns the statements of bucket's policy that can apply to an access key, or with "", to an
+// anonymous request. action is the only one that the request needs, or "" if that is unknown.
+func SelectStatements(bucket *index.Bucket, accessKeyID string, action auth.Action) (selection *Selection, err error) {
 	var parsed auth.BucketPolicy
-	if err := json.Unmarshal(policy, &parsed); err != nil {
+	if err := json.Unmarshal(bucket.Policy, &parsed); err != nil {
 		return nil, fmt.Errorf("parse the stored policy: %w", err)
 	}
-	selection := []selectedStatement{}
+	selection = &Selection{version: parsed.Version, statements: []selectedStatement{}}
 	for _, element := range parsed.Statement {
 		_, namesKey := element.Principals[accessKeyID]
 		_, namesEveryone := element.Principals["*"]
@@ -99,21 +94,32 @@ func SelectStatements(policy []byte, accessKeyID string, action auth.Action) ([]
 			Effect:    element.Effect,
 			Principal: slices.Collect(maps.Keys(element.Principals)),
 			Action:    []auth.Action{action},
-			Resource:  markPatterns(element.Resources),
+			Resource:  markPatterns(bucket.Name, element.Resources),
 			Condition: element.Condition,
 		}
 		if action == "" {
 			selected.Action = slices.Collect(maps.Keys(element.Actions))
 		}
-		selection = append(selection, selected)
+		selection.statements = append(selection.statements, selected)
 	}
-	return json.Marshal(map[string]any{"Version": parsed.Version, "Statement": selection})
+	if action != "" {
+		selection.AllowedPrefixes = listAllowedPrefixes(selection.statements)
+	}
+	selection.document, err = selection.encodeDocument(selection.statements)
+	return selection, err
 }
 
-func markPatterns(resources auth.Resources) (markedResources []string) {
-	for resource := range resources {
-		marked := strings.Replace(resource, "/", "/"+patternMarker, 1)
-		markedResources = append(markedResources, auth.ResourceArnPrefix+marked)
+func (s *Selection) encodeDocument(statements []selectedStatement) ([]byte, error) {
+	return json.Marshal(map[string]any{"Version": s.version, "Statement": statements})
+}
+
+// markPatterns returns a Resource for the objects of each pattern, and one for the bucket itself if that matches.
+func markPatterns(bucketName string, patterns auth.Resources) (resources []string) {
+	for pattern := range patterns {
+		if matchesPattern(pattern, bucketName) {
+			resources = append(resources, auth.ResourceArnPrefix+bucketName)
+		}
+		resources = append(resources, auth.ResourceArnPrefix+bucketName+"/"+patternMarker+pattern)
 	}
-	return markedResources
+	return resources
 }

@@ -1,26 +1,20 @@
 package access
 
 import (
-	"encoding/json"
 	"strings"
 
 	"github.com/versity/versitygw/auth"
 )
 
-// ListAllowedPrefixes returns prefixes of "BUCKET/KEY" for which a result of SelectStatements, for one action, allows
-// every request. A request outside them may still be allowed, which only the library decides.
-func ListAllowedPrefixes(selectedPolicy []byte) (prefixes []string) {
-	var document struct{ Statement []selectedStatement }
-	if json.Unmarshal(selectedPolicy, &document) != nil {
-		return nil
-	}
-	for _, element := range document.Statement {
+// listAllowedPrefixes returns Selection.AllowedPrefixes for the statements of one action.
+func listAllowedPrefixes(statements []selectedStatement) (prefixes []string) {
+	for _, element := range statements {
 		// The library takes a condition that it cannot evaluate for a Deny.
 		if element.Effect != auth.BucketPolicyAccessTypeAllow || len(element.Condition) > 0 {
 			return nil
 		}
 		for _, resource := range element.Resource {
-			pattern := strings.Replace(strings.TrimPrefix(resource, auth.ResourceArnPrefix), patternMarker, "", 1)
+			_, pattern, _ := strings.Cut(resource, patternMarker)
 			prefix, isPrefix := strings.CutSuffix(pattern, "*")
 			if isPrefix && strings.Contains(prefix, "/") && !strings.ContainsAny(prefix, "*?") {
 				prefixes = append(prefixes, prefix)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/coralreel/coralreel/internal/platform/buffer"
+	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
 )
 
@@ -27,7 +28,7 @@ type objectBackend struct {
 	Options
 	buffers          buffer.Pool
 	failureLog       rate.Sometimes
-	selectedPolicies *lru.Cache[policySelector, selectedPolicy]
+	selectedPolicies *lru.Cache[policySelector, *access.Selection]
 }
 
 // policySelector needs no invalidation, because the index replaces a bucket's row instead of changing it.
@@ -37,17 +38,10 @@ type policySelector struct {
 	action    auth.Action
 }
 
-// selectedPolicy has the statements that can apply to a policySelector.
-type selectedPolicy struct {
-	document []byte
-	// allowedPrefixes is empty unless the selector has an action.
-	allowedPrefixes []string
-}
-
 func newObjectBackend(options Options) *objectBackend {
 	const maxPolicyCount = 1024
 	b := &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
-	b.selectedPolicies, _ = lru.New[policySelector, selectedPolicy](maxPolicyCount) // It fails only for a size below 1.
+	b.selectedPolicies, _ = lru.New[policySelector, *access.Selection](maxPolicyCount) // It fails only for a size below 1.
 	return b
 }
 

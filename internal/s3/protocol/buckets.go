@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/xml"
@@ -10,7 +9,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/valyala/fasthttp"
-	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -70,7 +68,11 @@ func (b *objectBackend) DeleteBucket(ctx context.Context, name string) error {
 	return b.submitAsRoot(ctx, &deleteBucket, index.Request{DeleteBucket: &index.DeleteBucket{Name: name}})
 }
 
-func (b *objectBackend) HeadBucket(_ context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
+func (b *objectBackend) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
+	// The library also calls this method in GetBucketLocation.
+	if err := headBucket.validateRequest(ctx); err != nil && getRequest(ctx).IsHead() {
+		return nil, err
+	}
 	_, err := b.findBucket(*input.Bucket)
 	return &s3.HeadBucketOutput{}, err
 }
@@ -80,6 +82,9 @@ func (b *objectBackend) ListBuckets(
 	input s3response.ListBucketsInput,
 ) (s3response.ListAllMyBucketsResult, error) {
 	output := s3response.ListAllMyBucketsResult{Owner: s3response.CanonicalUser{ID: input.Owner}, Prefix: input.Prefix}
+	if err := listBuckets.validateRequest(ctx); err != nil {
+		return output, err
+	}
 	buckets, err := b.Index.ListBuckets(indexContext)
 	lastName := ""
 	for _, bucket := range buckets {
@@ -112,7 +117,7 @@ func (b *objectBackend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAcl
 		return nil, err
 	}
 	b.authorizePlainGet(ctx, bucket)
-	return nil, b.validateExpectedOwner(getRequest(ctx))
+	return nil, cmp.Or(b.validateExpectedOwner(getRequest(ctx)), validateConfigurationRead(getRequest(ctx)))
 }
 
 // validateExpectedOwner also reads the query, which the library does not.
@@ -136,76 +141,6 @@ func (b *objectBackend) DeleteBucketPolicy(ctx context.Context, name string) err
 	return b.updateBucket(ctx, &changePolicy, name, index.FieldPolicy, index.BucketSettings{})
 }
 
-// GetBucketPolicy also precedes the authorization of each request, for which the library parses the result anew.
-// It then returns only the requester's statements, so that the grants of other keys cost nothing.
-func (b *objectBackend) GetBucketPolicy(ctx context.Context, name string) ([]byte, error) {
-	bucket, err := b.findBucket(name)
-	if err != nil {
-		return nil, err
-	}
-	if len(bucket.Policy) == 0 || isPolicyQuery(getRequest(ctx)) {
-		return requireDocument(bucket.Policy, s3err.ErrNoSuchBucketPolicy)
-	}
-	policy, err := b.selectPolicy(ctx, bucket)
-	if err != nil {
-		return nil, b.convertError(err)
-	}
-	return policy.document, validateConditionValues(getRequest(ctx), policy.document)
-}
-
-func (b *objectBackend) selectPolicy(ctx context.Context, bucket *index.Bucket) (policy selectedPolicy, err error) {
-	selector := policySelector{bucket: bucket, accessKey: strings.Clone(getAccessKey(ctx))}
-	if ctx.Value(plainGetKey{}) != nil {
-		selector.action = auth.GetObjectAction
-	}
-	policy, isCached := b.selectedPolicies.Get(selector)
-	if isCached {
-		return policy, nil
-	}
-	policy.document, err = access.SelectStatements(bucket.Policy, selector.accessKey, selector.action)
-	if err != nil {
-		return selectedPolicy{}, err
-	}
-	if selector.action != "" {
-		policy.allowedPrefixes = access.ListAllowedPrefixes(policy.document)
-	}
-	b.selectedPolicies.Add(selector, policy)
-	return policy, nil
-}
-
-// validateConditionValues refuses a request that the library could permit although a condition of policy forbids it.
-func validateConditionValues(request *fasthttp.RequestCtx, policy []byte) error {
-	for _, operand := range []struct {
-		conditionKey string
-		value        []byte
-	}{
-		{"s3:prefix", request.QueryArgs().Peek("prefix")},
-		{"s3:delimiter", request.QueryArgs().Peek("delimiter")},
-		{"aws:Referer", request.Referer()},
-		{"aws:UserAgent", request.UserAgent()},
-	} {
-		if bytes.ContainsRune(operand.value, '*') && access.IsRestrictedByPattern(policy, operand.conditionKey) {
-			return newNotImplementedError("Under this bucket's policy, an asterisk in " + operand.conditionKey)
-		}
-	}
-	return nil
-}
-
-// isPolicyQuery reports whether request needs the policy as it is stored. Such a request accesses no object.
-func isPolicyQuery(request *fasthttp.RequestCtx) bool {
-	query := request.QueryArgs()
-	if !request.IsGet() || !query.Has("policy") && !query.Has("policyStatus") {
-		return false
-	}
-	_, key := splitPath(string(request.URI().PathOriginal())) // The library has decoded it.
-	return key == ""
-}
-
-// NormalizeObjectKey affects only the evaluation of policies.
-func (b *objectBackend) NormalizeObjectKey(_, keyOrPattern string) string {
-	return access.PrepareMatch(keyOrPattern)
-}
-
 func (b *objectBackend) PutBucketCors(ctx context.Context, name string, rules []byte) error {
 	return b.updateBucket(ctx, &changeCORS, name, index.FieldCORS, index.BucketSettings{CORS: rules})
 }
@@ -219,14 +154,10 @@ func (b *objectBackend) GetBucketCors(_ context.Context, name string) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	return requireDocument(bucket.CORS, s3err.ErrNoSuchCORSConfiguration)
-}
-
-func requireDocument(document []byte, absenceCode s3err.ErrorCode) ([]byte, error) {
-	if len(document) == 0 {
-		return nil, s3err.GetAPIError(absenceCode)
+	if len(bucket.CORS) == 0 {
+		return nil, s3err.GetAPIError(s3err.ErrNoSuchCORSConfiguration)
 	}
-	return document, nil
+	return bucket.CORS, nil
 }
 
 // The remaining methods report that a feature is off. Requests to turn one on get NotImplemented.

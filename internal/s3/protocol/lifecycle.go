@@ -104,6 +104,9 @@ func (s *Server) serveLifecycle(c fiber.Ctx, bucketName string) error {
 }
 
 func (s *Server) sendLifecycle(c fiber.Ctx, bucketName string) error {
+	if err := accessLifecycle.validateRequest(c.RequestCtx()); err != nil {
+		return err
+	}
 	bucket, err := s.backend.findBucket(bucketName)
 	if err != nil {
 		return err

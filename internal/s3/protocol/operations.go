@@ -66,6 +66,8 @@ var (
 	listObjectVersions  = newRead(listParameters+"key-marker max-keys version-id-marker versions", "")
 	listUploads         = newRead(listParameters+"key-marker max-uploads upload-id-marker uploads", "")
 	listParts           = newRead("encoding-type max-parts part-number-marker uploadId", "")
+	listBuckets         = newRead("bucket-region continuation-token max-buckets prefix", "")
+	headBucket          = newRead("", "")
 
 	putObject      = newChange(objectParameters+checksumParameters, conditionHeaders+digestHeaders)
 	postObject     = newChange("", "")
@@ -113,6 +115,26 @@ func newRead(parameters, headers string) operation {
 
 func newChange(parameters, headers string) operation {
 	return operation{parsePatterns(parameters), parsePatterns(headers), false}
+}
+
+// configurationNames are the subresources of a bucket that the library can read.
+var configurationNames = strings.Fields("acl cors location object-lock ownershipControls policy policyStatus tagging versioning")
+
+// validateConfigurationRead is validateRequest for the reads of configurationNames. Their methods cannot call it: the
+// library has none for some, and calls the others in every operation. No player or CDN sends such a read, so it is
+// as strict as a change.
+func validateConfigurationRead(request *fasthttp.RequestCtx) error {
+	nameIndex := slices.IndexFunc(configurationNames, request.QueryArgs().Has)
+	if nameIndex < 0 || !isBucketGet(request) {
+		return nil
+	}
+	read := newChange(configurationNames[nameIndex], "")
+	return read.validateRequest(request)
+}
+
+func isBucketGet(request *fasthttp.RequestCtx) bool {
+	_, key := splitPath(string(request.URI().PathOriginal())) // The library has decoded it.
+	return request.IsGet() && key == ""
 }
 
 // validateRequest returns NotImplemented if the request has a query parameter or a header that o would ignore.

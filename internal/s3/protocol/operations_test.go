@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
@@ -42,6 +43,7 @@ var appliedFields = map[string]string{
 	"ListBuckets":          "ContinuationToken MaxBuckets Prefix",
 	"CreateBucket":         "", "HeadBucket": "", "GetBucketLocation": "",
 	"PutBucketPolicy": "", "DeleteBucketPolicy": "", "PutBucketCors": "", "DeleteBucketCors": "",
+	"GetBucketAcl": "", "GetBucketVersioning": "", "GetBucketOwnershipControls": "",
 	"PutBucketLifecycleConfiguration": "", "DeleteBucketLifecycle": "",
 }
 
@@ -150,6 +152,42 @@ func TestIgnoredParameterIsRefused(t *testing.T) {
 	f.expectReply(f.sendRequest(http.MethodDelete, "/videos/clip?X-Amz-Expected-Bucket-Owner=a", ""), http.StatusForbidden, "")
 	actual := f.sendRequest(http.MethodGet, "/videos/clip?v=2&x-amz-checksum-mode=ENABLED&x-amz-expected-bucket-owner=root", "")
 	f.expectReply(actual, http.StatusOK, "original", "x-amz-checksum-type: FULL_OBJECT")
+}
+
+func TestReadOfABucketRefusesIgnoredParameters(t *testing.T) {
+	f := startFixture(t)
+	f.requireSuccess(f.putPolicy(`{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "arn:aws:s3:::videos"}`))
+	sendSignedRequest := func(method, target string) int {
+		request, err := http.NewRequestWithContext(t.Context(), method, *f.root.Options().BaseEndpoint+target, nil)
+		f.requireSuccess(err)
+		keys, err := f.root.Options().Credentials.Retrieve(t.Context())
+		f.requireSuccess(err)
+		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+		f.requireSuccess(v4.NewSigner().SignHTTP(t.Context(), keys, request, "UNSIGNED-PAYLOAD", "s3", Region, time.Now()))
+		response, err := f.root.Options().HTTPClient.Do(request)
+		f.requireSuccess(err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	requests := []string{"HEAD /videos?", "GET /?"}
+	for _, name := range slices.Concat(configurationNames, []string{"lifecycle"}) {
+		requests = append(requests, "GET /videos?"+name, "GET /videos/?"+name)
+		f.expectEqual("status of "+name, sendSignedRequest(http.MethodGet, "/videos?futureOption=a&"+name), http.StatusNotImplemented)
+	}
+	for _, request := range requests {
+		method, target, _ := strings.Cut(request, " ")
+		if status := sendSignedRequest(method, target+"&x-id=a"); status != http.StatusOK && status != http.StatusNotFound {
+			t.Errorf("request=%q has status=%d", request, status)
+		}
+		for _, parameter := range []string{"&versionId=3", "&abac", "&x-amz-future-option=a"} {
+			f.expectEqual("status of "+request+parameter, sendSignedRequest(method, target+parameter), http.StatusNotImplemented)
+		}
+	}
+	for name := range subresources.names {
+		if sendSignedRequest(http.MethodGet, "/videos?abac&"+name) == http.StatusOK {
+			t.Errorf("subresource=%s ignores another one", name)
+		}
+	}
 }
 
 func TestUploadVerifiesDigestFields(t *testing.T) {

@@ -39,6 +39,34 @@ func TestDenyCoversKeysWithAsterisks(t *testing.T) {
 	}
 }
 
+func TestQuestionMarkMatchesOneCharacter(t *testing.T) {
+	f := startFixture(t)
+	user := f.createAccessKey("USER")
+	f.requireSuccess(f.putPolicy(`
+		{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": ["arn:aws:s3:::videos", "arn:aws:s3:::videos/*"]},
+		{"Effect": "Deny", "Principal": "*", "Action": "s3:*", "Resource": "arn:aws:s3:::videos/v/?/*"},
+		{"Effect": "Deny", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::videos",
+			"Condition": {"StringLike": {"s3:prefix": "v/?/"}}},
+		{"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::videos/*",
+			"Condition": {"StringLike": {"aws:Referer": [1, "page-?"], "aws:UserAgent": "player-?"}}}`))
+	for _, prefix := range []string{"v/e/", "v/é/", "v/日/", "v/🎬/", "v/*/", "v/</"} {
+		f.expectEqual("rights below "+prefix, f.listRights(user, prefix), "")
+		output, err := user.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{
+			Bucket: new(testBucket),
+			Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new(prefix + "clip")}}},
+		})
+		f.requireSuccess(err)
+		if len(output.Errors) != 1 || !strings.Contains(*output.Errors[0].Message, `"arn:aws:s3:::videos/`+prefix+`clip"`) {
+			t.Errorf("prefix=%q: expected one error that names the key, errorCount=%d", prefix, len(output.Errors))
+		}
+	}
+	f.expectEqual("rights below two characters", f.listRights(user, "v/éé/"), "copy delete list read write")
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/v/%C3%A9/clip", ""), http.StatusForbidden, "")
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/v/%FF/clip", ""), http.StatusForbidden, "")
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/a", "", "Referer: page-é", "User-Agent: player-日"), http.StatusForbidden, "")
+	f.expectReply(f.sendRequest(http.MethodGet, "/videos/a", "", "Referer: page-éé", "User-Agent: player-日"), http.StatusNotFound, "")
+}
+
 func TestPolicyParameterEvadesNoDeny(t *testing.T) {
 	f := startFixture(t)
 	f.requireSuccess(f.putPolicy(`
@@ -75,13 +103,13 @@ func TestAsteriskEvadesNoCondition(t *testing.T) {
 	} {
 		f.requireSuccess(f.putPolicy(statements))
 		for prefix, expectedCode := range map[string]string{
-			"public/": "", "private/a": "AccessDenied", "private/*a": "NotImplemented",
+			"public/": "", "private/a": "AccessDenied", "private/*a": "AccessDenied", "public/*a": "",
 		} {
 			_, err := user.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: new(testBucket), Prefix: &prefix})
 			f.expectCode(err, expectedCode)
 		}
 		reply := f.sendRequest(http.MethodGet, "/videos?prefix=private/%2Aa", "")
-		f.expectReply(reply, http.StatusNotImplemented, "NotImplemented")
+		f.expectReply(reply, http.StatusForbidden, "AccessDenied")
 	}
 }
 

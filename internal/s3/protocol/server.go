@@ -118,6 +118,7 @@ func (s *Server) replaceRouter(rootSecret string) (*fiber.App, error) {
 func (s *Server) serveRequest(c fiber.Ctx) error {
 	startedAt := time.Now()
 	err := s.routeRequest(c)
+	decodeDeniedResources(c.RequestCtx())
 	header := &c.Response().Header
 	header.Set("X-Content-Type-Options", "nosniff")
 	// Any uploader chooses its content type. Media types are exempt, because they run no script.

@@ -57,8 +57,11 @@ func (b *objectBackend) authorizePlainGet(ctx context.Context, bucket *index.Buc
 	if !isPlainGet || accessKey == "" || accessKey == b.RootAccessKey || len(bucket.Policy) == 0 {
 		return
 	}
-	policy, _ := b.selectPolicy(ctx, bucket) // GetBucketPolicy reports an error.
-	for _, prefix := range policy.allowedPrefixes {
+	selection, err := b.selectPolicy(ctx, bucket)
+	if err != nil {
+		return // GetBucketPolicy reports the error.
+	}
+	for _, prefix := range selection.AllowedPrefixes {
 		if strings.HasPrefix(resource, prefix) {
 			getRequest(ctx).SetUserValue(string(utils.ContextKeyIsRoot), true)
 		}
