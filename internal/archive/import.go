@@ -34,6 +34,10 @@ func Import(ctx context.Context, destination Destination, options Options) (Summ
 	if err != nil {
 		return Summary{}, err
 	}
+	if !manifest.Part.Overlaps(options.Part) {
+		return Summary{}, fmt.Errorf("export %q has only part=%s of the library, which has no video of part=%s: "+
+			"omit --part, or name that part's directory", options.Directory, manifest.Part, options.Part)
+	}
 	importer := &importer{directory: options.Directory, destination: destination}
 	var otherTombstoneCount int64
 	tombstones := selectPart(listTombstones(options.Directory, manifest.Version), options.Part, func(id videoid.ID) error {

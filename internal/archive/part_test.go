@@ -52,3 +52,30 @@ func TestEveryPartOfAnImportNoticesAMissingFile(t *testing.T) {
 	h.checkRun(importPart(oddPart), Summary{Present: 10}, "has 28 videos")
 	h.checkRun(importPart(evenPart), Summary{Present: 18, Tombstones: 1}, "has 28 videos")
 }
+
+func TestImportRefusesAPartThatTheExportCannotHave(t *testing.T) {
+	h := harness{t, t.TempDir()}
+	source, _ := newMockCluster(30)
+	h.checkRun(func(options Options) (Summary, error) {
+		options.Part = evenPart
+		return Export(t.Context(), source, options)
+	}, Summary{Copied: 20}, "")
+	for _, testCase := range []struct {
+		part          videoid.Part
+		expectedCount int64
+		expectedError string
+	}{
+		{oddPart, 0, "no video of part=1/2"},
+		{videoid.Part{Index: 3, Count: 4}, 0, "no video of part=3/4"},
+		{videoid.Part{Index: 65533, Count: 65534}, 0, "has only part=0/2"},
+		{evenPart, 20, ""},
+		{videoid.Part{Index: 2, Count: 4}, 10, ""},
+		{videoid.Part{Index: 1, Count: 3}, 10, ""},
+	} {
+		destination, _ := newMockCluster(0)
+		h.checkRun(func(options Options) (Summary, error) {
+			options.Part = testCase.part
+			return Import(t.Context(), destination, options)
+		}, Summary{Copied: testCase.expectedCount}, testCase.expectedError)
+	}
+}

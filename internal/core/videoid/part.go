@@ -17,6 +17,19 @@ func (part Part) Contains(id ID) bool {
 	return part.FindGroupFrom(int(id.GetGroup())) == int(id.GetGroup())
 }
 
+// Overlaps reports whether some group number is in both parts.
+func (part Part) Overlaps(other Part) bool {
+	group := part.FindGroupFrom(0)
+	// The remainders of the part's groups repeat after at most other.Count of them.
+	for range max(other.Count, 1) {
+		if other.FindGroupFrom(group) == group {
+			return true
+		}
+		group = part.FindGroupFrom(group + 1)
+	}
+	return false
+}
+
 // FindGroupFrom returns the part's first group that is not below minGroup.
 func (part Part) FindGroupFrom(minGroup int) int {
 	count := max(int(part.Count), 1)
