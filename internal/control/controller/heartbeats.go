@@ -34,6 +34,7 @@ type heartbeatRecord struct {
 	receivedAt  time.Time
 	moveEnds    []placement.MoveEnd
 	freeBytes   *int64
+	storedBytes int64
 	uploadCount int64
 }
 
@@ -55,7 +56,8 @@ func (c *controller) handleHeartbeat(peer string, heartbeat protocol.Heartbeat) 
 			table.nodes = map[clustermap.NodeIndex]heartbeatRecord{}
 		}
 		table.nodes[index] = heartbeatRecord{
-			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, freeBytes: heartbeat.FreeBytes, uploadCount: heartbeat.UploadCount,
+			receivedAt: time.Now(), moveEnds: heartbeat.MoveEnds, uploadCount: heartbeat.UploadCount,
+			freeBytes: heartbeat.FreeBytes, storedBytes: heartbeat.StoredBytes,
 		}
 	}
 	return protocol.HeartbeatReply{Epoch: current.Epoch, IsRelayed: time.Since(table.polledAt) < relayWindow}
@@ -96,17 +98,21 @@ func (t *heartbeatTable) collectReports(current *clustermap.Map) (responsive liv
 	return responsive, reports
 }
 
-// collectUsage returns the free space and the count of uploads of the responsive nodes that report the former.
-func (t *heartbeatTable) collectUsage() (freeBytes, uploadCounts map[clustermap.NodeIndex]int64) {
+// collectUsage returns the space and the count of uploads of the responsive nodes that have measured their space.
+func (t *heartbeatTable) collectUsage() (freeBytes, storedBytes, uploadCounts map[clustermap.NodeIndex]int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	freeBytes, uploadCounts = map[clustermap.NodeIndex]int64{}, map[clustermap.NodeIndex]int64{}
+	freeBytes = map[clustermap.NodeIndex]int64{}
+	storedBytes = map[clustermap.NodeIndex]int64{}
+	uploadCounts = map[clustermap.NodeIndex]int64{}
 	for node, record := range t.nodes {
 		if record.freeBytes != nil && time.Since(record.receivedAt) <= liveness.HeartbeatWindow {
-			freeBytes[node], uploadCounts[node] = *record.freeBytes, record.uploadCount
+			freeBytes[node] = *record.freeBytes
+			storedBytes[node] = record.storedBytes
+			uploadCounts[node] = record.uploadCount
 		}
 	}
-	return freeBytes, uploadCounts
+	return freeBytes, storedBytes, uploadCounts
 }
 
 // takeSource returns, once, a peer that reported a newer map.

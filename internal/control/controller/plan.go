@@ -18,6 +18,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		return nil, protocol.ChangePlan{}, err
 	}
 	change.FreeBytes, change.IsSilent = round.freeBytes, round.findSilentNodes(current)
+	change.StoredBytes = round.storedBytes
 	changesPlacement := len(change.Add)+len(change.Drain)+len(change.Remove)+len(change.Weights) > 0 ||
 		change.RebuildRegion != "" || change.Grow || change.MinGroupCount != 0
 	hasOtherChanges := changesPlacement || request.IsDemotionPaused != nil
@@ -43,6 +44,9 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 	next, plan := current, placement.Plan{}
 	if changesPlacement || change.UploadWidth != nil {
 		if plan, err = placement.PlanChange(current, change); err != nil {
+			return nil, protocol.ChangePlan{}, err
+		}
+		if err := placement.CheckMergeSpace(current, plan.Map, change); err != nil {
 			return nil, protocol.ChangePlan{}, err
 		}
 		if !plan.IsEmpty() {

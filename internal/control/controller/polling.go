@@ -39,6 +39,7 @@ type pollReply struct {
 
 	HighestFormatVersion clustermap.FormatVersion       `json:"highest_format_version"`
 	FreeBytes            map[clustermap.NodeIndex]int64 `json:"free_bytes,omitempty"`
+	StoredBytes          map[clustermap.NodeIndex]int64 `json:"stored_bytes,omitempty"`
 	UploadCounts         map[clustermap.NodeIndex]int64 `json:"upload_counts,omitempty"`
 
 	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0. Release 0.4.0 omits it.
@@ -66,8 +67,8 @@ type pollRound struct {
 	silentSince  map[clustermap.NodeIndex]time.Time // of each result of findSilentNodes
 	// isSettled is true once every running node has had the time to reach one of those controllers.
 	isSettled bool
-	// freeBytes keeps the last report of a silent node, so that its restart changes no weight.
-	freeBytes map[clustermap.NodeIndex]int64
+	// freeBytes and storedBytes keep the last report of a silent node, so that its restart changes no weight.
+	freeBytes, storedBytes map[clustermap.NodeIndex]int64
 	// excludedRoundCount counts the consecutive rounds in which a leader answered, while this controller voted under none.
 	excludedRoundCount int
 }
@@ -124,7 +125,7 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 		reply.MoveReports = reports
 	}
 	if request.NeedsFreeBytes {
-		reply.FreeBytes, reply.UploadCounts = c.heartbeats.collectUsage()
+		reply.FreeBytes, reply.StoredBytes, reply.UploadCounts = c.heartbeats.collectUsage()
 	}
 	if active := c.getSession(); active != nil && active.generation == request.Generation {
 		status := active.GetStatus()
@@ -190,8 +191,10 @@ func (p *poller) runRound(ctx context.Context) {
 	round.updateExclusion(previous, p.configuration.Name)
 	if round.freeBytes = previous.freeBytes; request.NeedsFreeBytes {
 		round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
+		round.storedBytes = maps.Collect(maps.All(previous.storedBytes))
 		for _, reply := range round.replies {
 			maps.Copy(round.freeBytes, reply.FreeBytes)
+			maps.Copy(round.storedBytes, reply.StoredBytes)
 		}
 	}
 	round.isSampleSufficient = previous.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)

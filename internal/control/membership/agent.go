@@ -44,7 +44,7 @@ type Options struct {
 	MeasureFreeBytes   func() int64 // of the capacity tier; may be nil
 	CountUploads       func() int64 // as in protocol.Heartbeat; may be nil
 	CanStore           func() bool  // whether the node has a working capacity volume; nil: it has
-	MeasureStoredBytes func() int64 // as in mapstore.Options
+	MeasureStoredBytes func() int64 // as in mapstore.Options and protocol.Heartbeat
 	// RaiseDiskVersion is as in mapstore.Options.
 	RaiseDiskVersion func(clustermap.FormatVersion) error
 	FileSystem       vfs.FS                // holds the directories; nil: the operating system's
@@ -54,18 +54,20 @@ type Options struct {
 
 // Agent is safe for concurrent use.
 type Agent struct {
-	name             string
-	index            clustermap.NodeIndex
-	region           int
-	store            *mapstore.Store
-	logger           *slog.Logger
-	canStore         func() bool
-	measureFreeBytes func() int64
-	countUploads     func() int64
+	name               string
+	index              clustermap.NodeIndex
+	region             int
+	store              *mapstore.Store
+	logger             *slog.Logger
+	canStore           func() bool
+	measureFreeBytes   func() int64
+	measureStoredBytes func() int64
+	countUploads       func() int64
 
 	caller         atomic.Pointer[rpc.Caller] // nil before Run
 	moveEnds       atomic.Pointer[[]placement.MoveEnd]
 	freeBytes      atomic.Pointer[int64]
+	storedBytes    atomic.Int64
 	isMeasuring    atomic.Bool
 	confirmedEpoch atomic.Uint64
 	isRelayed      prometheus.Gauge
@@ -75,7 +77,7 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	agent := &Agent{
 		name: options.NodeName, canStore: options.CanStore, measureFreeBytes: options.MeasureFreeBytes,
-		countUploads: options.CountUploads, logger: options.Logger,
+		measureStoredBytes: options.MeasureStoredBytes, countUploads: options.CountUploads, logger: options.Logger,
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)

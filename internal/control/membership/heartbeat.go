@@ -32,11 +32,19 @@ func (a *Agent) Run(ctx context.Context, caller rpc.Caller) {
 		// A failed disk has no free space. That measurement would outlast the failure, and keep the slots from returning.
 		if a.measureFreeBytes != nil && time.Since(measuredAt) >= protocol.FreeSpaceInterval && !a.cannotStore() && !a.isMeasuring.Swap(true) {
 			measuredAt = time.Now()
-			go func() { a.freeBytes.Store(new(a.measureFreeBytes())); a.isMeasuring.Store(false) }()
+			go a.measureSpace()
 		}
 		a.store.RepeatFailedWrites()
 		a.sendHeartbeat(ctx, caller, announcements)
 	}
+}
+
+func (a *Agent) measureSpace() {
+	if a.measureStoredBytes != nil {
+		a.storedBytes.Store(a.measureStoredBytes())
+	}
+	a.freeBytes.Store(new(a.measureFreeBytes()))
+	a.isMeasuring.Store(false)
 }
 
 // announcement says that controller holds the map at epoch.
@@ -59,6 +67,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, caller rpc.Caller, announceme
 	heartbeat := protocol.Heartbeat{Epoch: current.Epoch, MoveEnds: a.selectMoveEnds(current), CannotStore: a.cannotStore()}
 	heartbeat.FormatVersion = current.FormatVersion
 	heartbeat.FreeBytes = a.freeBytes.Load()
+	heartbeat.StoredBytes = a.storedBytes.Load()
 	if a.countUploads != nil {
 		heartbeat.UploadCount = a.countUploads()
 	}

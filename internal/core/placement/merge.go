@@ -73,15 +73,21 @@ func abandonsSilentCells(current, next *clustermap.Map, change Change) bool {
 	return change.AcceptsDataLoss
 }
 
-// checkMergedCellsRun rejects a merge whose slots could not move, because a group of either cell is silent beyond the
-// fault budget. Nothing undoes a merge, and abandonsSilentCells no longer applies after it.
-func checkMergedCellsRun(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool) error {
+// findReceivingCells returns the set of the cells into which next merges others.
+func findReceivingCells(current, next *clustermap.Map) map[int]bool {
 	isReceiver := map[int]bool{}
 	for index, group := range current.Groups {
 		if cell := next.Groups[index].Cell; cell != group.Cell {
 			isReceiver[cell] = true
 		}
 	}
+	return isReceiver
+}
+
+// checkMergedCellsRun rejects a merge whose slots could not move, because a group of either cell is silent beyond the
+// fault budget. Nothing undoes a merge, and abandonsSilentCells no longer applies after it.
+func checkMergedCellsRun(current, next *clustermap.Map, isSilent map[clustermap.NodeIndex]bool) error {
+	isReceiver := findReceivingCells(current, next)
 	for index, group := range current.Groups {
 		if !isReceiver[next.Groups[index].Cell] {
 			continue

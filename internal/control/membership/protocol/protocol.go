@@ -63,6 +63,8 @@ type Heartbeat struct {
 	CannotStore bool `json:"cannot_store,omitempty"`
 	// FreeBytes is what its capacity tier can still accept. It is nil before the first measurement.
 	FreeBytes *int64 `json:"free_bytes,omitempty"`
+	// StoredBytes is the size of the records in that tier. It is set together with FreeBytes, except by release 0.4.0.
+	StoredBytes int64 `json:"stored_bytes,omitempty"`
 	// UploadCount counts the uploads that it has begun as their gateway since its start.
 	UploadCount int64 `json:"upload_count,omitempty"`
 }

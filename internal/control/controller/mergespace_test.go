@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/core/placement/placementtest"
+)
+
+func TestCellMergeNeedsSpace(t *testing.T) {
+	const storedBytes, lacksSpace, isAccepted = 1_000_000, "not enough", "<nil>"
+	current := placementtest.CreateMap(t, 9, 48) // Three cells of 16 nodes per region.
+	type report struct {
+		freeBytes              int64
+		isSilent, isUnreported bool
+	}
+	for name, testCase := range map[string]struct {
+		drainedCellCount int
+		freeBytes        int64
+		// exception replaces the reports of the first exceptionCount nodes in the first region of each cell.
+		exceptionCount int
+		exception      report
+		expectedError  string
+	}{
+		"enough space":                {1, 1_150_000, 0, report{}, isAccepted},
+		"no headroom":                 {1, 1_050_000, 0, report{}, lacksSpace},
+		"one full region":             {1, 9_000_000, 16, report{freeBytes: 900_000}, lacksSpace},
+		"space on too few machines":   {1, 9_000_000, 8, report{}, lacksSpace},
+		"space on enough machines":    {1, 9_000_000, 7, report{}, isAccepted},
+		"space for one of two cells":  {2, 1_500_000, 0, report{}, lacksSpace},
+		"space for two cells":         {2, 2_300_000, 0, report{}, isAccepted},
+		"running node without report": {1, 9_000_000, 1, report{isUnreported: true}, "has not reported"},
+		"silent node has records":     {1, 1_150_000, 1, report{isSilent: true, isUnreported: true}, lacksSpace},
+		"silent region":               {1, 1_150_000, 16, report{isSilent: true, isUnreported: true}, isAccepted},
+	} {
+		round := &pollRound{freeBytes: map[clustermap.NodeIndex]int64{}, storedBytes: map[clustermap.NodeIndex]int64{}}
+		var request protocol.ChangeRequest
+		exceptionCounts := map[int]int{}
+		for index, node := range current.Nodes {
+			index := clustermap.NodeIndex(index)
+			reported := report{freeBytes: testCase.freeBytes}
+			if node.Region == 0 && exceptionCounts[node.Cell] < testCase.exceptionCount {
+				exceptionCounts[node.Cell]++
+				reported = testCase.exception
+			}
+			if !reported.isSilent {
+				round.responsive.Add(index)
+			}
+			if !reported.isUnreported {
+				round.freeBytes[index] = reported.freeBytes
+				round.storedBytes[index] = storedBytes
+			}
+			if node.Cell < testCase.drainedCellCount {
+				request.Drain = append(request.Drain, node.Name)
+			}
+		}
+		if _, _, err := planChange(current, request, round); !strings.Contains(fmt.Sprint(err), testCase.expectedError) {
+			t.Errorf("%s: err=%v expectedError=%q", name, err, testCase.expectedError)
+		}
+	}
+}
