@@ -19,4 +19,8 @@ On 75 processes, a cell of 39 nodes with 3,100 of 6,000 small videos drained in 
 An independent test then drained a cell whose nodes were all stopped. The merge was accepted, no slot could move, and `remove --accept-data-loss` was
 refused from then on, because those nodes were no longer a whole cell. A merge now needs both cells within the fault budget.
 
-**Tests.** `TestAddedCellCanBeRemoved`, `TestCellsMergeOnlyIfBothRun`, `TestOnlyAWholeSilentCellCanBeAbandoned`, and in the simulation `TestDrainedCellKeepsItsVideosAndDeletions`.
+The merge did not check space either, so a drain could stop for good with the receiving cell full. Heartbeats now report stored bytes, and the controllers refuse a merge
+unless each region has 1.1 times the departing bytes free. A sum of free space would overstate that, because a machine holds at most one slot of a group: each counts
+with at most 1/width of the need. Undoing a merge would need the moves between cells of the first option, so it stays irreversible.
+
+**Tests.** `TestAddedCellCanBeRemoved`, `TestCellMergeNeedsSpace`, `TestCellsMergeOnlyIfBothRun`, `TestOnlyAWholeSilentCellCanBeAbandoned`, and in the simulation `TestDrainedCellKeepsItsVideosAndDeletions`.
