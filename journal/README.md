@@ -103,6 +103,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The speed of the S3 index](s3-index-speed.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)
+- [Moving a working region](moving-a-region.md)
 - [Deployment, rotation and memory limits](deployment.md)
 - [TLS on the HTTP listeners by default](listener-tls.md)
 - [Counting the videos at risk](status.md)
