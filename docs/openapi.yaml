@@ -537,12 +537,26 @@ paths:
         "200": {description: The states, content: {application/json: {schema: {$ref: "#/components/schemas/ControlPlane"}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
+  /v1/cluster/settings:
+    get:
+      operationId: getSettings
+      tags: [admin]
+      servers: *admin
+      summary: Get the effective settings of one process, and their sources
+      parameters:
+        - {name: name, in: query, description: "A node or a controller; by default this node", schema: {type: string}}
+      responses:
+        "200": {description: The settings, content: {application/json: {schema: {$ref: "#/components/schemas/SettingsReport"}}}}
+        "400": {description: The cluster has no such process, content: *problem}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/cluster/changes:
     post:
       operationId: changeCluster
       tags: [admin]
       servers: *admin
-      summary: Plan or apply a change of the membership
+      summary: Plan or apply a change of the membership or of settings
       requestBody:
         required: true
         content:
@@ -562,8 +576,18 @@ paths:
                 is_demotion_paused: {type: boolean}
                 settings:
                   type: object
-                  description: Cannot be combined with another change
-                  properties: {stripe.width: {type: integer, minimum: 3, maximum: 21}}
+                  description: Cannot be combined with another change, nor stripe.width with another key
+                  properties:
+                    stripe.width: {type: integer, minimum: 3, maximum: 21}
+                    cache.memory_bytes: &settingValue {nullable: true, description: "A string or an integer as in the configuration file, or null to unset the key"}
+                    http.cache_max_age: *settingValue
+                    http.drain_period: *settingValue
+                    log.level: *settingValue
+                    repair.bytes_per_second: *settingValue
+                    repair.delay: *settingValue
+                    scrub.interval: *settingValue
+                    upload.max_bytes: *settingValue
+                settings_nodes: {type: array, items: {type: string}, description: Restricts settings to these nodes}
                 set_urls: &nodeURLs
                   type: array
                   items: {type: object, required: [name], properties: {name: {type: string}, url: {type: string}, admin_url: {type: string}}}
@@ -733,10 +757,36 @@ components:
                       price_factor: {type: number}
                       decayed_views: {type: array, items: {type: number}}
                       pinned_until: *time
+    SettingsReport:
+      type: object
+      required: [name, epoch, settings]
+      properties:
+        name: {type: string}
+        epoch: *count
+        settings:
+          type: array
+          items:
+            type: object
+            required: [key, value, source, live]
+            properties:
+              key: {type: string}
+              value: {type: string}
+              source: {type: string, enum: [default, file, environment, flag, cluster, cluster_node]}
+              live: {type: boolean, description: It can change without a restart}
+        rejections: &rejections {type: object, additionalProperties: {type: string}, description: "By key, why the process cannot use the cluster's value"}
+    SettingsSummary:
+      type: object
+      description: The effective values that the status compares, by key. Absent in a sum, and for release 0.4.0
+      properties:
+        shared: {type: object, additionalProperties: {type: string}, description: They should be equal on all processes}
+        sized: {type: object, additionalProperties: {type: string}, description: They should be equal on nodes with equal hardware}
+        hardware: {type: string, description: The node's weight and memory}
+        rejections: *rejections
     Report:
       type: object
       description: One node's account of itself, or the sum of several. Counters start with the process.
       properties:
+        settings: {$ref: "#/components/schemas/SettingsSummary"}
         fast_bytes: *count
         fast_limit_bytes: *count
         capacity_bytes: *count
@@ -921,6 +971,7 @@ components:
               newest_format_version: *newestFormatVersion
               is_starting: {type: boolean, description: Its first election may still be in progress}
               certificates: *certificates
+              settings: {$ref: "#/components/schemas/SettingsSummary"}
               silent_nodes: *names
               mass_failure_regions: *names
     Map:
@@ -931,6 +982,10 @@ components:
         epoch: *count
         regions: *names
         stripe_width: *count
+        settings:
+          type: array
+          description: The values of `coralreel cluster set`. One without a node applies to every process
+          items: {type: object, required: [key, value], properties: {key: {type: string}, value: {type: string}, node: {type: string}}}
         group_widths: {type: array, items: *count}
         format_version: *count
         group_count: *count
@@ -956,7 +1011,15 @@ components:
         moved_share: {type: number}
         changed_settings:
           type: array
-          items: {type: object, properties: {key: {type: string}, old_value: {type: string}, new_value: {type: string}, effects: *names}}
+          description: An empty value means that the cluster map has none
+          items: {type: object, properties: {key: {type: string}, node: {type: string}, old_value: {type: string}, new_value: {type: string}, effects: *names}}
+        rollout:
+          type: object
+          description: Which processes have applied a change of settings other than stripe.width
+          properties:
+            confirmed_count: *count
+            unconfirmed: {type: array, items: {type: string}, description: "They have not answered, and apply the change when they receive the map"}
+            rejected: {type: object, additionalProperties: {type: string}, description: "By process, why it cannot use a value"}
         changed_urls: *nodeURLs
         changed_fields:
           type: array

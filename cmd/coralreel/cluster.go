@@ -31,7 +31,7 @@ That command fails if the map has changed in between. --yes does both steps.`
 	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	command.AddCommand(
 		flags.newShowCommand(), flags.newAddCommand(), flags.newRebuildRegionCommand(), flags.newRecoverCommand(), flags.newSetURLsCommand(),
-		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(), flags.newSetCommand(),
+		flags.newConfirmCopiesCommand(), flags.newUpgradeCommand(), flags.newSetCommand(), flags.newUnsetCommand(), flags.newSettingsCommand(),
 		flags.newSetAddressCommand(), flags.newSetWeightCommand(),
 		flags.newAddControllerCommand(), flags.newMoveControllerCommand(), flags.newRemoveControllerCommand(),
 		flags.newChangeCommand(&cobra.Command{

@@ -34,6 +34,8 @@ type applyFlags struct {
 	command                  *cobra.Command
 	shouldApply, isConfirmed bool
 	epoch                    uint64
+	// skipsPlanRequest makes --yes send one request, and print the plan that it has applied.
+	skipsPlanRequest bool
 }
 
 func (flags *clusterFlags) addApplyFlags(command *cobra.Command) *applyFlags {
@@ -53,7 +55,7 @@ func (flags *applyFlags) run(arguments []string, submit submitPlan) error {
 		return err
 	}
 	ctx := flags.command.Context()
-	if flags.shouldApply {
+	if flags.shouldApply || flags.skipsPlanRequest {
 		plan, err := submit(ctx, client, new(clustermap.Epoch(flags.epoch)))
 		if err != nil {
 			return err

@@ -33,19 +33,26 @@ func (flags *clusterFlags) newChangeCommand(command *cobra.Command,
 			flags.minFormatVersion = clustermap.FormatVersion2
 		}
 		return apply.run(arguments, func(ctx context.Context, client *membership.Client, epoch *clustermap.Epoch) (stagedPlan, error) {
-			request.Apply, request.Epoch = epoch != nil, epoch
-			// While moves end, the map changes faster than a plan can be applied. --yes accepts any plan.
-			if apply.isConfirmed {
-				request.Epoch = nil
-			}
-			plan, err := client.SubmitChange(ctx, request)
-			return stagedPlan{
-				value: plan, epoch: plan.Epoch, nextEpoch: plan.NextEpoch, isEmpty: plan.NextEpoch == plan.Epoch,
-				description: describeChange(request, plan),
-			}, err
+			return apply.submitChange(ctx, client, request, epoch)
 		})
 	}
 	return command
+}
+
+// submitChange is the submitPlan of request.
+func (flags *applyFlags) submitChange(ctx context.Context, client *membership.Client, request protocol.ChangeRequest,
+	epoch *clustermap.Epoch,
+) (stagedPlan, error) {
+	request.Apply, request.Epoch = epoch != nil, epoch
+	// While moves end, the map changes faster than a plan can be applied. --yes accepts any plan.
+	if flags.isConfirmed {
+		request.Epoch = nil
+	}
+	plan, err := client.SubmitChange(ctx, request)
+	return stagedPlan{
+		value: plan, epoch: plan.Epoch, nextEpoch: plan.NextEpoch, isEmpty: plan.NextEpoch == plan.Epoch,
+		description: describeChange(request, plan),
+	}, err
 }
 
 // newRemovalCommand is newChangeCommand for a change that removes nodes.
@@ -82,6 +89,9 @@ func describeChange(request protocol.ChangeRequest, plan protocol.ChangePlan) st
 		return text.String()
 	}
 	printChangedSettings(&text, plan.ChangedSettings)
+	if request.Settings.HasLiveKeys() {
+		return text.String()
+	}
 	fmt.Fprintf(&text, "  %d slots move now and %d later: about %.1f%% of the stored data.\n", plan.MoveCount, plan.DeferredMoveCount,
 		100*plan.MovedShare)
 	if plan.AddedGroupCount > 0 {

@@ -61,6 +61,7 @@ func printOverview(output io.Writer, overview membership.Overview, status member
 		fmt.Fprintln(output, "The controllers have no working quorum: membership changes wait; reads, uploads and deletes do not.")
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printClusterSettings(table, overview.Settings)
 	fmt.Fprintln(table, "\nCONTROLLER\tREGION\tROLE\tPROBLEM")
 	isSilent := map[string]bool{}
 	var massFailureRegions []string

@@ -57,7 +57,8 @@ func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
 		return config.Config{}, nil, fmt.Errorf("set NO_PROXY: %w", err)
 	}
 	flags.logOutput.Output = flags.command.ErrOrStderr()
-	handler := slog.NewTextHandler(&flags.logOutput, &slog.HandlerOptions{Level: configuration.Log.Level})
+	// The process applies log.level itself, because the cluster can change it.
+	handler := slog.NewTextHandler(&flags.logOutput, &slog.HandlerOptions{Level: min(configuration.Log.Level, slog.LevelDebug)})
 	return configuration, slog.New(handler).With("process", configuration.Name), nil
 }
 

@@ -144,7 +144,7 @@ func Open(ctx context.Context, options Options) (*Node, error) {
 		CheckRecords: func(ctx context.Context, id videoid.ID) error { return node.CheckRecords(ctx, id) },
 	})
 	node.Reader = read.NewReader(ctx, read.Options{
-		Network: network, Cache: node.Cache, Fetcher: fetcher, CanJoinTree: options.CacheBytes > 0,
+		Network: network, Cache: node.Cache, Fetcher: fetcher,
 		HasReplica: node.Local.HasReplica, CheckServable: node.checkServable,
 		Freshness: tracker, AwaitEvidence: node.lookups.AwaitEvidence,
 	})
@@ -208,6 +208,12 @@ func (node *Node) Run() {
 	loops.Go(func() { wait.RunOnTicks(node.ctx, cache.ExpiryInterval, node.Cache.ExpireNextPartition) })
 	loops.Wait()
 }
+
+// SetRepairRate replaces Options.RepairBytesPerSecond.
+func (node *Node) SetRepairRate(bytesPerSecond int64) { node.repairer.SetRate(bytesPerSecond) }
+
+// SetScrubInterval replaces Options.ScrubInterval.
+func (node *Node) SetScrubInterval(interval time.Duration) { node.repairer.SetScrubInterval(interval) }
 
 // HandleMapChange must be called after each new map is installed.
 func (node *Node) HandleMapChange(previous *clustermap.Map) {

@@ -26,6 +26,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
+	"github.com/coralreel/coralreel/internal/platform/logging"
 	"github.com/coralreel/coralreel/internal/platform/scheduling"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -49,6 +50,8 @@ type RunOptions struct {
 type process struct {
 	configuration config.Config
 	logger        *slog.Logger
+	logLevel      slog.LevelVar
+	store         *blobstore.DiskStore
 	scheduling    scheduling.Monitor
 	metrics       *prometheus.Registry
 	credentials   *secrets.Credentials
@@ -66,7 +69,9 @@ type process struct {
 // Run serves until ctx ends, then drains and stops.
 func Run(ctx context.Context, configuration config.Config, options RunOptions, logger *slog.Logger) (err error) {
 	defer prepareHeap()()
-	process := &process{configuration: configuration, logger: logger, metrics: prometheus.NewRegistry()}
+	process := &process{configuration: configuration, metrics: prometheus.NewRegistry()}
+	process.logLevel.Set(configuration.Log.Level)
+	process.logger = logging.WithLevel(logger, &process.logLevel)
 	process.gatewayMetrics = prometheus.NewRegistry()
 	// Until this call, SIGHUP would end the process. One that arrives while the store opens is handled afterwards.
 	process.hangups = make(chan os.Signal, 1)
@@ -87,11 +92,12 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	if options.FormatOnly {
 		return nil
 	}
-	return process.run(ctx, store)
+	process.store = store
+	return process.run(ctx)
 }
 
-func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (err error) {
-	configuration := process.configuration
+func (process *process) run(ctx context.Context) (err error) {
+	configuration, store := process.configuration, process.store
 	listMapDirectories := func() (mapDirectories []string) {
 		for _, directory := range store.ListHealthyDirectories() {
 			mapDirectories = append(mapDirectories, filepath.Join(directory, mapDirectoryName))
@@ -140,6 +146,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 	}()
 	// The first group's width never changes, so all nodes agree.
 	halfLife := cmp.Or(configuration.Heat.HalfLife, policy.GetDefaultHalfLife(process.agent.GetMap().GetWidth(0)))
+	process.configuration.Heat.HalfLife = halfLife
 	dataPath, err := datapath.Open(dataPathCtx, datapath.Options{
 		Name: configuration.Name, Store: store, Maps: process.agent, Caller: process.transport, Signer: process.signer,
 		GetDurableEpoch: process.agent.GetDurableEpoch, GetConfirmedEpoch: process.agent.GetConfirmedEpoch,
@@ -153,7 +160,7 @@ func (process *process) run(ctx context.Context, store *blobstore.DiskStore) (er
 		return err
 	}
 	requests := status.NewRequestWindow(process.gatewayMetrics)
-	neighbors := status.RegisterHandler(dataPath, process.metrics, requests, process.credentials.InspectCertificates)
+	neighbors := status.RegisterHandler(dataPath, process.metrics, requests, process.credentials.InspectCertificates, process.agent.GetSettingsSummary)
 	process.dataPath.Store(dataPath)
 	listeners, err := process.bindListeners()
 	if err != nil {

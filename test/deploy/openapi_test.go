@@ -204,6 +204,12 @@ func (checker *apiChecker) checkAdminOperations(id string) {
 	} {
 		checker.call(operationID, http.StatusOK, apiCall{id: id})
 	}
+	checker.call("changeCluster", http.StatusOK, apiCall{body: `{"settings":{"log.level":"warn","cache.memory_bytes":0,"scrub.interval":null},"apply":true}`})
+	checker.call("changeCluster", http.StatusOK, apiCall{body: `{"settings":{"log.level":"info"},"settings_nodes":["east-0"],"apply":true}`})
+	checker.call("changeCluster", http.StatusBadRequest, apiCall{body: `{"settings":{"heat.half_life":"1h"}}`})
+	checker.call("getSettings", http.StatusOK, apiCall{})
+	checker.call("getSettings", http.StatusBadRequest, apiCall{query: "?name=unknown"})
+	checker.call("getMap", http.StatusOK, apiCall{})
 	checker.call("getMap", http.StatusOK, apiCall{query: "?format=binary"})
 	checker.call("getMap", http.StatusBadRequest, apiCall{query: "?format=xml"})
 	checker.call("getStatus", http.StatusBadRequest, apiCall{query: "?max_age=never"})

@@ -151,6 +151,10 @@ func (s *upgradeScenario) expectRefusedFinalization(oldProcesses []string) {
 		}
 		return checkCondition(strings.Contains(err.Error(), expected), "err=%v, expected %q", err, expected)
 	})
+	// The previous release could not decode a map with settings.
+	_, err := s.tryCommand("cluster", "set", "log.level=debug", "--yes")
+	s.expect(err != nil && strings.Contains(err.Error(), "finalize the upgrade"), "cluster set: err=%v", err)
+	s.expect(!strings.Contains(s.runCommand("status"), "drift"), "the previous release counts as drift")
 }
 
 func (s *upgradeScenario) waitForPlan() {

@@ -96,9 +96,10 @@ func (read *videoRead) authenticateName() (err error) {
 
 // getCacheControl is called when the header is written, so that a slow first chunk does not extend a private URL.
 func (read *videoRead) getCacheControl() string {
-	directives := read.server.cacheControl
+	caching := read.server.caching.Load()
+	directives := caching.directives
 	if read.request.IsPrivate {
-		maxAge := max(0, min(time.Until(read.expiresAt), read.server.options.CacheMaxAge))
+		maxAge := max(0, min(time.Until(read.expiresAt), caching.maxAge))
 		directives = fmt.Sprintf("public, max-age=%d, must-revalidate", maxAge/time.Second)
 	}
 	if read.hasRequestID() { // A shared cache would replay the ID and the timing to other viewers.

@@ -143,7 +143,7 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
 	defer cancel()
 	manifest, err := server.options.Backend.GetManifest(ctx, id)
-	header := http.Header{"Content-Type": {"application/octet-stream"}, "Cache-Control": {server.cacheControl}}
+	header := http.Header{"Content-Type": {"application/octet-stream"}, "Cache-Control": {server.caching.Load().directives}}
 	return response{status: http.StatusOK, header: header, body: manifest}, err
 }
 

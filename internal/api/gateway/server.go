@@ -12,11 +12,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -89,20 +89,21 @@ type Options struct {
 
 // Server serves the video API.
 type Server struct {
-	options      Options
-	cacheControl string
-	metrics      *metrics
-	connections  *httpserver.Server
-	routeTable   routeTableCache
-	slowReads    slowReadLog
-	refusal      encodedRefusal
+	options     Options
+	metrics     *metrics
+	connections *httpserver.Server
+	routeTable  routeTableCache
+	slowReads   slowReadLog
+	refusal     encodedRefusal
+	// These start as Options.CacheMaxAge and Options.MaxUploadBytes.
+	caching        atomic.Pointer[cachePolicy]
+	maxUploadBytes atomic.Int64
 	// uploadAttempts holds the *uploadBody of each upload in progress, by its httputil.UploadAttemptField.
 	uploadAttempts sync.Map
 }
 
 // NewServer returns a Server that is ready to Serve.
 func NewServer(options Options) *Server {
-	options.MaxUploadBytes = cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes)
 	options.Gate = cmp.Or(options.Gate, admission.NewGate())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.IsDeleteToken == nil {
@@ -115,10 +116,11 @@ func NewServer(options Options) *Server {
 		options.GetReadURLKeys = func() []string { return nil }
 	}
 	server := &Server{
-		options:      options,
-		refusal:      encodeRefusal(),
-		cacheControl: fmt.Sprintf("public, max-age=%d, immutable", int64(options.CacheMaxAge.Seconds())),
+		options: options,
+		refusal: encodeRefusal(),
 	}
+	server.SetCacheMaxAge(options.CacheMaxAge)
+	server.SetMaxUploadBytes(cmp.Or(options.MaxUploadBytes, defaultMaxUploadBytes))
 	server.slowReads.options = &server.options
 	server.connections = httpserver.New(httpserver.Options{
 		ReadPrefix:      videoPathPrefix,

@@ -87,13 +87,13 @@ func (server *Server) ListWaitingUploads() (attemptKeys []string) {
 // authorizeUpload returns the size limit of an upload that has a token or a signed URL.
 func (server *Server) authorizeUpload(request *http.Request) (maxBytes int64, err error) {
 	if videoid.FindMediaType(getContentType(request)).IsS3() {
-		return server.options.MaxUploadBytes, server.authorizeS3Upload(request)
+		return server.maxUploadBytes.Load(), server.authorizeS3Upload(request)
 	}
 	if query := request.URL.Query(); query.Has(signatureParameter) {
 		maxBytes, err := verifyUploadURL(server.options.UploadURLKey, query, time.Now())
-		return min(maxBytes, server.options.MaxUploadBytes), err
+		return min(maxBytes, server.maxUploadBytes.Load()), err
 	}
-	return server.options.MaxUploadBytes, checkToken(request, server.options.IsUploadToken, "upload")
+	return server.maxUploadBytes.Load(), checkToken(request, server.options.IsUploadToken, "upload")
 }
 
 // getContentType returns the declared type in lower case, without parameters.

@@ -66,7 +66,7 @@ func (server *Server) handleUploadURL(request *http.Request) (response, error) {
 	if err := checkToken(request, server.options.IsUploadToken, "upload"); err != nil {
 		return response{}, err
 	}
-	parameters, err := parseUploadURLRequest(request.Body, server.options.MaxUploadBytes)
+	parameters, err := parseUploadURLRequest(request.Body, server.maxUploadBytes.Load())
 	if err != nil {
 		return response{}, err
 	}

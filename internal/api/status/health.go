@@ -62,6 +62,7 @@ func listChecks() []check {
 		{"invalid_certificates", "Invalid certificates", detectInvalidCertificates},
 		{"expiring_certificates", "Expiring certificates", detectExpiringCertificates},
 		{"failing_requests", "Requests failing", detectFailingRequests},
+		{"settings_drift", "Settings drift", detectSettingsDrift},
 	}, listUpgradeChecks())
 }
 

@@ -209,6 +209,10 @@ func TestDiagnose(t *testing.T) {
 			cluster.upgradeMembers()
 			cluster.ControlPlane.Controllers[1].NewestFormatVersion = 0
 		}, VerdictHealthy, "upgrade_in_progress", "No video is degraded", ""},
+		{"drift", func(cluster *Cluster) {
+			cluster.Nodes[0].Settings.Shared = map[string]string{"log.level": "info"}
+			cluster.Nodes[1].Settings.Shared = map[string]string{"log.level": "warn"}
+		}, VerdictHealthy, "settings_drift", "No video is degraded", "cluster settings"},
 		{"routine work", func(cluster *Cluster) {
 			cluster.Nodes[0].RepairQueue, cluster.Nodes[1].State = 5, "draining"
 		}, VerdictHealthy, "repairing_nodes draining_nodes", "No video is degraded", ""},

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/datapath"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
@@ -59,6 +60,9 @@ type Report struct {
 	ReadLatency Histogram `json:"read_latency,omitzero"`
 	// RecentRequests are those of the node's RequestWindow. They are absent in a sum.
 	RecentRequests Requests `json:"recent_requests,omitempty"`
+
+	// Settings is absent in a sum, and for release 0.4.0.
+	Settings protocol.SettingsSummary `json:"settings,omitzero"`
 
 	Disks         []Disk                      `json:"disks,omitempty"` // Absent in a sum, as is Certificates.
 	Certificates  []secrets.CertificateStatus `json:"certificates,omitempty"`
@@ -154,7 +158,7 @@ func selectHottest(viewRates map[string]float64) (hottest []heattracker.HotVideo
 // RegisterHandler makes node answer other nodes' requests for its Report, and for probes of links.
 // The caller runs the returned sampler.
 func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests *RequestWindow,
-	inspectCertificates func() []secrets.CertificateStatus,
+	inspectCertificates func() []secrets.CertificateStatus, getSettings func() protocol.SettingsSummary,
 ) *NeighborSampler {
 	neighbors := &NeighborSampler{listSlow: func() []clustermap.NodeIndex { return listSlowNeighbors(node.Network.GetView()) }}
 	peer.Handle(node.Network, wire.ProbeNodes, func(ctx context.Context, _ peer.Origin, request *wire.NodeList) (*wire.NodeList, error) {
@@ -175,6 +179,7 @@ func RegisterHandler(node *datapath.Node, metrics prometheus.Gatherer, requests 
 			return nil, err
 		}
 		report.Certificates, report.SlowNeighbors = inspectCertificates(), neighbors.listPersistentlySlow()
+		report.Settings = getSettings()
 		document, err := json.Marshal(report)
 		return &wire.Document{JSON: document}, err
 	})

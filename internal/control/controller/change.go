@@ -17,7 +17,7 @@ const maxChangeAttemptCount = 5
 
 // handleChange plans an operator's change, and commits it if the request says so.
 func (c *controller) handleChange(ctx context.Context, request protocol.ChangeRequest) protocol.ChangeReply {
-	if request.HasRemovals() || request.Settings.StripeWidth != nil {
+	if request.HasRemovals() || request.Settings.GetStripeWidth() != nil {
 		if err := c.waitForHeartbeats(ctx); err != nil {
 			return refuseChange(protocol.RefusalUnavailable, err)
 		}

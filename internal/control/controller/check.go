@@ -8,6 +8,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
+	"github.com/coralreel/coralreel/internal/platform/logging"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -32,9 +33,11 @@ func loadController(configuration config.Config, logger *slog.Logger) (*controll
 		return nil, fmt.Errorf("credentials_directory=%q belongs to %q, not to name=%q",
 			configuration.CredentialsDirectory, credentials.GetName(), configuration.Name)
 	}
-	c := &controller{configuration: configuration, credentials: credentials, logger: logger}
+	c := &controller{configuration: configuration, credentials: credentials}
+	c.logLevel.Set(configuration.Log.Level)
+	c.logger = logging.WithLevel(logger, &c.logLevel)
 	c.store, err = mapstore.Open(mapstore.Options{
-		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: logger,
+		BootstrapMapPath: configuration.MapFile, Directories: []string{configuration.Controller.DataDirectory}, Logger: c.logger,
 		RaiseDiskVersion: func(version clustermap.FormatVersion) error { return c.directory.raiseFormat(version) },
 		// etcd has made every map durable, so a full or stalled disk must not keep this controller on an old one.
 		// Only the generation must survive a restart, because it selects the etcd cluster.

@@ -33,6 +33,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/control/settings"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
@@ -73,6 +74,8 @@ type controller struct {
 	store         *mapstore.Store
 	transport     *rpc.Transport
 	logger        *slog.Logger
+	logLevel      slog.LevelVar
+	settings      *settings.Tracker
 
 	heartbeats heartbeatTable
 	witness    witness
@@ -122,7 +125,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 		_ = listener.Close()
 		return err
 	}
-	logger.Info("controller started", "address", listener.Addr().String(), "epoch", c.store.GetMap().Epoch)
+	c.logger.Info("controller started", "address", listener.Addr().String(), "epoch", c.store.GetMap().Epoch)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
@@ -136,6 +139,7 @@ func Run(ctx context.Context, configuration config.Config, options RunOptions, l
 	for _, run := range []func(context.Context){c.runPolling, c.runMapFetching, c.runLeader, c.runSpaceSampling, c.store.MaintainDiskVersion} {
 		tasks.Go(func() error { run(ctx); return nil })
 	}
+	tasks.Go(func() error { c.settings.Run(ctx); return nil })
 	tasks.Go(func() error { c.reloadCredentialsOnSignal(ctx, hangups); return nil })
 	tasks.Go(func() error { <-ctx.Done(); return c.transport.Close() })
 	return tasks.Wait()
@@ -187,6 +191,7 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 	c.startedAt, c.mapChanges, c.heartbeats.sources = time.Now(), wait.NewTrigger(), wait.NewTrigger()
 	c.store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
 	c.flushLog = options.FlushLog
+	c.trackSettings()
 	c.lastRound.Store(&pollRound{})
 	c.waitReason.Store(new("starting"))
 	return c, nil
@@ -221,7 +226,7 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 		return protocol.Serve(incoming, func(struct{}) (protocol.StateReply, error) {
 			return protocol.StateReply{
 				ControllerState: c.getState(), Certificates: c.credentials.InspectCertificates(), IsStarting: time.Since(c.startedAt) < maxElectionTime,
-				Disk: c.diskSpace.Load(), NewestFormatVersion: clustermap.NewestFormatVersion,
+				Disk: c.diskSpace.Load(), NewestFormatVersion: clustermap.NewestFormatVersion, Settings: c.settings.GetSummary(),
 			}, nil
 		})
 	case protocol.MethodChange:
@@ -243,7 +248,7 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 			return c.handleJoin(ctx, incoming.Peer, request)
 		})
 	default:
-		return c.store.HandleRPC(incoming)
+		return c.settings.HandleRPC(ctx, c.transport, incoming)
 	}
 }
 

@@ -31,6 +31,10 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 		return nil, protocol.ChangePlan{}, errors.New("cell needs add, and cannot be combined with rebuild_region")
 	case request.HasSettings() && (hasOtherChanges || len(request.SetURLs) > 0):
 		return nil, protocol.ChangePlan{}, errors.New("settings cannot be combined with another change")
+	case request.Settings.HasLiveKeys():
+		return planSettingChange(current, request)
+	case len(request.SettingsNodes) > 0:
+		return nil, protocol.ChangePlan{}, errors.New("settings_nodes (--node) needs settings other than stripe.width")
 	case len(request.SetURLs) > 0 && hasOtherChanges:
 		return nil, protocol.ChangePlan{}, errors.New("set_urls cannot be combined with another change")
 	case hasMemberChange:
@@ -63,7 +67,7 @@ func planChange(current *clustermap.Map, request protocol.ChangeRequest, round *
 // convertChange normalizes the spaces and the letter case of the names in request.
 func convertChange(current *clustermap.Map, request protocol.ChangeRequest) (placement.Change, error) {
 	change := placement.Change{RebuildRegion: matchName(request.RebuildRegion, current.Regions[:]), Grow: request.Grow, MinGroupCount: request.MinGroupCount}
-	change.Cell, change.UploadWidth = request.Cell, request.Settings.StripeWidth
+	change.Cell, change.UploadWidth = request.Cell, request.Settings.GetStripeWidth()
 	change.AcceptsDataLoss = request.AcceptDataLoss
 	nodeNames := listNodeNames(current)
 	for _, name := range request.Drain {

@@ -199,10 +199,12 @@ func (p *poller) runRound(ctx context.Context) {
 	}
 	round.isSampleSufficient = previous.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)
 	if status.IsLeader {
+		repairDelay := p.settings.GetConfig().Repair.Delay
 		if p.detector == nil || p.detectorTerm != status.Term {
-			p.detector, p.detectorTerm = liveness.NewDetector(p.configuration.Repair.Delay), status.Term
+			p.detector, p.detectorTerm = liveness.NewDetector(repairDelay), status.Term
 			p.logger.Info("elected leader", "term", status.Term, "epoch", current.Epoch)
 		}
+		p.detector.SetRepairDelay(repairDelay)
 		round.verdict = p.detector.Observe(current, observation)
 	} else {
 		p.detector = nil

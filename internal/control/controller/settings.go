@@ -1,11 +1,18 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/control/settings"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
 // listSettingChanges describes the settings in which next differs from current.
@@ -24,4 +31,84 @@ func listSettingChanges(current, next *clustermap.Map) (changes []protocol.Setti
 		})
 	}
 	return changes
+}
+
+// trackSettings applies the settings of the stored map.
+func (c *controller) trackSettings() {
+	setLogLevel := settings.NewInfallibleSetter(func(next *config.Config) { c.logLevel.Set(next.Log.Level) })
+	c.settings = settings.NewTracker(c.store, settings.Options{
+		Local: c.configuration, Setters: map[string]settings.Setter{config.KeyLogLevel: setLogLevel}, Logger: c.logger,
+	})
+}
+
+// planSettingChange returns the map that has the live keys of request. It is current itself if nothing changes.
+func planSettingChange(current *clustermap.Map, request protocol.ChangeRequest) (*clustermap.Map, protocol.ChangePlan, error) {
+	nodes, err := findSettingNodes(current, request)
+	if err != nil {
+		return nil, protocol.ChangePlan{}, err
+	}
+	next := current.Clone()
+	next.Settings = current.ListMemberSettings()
+	plan := protocol.ChangePlan{Epoch: current.Epoch, NextEpoch: current.Epoch, Nodes: []protocol.NodeChange{}}
+	for _, key := range slices.Sorted(maps.Keys(request.Settings)) {
+		for _, node := range nodes {
+			setting := clustermap.Setting{Key: key, Node: node, Value: request.Settings[key]}
+			if next.GetSettingValue(key, node) != setting.Value {
+				plan.ChangedSettings = append(plan.ChangedSettings, describeSettingChange(current, setting))
+				next.PutSetting(setting)
+			}
+		}
+	}
+	if len(plan.ChangedSettings) == 0 {
+		return current, plan, nil
+	}
+	next.Epoch++
+	plan.NextEpoch = next.Epoch
+	return next, plan, next.Validate()
+}
+
+// findSettingNodes returns the values of clustermap.Setting.Node that request concerns.
+func findSettingNodes(current *clustermap.Map, request protocol.ChangeRequest) (nodes []clustermap.NodeIndex, err error) {
+	if len(request.SettingsNodes) == 0 {
+		return []clustermap.NodeIndex{clustermap.NoNode}, nil
+	}
+	if _, hasRepairDelay := request.Settings[config.KeyRepairDelay]; hasRepairDelay {
+		return nil, errors.New("repair.delay cannot be set for single nodes, because the controllers apply one value to all")
+	}
+	nodeNames := listNodeNames(current)
+	for _, name := range request.SettingsNodes {
+		node, isFound := current.FindNode(matchName(name, nodeNames))
+		if !isFound || current.Nodes[node].State == clustermap.StateRemoved {
+			return nil, fmt.Errorf("node=%q is not in the cluster map, or was removed", name)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+func describeSettingChange(current *clustermap.Map, setting clustermap.Setting) protocol.SettingChange {
+	change := protocol.SettingChange{Key: setting.Key, OldValue: current.GetSettingValue(setting.Key, setting.Node), NewValue: setting.Value}
+	if setting.Node != clustermap.NoNode {
+		change.Node = current.Nodes[setting.Node].Name
+		return change
+	}
+	if effect := settingEffects[setting.Key]; effect != "" {
+		change.Effects = append(change.Effects, effect)
+	}
+	exceptions := slices.DeleteFunc(current.ListMemberSettings(), func(other clustermap.Setting) bool {
+		return other.Key != setting.Key || other.Node == clustermap.NoNode
+	})
+	if len(exceptions) > 0 {
+		change.Effects = append(change.Effects, fmt.Sprintf("The value that --node has set stays on %s, which 'coralreel cluster show' lists.",
+			english.Plural(len(exceptions), "node", "")))
+	}
+	return change
+}
+
+// settingEffects has, by key, the consequence that an operator may not expect.
+var settingEffects = map[string]string{
+	config.KeyCacheMemoryBytes: "A smaller cache evicts its excess at once, and more reads reach the disks.",
+	config.KeyCacheMaxAge:      "A CDN keeps the responses that it has for their previous max-age.",
+	config.KeyRepairDelay:      "The slots of a node that has already been silent for longer move at once.",
+	config.KeyUploadMaxBytes:   "Uploads in progress keep their limit. An S3 gateway needs 16MiB and its extent_bytes, by default 64MiB.",
 }

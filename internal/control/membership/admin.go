@@ -46,8 +46,13 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 			a.serveMap(w, request)
 		case "GET /v1/cluster/controllers":
 			writeJSON(w, a.GetControllerStatus(request.Context()))
+		case "GET /v1/cluster/settings":
+			a.serveSettings(w, request)
 		case "POST /v1/cluster/changes":
 			serveJSON(w, request, func(ctx context.Context, change protocol.ChangeRequest) (protocol.ChangePlan, error) {
+				if change.Settings.HasLiveKeys() {
+					return a.submitSettings(ctx, change)
+				}
 				return a.submitCheckedChange(ctx, change, checkRemoval)
 			})
 		case "POST /v1/cluster/recover":
@@ -56,7 +61,7 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 			serveJSON(w, request, a.upgradeCluster)
 		default:
 			httputil.WriteProblem(w, http.StatusNotFound, fmt.Sprintf(
-				"no such operation: %s %s; expected GET map, GET controllers, POST changes, POST recover or POST upgrade under /v1/cluster/",
+				"no such operation: %s %s; expected GET map, GET controllers, GET settings, POST changes, POST recover or POST upgrade under /v1/cluster/",
 				request.Method, request.URL.Path))
 		}
 	})

@@ -21,6 +21,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/mapstore"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
+	"github.com/coralreel/coralreel/internal/control/settings"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
@@ -64,7 +65,8 @@ type Agent struct {
 	measureStoredBytes func() int64
 	countUploads       func() int64
 
-	caller         atomic.Pointer[rpc.Caller] // nil before Run
+	caller         atomic.Pointer[rpc.Caller]       // nil before Run
+	settings       atomic.Pointer[settings.Tracker] // nil before TrackSettings
 	moveEnds       atomic.Pointer[[]placement.MoveEnd]
 	freeBytes      atomic.Pointer[int64]
 	storedBytes    atomic.Int64
@@ -163,8 +165,12 @@ func (a *Agent) ReportMoveEnds(ends []placement.MoveEnd) {
 }
 
 // HandleRPC serves the methods FirstMethod to LastMethod.
-func (a *Agent) HandleRPC(_ context.Context, request rpc.Incoming) ([]byte, error) {
-	return a.store.HandleRPC(request)
+func (a *Agent) HandleRPC(ctx context.Context, request rpc.Incoming) ([]byte, error) {
+	tracker, caller, err := a.getTracker()
+	if err != nil {
+		return a.store.HandleRPC(request)
+	}
+	return tracker.HandleRPC(ctx, caller, request)
 }
 
 // Resolve returns the route to the node or controller named peer.

@@ -18,6 +18,25 @@ type Overview struct {
 	MoveCount        int                      `json:"move_count"` // moves in progress
 	IsDemotionPaused bool                     `json:"is_demotion_paused"`
 	Nodes            []NodeOverview           `json:"nodes"`
+	Settings         []SettingOverview        `json:"settings,omitempty"`
+}
+
+// SettingOverview is one value of `coralreel cluster set`.
+type SettingOverview struct {
+	Key   string `json:"key"`
+	Value string `json:"value"`
+	Node  string `json:"node,omitempty"` // empty for every node and controller
+}
+
+func describeSettings(current *clustermap.Map) (overviews []SettingOverview) {
+	for _, setting := range current.ListMemberSettings() {
+		overview := SettingOverview{Key: setting.Key, Value: setting.Value}
+		if setting.Node != clustermap.NoNode {
+			overview.Node = current.Nodes[setting.Node].Name
+		}
+		overviews = append(overviews, overview)
+	}
+	return overviews
 }
 
 // NodeOverview describes one node of an Overview.
@@ -35,7 +54,7 @@ func DescribeMap(current *clustermap.Map) Overview {
 	overview := Overview{
 		ClusterID: current.ClusterID, Epoch: current.Epoch, Regions: current.Regions[:], StripeWidth: current.UploadWidth,
 		GroupCount: len(current.Groups), CellCount: current.CountUsedCells(), IsDemotionPaused: current.IsDemotionPaused,
-		FormatVersion: current.FormatVersion, GroupWidths: current.ListWidths(),
+		FormatVersion: current.FormatVersion, GroupWidths: current.ListWidths(), Settings: describeSettings(current),
 	}
 	for _, node := range current.Nodes {
 		overview.Nodes = append(overview.Nodes, NodeOverview{

@@ -166,8 +166,8 @@ func (a *Agent) queryMembers(ctx context.Context, caller rpc.Caller, members []s
 	})
 }
 
-func callMembers(members []string, call func(name string) (protocol.MapState, error)) (map[string]protocol.MapState, map[string]error) {
-	states, failures := map[string]protocol.MapState{}, map[string]error{}
+func callMembers[State any](members []string, call func(name string) (State, error)) (map[string]State, map[string]error) {
+	states, failures := map[string]State{}, map[string]error{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(queryConcurrency)

@@ -151,6 +151,8 @@ type Map struct {
 	// GatewayWeights is proportional to the uploads that enter at the nodes of each cell. Later cells have none.
 	// If it is empty, every node receives equally many. It needs FormatVersion2.
 	GatewayWeights []uint32
+	// Settings are in ascending order of key, then of node. They need FormatVersion2.
+	Settings []Setting
 
 	// Lookup tables, derived on first use.
 	nodeTableOnce   sync.Once
@@ -184,6 +186,7 @@ func (m *Map) cloneSharingSlots() *Map {
 		Controllers:      slices.Clone(m.Controllers),
 		Groups:           slices.Clone(m.Groups),
 		GatewayWeights:   slices.Clone(m.GatewayWeights),
+		Settings:         slices.Clone(m.Settings),
 		IsDemotionPaused: m.IsDemotionPaused,
 	}
 }

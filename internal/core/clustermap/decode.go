@@ -64,6 +64,9 @@ func decodeMap(magic string, base *Map, data []byte) (*Map, error) {
 		m.GatewayWeights = readList(d, nil, func(weight *uint32) { *weight = uint32(d.readUint(math.MaxUint32)) })
 	}
 	if len(d.data) > 0 {
+		m.Settings = readList(d, base.Settings, d.readSetting)
+	}
+	if len(d.data) > 0 {
 		d.setError("trailing bytes")
 	}
 	if d.err != nil {
@@ -176,6 +179,10 @@ func (d *decoder) readController(controller *Controller) {
 		Endpoint: Endpoint{Address: d.readString(), ExternalAddress: d.readString()},
 		PeerURL:  d.readString(),
 	}
+}
+
+func (d *decoder) readSetting(setting *Setting) {
+	*setting = Setting{Key: d.readString(), Node: NodeIndex(d.readInt(math.MaxInt32) - 1), Value: d.readString()}
 }
 
 func (d *decoder) readGroup(group *Group) {

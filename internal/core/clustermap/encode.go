@@ -24,7 +24,8 @@ import (
 //	             slots that differ from the base, and for each of those
 //	             node<<1 | isMoving, then the previous node if isMoving.
 //	             A new group lists all its slots, which gives its width
-//	gateways     only in version 2, and only if there are gateway weights: list of: weight
+//	gateways     only in version 2, and only if there are gateway weights or settings: list of: weight
+//	settings     only in version 2, and only if there are settings: list of: key, node + 1, value
 //	checksum     4 bytes, little endian: CRC-32C of all preceding bytes
 //
 // A list is its length, then each element that differs from the base or extends
@@ -70,8 +71,11 @@ func encodeMap(magic string, base, target *Map) []byte {
 	writeList(e, base.Nodes, target.Nodes, isEqual, e.writeNode)
 	writeList(e, base.Controllers, target.Controllers, isEqual, e.writeController)
 	writeList(e, base.Groups, target.Groups, isGroupEqual, e.writeGroup)
-	if len(target.GatewayWeights) > 0 {
+	if len(target.GatewayWeights)+len(target.Settings) > 0 {
 		writeList(e, nil, target.GatewayWeights, isEqual, func(_, weight uint32) { e.writeUint(uint64(weight)) })
+	}
+	if len(target.Settings) > 0 {
+		writeList(e, base.Settings, target.Settings, isEqual, e.writeSetting)
 	}
 	return binary.LittleEndian.AppendUint32(e.data, computeChecksum(e.data))
 }
@@ -118,6 +122,12 @@ func (e *encoder) writeController(_, controller Controller) {
 	e.writeStrings(controller.Name)
 	e.writeInts(controller.Region)
 	e.writeStrings(controller.Address, controller.ExternalAddress, controller.PeerURL)
+}
+
+func (e *encoder) writeSetting(_, setting Setting) {
+	e.writeStrings(setting.Key)
+	e.writeInts(int(setting.Node) + 1)
+	e.writeStrings(setting.Value)
 }
 
 func (e *encoder) writeGroup(base, group Group) {

@@ -26,7 +26,14 @@ func buildHistory(t testing.TB) []*clustermap.Map {
 	fourth.Epoch, fourth.IsDemotionPaused, fourth.Controllers = clustermap.NewEpoch(3, 1), true, nil
 	unfinalized := first.Clone()
 	unfinalized.FormatVersion = clustermap.FormatVersion1
-	return []*clustermap.Map{first, second, third, fourth, unfinalized}
+	withSettings := first.Clone()
+	withSettings.PutSetting(clustermap.Setting{Key: "b", Node: 2, Value: "1"})
+	withSettings.PutSetting(clustermap.Setting{Key: "b", Node: clustermap.NoNode, Value: "2"})
+	withSettings.PutSetting(clustermap.Setting{Key: "a", Node: 0, Value: "3"})
+	withWeights := withSettings.Clone()
+	withWeights.GatewayWeights = []uint32{7}
+	withWeights.PutSetting(clustermap.Setting{Key: "b", Node: clustermap.NoNode})
+	return []*clustermap.Map{first, second, third, fourth, unfinalized, withSettings, withWeights}
 }
 
 func TestEncodingRoundTrips(t *testing.T) {

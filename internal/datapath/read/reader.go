@@ -42,8 +42,6 @@ type Options struct {
 	Freshness *freshness.Tracker
 	// HasReplica reports, without I/O, whether this node has a replica of the video.
 	HasReplica func(id videoid.ID) bool
-	// CanJoinTree lets other nodes send gateways to this one. It needs a cache.
-	CanJoinTree bool
 	// CheckServable fails if the video has recently been deleted, or if this node might not learn of that.
 	CheckServable func(id videoid.ID) error
 	// AwaitEvidence returns nil once a lookup permits a read of the video's data of generation.

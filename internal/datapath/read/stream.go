@@ -207,7 +207,7 @@ func (stream *stream) createGoal(chunkRange wire.ChunkRange) fetch.Goal {
 	goal := fetch.Goal{Role: fetch.RoleGateway, Route: stream.route, IsContinuation: stream.deadline.IsZero()}
 	goal.Request = wire.ReadChunksRequest{
 		Range: chunkRange, FollowingChunks: max(stream.lastChunk+1-chunkRange.GetEnd(), 0),
-		Priority: stream.priority, CanJoinTree: stream.reader.CanJoinTree,
+		Priority: stream.priority, CanJoinTree: stream.reader.Cache.IsEnabled(),
 	}
 	if !goal.IsContinuation {
 		goal.Timeout = max(time.Until(stream.deadline), time.Nanosecond)

@@ -50,7 +50,7 @@ func (repairer *Repairer) executeTasks(ctx context.Context, view peer.View, curr
 	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
 	for rank, margin := 0, 0; len(pending) > 0; {
 		var batch []*task
-		batch, pending = cutTaskBatch(pending, view.GetCodec, int64(repairer.limiter.Burst()))
+		batch, pending = cutTaskBatch(pending, view.GetCodec, int64(repairer.limiter.Load().Burst()))
 		// The running batches finish before the rank or the margin changes. Meanwhile the neighbors write this node's
 		// fragments of the next rank, and no video overtakes one with a lower margin.
 		if batch[0].rank != rank || batch[0].margin != margin {

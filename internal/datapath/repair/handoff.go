@@ -158,7 +158,7 @@ func cutHandoffBatch[Item any](handoff *handoff, kind blobstore.Kind, items []It
 	var writtenBytes int64
 	for index, item := range batch {
 		writtenBytes += getRecordBytes(handoff.view.GetCodec, &task{id: getID(item), kind: kind})
-		if index > 0 && writtenBytes > int64(handoff.limiter.Burst()/maxConcurrentHandoffs) {
+		if index > 0 && writtenBytes > int64(handoff.limiter.Load().Burst()/maxConcurrentHandoffs) {
 			return items[:index], items[index:]
 		}
 	}

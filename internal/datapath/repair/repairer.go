@@ -40,9 +40,6 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-// burstsPerSecond makes a batch write at most a third of a second's bytes.
-const burstsPerSecond = 3
-
 // Options are the dependencies of a Repairer.
 type Options struct {
 	Network    *peer.Network
@@ -65,15 +62,17 @@ type Options struct {
 // Repairer runs the background loops of one node.
 type Repairer struct {
 	Options
-	limiter       *rate.Limiter
+	limiter       atomic.Pointer[rate.Limiter]
 	latestRound   atomic.Pointer[summaryRound]
 	hasCaughtUp   bool // This process has had every group ready. Only runSync uses it.
 	backlog       backlog
 	isBackfilling atomic.Bool // runBackfill is working on the backlog.
 	sums          *partialsum.Rebuilder
 	decodedBytes  *semaphore.Weighted
+	// scrubIntervalOverride is the last argument of SetScrubInterval, or 0.
+	scrubIntervalOverride atomic.Int64
 
-	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger wait.Trigger
+	syncTrigger, scanTrigger, backfillTrigger, handoffTrigger, scrubTrigger wait.Trigger
 
 	mutex                                sync.Mutex
 	filledEnds, emptyEnds, abandonedEnds []placement.MoveEnd
@@ -88,9 +87,10 @@ func NewRepairer(options Options) *Repairer {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	repairer := &Repairer{
-		Options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), int(options.BytesPerSecond/burstsPerSecond+1)),
-		sums: partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
+		Options: options,
+		sums:    partialsum.NewRebuilder(options.Network, options.Logger), decodedBytes: semaphore.NewWeighted(maxDecodedBytes),
 		syncTrigger: wait.NewTrigger(), scanTrigger: wait.NewTrigger(), backfillTrigger: wait.NewTrigger(), handoffTrigger: wait.NewTrigger(),
+		scrubTrigger:    wait.NewTrigger(),
 		repairedCount:   newCounter("coralreel_repaired_records_total", "Replicas and fragments that this node rebuilt."),
 		repairedBytes:   newCounter("coralreel_repaired_bytes_total", "Payload bytes of the records that this node rebuilt."),
 		decodedCount:    newCounter("coralreel_repair_decodes_total", "Videos that repair decoded, because partial sums did not apply."),
@@ -98,6 +98,7 @@ func NewRepairer(options Options) *Repairer {
 		startShardCount: newCounter("coralreel_backfilled_start_shards_total", "Start shards that this node added to fragments that were stored without one."),
 		scrubbedCount:   newCounter("coralreel_scrubbed_records_total", "Records that the scrubber has read."),
 	}
+	repairer.SetRate(options.BytesPerSecond)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_repair_queue_records", Help: "Replicas and fragments that this node lacks, including those that it cannot repair at present."},
 		func() float64 { return float64(repairer.backlog.countMissingRecords(repairer.newOwnCounter())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "coralreel_unready_groups", Help: "Groups that this node does not serve until it has their tombstones."},
@@ -120,17 +121,6 @@ func (repairer *Repairer) Run(ctx context.Context) {
 
 // RequestSync starts a comparison soon, because this node may have missed or lost records.
 func (repairer *Repairer) RequestSync() { repairer.syncTrigger.Fire() }
-
-// waitForBudget is the only limit on repair, handoff and start shards: BytesPerSecond, and less while
-// the process waits for cores.
-func (repairer *Repairer) waitForBudget(ctx context.Context, videoCount int, costBytes int64) {
-	repairer.Pacer.Wait(ctx, videoCount, costBytes)
-	for ; costBytes > 0; costBytes -= int64(repairer.limiter.Burst()) {
-		if repairer.limiter.WaitN(ctx, int(min(costBytes, int64(repairer.limiter.Burst())))) != nil {
-			return
-		}
-	}
-}
 
 // reportEnds replaces one of the three sets of finished moves.
 func (repairer *Repairer) reportEnds(set *[]placement.MoveEnd, ends []placement.MoveEnd) {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,6 +24,22 @@ const (
 	maxScrubPage    = 1024
 )
 
+// SetScrubInterval replaces ScrubInterval. The cycle continues from its cursor.
+func (repairer *Repairer) SetScrubInterval(interval time.Duration) {
+	repairer.scrubIntervalOverride.Store(int64(interval))
+	repairer.scrubTrigger.Fire()
+}
+
+func (repairer *Repairer) getScrubInterval() time.Duration {
+	return cmp.Or(time.Duration(repairer.scrubIntervalOverride.Load()), repairer.ScrubInterval)
+}
+
+// waitForScrubTick also returns after SetScrubInterval. It reports whether ctx is still active.
+func (repairer *Repairer) waitForScrubTick(ctx context.Context) bool {
+	period := min(max(repairer.getScrubInterval()/32, 10*time.Millisecond), 10*time.Second)
+	return repairer.scrubTrigger.Wait(ctx, wait.GetTimeUntilTick(period))
+}
+
 // runScrub verifies the records in ID order, at the even pace that covers all within ScrubInterval.
 // The store reports each corrupt record as lost, which starts its repair.
 func (repairer *Repairer) runScrub(ctx context.Context) {
@@ -32,13 +49,18 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 		cursor = videoid.ID(value)
 	}
 	credit, tickedAt, savedAt := 0.0, time.Now(), time.Now()
-	wait.RunOnTicks(ctx, min(max(repairer.ScrubInterval/32, 10*time.Millisecond), 10*time.Second), func() {
+	for repairer.waitForScrubTick(ctx) {
+		interval := repairer.getScrubInterval()
 		usage := store.GetUsage()
 		// At least the number of videos here. A commit marker without a fragment awaits repair, and is rare.
 		recordCount := float64(usage.ReplicaCount + usage.FragmentCount + usage.TombstoneCount)
-		credit = min(credit+recordCount*float64(time.Since(tickedAt))/(scrubCycleShare*float64(repairer.ScrubInterval)), recordCount)
+		credit = min(credit+recordCount*float64(time.Since(tickedAt))/(scrubCycleShare*float64(interval)), recordCount)
 		tickedAt = time.Now()
 		for credit >= 1 && ctx.Err() == nil {
+			if repairer.getScrubInterval() != interval {
+				credit = 0 // The credit of a short interval can be a whole cycle.
+				break
+			}
 			next, verifiedCount, err := repairer.scrubPage(cursor, min(int(credit), maxScrubPage))
 			if cursor, credit = next, credit-float64(verifiedCount); err != nil {
 				repairer.Logger.Warn("the scrubber will retry", "error", err)
@@ -51,7 +73,7 @@ func (repairer *Repairer) runScrub(ctx context.Context) {
 			savedAt = time.Now()
 			_ = store.SetValue(scrubCursorName, cursor[:]) // A failure only repeats some work.
 		}
-	})
+	}
 }
 
 // scrubPage verifies up to limit videos after cursor. At the end it returns the zero ID and no count.

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/coralreel/coralreel/internal/api/status"
+	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -342,7 +343,7 @@ func (process *process) open(disk *memorystore.Store) {
 		return
 	}
 	status.RegisterHandler(dataPath, metrics, status.NewRequestWindow(prometheus.NewRegistry()),
-		func() []secrets.CertificateStatus { return nil })
+		func() []secrets.CertificateStatus { return nil }, func() protocol.SettingsSummary { return protocol.SettingsSummary{} })
 	process.dataPath, process.isPoweredOff = dataPath, false
 	cluster.caches = append(cluster.caches, dataPath.Cache)
 	cluster.handleTopologyChangeLocked()

@@ -35,6 +35,8 @@ type Config struct {
 	Upload     Upload
 	Stripe     Stripe
 	Log        Log
+
+	sources map[string]Source // by key; SourceDefault is absent
 }
 
 // Network configures the traffic between processes.
@@ -131,9 +133,11 @@ func Default() Config {
 func Load(path string, overrides []string) (Config, error) {
 	configuration := Default()
 	if path != "" {
-		if err := configuration.applyFile(path); err != nil {
+		fileValues, err := configuration.applyFile(path)
+		if err != nil {
 			return Config{}, fmt.Errorf("load configuration: path=%q: %w", path, err)
 		}
+		configuration.recordSource(fileValues, SourceFile)
 	}
 	environmentValues, err := ParseEnvironment(os.Environ())
 	if err != nil {
@@ -153,23 +157,26 @@ func Load(path string, overrides []string) (Config, error) {
 	if err := configuration.Validate(); err != nil {
 		return Config{}, err
 	}
+	configuration.recordSource(environmentValues, SourceEnvironment)
+	configuration.recordSource(overrideValues, SourceFlag)
 	return configuration, nil
 }
 
-func (c *Config) applyFile(path string) error {
+// applyFile returns the values of the file.
+func (c *Config) applyFile(path string) (Values, error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var document map[string]any
 	if err := DecodeFile(absolutePath, &document); err != nil {
-		return err
+		return nil, err
 	}
 	values, err := ParseTable(document)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return c.Apply(values, filepath.Dir(absolutePath))
+	return values, c.Apply(values, filepath.Dir(absolutePath))
 }
 
 // Validate checks the constraints between keys. Which keys are required

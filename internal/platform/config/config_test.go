@@ -46,6 +46,10 @@ fast_directories = ["a,b", "/c"]
 	expected.Cache.MemoryBytes = 4096
 	expected.Storage.FastDirectories = []string{filepath.Join(filepath.Dir(path), "a,b"), "/c"}
 	expected.Storage.CapacityDirectories = []string{filepath.Join(workingDirectory, "d"), "/e"}
+	expected.sources = map[string]Source{
+		"map_file": SourceFile, "heat.half_life": SourceFile, "cache.memory_bytes": SourceFile, "storage.fast_directories": SourceFile,
+		"repair.delay": SourceEnvironment, "scrub.interval": SourceFlag, "storage.capacity_directories": SourceFlag,
+	}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("actual=%+v\nexpected=%+v", actual, expected)
 	}
@@ -59,6 +63,7 @@ func TestLoadAcceptsByteOrderMarkLineEndingsCaseAndSpaces(t *testing.T) {
 	}
 	expected := Default()
 	expected.Name, expected.Heat.HalfLife, expected.Log.Level, expected.Cache.MemoryBytes = "East-0", 90*time.Minute, slog.LevelDebug, 3<<29
+	expected.sources = map[string]Source{"name": SourceFile, "heat.half_life": SourceFile, "log.level": SourceFile, "cache.memory_bytes": SourceFlag}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("actual=%+v\nexpected=%+v", actual, expected)
 	}
@@ -185,7 +190,7 @@ func FuzzOverride(f *testing.F) {
 		if err := expected.Apply(values, filepath.Dir(path)); err != nil {
 			t.Fatal(err)
 		}
-		if err := actual.applyFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
+		if _, err := actual.applyFile(path); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("err=%v actual=%+v expected=%+v", err, actual, expected)
 		}
 	})

@@ -18,6 +18,7 @@ import (
 type field struct {
 	set     func(value any, baseDirectory string) error
 	isEmpty func() bool
+	format  func() string
 }
 
 func bindField[T comparable](target *T, parse func(text string) (T, error)) field {
@@ -31,6 +32,7 @@ func bindField[T comparable](target *T, parse func(text string) (T, error)) fiel
 			return err
 		},
 		isEmpty: func() bool { return *target == *new(T) },
+		format:  func() string { return formatValue(*target) },
 	}
 }
 
@@ -55,6 +57,7 @@ func bindPath(target *string) field {
 			return err
 		},
 		isEmpty: func() bool { return *target == "" },
+		format:  func() string { return *target },
 	}
 }
 
@@ -72,6 +75,7 @@ func bindPaths(target *[]string) field {
 			return err
 		},
 		isEmpty: func() bool { return len(*target) == 0 },
+		format:  func() string { return strings.Join(*target, ",") },
 	}
 }
 

@@ -27,7 +27,7 @@ func (c *Config) Apply(values Values, baseDirectory string) error {
 	var failures []error
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		if keyField, isKnown := fields[key]; !isKnown {
-			failures = append(failures, fmt.Errorf("unknown key %q; %s", key, suggestKeys(key)))
+			failures = append(failures, CheckKey(key))
 		} else if err := keyField.set(values[key], baseDirectory); err != nil {
 			failures = append(failures, fmt.Errorf("invalid value %q for %s: %w", fmt.Sprint(values[key]), key, err))
 		}
@@ -37,6 +37,14 @@ func (c *Config) Apply(values Values, baseDirectory string) error {
 
 func (values Values) validate() error {
 	return new(Config).Apply(values, "")
+}
+
+// CheckKey fails if key is not one of ListKeys.
+func CheckKey(key string) error {
+	if !slices.Contains(ListKeys(), key) {
+		return fmt.Errorf("unknown key %q; %s", key, suggestKeys(key))
+	}
+	return nil
 }
 
 // suggestKeys names the keys in the section of unknownKey, or else the sections.
@@ -59,7 +67,8 @@ func suggestKeys(unknownKey string) string {
 	return "expected one of " + strings.Join(sectionKeys, ", ")
 }
 
-func normalizeKey(key string) string {
+// NormalizeKey returns the spelling of key that Values has.
+func NormalizeKey(key string) string {
 	return strings.ToLower(strings.TrimSpace(key))
 }
 
@@ -74,7 +83,7 @@ func ParseAssignments(sourceName string, assignments []string) (Values, error) {
 		if !hasValue {
 			return nil, fmt.Errorf("%s %q: expected KEY=VALUE", sourceName, assignment)
 		}
-		values[normalizeKey(key)] = strings.TrimSpace(value)
+		values[NormalizeKey(key)] = strings.TrimSpace(value)
 	}
 	if err := values.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", sourceName, err)
@@ -96,7 +105,7 @@ func ParseTable(table map[string]any) (Values, error) {
 
 func (values Values) addTable(prefix string, table map[string]any) error {
 	for name, value := range table {
-		key := prefix + normalizeKey(name)
+		key := prefix + NormalizeKey(name)
 		if subtable, isTable := value.(map[string]any); isTable {
 			if err := values.addTable(key+".", subtable); err != nil {
 				return err

@@ -63,8 +63,13 @@ func (trigger Trigger) WaitForRequest(ctx context.Context) bool {
 // SleepUntilTick waits for the next multiple of period on the wall clock, and reports whether ctx is
 // still active. Processes that send on the same tick wake their receiver once.
 func SleepUntilTick(ctx context.Context, period time.Duration) bool {
+	return Sleep(ctx, GetTimeUntilTick(period))
+}
+
+// GetTimeUntilTick returns the time until the next multiple of period on the wall clock.
+func GetTimeUntilTick(period time.Duration) time.Duration {
 	now := time.Now()
-	return Sleep(ctx, now.Truncate(period).Add(period).Sub(now))
+	return now.Truncate(period).Add(period).Sub(now)
 }
 
 // RunOnTicks calls action at each multiple of period on the wall clock until ctx ends. All loops whose periods are whole

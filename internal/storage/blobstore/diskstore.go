@@ -48,6 +48,7 @@ type DiskStore struct {
 	gcPercent           atomic.Int32 // the last argument of Options.SetGCPercent
 	rebuildCount        atomic.Int32
 	abandonedIndexCount atomic.Int32
+	maxStallDuration    atomic.Int64
 }
 
 var _ Store = (*DiskStore)(nil)
@@ -72,6 +73,7 @@ func Open(options Options) (*DiskStore, error) {
 		blockCache: pebble.NewCache(blockCacheBytes),
 		fileValues: fileValueTable{values: map[string]*fileValue{}},
 	}
+	store.SetMaxStallDuration(options.MaxStallDuration)
 	for volumeIndex, spec := range specs {
 		spec.monitor.OnStall = func(duration time.Duration) { store.handleStall(volumeIndex, duration) }
 	}

@@ -16,10 +16,15 @@ import (
 
 var errStallTimeout = errors.New("the disk is stalled for too long")
 
+// SetMaxStallDuration replaces Options.MaxStallDuration, also for a stall in progress.
+func (store *DiskStore) SetMaxStallDuration(duration time.Duration) {
+	store.maxStallDuration.Store(int64(duration))
+}
+
 // handleStall fails a volume so that its records are rebuilt on the others. The last working volume stays, because its
 // failure would gain nothing.
 func (store *DiskStore) handleStall(volumeIndex int, duration time.Duration) {
-	set, maxDuration := store.volumes.Load(), store.options.MaxStallDuration
+	set, maxDuration := store.volumes.Load(), time.Duration(store.maxStallDuration.Load())
 	if set == nil || maxDuration == 0 || duration < maxDuration || len(set.listResponsive()) == 0 {
 		return
 	}

@@ -18,6 +18,7 @@ const maxSpareCount = 2
 
 // extent is a page-aligned region of the arena.
 type extent struct {
+	arena  *arena
 	offset int64
 	data   []byte
 	// isCommitted says that commitPages has run, or is about to.
@@ -35,6 +36,7 @@ type arena struct {
 	spares      []extent // free extents that keep their pages, so that churn needs no system call
 	spareBytes  int64
 	usedCount   int
+	isRetired   bool
 }
 
 func newArena(extentCount int64) (*arena, error) {
@@ -95,6 +97,7 @@ func (arena *arena) allocate(sizeBytes int64) (allocated extent) {
 	} else {
 		allocated.offset, arena.nextOffset = arena.nextOffset, arena.nextOffset+extentBytes
 	}
+	allocated.arena = arena
 	allocated.data = arena.memory[allocated.offset : allocated.offset+sizeBytes]
 	return allocated
 }
@@ -108,10 +111,24 @@ func (arena *arena) takeSpare() (spare extent) {
 // free returns an extent. Unless canKeepPages is set, its next user gets new pages.
 func (arena *arena) free(freed extent, canKeepPages bool) {
 	arena.usedCount--
-	if canKeepPages && len(arena.spares) < maxSpareCount {
+	if canKeepPages && !arena.isRetired && len(arena.spares) < maxSpareCount {
 		arena.spares, arena.spareBytes = append(arena.spares, freed), arena.spareBytes+int64(len(freed.data))
 	} else {
 		arena.dropPages(freed.offset)
+	}
+	arena.closeIfUnused()
+}
+
+// retire ends the allocations from the arena, and unmaps it once its last extent is free.
+func (arena *arena) retire() {
+	arena.isRetired = true
+	arena.limitSpares(0)
+	arena.closeIfUnused()
+}
+
+func (arena *arena) closeIfUnused() {
+	if arena.isRetired && arena.usedCount == 0 {
+		arena.close()
 	}
 }
 

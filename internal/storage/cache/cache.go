@@ -7,13 +7,13 @@
 //
 // Invariants:
 //   - Segments, index and ghost table together stay within the capacity, pinned segments included.
+//     Only segments that were pinned when SetCapacity lowered it can exceed it.
 //   - The bytes of a pinned chunk never change, and neither do pages that sendfile gave to a socket.
 //   - Get takes one shared lock of one shard. The cache has no goroutine and no timer.
 //   - Add holds no lock while it commits pages for its chunk and copies it, because event loops take that lock.
 package cache
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -37,45 +37,35 @@ const (
 type Cache struct {
 	shards [shardCount]shard
 
-	packedSegmentBytes int64
-	limitBytes         int64 // bounds usedBytes after Add
-	reserveLimitBytes  int64 // bounds usedBytes during a relocation, together with the arena's spare extents
-	usedBytes          atomic.Int64
-	sharedBytes        atomic.Int64
-	expiryCursor       atomic.Uint64
+	limitBytes   atomic.Int64 // bounds usedBytes after Add
+	usedBytes    atomic.Int64
+	sharedBytes  atomic.Int64
+	expiryCursor atomic.Uint64
+
+	resizeMutex sync.Mutex // serializes SetCapacity; ordered before mutex
 
 	mutex     sync.Mutex // serializes every change; ordered before the shards' locks
-	arena     *arena     // nil if the cache is disabled
+	arena     *arena     // nil if the cache is disabled or closed
 	probation queue
 	main      queue
 	ghosts    ghostTable // A chunk that returns skips probation.
 	// probationLimitBytes is the size above which a full cache evicts from probation: see adaptProbationLimit.
 	probationLimitBytes int64
-	isClosed            bool
+	packedSegmentBytes  int64
+	reserveLimitBytes   int64 // bounds usedBytes during a relocation, together with the arena's spare extents
+	// isResizing suspends Add, which would otherwise evict the whole excess under mutex.
+	isResizing bool
+	isClosed   bool
 }
 
 // New returns a cache that commits memory as it fills, up to capacityBytes. Zero disables it.
 func New(capacityBytes int64) (*Cache, error) {
-	if capacityBytes < 0 {
-		return nil, fmt.Errorf("create cache: capacityBytes=%d is negative", capacityBytes)
-	}
-	cache := &Cache{ghosts: ghostTable{windowBytes: capacityBytes}}
+	cache := &Cache{}
 	cache.expiryCursor.Store(rand.Uint64N(partitionCount)) // Nodes that start together expire a video at different times.
 	for shardIndex := range cache.shards {
 		cache.shards[shardIndex].buckets = make([]*entry, 1)
 	}
-	cache.packedSegmentBytes = min(extentBytes, roundUpToPage(capacityBytes/minSegmentCount+1))
-	cache.probationLimitBytes = capacityBytes * minProbationPercent / 100
-	cache.probation.victims.windowBytes = capacityBytes / victimWindowDivisor
-	cache.main.victims.windowBytes = capacityBytes / victimWindowDivisor
-	ghostCount := cache.ghosts.getGhostCount() + 2*cache.main.victims.getGhostCount()
-	cache.reserveLimitBytes = capacityBytes - ghostCount*ghostOverheadBytes
-	cache.limitBytes = cache.reserveLimitBytes - cache.packedSegmentBytes
-	if cache.limitBytes <= 0 {
-		return cache, nil
-	}
-	var err error
-	if cache.arena, err = newArena(capacityBytes/(cache.packedSegmentBytes/minPackedCount) + 1); err != nil {
+	if err := cache.SetCapacity(capacityBytes); err != nil {
 		return nil, err
 	}
 	return cache, nil
@@ -120,7 +110,7 @@ func (cache *Cache) GetGeneration(id videoid.ID, index int) (generation Generati
 // chunks. A chunk that is present gets the higher of the two generations. It takes effect at its end, so a concurrent
 // Remove may miss the chunk.
 func (cache *Cache) Add(id videoid.ID, index int, data []byte, generation Generation) {
-	if len(data) == 0 || len(data) > extentBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes {
+	if len(data) == 0 || len(data) > extentBytes || roundUpToPage(int64(len(data)))+entryOverheadBytes > cache.limitBytes.Load() {
 		return
 	}
 	added := &entry{id: id, index: int32(index), generation: generation}
@@ -136,7 +126,7 @@ func (cache *Cache) Add(id videoid.ID, index int, data []byte, generation Genera
 func (cache *Cache) beginAdd(added *entry, sizeBytes int) (destination allocation, isReserved bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.isClosed || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation) {
+	if cache.isClosed || cache.isResizing || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation) {
 		return allocation{}, false
 	}
 	cache.adaptProbationLimit(added.getKey(), int64(sizeBytes))
@@ -154,7 +144,7 @@ func (cache *Cache) beginAdd(added *entry, sizeBytes int) (destination allocatio
 	return reserved.allocateBytes(sizeBytes), true
 }
 
-// finishAdd makes added readable, unless a concurrent Add of the same chunk, or Close, came first.
+// finishAdd makes added readable, unless a concurrent Add of the same chunk, SetCapacity or Close came first.
 func (cache *Cache) finishAdd(added *entry, destination allocation) {
 	reserved := destination.segment
 	cache.mutex.Lock()
@@ -162,7 +152,7 @@ func (cache *Cache) finishAdd(added *entry, destination allocation) {
 	reserved.referenceCount.Add(-1)
 	reserved.liveCount--
 	cache.usedBytes.Add(-entryOverheadBytes)
-	isObsolete := cache.isClosed || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation)
+	isObsolete := reserved.extent.arena != cache.arena || cache.raiseChunkGeneration(&added.id, int(added.index), added.generation)
 	if !isObsolete {
 		cache.linkEntry(added, destination)
 	} else if reserved.liveCount == 0 {
@@ -204,9 +194,13 @@ func (cache *Cache) RecordMiss(id videoid.ID, index, sizeBytes int) (isRepeated 
 	return isRepeated
 }
 
+func (cache *Cache) canPack(sizeBytes int) bool {
+	return int64(sizeBytes) <= cache.packedSegmentBytes/minPackedCount
+}
+
 // reserveSegment returns a segment of target with sizeBytes free, or nil.
 func (cache *Cache) reserveSegment(target *queue, sizeBytes int) *segment {
-	isPacked := int64(sizeBytes) <= cache.packedSegmentBytes/minPackedCount
+	isPacked := cache.canPack(sizeBytes)
 	getNeededBytes := func() int64 {
 		switch {
 		case !isPacked:
@@ -244,8 +238,8 @@ func (cache *Cache) Remove(id videoid.ID) {
 func (cache *Cache) Clear() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if !cache.isClosed && cache.arena != nil {
-		cache.removeAll()
+	cache.removeAll()
+	if cache.arena != nil {
 		cache.arena.limitSpares(0)
 	}
 }
@@ -254,14 +248,9 @@ func (cache *Cache) Clear() {
 func (cache *Cache) Close() {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.isClosed || cache.arena == nil {
-		return
-	}
 	cache.removeAll()
 	cache.isClosed = true
-	if cache.arena.usedCount == 0 {
-		cache.arena.close()
-	}
+	cache.replaceArena(nil)
 }
 
 // GetUsedBytes returns the memory of the cached and the pinned chunks, with their overhead.

@@ -55,7 +55,7 @@ func (chunk Chunk) ShareFile() (descriptor int, offset int64, ok bool) {
 	if !segment.isShared() && segment.sendCount.Add(1) <= copiedSendCount {
 		return 0, 0, false
 	}
-	arena := segment.cache.arena
+	arena := segment.extent.arena
 	return arena.descriptor, int64(uintptr(unsafe.Pointer(&chunk.Data[0])) - uintptr(unsafe.Pointer(&arena.memory[0]))), true
 }
 

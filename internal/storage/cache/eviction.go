@@ -13,22 +13,18 @@ const (
 func (cache *Cache) adaptProbationLimit(key uint64, sizeBytes int64) {
 	switch {
 	case cache.probation.victims.contains(key):
-		cache.probationLimitBytes = min(cache.probationLimitBytes+sizeBytes, cache.limitBytes*maxProbationPercent/100)
+		cache.probationLimitBytes = min(cache.probationLimitBytes+sizeBytes, cache.limitBytes.Load()*maxProbationPercent/100)
 	case cache.main.victims.contains(key):
-		cache.probationLimitBytes = max(cache.probationLimitBytes-sizeBytes, cache.limitBytes*minProbationPercent/100)
+		cache.probationLimitBytes = max(cache.probationLimitBytes-sizeBytes, cache.limitBytes.Load()*minProbationPercent/100)
 	}
 }
 
 // evictUntil evicts until getNeededBytes() fit, and fails if pinned segments hold the memory.
 // The need is a function because eviction can close or open the segment that a chunk joins.
 func (cache *Cache) evictUntil(getNeededBytes func() int64) bool {
-	// A segment is requeued once from probation and once per hit count, unless it is pinned or read again.
-	stepCount := (maxHitCount + 2) * (cache.probation.segments.Len() + cache.main.segments.Len())
-	for cache.usedBytes.Load()+getNeededBytes() > cache.limitBytes {
-		source := &cache.main
-		if cache.probation.sizeBytes > cache.probationLimitBytes || source.segments.Len() == 0 {
-			source = &cache.probation
-		}
+	stepCount := cache.countEvictionSteps()
+	for cache.usedBytes.Load()+getNeededBytes() > cache.limitBytes.Load() {
+		source := cache.selectEvictionQueue()
 		if stepCount--; stepCount < 0 || source.segments.Len() == 0 {
 			return false
 		}
@@ -37,10 +33,24 @@ func (cache *Cache) evictUntil(getNeededBytes func() int64) bool {
 	return true
 }
 
+// countEvictionSteps returns the calls of evictOldest that empty the cache. A segment is requeued once from probation
+// and once per hit count, unless it is pinned or read again.
+func (cache *Cache) countEvictionSteps() int {
+	return (maxHitCount + 2) * (cache.probation.segments.Len() + cache.main.segments.Len())
+}
+
+// selectEvictionQueue returns an empty queue only if both are empty.
+func (cache *Cache) selectEvictionQueue() *queue {
+	if cache.probation.sizeBytes > cache.probationLimitBytes || cache.main.segments.Len() == 0 {
+		return &cache.probation
+	}
+	return &cache.main
+}
+
 // evictOldest frees the oldest segment of source. Chunks that were read move to the main queue:
 // with their segment if they fill most of it, else by copy.
 func (cache *Cache) evictOldest(source *queue) {
-	victim := source.segments.Front().Value.(*segment)
+	victim := source.getOldest()
 	source.remove(victim)
 	// Eviction of a pinned segment would free nothing now.
 	if victim.referenceCount.Load() > 1 || isMostlyRead(victim) {
@@ -68,6 +78,9 @@ func (cache *Cache) evictOldest(source *queue) {
 
 // relocateEntry copies an entry to the main queue, with the memory between limitBytes and reserveLimitBytes.
 func (cache *Cache) relocateEntry(moved *entry) bool {
+	if !cache.canPack(len(moved.data)) { // It was packed under a larger capacity.
+		return false
+	}
 	if !cache.main.canAppend(len(moved.data)) &&
 		cache.usedBytes.Load()+cache.packedSegmentBytes+entryOverheadBytes > cache.reserveLimitBytes {
 		return false

@@ -46,6 +46,8 @@ func (queue *queue) remove(segment *segment) {
 	}
 }
 
+func (queue *queue) getOldest() *segment { return queue.segments.Front().Value.(*segment) }
+
 func (queue *queue) canAppend(sizeBytes int) bool {
 	return queue.open != nil && queue.open.writtenBytes+sizeBytes <= len(queue.open.extent.data)
 }
@@ -126,11 +128,8 @@ func (cache *Cache) takeEntries(source *segment) []*entry {
 
 func (cache *Cache) freeSegment(freed *segment) {
 	sizeBytes := int64(len(freed.extent.data))
-	cache.arena.free(freed.extent, !freed.isShared() && sizeBytes <= cache.packedSegmentBytes)
+	freed.extent.arena.free(freed.extent, !freed.isShared() && sizeBytes <= cache.packedSegmentBytes)
 	cache.usedBytes.Add(-sizeBytes)
-	if cache.isClosed && cache.arena.usedCount == 0 {
-		cache.arena.close()
-	}
 }
 
 func (cache *Cache) chargeEntryOverhead() {

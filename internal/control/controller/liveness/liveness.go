@@ -98,9 +98,16 @@ type nodeTimer struct{ absence, silence, presence time.Duration }
 
 // NewDetector returns a Detector that marks a node down after repairDelay of silence.
 func NewDetector(repairDelay time.Duration) *Detector {
-	downDelay := max(repairDelay, minDelay)
+	detector := &Detector{}
+	detector.SetRepairDelay(repairDelay)
+	return detector
+}
+
+// SetRepairDelay keeps the timers, so the silence that has been observed counts toward the new delay.
+func (d *Detector) SetRepairDelay(repairDelay time.Duration) {
+	d.downDelay = max(repairDelay, minDelay)
 	// One heartbeat makes a node responsive for HeartbeatWindow, and must not suffice to mark it up.
-	return &Detector{downDelay: downDelay, upDelay: min(downDelay, maxUpDelay) + HeartbeatWindow}
+	d.upDelay = min(d.downDelay, maxUpDelay) + HeartbeatWindow
 }
 
 // Observe advances the timers to observation.Time. A verdict repeats until current reflects it.

@@ -37,7 +37,9 @@ type ChangeRequest struct {
 	Cell *int `json:"cell,omitempty"`
 	// Neither SetURLs nor Settings can be combined with another change.
 	SetURLs  []NodeURLs `json:"set_urls,omitempty"`
-	Settings Settings   `json:"settings,omitzero"`
+	Settings Settings   `json:"settings,omitempty"`
+	// SettingsNodes restricts the live keys of Settings to these nodes.
+	SettingsNodes []string `json:"settings_nodes,omitempty"`
 
 	// AcceptDataLoss skips the proof that every video is readable without the removed nodes. The controllers' own checks remain.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
@@ -70,7 +72,7 @@ func (request ChangeRequest) HasRemovals() bool {
 }
 
 // HasSettings reports whether the request sets a setting.
-func (request ChangeRequest) HasSettings() bool { return request.Settings != Settings{} }
+func (request ChangeRequest) HasSettings() bool { return len(request.Settings) > 0 }
 
 // ChangePlan summarizes the effect of a ChangeRequest.
 type ChangePlan struct {
@@ -88,6 +90,8 @@ type ChangePlan struct {
 	// ChangedURLs are the new URLs of the nodes that SetURLs changes.
 	ChangedURLs     []NodeURLs      `json:"changed_urls,omitempty"`
 	ChangedSettings []SettingChange `json:"changed_settings,omitempty"`
+	// Rollout is set for an applied change of live keys.
+	Rollout *Rollout `json:"rollout,omitempty"`
 	// MergedCells has, for each cell whose nodes all depart, the cell that receives its videos.
 	MergedCells map[int]int `json:"merged_cells,omitempty"`
 	// ChangedFields is the effect of SetWeights or of a MemberChange.

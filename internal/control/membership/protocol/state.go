@@ -10,7 +10,8 @@ type StateReply struct {
 	ControllerState
 	Certificates []secrets.CertificateStatus `json:"certificates,omitempty"`
 	// IsStarting means that the process has run for less time than its first election may take.
-	IsStarting bool `json:"is_starting,omitempty"`
+	IsStarting bool            `json:"is_starting,omitempty"`
+	Settings   SettingsSummary `json:"settings,omitzero"`
 	// Disk is nil before the first measurement.
 	Disk *DiskSpace `json:"disk,omitempty"`
 	// NewestFormatVersion is that of the controller's release. Release 0.4.0 omits it.

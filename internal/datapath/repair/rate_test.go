@@ -1,0 +1,23 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestNewRateAppliesToWaitingWork(t *testing.T) {
+	for _, testCase := range []struct{ oldRate, newRate int64 }{{300, 300_000}, {300_000, 300}} {
+		synctest.Test(t, func(t *testing.T) {
+			repairer := &Repairer{}
+			repairer.SetRate(testCase.oldRate)
+			time.AfterFunc(10*time.Second+time.Millisecond, func() { repairer.SetRate(testCase.newRate) })
+			startedAt := time.Now()
+			// The bytes of 10 s at the old rate and 20 s at the new one, of the initial burst and of the one that is reserved at the change.
+			repairer.waitForRate(t.Context(), 32*(testCase.oldRate/burstsPerSecond+1)+20*testCase.newRate)
+			if elapsed := time.Since(startedAt); (elapsed - 30*time.Second).Abs() > time.Second {
+				t.Errorf("%+v: elapsed=%v, expected 30s", testCase, elapsed)
+			}
+		})
+	}
+}
