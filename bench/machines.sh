@@ -47,7 +47,7 @@ print_topology() {
 	printf "[settings]\nstripe.width = %d\n" "$width"
 	for region in $(list_regions); do
 		mapfile -t servers < <(list_hosts server "$region")
-		printf "[[regions]]\nname = '%s'\ncontrollers = [{ host='%s' }]\nnodes = [\n" "$region" "${servers[0]}"
+		printf "[[regions]]\nname = '%s'\ncontrollers = [{ host='%s', name='%s-controller' }]\nnodes = [\n" "$region" "${servers[0]}" "${servers[0]}"
 		for ((index = 0; index < $1; index++)); do
 			local server=${servers[index % ${#servers[@]}]} ordinal=$((index / ${#servers[@]}))
 			echo "{ host='$server', name='$server-n$ordinal', port=$((first_node_port + 3 * ordinal)) },"
