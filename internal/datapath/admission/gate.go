@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
@@ -75,13 +76,18 @@ func (gate *Gate) ReleaseBytes(ticket *Ticket, latency time.Duration, err error)
 	case ticketGranted:
 		now := time.Now()
 		operation := ticket.Operation
-		if gate.stall.isActive(now.Sub(gate.origin)) {
+		if gate.mayHaveWaitedForCore(operation, now.Sub(gate.origin)) {
 			operation.TargetLatency += stallAllowance // A smaller window would only add its queue to the waits for a core.
 		}
 		ticket.window.recordLatency(operation, latency, err, now)
 		ticket.window.setState(ticket, ticketIdle)
 		deliverDecisions(ticket.window, now)
 	}
+}
+
+// mayHaveWaitedForCore includes the cores of peers for a small operation, whose bytes seldom fill a link.
+func (gate *Gate) mayHaveWaitedForCore(operation Operation, now time.Duration) bool {
+	return gate.stall.isActive(now) || operation.SizeBytes <= videoid.SmallBytes && gate.hotLoad.isActive(now)
 }
 
 // HasRoom reports whether a client's operation would be granted at once, after others of precedingBytes.

@@ -100,14 +100,20 @@ func TestWaitingTicketCompletesExactlyOnce(t *testing.T) {
 
 func TestWaitsForACoreDoNotShrinkTheWindow(t *testing.T) {
 	for _, testCase := range []struct {
+		sizeBytes       int64
 		queueTime       time.Duration
 		hitCount        int
 		expectsDecrease bool
-	}{{0, 1000, true}, {minStallTime, 0, true}, {minStallTime, 1000, false}} {
+	}{
+		{256 << 10, 0, 1000, true}, {256 << 10, minStallTime, 0, true}, {256 << 10, minStallTime, 1000, false},
+		{8 << 10, 0, 0, true}, {8 << 10, minStallTime, 0, true}, {8 << 10, minStallTime, 1000, false},
+		{8 << 10, 0, 1000, false}, // Only the holders wait for a core.
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			gate := NewGate()
+			operation := Operation{Priority: wire.PriorityNew, SizeBytes: testCase.sizeBytes, TargetLatency: 200 * time.Millisecond}
 			for range 10 {
-				_ = runCold(t.Context(), gate, Operation{Priority: wire.PriorityNew, TargetLatency: 200 * time.Millisecond}, func() error {
+				_ = runCold(t.Context(), gate, operation, func() error {
 					runTurn(gate, 400*time.Millisecond, testCase.queueTime, testCase.hitCount)
 					return nil
 				})
