@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -99,9 +98,7 @@ func (machine *Machine) deferBusyHolders(sources []source) {
 		busySlots = machine.findBusySlots(int(sources[0].region))
 		machine.driver.RecordBusySlots(&chunkRange.ID, busySlots)
 	}
-	if busySlots != 0 {
-		slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(busySlots>>a.slot&1, busySlots>>b.slot&1) })
-	}
+	deferSlots(sources, busySlots)
 }
 
 // RecordBusySlots implements driver.

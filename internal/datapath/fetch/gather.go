@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -129,8 +131,28 @@ func (machine *Machine) planGather() {
 	machine.addShardSources(remoteRegions[0])
 	machine.deferBusyHolders(plan.sources[localCount:])
 	machine.addShardSources(remoteRegions[1])
+	machine.deferSlowHolders(plan.sources[localCount:])
 	if chunkRange.Count > 1 {
 		plan.latencies[machine.region].slowNodeLimit = slowNeighborLimit
+	}
+}
+
+// deferSlowHolders moves the slow holders to the end of sources, which are those of the other regions. The plan would
+// otherwise ask them, take their number for the sign of a busy cluster, and wait for them.
+func (machine *Machine) deferSlowHolders(sources []source) {
+	var slowSlots clustermap.SlotSet
+	for index := range sources {
+		if machine.driver.IsSlow(sources[index].node) {
+			slowSlots = slowSlots.With(int(sources[index].slot))
+		}
+	}
+	deferSlots(sources, slowSlots)
+}
+
+// deferSlots moves the sources of slots behind the others, and otherwise keeps their order.
+func deferSlots(sources []source, slots clustermap.SlotSet) {
+	if slots != 0 {
+		slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(slots>>a.slot&1, slots>>b.slot&1) })
 	}
 }
 

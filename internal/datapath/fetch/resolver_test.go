@@ -54,6 +54,14 @@ func TestShardRequests(t *testing.T) {
 	}
 }
 
+func TestRebuildAsksNoSlowHolderOfAnotherRegion(t *testing.T) {
+	fake := newFakeDriver(t, createVideo(t, testWidth, smallVideoBytes))
+	fake.avoidThirdRegion()
+	fake.getHolder(5).isSlow = true
+	fake.getHolder(6).isSlow = true
+	fake.requireFetch(fake.createRebuildGoal(0, 1), nil, 0, 1, 2, 3, 4, 7, 8)
+}
+
 func (fake *fakeDriver) avoidThirdRegion() {
 	for slot := 2 * testWidth; slot < 3*testWidth; slot++ {
 		fake.getHolder(slot).isSlow = true
