@@ -79,14 +79,19 @@ func (c *Client) waitUntilHedge(e *endpoint, results <-chan attemptResult) (resu
 	return result, false
 }
 
-// startHealthProbe makes e respond if it can. One probe at a time serves all reads.
+// startHealthProbe makes e respond if it can. One probe at a time serves all reads. If e stays silent, other operations
+// avoid it, even while the read and its only hedge both wait for hung endpoints.
 func (c *Client) startHealthProbe(e *endpoint) {
 	if !e.health.isProbing.Swap(true) {
 		go func() {
 			defer e.health.isProbing.Store(false)
 			ctx, cancel := context.WithTimeout(context.Background(), c.options.HedgeDelay)
 			defer cancel()
-			c.sendProbe(ctx, e, healthPath, nil) // Any response is recorded in e.health.
+			startTime := time.Now()
+			status := c.sendProbe(ctx, e, healthPath, nil) // Any response is recorded in e.health.
+			if status == 0 && !e.health.hasRespondedSince(startTime) {
+				e.recordFailure()
+			}
 		}()
 	}
 }

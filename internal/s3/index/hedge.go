@@ -6,12 +6,13 @@ import (
 )
 
 // All writes wait for one batch, and the client waits 10 s for a hung node, which exceeds requestLifetime.
-// So the index hedges its uploads, deletions and confirmations. All are safe to repeat.
+// So the index hedges its uploads, deletions and checks of markers. All are safe to repeat.
 const (
 	hedgeDelay = time.Second
 	// The delay of an upload grows by its duration at this rate.
 	minUploadBytesPerSecond = 2 << 20
-	maxHedgedCallCount      = 3
+	// maxHedgedCallCount allows for several hung nodes, such as those of one machine.
+	maxHedgedCallCount = 7
 	// abandonedCallTimeout lets a slower call reach the client's timeout, after which the client avoids its node.
 	abandonedCallTimeout = 15 * time.Second
 )

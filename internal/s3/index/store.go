@@ -81,8 +81,11 @@ func (s ClientStore) ReadPrefix(ctx context.Context, videoID string, maxBytes in
 
 // Stat implements Store.
 func (s ClientStore) Stat(ctx context.Context, videoID string) error {
-	_, err := s.Client.Stat(ctx, videoID)
-	return err
+	statVideo := func(ctx context.Context, videoID string) error {
+		_, err := s.Client.Stat(ctx, videoID)
+		return err
+	}
+	return runHedgedRequest(ctx, hedgeDelay, statVideo, videoID)
 }
 
 // storage is the two places in which an index is stored.
