@@ -114,8 +114,16 @@ var (
 	separatorRemover    = strings.NewReplacer("-", "", "_", "", ".", "", "[", "", "]", "")
 )
 
-// partNoun omits segments and fragments, which in HLS and DASH are whole files.
-const partNoun = `(chunk|part|piece|slice|block)s?`
+// partNouns omits segments and fragments, which in HLS and DASH are whole files.
+var (
+	partNouns = []string{"chunk", "part", "piece", "slice", "block"}
+	partNoun  = `(` + strings.Join(partNouns, "|") + `)s?`
+)
+
+// containsPartNoun is far cheaper than the patterns, which match no other name.
+func containsPartNoun(name string) bool {
+	return slices.ContainsFunc(partNouns, func(noun string) bool { return strings.Contains(name, noun) })
+}
 
 // findPartDeclaration returns the query parameter that selects an upload in parts at Google Cloud or Azure,
 // or else the first query parameter or field that counts or numbers parts. The first part of one is a whole file.
@@ -131,6 +139,9 @@ func findPartDeclaration(request *http.Request) string {
 	for _, fields := range []map[string][]string{query, request.Header, request.Trailer} {
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
 			normalizedName := separatorRemover.Replace(strings.ToLower(name))
+			if !containsPartNoun(normalizedName) {
+				continue
+			}
 			isCount, isNumber := partCountPattern.MatchString(normalizedName), partNumberPattern.MatchString(normalizedName)
 			if !isCount && !isNumber || hardwarePartPattern.MatchString(normalizedName) {
 				continue
