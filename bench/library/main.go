@@ -25,6 +25,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/erasure"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/localstore"
+	"github.com/coralreel/coralreel/internal/datapath/repair"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/storage/blobstore"
@@ -121,6 +122,10 @@ func (library *generator) storeVideos(nodePattern string, first, end int) (err e
 			return openErr
 		}
 		defer func() { err = errors.Join(err, store.Close()) }()
+		// Otherwise the node searches its whole index for missing start shards, during the measurements.
+		if err := store.SetValue(repair.StartShardsCompleteName, []byte{1}); err != nil {
+			return err
+		}
 		stores[clustermap.NodeIndex(index)] = store
 	}
 	for offset := range min(len(library.clusterMap.Groups), end-first) {

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// startShardsCompleteName has a value while no fragment is known to lack its start shard. Without it,
+	// StartShardsCompleteName has a value while no fragment is known to lack its start shard. Without it,
 	// a starting node searches all of its groups.
-	startShardsCompleteName = "start_shards_complete"
+	StartShardsCompleteName = "start_shards_complete"
 	// maxStartShardBatchCount keeps each burst of disk operations short beside client reads.
 	maxStartShardBatchCount = 8
 	// entryCostBytes is charged for each index entry that a search reads, so it reads 40,000 a second at the default rate.
@@ -28,7 +28,7 @@ const (
 // 0.1.0. Every other fragment is written, rebuilt and handed off with its own.
 func (repairer *Repairer) runStartShardCopying(ctx context.Context) {
 	store, backlog := repairer.Local.Blobs, &repairer.Local.StartShardBacklog
-	value, _ := store.GetValue(startShardsCompleteName)
+	value, _ := store.GetValue(StartShardsCompleteName)
 	isRecordedComplete := value != nil
 	if !isRecordedComplete {
 		for _, group := range store.ListGroups() {
@@ -42,7 +42,7 @@ func (repairer *Repairer) runStartShardCopying(ctx context.Context) {
 			if isRecordedComplete, value = isComplete, nil; isComplete {
 				value = []byte{1}
 			}
-			_ = store.SetValue(startShardsCompleteName, value)
+			_ = store.SetValue(StartShardsCompleteName, value)
 		}
 		startedAt := time.Now()
 		var delay time.Duration
