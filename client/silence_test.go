@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -210,6 +211,32 @@ func TestDefaultHedgeTellsAHungEndpointFromASlowRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSilentEndpointIsAvoidedWhileItsHedgeHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id, _ := videotest.GenerateVideo(1, 0, 10)
+		var isHung atomic.Bool
+		c, err := New(Options{Endpoints: simulatedEndpoints, Transport: handlerTransport(func(writer http.ResponseWriter, request *http.Request) {
+			if isHung.Load() {
+				<-request.Context().Done()
+			}
+			_, _ = io.WriteString(writer, "{}")
+		})})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.Stat(t.Context(), id.String()); err != nil {
+			t.Fatal(err)
+		}
+		isHung.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err = c.Stat(ctx, id.String())
+		if !slices.ContainsFunc(c.endpoints.endpoints, (*endpoint).hasFailedRecently) {
+			t.Errorf("no endpoint is avoided after err=%v", err)
+		}
+	})
 }
 
 func startHTTP2Server(t *testing.T, handle http.HandlerFunc) *httptest.Server {

@@ -52,10 +52,10 @@ gateway can confirm them, so a batch that began after a lease's start also prove
 With one of twelve nodes paused, writes took up to 10.2 s, before and after the leases. Each batch makes three requests that the client does not hedge, and all writes
 wait for that batch. The index now repeats them after 1 s, and deletes the duplicate of an upload. The slowest write then took 1.2 s, also with a region paused.
 
-That was chance. With four of the gateway's twelve endpoints paused, all writes later stalled for 10.2 to 11.4 s in each of three pauses, and some got `503`. The check of a marker
-before each batch was hedged only once, by the client, and both of its holders were in the paused region. Three attempts of a deletion or an upload could also all reach hung nodes.
+That was chance. With four of the gateway's twelve endpoints paused, all writes later stalled for 10.2 to 11.4 s in each of three pauses, and some got `503`. The code has two such paths, and the runs did not tell them apart. The check of a marker
+before each batch was hedged only once, by the client, and both of its holders can be in the paused region. Three attempts of a deletion or an upload could also all reach hung nodes.
 The index now repeats that check too, and makes up to seven attempts. The client avoids a node whose health probe gets no answer, so that a repetition goes to another holder.
-The slowest write of an inline object then took 2.2 to 2.9 s in six pauses, three on each engine, going by the first 15 writes of each client.
+The slowest write of an inline object then took 1.6 to 2.9 s in six pauses, three on each engine, going by the first 15 writes of each client.
 An upload whose own extent goes to a hung node still waits for the client's timeout of 10 s, for each such node. It delays no other write.
 
 ## Real processes
