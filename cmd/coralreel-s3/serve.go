@@ -20,6 +20,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coralreel/coralreel/client"
+	"github.com/coralreel/coralreel/internal/platform/fsutil"
+	"github.com/coralreel/coralreel/internal/platform/logging"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/s3/extents"
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -62,6 +64,9 @@ func runGateway(command *cobra.Command, flags *globalFlags) error {
 	if err != nil {
 		return err
 	}
+	logOutput := &fsutil.LogWriter{Output: command.ErrOrStderr()}
+	defer logOutput.Flush()
+	options.Logger = logging.NewLogger(logOutput, slog.LevelInfo)
 	p := &gatewayProcess{
 		settings:    loaded,
 		logger:      options.Logger,

@@ -1,9 +1,20 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coralreel/coralreel/internal/platform/textinput"
+)
+
+// A delete is one round trip between regions, so its rate follows the concurrency: see journal/audit-lines.md.
+const (
+	defaultDeleteConcurrency = 256
+	maxDeleteConcurrency     = 4096
 )
 
 type deleteResult struct {
@@ -14,28 +25,33 @@ type deleteResult struct {
 
 func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "delete ID|URL...",
+		Use:   "delete ID|URL|-...",
 		Short: "Delete videos permanently",
 		Long: `Delete videos permanently. The command succeeds once every deletion is durable;
 connected nodes stop serving the videos within 5 s. Deleting a video again also
-succeeds. It needs the admin token.`,
+succeeds. It needs a delete or admin token, whose name the nodes' audit lines record.
+
+The argument - reads one ID or URL per line from stdin. If one is malformed, nothing
+is deleted.`,
 		Example: `  coralreel delete "$ID"
-  xargs coralreel delete --json < takedowns.txt`,
+  coralreel delete --json - < takedowns.txt`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error { return runDelete(command, flags, arguments) }
+	concurrency := command.Flags().IntP("concurrency", "j", defaultDeleteConcurrency, "number of simultaneous deletions")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return runDelete(command, flags, arguments, *concurrency)
+	}
 	return command
 }
 
-func runDelete(command *cobra.Command, flags *clientFlags, arguments []string) error {
-	ids := make([]string, len(arguments))
-	for index, argument := range arguments {
-		video, err := parseVideoArgument(argument)
-		if err != nil {
-			return err
-		}
-		ids[index] = video.ID
+func runDelete(command *cobra.Command, flags *clientFlags, arguments []string, concurrency int) error {
+	if concurrency < 1 || concurrency > maxDeleteConcurrency {
+		return newUsageError("--concurrency=%d must be from 1 to %d", concurrency, maxDeleteConcurrency)
+	}
+	ids, err := collectVideoIDs(arguments, command.InOrStdin())
+	if err != nil {
+		return err
 	}
 	cluster, err := flags.newClient(true)
 	if err != nil {
@@ -43,7 +59,7 @@ func runDelete(command *cobra.Command, flags *clientFlags, arguments []string) e
 	}
 	defer cluster.Close()
 	return videoBatch{
-		noun: "deletions", count: len(ids), concurrency: defaultBatchConcurrency,
+		noun: "deletions", count: len(ids), concurrency: concurrency,
 		execute: func(ctx context.Context, index int) error { return cluster.Delete(ctx, ids[index]) },
 		printResult: func(index int, failure error) error {
 			if !flags.isJSON {
@@ -57,4 +73,43 @@ func runDelete(command *cobra.Command, flags *clientFlags, arguments []string) e
 		},
 		errorOutput: command.ErrOrStderr(),
 	}.run(command.Context())
+}
+
+// collectVideoIDs returns the IDs in arguments, in which "-" stands for the lines of input.
+func collectVideoIDs(arguments []string, input io.Reader) (ids []string, err error) {
+	for _, argument := range arguments {
+		if argument == "-" {
+			ids, err = appendInputIDs(ids, input)
+		} else {
+			ids, err = appendVideoID(ids, argument)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+func appendVideoID(ids []string, text string) ([]string, error) {
+	video, err := parseVideoArgument(text)
+	return append(ids, video.ID), err
+}
+
+func appendInputIDs(ids []string, input io.Reader) (_ []string, err error) {
+	lines := bufio.NewScanner(input)
+	lineNumber := 1
+	for ; lines.Scan(); lineNumber++ {
+		text := textinput.TrimText(lines.Text())
+		if text == "" {
+			continue
+		}
+		ids, err = appendVideoID(ids, text)
+		if err != nil {
+			return nil, fmt.Errorf("line %d of stdin: %w", lineNumber, err)
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("read line %d of stdin: %w", lineNumber, err)
+	}
+	return ids, nil
 }

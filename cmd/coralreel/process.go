@@ -9,6 +9,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
+	"github.com/coralreel/coralreel/internal/platform/logging"
 )
 
 // processFlags are the flags of the commands that run a node or a controller.
@@ -58,8 +59,8 @@ func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
 	}
 	flags.logOutput.Output = flags.command.ErrOrStderr()
 	// The process applies log.level itself, because the cluster can change it.
-	handler := slog.NewTextHandler(&flags.logOutput, &slog.HandlerOptions{Level: min(configuration.Log.Level, slog.LevelDebug)})
-	return configuration, slog.New(handler).With("process", configuration.Name), nil
+	logger := logging.NewLogger(&flags.logOutput, min(configuration.Log.Level, slog.LevelDebug))
+	return configuration, logger.With("process", configuration.Name), nil
 }
 
 // reportCheck ends a run with --check, whose outcome is checkErr.

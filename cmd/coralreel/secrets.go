@@ -33,19 +33,21 @@ directory of every process in it, with a new key and certificate. Copy each to i
 and send the process SIGHUP. Every process must have reloaded before the next step.
 
   tokens:  add-tokens, retire-tokens
+  names:   issue-token, revoke-token
   CA:      add-ca, switch-ca, retire-ca
 
 The cluster key never changes, because every video ID depends on it.`
 	command.Example = "  coralreel secrets renew\n  coralreel secrets add-tokens --output deployment"
 	var flags secretsFlags
 	command.PersistentFlags().StringVarP(&flags.outputDirectory, "output", "o", "deployment", "output `DIR` of 'coralreel init'")
-	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print the written directories as JSON")
-	command.AddCommand(newEnableTLSCommand(&flags))
+	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	command.AddCommand(newEnableTLSCommand(&flags), newIssueTokenCommand(&flags), newRevokeTokenCommand(&flags), newListTokensCommand(&flags))
 	for _, step := range []rotationStep{
 		{"renew", "Give every process a new key and certificate", nil, ""},
-		{"add-tokens", "Generate a new token of each kind, and keep the old ones valid", (*secrets.Authority).AddTokens,
-			"Then give clients the first lines of authority/*.tokens, and run 'coralreel secrets retire-tokens'."},
-		{"retire-tokens", "Invalidate all but the newest tokens", (*secrets.Authority).RetireTokens, ""},
+		{"add-tokens", "Generate a new token of each kind and name, and keep the old ones valid", (*secrets.Authority).AddTokens,
+			"Then give each client the first token of its name in authority/*.tokens, or else the first line,\n" +
+				"and run 'coralreel secrets retire-tokens'."},
+		{"retire-tokens", "Invalidate all but the newest token of each kind and name", (*secrets.Authority).RetireTokens, ""},
 		{"rotate-read-url-keys", "Sign private URLs with the next key, and invalidate the oldest one",
 			(*secrets.Authority).RotateReadURLKeys, "Then copy authority/read-url.keys to every S3 gateway, and send it SIGHUP."},
 		{"add-ca", "Generate the next CA, and trust it besides the current one", (*secrets.Authority).AddCA,

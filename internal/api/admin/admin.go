@@ -21,6 +21,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/workers"
 )
@@ -32,6 +33,7 @@ type Options struct {
 	Signer       *videoid.Signer
 	IsAdminToken func(token string) bool
 	Metrics      prometheus.Gatherer
+	Audit        *audit.Log // may be nil
 }
 
 type server struct {
@@ -71,7 +73,7 @@ func NewHandler(options Options) http.Handler {
 	public.Handle("GET /metrics", promhttp.HandlerFor(options.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	public.Handle("GET "+dashboard.Path, dashboard.NewHandler(func() string { return server.describeSelf().URL }))
 	public.HandleFunc("GET "+strings.TrimSuffix(dashboard.Path, "/"), redirectToDashboard)
-	api := server.requireToken(protected)
+	api := server.auditChanges(protected, server.requireToken(protected))
 	public.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/" && strings.Contains(request.Header.Get("Accept"), "text/html") {
 			redirectToDashboard(writer, request)

@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/placement"
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/upload"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -46,6 +47,7 @@ func (server server) serveTombstoneImport(writer http.ResponseWriter, request *h
 	if !isAdmitted {
 		return
 	}
+	audit.GetOperation(request.Context()).RecordStart()
 	if err := server.Node.Delete(request.Context(), id); err != nil {
 		httputil.WriteProblem(writer, http.StatusServiceUnavailable, err.Error())
 		return

@@ -19,6 +19,7 @@ import (
 	"github.com/coralreel/coralreel/internal/datapath/tiering/demotion"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/heattracker"
 	"github.com/coralreel/coralreel/internal/datapath/tiering/promotion"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -203,6 +204,7 @@ func (server server) servePromotion(writer http.ResponseWriter, request *http.Re
 			response.PartlyPromoted[ids[index].String()] = pinError.PromotedRegions
 		}
 	}
+	auditPromotion(audit.GetOperation(request.Context()), ids, response)
 	writeJSON(writer, response)
 }
 

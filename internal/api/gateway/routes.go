@@ -10,6 +10,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/readurl"
 	"github.com/coralreel/coralreel/internal/core/routing"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 )
 
@@ -46,11 +47,11 @@ func (server *Server) findRoute(path string) (route, bool) {
 	case isVideoPath && "/"+subpath == verificationSuffix:
 		return route{readMethods, kindOther, server.handleVerification}, true
 	case isVideoPath && "/"+subpath == demotionSuffix && server.options.DemoteVideo != nil:
-		return route{[]string{http.MethodPost}, kindOther, server.handleDemotion}, true
+		return route{[]string{http.MethodPost}, kindOther, server.auditVideoChange("demote", server.handleDemotion)}, true
 	case isVideoPath && "/"+subpath == confirmationSuffix && server.options.ConfirmNotDeleted != nil:
 		return route{[]string{http.MethodPost}, kindOther, server.handleConfirmation}, true
 	case isVideoPath && !hasSubpath:
-		return route{append(readMethods, http.MethodDelete), kindDelete, server.handleDelete}, true
+		return route{append(readMethods, http.MethodDelete), kindDelete, server.auditVideoChange("delete", server.handleDelete)}, true
 	case path == readURLsPath:
 		return route{[]string{http.MethodPost}, kindOther, server.handleReadURL}, true
 	case strings.HasPrefix(path, readurl.PathPrefix) && !strings.Contains(path[len(readurl.PathPrefix):], "/"):
@@ -147,13 +148,14 @@ func (server *Server) handleManifest(request *http.Request) (response, error) {
 	return response{status: http.StatusOK, header: header, body: manifest}, err
 }
 
-func (server *Server) handleDelete(request *http.Request) (response, error) {
+func (server *Server) handleDelete(request *http.Request, operation *audit.Operation) (response, error) {
 	id, err := server.authorizeChange(request, request.URL.Path[len(videoPathPrefix):], server.options.IsDeleteToken, "delete or admin")
 	if err != nil {
 		return response{}, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
 	defer cancel()
+	operation.RecordStart()
 	if err := server.options.Backend.Delete(ctx, id); err != nil {
 		return response{}, err
 	}

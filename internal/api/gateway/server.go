@@ -28,6 +28,7 @@ import (
 	"github.com/coralreel/coralreel/internal/core/videoid"
 	"github.com/coralreel/coralreel/internal/datapath/admission"
 	"github.com/coralreel/coralreel/internal/datapath/read"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/eventloop"
 	"github.com/coralreel/coralreel/internal/storage/cache"
 )
@@ -71,6 +72,8 @@ type Options struct {
 	CheckRegions func() error
 	// Gate admits reads and uploads. By default it admits all.
 	Gate *admission.Gate
+	// Audit records deletes and demotions. It may be nil.
+	Audit *audit.Log
 	// AccessLog may be nil.
 	AccessLog *accesslog.Log
 	// StartRead is read.Reader.StartRead. If it is nil, every miss uses Backend.OpenStream.

@@ -35,6 +35,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/control/settings"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/config"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 	"github.com/coralreel/coralreel/internal/platform/wait"
@@ -74,6 +75,7 @@ type controller struct {
 	store         *mapstore.Store
 	transport     *rpc.Transport
 	logger        *slog.Logger
+	audit         *audit.Log
 	logLevel      slog.LevelVar
 	settings      *settings.Tracker
 
@@ -191,6 +193,7 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 	c.startedAt, c.mapChanges, c.heartbeats.sources = time.Now(), wait.NewTrigger(), wait.NewTrigger()
 	c.store.Subscribe(func(*clustermap.Map) { c.mapChanges.Fire() })
 	c.flushLog = options.FlushLog
+	c.audit = audit.NewLog(c.logger, nil)
 	c.trackSettings()
 	c.lastRound.Store(&pollRound{})
 	c.waitReason.Store(new("starting"))
@@ -230,16 +233,16 @@ func (c *controller) handleRPC(ctx context.Context, incoming rpc.Incoming) ([]by
 			}, nil
 		})
 	case protocol.MethodChange:
-		return protocol.Serve(incoming, func(request protocol.ChangeRequest) (protocol.ChangeReply, error) {
-			return c.handleChange(ctx, request), nil
+		return protocol.Serve(incoming, func(message protocol.ChangeMessage) (protocol.ChangeReply, error) {
+			return c.handleAuditedChange(ctx, incoming.Peer, message), nil
 		})
 	case protocol.MethodUpgrade:
 		return protocol.Serve(incoming, func(upgrade protocol.Upgrade) (protocol.ChangeReply, error) {
-			return c.handleUpgrade(ctx, upgrade), nil
+			return c.handleAuditedUpgrade(ctx, incoming.Peer, upgrade), nil
 		})
 	case protocol.MethodRecover:
 		return protocol.Serve(incoming, func(request protocol.Recovery) (protocol.EpochMessage, error) {
-			return c.handleRecovery(ctx, request)
+			return c.handleAuditedRecovery(ctx, incoming.Peer, request)
 		})
 	case protocol.MethodPoll:
 		return protocol.Serve(incoming, func(request pollRequest) (pollReply, error) { return c.handlePoll(incoming.Peer, request), nil })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/httputil"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 )
@@ -50,6 +51,7 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 			a.serveSettings(w, request)
 		case "POST /v1/cluster/changes":
 			serveJSON(w, request, func(ctx context.Context, change protocol.ChangeRequest) (protocol.ChangePlan, error) {
+				auditRequest(ctx, change, change.Apply)
 				if change.Settings.HasLiveKeys() {
 					return a.submitSettings(ctx, change)
 				}
@@ -134,7 +136,7 @@ func (a *Agent) submitChange(ctx context.Context, request protocol.ChangeRequest
 			return protocol.ChangePlan{}, newRefusal(http.StatusBadRequest, "%v", err)
 		}
 	}
-	plan, err := a.callController(ctx, protocol.MethodChange, request)
+	plan, err := a.callController(ctx, protocol.MethodChange, protocol.ChangeMessage{ChangeRequest: request, Caller: audit.GetOperation(ctx).Caller})
 	if err == nil && plan.IsApplied && request.RemoveController != "" {
 		err = a.waitForControllerRemoval(ctx, plan.NextEpoch)
 	}

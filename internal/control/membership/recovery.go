@@ -10,6 +10,7 @@ import (
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/durability"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
@@ -47,6 +48,7 @@ type RecoveryPlan struct {
 }
 
 func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest) (RecoveryPlan, error) {
+	auditRequest(ctx, request, request.Apply)
 	caller, err := a.getCaller()
 	if err != nil {
 		return RecoveryPlan{}, err
@@ -61,7 +63,8 @@ func (a *Agent) recoverControllers(ctx context.Context, request RecoveryRequest)
 	if !request.Apply {
 		return plan, nil
 	}
-	reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, plan.Founder, protocol.MethodRecover, recoveryTimeout, protocol.Recovery{EncodedMap: a.GetMap().Encode()})
+	recovery := protocol.Recovery{EncodedMap: a.GetMap().Encode(), Caller: audit.GetOperation(ctx).Caller}
+	reply, err := protocol.Call[protocol.EpochMessage](ctx, caller, plan.Founder, protocol.MethodRecover, recoveryTimeout, recovery)
 	if err != nil {
 		return RecoveryPlan{}, fmt.Errorf("recover on controller=%s: %w", plan.Founder, err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/wait"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
@@ -62,6 +63,7 @@ type UpgradePlan struct {
 
 func (a *Agent) upgradeCluster(ctx context.Context, request UpgradeRequest) (UpgradePlan, error) {
 	const version = clustermap.NewestFormatVersion
+	auditRequest(ctx, request, request.Apply)
 	caller, err := a.getCaller()
 	if err != nil {
 		return UpgradePlan{}, err
@@ -140,6 +142,7 @@ func (a *Agent) prepareAndCommit(ctx context.Context, caller rpc.Caller, members
 		return 0, fmt.Errorf("cannot record formatVersion=%d on the disks of %s (%s: %w)",
 			upgrade.FormatVersion, formatMemberNames(failures), firstName, failures[firstName])
 	}
+	upgrade.Caller = audit.GetOperation(ctx).Caller
 	committed, err := a.callController(ctx, protocol.MethodUpgrade, upgrade)
 	return committed.NextEpoch, err
 }

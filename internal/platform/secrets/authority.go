@@ -76,8 +76,9 @@ func createAuthorityFiles(directory string, clusterKey []byte) error {
 	shared := sharedSecrets{
 		caCertificatePEM: certificatePEM,
 		clusterKey:       clusterKey,
-		tokens:           generateTokens(nil),
+		tokenNames:       map[string]string{},
 	}
+	shared.tokens = shared.generateTokens()
 	shared.tokens[ReadURLKeysFile] = RotateKeys(nil)
 	// The cluster key is written last, so an interrupted creation can be repeated.
 	return writeFiles(directory, append([]file{{caKeyFile, keyPEM}}, shared.encodeFiles()...)...)
@@ -113,7 +114,7 @@ func (authority *Authority) WriteGatewaySecrets(directory string) error {
 	if tokens[GatewayTokensFile] == nil {
 		return fmt.Errorf("directory=%q has no %s: run 'coralreel secrets add-tokens'", authority.directory, GatewayTokensFile)
 	}
-	return writeFiles(directory, encodeTokenFiles(tokens)...)
+	return writeFiles(directory, authority.shared.encodeTokenFiles(tokens)...)
 }
 
 // IssueCredentials writes the credentials directory of a process, with a new key and certificate.

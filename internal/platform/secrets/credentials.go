@@ -29,9 +29,10 @@ type Credentials struct {
 // snapshot is one immutable, validated reading of a credentials directory.
 type snapshot struct {
 	sharedSecrets
-	certificate tls.Certificate
-	issuer      *x509.Certificate // the CA of certificate
-	roots       *x509.CertPool
+	certificate   tls.Certificate
+	issuer        *x509.Certificate // the CA of certificate
+	roots         *x509.CertPool
+	namesByDigest map[[sha256.Size]byte]string
 }
 
 // LoadCredentials reads and validates the directory that Authority.IssueCredentials wrote.
@@ -102,7 +103,10 @@ func (credentials *Credentials) readSnapshot() (*snapshot, error) {
 	for _, chain := range chains {
 		issuers = append(issuers, chain[len(chain)-1])
 	}
-	return &snapshot{sharedSecrets: shared, certificate: certificate, issuer: slices.MaxFunc(issuers, compareExpiry), roots: roots}, nil
+	return &snapshot{
+		sharedSecrets: shared, certificate: certificate, issuer: slices.MaxFunc(issuers, compareExpiry), roots: roots,
+		namesByDigest: shared.indexTokenNames(),
+	}, nil
 }
 
 func (loaded *snapshot) getName() string { return loaded.certificate.Leaf.Subject.CommonName }

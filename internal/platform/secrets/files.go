@@ -8,7 +8,7 @@
 //	ca.key         yes        no           PEM PKCS #8 key of the CA
 //	ca-next.key    at times   no           the same for the next CA, between AddCA and SwitchCA
 //	cluster.key    yes        yes          32 bytes in hexadecimal
-//	admin.tokens   yes        yes          one valid token per line, the current one first
+//	admin.tokens   yes        yes          one valid token per line, the current one first, each after an optional "# name: NAME"
 //	upload.tokens  yes        yes          the same
 //	delete.tokens  at times   at times     the same; a cluster from before release 0.5.0 may lack it
 //	gateway.tokens at times   at times     likewise
@@ -77,6 +77,8 @@ type sharedSecrets struct {
 	clusterKey       []byte
 	// tokens has the lines of ReadURLKeysFile and of each of tokenFiles that exists. No value is empty.
 	tokens map[string][]string
+	// tokenNames has the name of each token that has one.
+	tokenNames map[string]string
 }
 
 func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
@@ -87,8 +89,9 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 		return sharedSecrets{}, err
 	}
 	shared.tokens = map[string][]string{}
+	shared.tokenNames = map[string]string{}
 	for _, name := range slices.Concat(tokenFiles, []string{ReadURLKeysFile}) {
-		tokens, err := ReadTokens(filepath.Join(directory, name))
+		tokens, tokenNames, err := readNamedTokens(filepath.Join(directory, name))
 		if errors.Is(err, fs.ErrNotExist) && slices.Contains(optionalFiles, name) {
 			continue
 		}
@@ -96,19 +99,27 @@ func readSharedSecrets(directory string) (shared sharedSecrets, err error) {
 			return sharedSecrets{}, err
 		}
 		shared.tokens[name] = tokens
+		maps.Copy(shared.tokenNames, tokenNames)
 	}
 	return shared, nil
 }
 
 func (shared sharedSecrets) encodeFiles() []file {
-	return append(encodeTokenFiles(shared.tokens),
+	return append(shared.encodeTokenFiles(shared.tokens),
 		file{caCertificateFile, shared.caCertificatePEM},
 		file{clusterKeyFile, []byte(hex.EncodeToString(shared.clusterKey) + "\n")})
 }
 
-func encodeTokenFiles(tokens map[string][]string) (files []file) {
+func (shared sharedSecrets) encodeTokenFiles(tokens map[string][]string) (files []file) {
 	for _, name := range slices.Sorted(maps.Keys(tokens)) {
-		files = append(files, file{name, []byte(strings.Join(tokens[name], "\n") + "\n")})
+		var contents []byte
+		for _, token := range tokens[name] {
+			if tokenName := shared.tokenNames[token]; tokenName != "" {
+				contents = fmt.Appendln(contents, nameCommentPrefix+tokenName)
+			}
+			contents = fmt.Appendln(contents, token)
+		}
+		files = append(files, file{name, contents})
 	}
 	return files
 }
@@ -135,27 +146,42 @@ func readClusterKey(directory string) ([]byte, error) {
 
 // ReadTokens returns the tokens of a file, at least one. It ignores blank lines, surrounding spaces and lines that start with '#'.
 func ReadTokens(path string) ([]string, error) {
+	tokens, _, err := readNamedTokens(path)
+	return tokens, err
+}
+
+// readNamedTokens is ReadTokens, and also returns the name of each token that has one.
+func readNamedTokens(path string) (tokens []string, tokenNames map[string]string, err error) {
 	contents, err := readTextFile(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var tokens []string
+	tokenNames = map[string]string{}
+	nextName := ""
 	for lineIndex, line := range strings.Split(string(contents), "\n") {
 		token := strings.TrimSpace(line)
-		if token == "" || token[0] == '#' {
+		if token == "" {
+			continue
+		}
+		name := nextName
+		nextName = parseNameComment(token)
+		if token[0] == '#' {
 			continue
 		}
 		if len(token) < minTokenLength || !tokenPattern.MatchString(token) || emptyAssignmentPattern.MatchString(token) {
-			return nil, fmt.Errorf("parse tokens: path=%q line=%d: a token has at least %d characters and no spaces, "+
+			return nil, nil, fmt.Errorf("parse tokens: path=%q line=%d: a token has at least %d characters and no spaces, "+
 				"quotes or NAME= prefix: use only letters, digits, -._~+/ and trailing =",
 				path, lineIndex+1, minTokenLength)
 		}
 		tokens = append(tokens, token)
+		if name != "" {
+			tokenNames[token] = name
+		}
 	}
 	if len(tokens) == 0 {
-		return nil, fmt.Errorf("parse tokens: path=%q: the file has no token", path)
+		return nil, nil, fmt.Errorf("parse tokens: path=%q: the file has no token", path)
 	}
-	return tokens, nil
+	return tokens, tokenNames, nil
 }
 
 type file struct {

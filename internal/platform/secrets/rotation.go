@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/coralreel/coralreel/internal/platform/fsutil"
 )
@@ -19,14 +20,21 @@ import (
 
 // AddTokens starts a token rotation: it generates new current tokens and keeps the others valid.
 func (authority *Authority) AddTokens() error {
-	return authority.replaceTokens(generateTokens(authority.shared.tokens))
+	return authority.replaceTokens(authority.shared.generateTokens())
 }
 
-// generateTokens returns, for each of tokenFiles, a new token followed by the previous ones.
-func generateTokens(previousTokens map[string][]string) map[string][]string {
+// generateTokens returns, for each of tokenFiles, a new token of each name followed by the previous ones.
+func (shared sharedSecrets) generateTokens() map[string][]string {
 	tokens := map[string][]string{}
-	for _, name := range tokenFiles {
-		tokens[name] = append([]string{rand.Text()}, previousTokens[name]...)
+	for _, fileName := range tokenFiles {
+		var newTokens []string
+		for _, token := range shared.listCurrentTokens(fileName) {
+			newTokens = append(newTokens, shared.generateToken(shared.tokenNames[token]))
+		}
+		if len(newTokens) == 0 {
+			newTokens = []string{shared.generateToken("")}
+		}
+		tokens[fileName] = slices.Concat(newTokens, shared.tokens[fileName])
 	}
 	return tokens
 }
@@ -35,8 +43,8 @@ func generateTokens(previousTokens map[string][]string) map[string][]string {
 func (authority *Authority) RetireTokens() error {
 	currentTokens := map[string][]string{}
 	for _, name := range tokenFiles {
-		if tokens := authority.shared.tokens[name]; tokens != nil {
-			currentTokens[name] = tokens[:1]
+		if tokens := authority.shared.listCurrentTokens(name); tokens != nil {
+			currentTokens[name] = tokens
 		}
 	}
 	return authority.replaceTokens(currentTokens)
@@ -63,7 +71,7 @@ func RotateKeys(keys []string) []string {
 
 // replaceTokens replaces the files that are the keys of tokens.
 func (authority *Authority) replaceTokens(tokens map[string][]string) error {
-	if err := writeFiles(authority.directory, encodeTokenFiles(tokens)...); err != nil {
+	if err := writeFiles(authority.directory, authority.shared.encodeTokenFiles(tokens)...); err != nil {
 		return fmt.Errorf("replace tokens: %w", err)
 	}
 	maps.Copy(authority.shared.tokens, tokens)

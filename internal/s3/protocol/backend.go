@@ -13,6 +13,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/time/rate"
 
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/platform/buffer"
 	"github.com/coralreel/coralreel/internal/s3/access"
 	"github.com/coralreel/coralreel/internal/s3/index"
@@ -27,6 +28,7 @@ type objectBackend struct {
 	backend.BackendUnsupported
 	Options
 	buffers          buffer.Pool
+	audit            *audit.Log
 	failureLog       rate.Sometimes
 	selectedPolicies *lru.Cache[policySelector, *access.Selection]
 }
@@ -41,6 +43,7 @@ type policySelector struct {
 func newObjectBackend(options Options) *objectBackend {
 	const maxPolicyCount = 1024
 	b := &objectBackend{Options: options, failureLog: rate.Sometimes{First: 10, Interval: time.Second}}
+	b.audit = audit.NewLog(options.Logger, nil)
 	b.selectedPolicies, _ = lru.New[policySelector, *access.Selection](maxPolicyCount) // It fails only for a size below 1.
 	return b
 }

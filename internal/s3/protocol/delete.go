@@ -19,7 +19,7 @@ func (b *objectBackend) DeleteObject(ctx context.Context, input *s3.DeleteObject
 	if err := deleteObject.validateRequest(ctx); err != nil {
 		return nil, err
 	}
-	keyErrors, err := b.deleteKeys(*input.Bucket, []types.ObjectIdentifier{{
+	keyErrors, err := b.deleteAuditedKeys(ctx, *input.Bucket, []types.ObjectIdentifier{{
 		Key: input.Key, VersionId: input.VersionId,
 		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
 	}})
@@ -33,7 +33,7 @@ func (b *objectBackend) DeleteObjects(
 	if err := deleteObjects.validateRequest(ctx); err != nil {
 		return output, err
 	}
-	keyErrors, err := b.deleteKeys(*input.Bucket, input.Delete.Objects)
+	keyErrors, err := b.deleteAuditedKeys(ctx, *input.Bucket, input.Delete.Objects)
 	if err != nil {
 		return output, err
 	}

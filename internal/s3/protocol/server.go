@@ -127,6 +127,7 @@ func (s *Server) serveRequest(c fiber.Ctx) error {
 		header.Set("Content-Security-Policy", "sandbox")
 	}
 	setLinger(c.RequestCtx())
+	s.backend.auditResponse(c)
 	s.metrics.recordRequest(c, time.Since(startedAt))
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/core/placement"
+	"github.com/coralreel/coralreel/internal/platform/audit"
 	"github.com/coralreel/coralreel/internal/transport/rpc"
 )
 
@@ -24,11 +25,13 @@ const (
 	MethodFetchMap       uint8 = 100 // EpochMessage -> deltas or a complete map
 	MethodGetEpoch       uint8 = 101 // empty -> MapState
 	MethodPrepareUpgrade uint8 = 102 // Preparation -> MapState
+	MethodGetSettings    uint8 = 108 // empty -> SettingsReport
+	MethodCheckSettings  uint8 = 109 // SettingsCheck -> Rejections
 
 	// Served by controllers.
 	MethodHeartbeat uint8 = 110 // Heartbeat -> HeartbeatReply
 	MethodGetState  uint8 = 111 // empty -> ControllerState
-	MethodChange    uint8 = 112 // ChangeRequest -> ChangeReply
+	MethodChange    uint8 = 112 // ChangeMessage -> ChangeReply
 	MethodRecover   uint8 = 113 // Recovery -> EpochMessage
 	MethodUpgrade   uint8 = 114 // Upgrade -> ChangeReply
 
@@ -51,7 +54,8 @@ type EpochMessage struct {
 // Recovery carries the map on which a controller bootstraps a new generation. The controller cannot fetch
 // it: after the loss of its disk it has only its bootstrap map, which may lack every current node.
 type Recovery struct {
-	EncodedMap []byte `json:"encoded_map"`
+	EncodedMap []byte       `json:"encoded_map"`
+	Caller     audit.Caller `json:"caller"`
 }
 
 // Heartbeat tells a controller that the sending node is alive.

@@ -13,12 +13,6 @@ import (
 	"github.com/coralreel/coralreel/internal/platform/config"
 )
 
-// The methods of package settings. Nodes and controllers serve them.
-const (
-	MethodGetSettings   uint8 = 108 // empty -> SettingsReport
-	MethodCheckSettings uint8 = 109 // SettingsCheck -> Rejections
-)
-
 // KeyStripeWidth is the key of the width of the groups that take uploads.
 const KeyStripeWidth = "stripe.width"
 

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/coralreel/coralreel/internal/core/clustermap"
+import (
+	"github.com/coralreel/coralreel/internal/core/clustermap"
+	"github.com/coralreel/coralreel/internal/platform/audit"
+)
 
 // MapState answers MethodGetEpoch and MethodPrepareUpgrade. Release 0.4.0 omits both versions.
 type MapState struct {
@@ -19,5 +22,6 @@ type Upgrade struct {
 	FormatVersion clustermap.FormatVersion `json:"format_version"`
 	// NodeCount is the length of Map.Nodes at the preparation. Nodes are only appended, so it identifies the members,
 	// and unlike the epoch it does not change with every move.
-	NodeCount int `json:"node_count"`
+	NodeCount int          `json:"node_count"`
+	Caller    audit.Caller `json:"caller"`
 }
