@@ -2,7 +2,7 @@
 # Shell functions for docs/deployment.md and docs/runbooks.md. They need coralreel, ssh, rsync and jq.
 # Source this file in bash, in the directory that contains topology.toml and deployment/.
 #
-# ROLE is node or controller. HOST is a host of the topology file, whose processes must have their default names.
+# ROLE is node or controller. HOST is a host of the topology file, with at most one process of each role.
 # Every function returns at its first failed command, with a nonzero status.
 # shellcheck disable=SC2029 # The arguments of ssh are meant to expand on the operator's machine.
 
@@ -14,17 +14,29 @@ read_admin_token() {
 	CORALREEL_TOKEN=$(head -1 deployment/authority/admin.tokens) && export CORALREEL_TOKEN
 }
 
-# get_name HOST prints the name of the node of HOST: the host name itself, or ip-10-0-0-1 for 10.0.0.1.
+# get_name HOST [ROLE] prints the name of the node, or of the process of ROLE, whose directory has HOST in its file "host".
+# Without one, it prints the default name: the host name itself, or ip-10-0-0-1 for 10.0.0.1.
 get_name() {
-	echo "${1:?}" | sed -E '/^[0-9.]+$|:/{y/.:/--/;s/^/ip-/;}'
+	local path suffix=
+	[ "${2:-node}" = node ] || suffix=-controller
+	path=$(grep -lsxF "${1:?}" "deployment/${2:-node}s"/*/host) || true
+	if [ -n "$path" ]; then
+		echo "$path" | cut -d/ -f3
+	else
+		echo "${1:?}" | sed -E '/^[0-9.]+$|:/{y/.:/--/;s/^/ip-/;};s/$/'"$suffix/"
+	fi
 }
 
 # list_hosts ROLE prints the host of each process in deployment/. It is the inverse of get_name, and fails if there is none.
 list_hosts() {
-	# shellcheck disable=SC2012 # Process names contain no special characters.
-	ls "deployment/${1}s" |
-		sed -E 's/-controller$//;/^ip(-[0-9]+){4}$/{s/ip-//;y/-/./;};/^ip(-[0-9a-f]*){3,}$/{s/ip-//;y/-/:/;}' |
-		grep .
+	local directory
+	for directory in "deployment/${1}s"/*/; do
+		directory=${directory%/}
+		[ -d "$directory" ] || return
+		grep -s . "$directory/host" ||
+			echo "${directory##*/}" |
+			sed -E 's/-controller$//;/^ip(-[0-9]+){4}$/{s/ip-//;y/-/./;};/^ip(-[0-9a-f]*){3,}$/{s/ip-//;y/-/:/;}'
+	done
 }
 
 # for_each_host ROLE FUNCTION [ARGUMENT] calls FUNCTION ROLE HOST ARGUMENT for one host after the other.
@@ -39,8 +51,7 @@ for_each_host() {
 # copy_configuration ROLE HOST [SUBDIRECTORY] copies the process's directory from deployment/ to /etc/coralreel/ROLE.
 copy_configuration() {
 	local name
-	name=$(get_name "$2")
-	[ "$1" = node ] || name=$name-controller
+	name=$(get_name "$2" "$1")
 	rsync -ac --chown=coralreel:coralreel "deployment/${1}s/$name/${3:-}/" "root@[$2]:/etc/coralreel/$1/${3:-}/"
 }
 

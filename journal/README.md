@@ -103,6 +103,8 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [The speed of the S3 index](s3-index-speed.md)
 - [Private read URLs and scoped tokens](private-read-urls.md)
 - [Control plane](control-plane.md)
+- [Changing addresses, weights and controllers](changing-members.md)
+- [Kubernetes: repeatable formatting, and manifests](kubernetes.md)
 - [Moving a working region](moving-a-region.md)
 - [Deployment, rotation and memory limits](deployment.md)
 - [TLS on the HTTP listeners by default](listener-tls.md)

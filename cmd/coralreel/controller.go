@@ -8,7 +8,7 @@ import (
 
 func newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "controller --config FILE [--initialize | --replace] [--check]",
+		Use:   "controller --config FILE [--initialize | --replace | --format-permit FILE] [--check]",
 		Short: "Run a controller, which stores and changes the cluster map",
 		Long: `Run a controller until SIGINT or SIGTERM. SIGHUP reloads its credentials.
 
@@ -28,9 +28,10 @@ failed nodes. Reads, uploads and deletes work without them.`,
 			return err
 		}
 		defer flags.logOutput.Flush()
+		flags.applyFormatPermit(logger)
 		options := controller.RunOptions{
 			Initialize: flags.format.Initialize, Replace: flags.format.Replace, FormatOnly: flags.format.FormatOnly,
-			FlushLog: flags.logOutput.Flush,
+			FormatEmpty: flags.format.FormatEmpty, FlushLog: flags.logOutput.Flush,
 		}
 		if flags.isCheck {
 			return flags.reportCheck(controller.CheckConfiguration(configuration, options, logger))

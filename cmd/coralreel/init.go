@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ const authorityFlagUsage = "reuse the cluster key of another cluster's authority
 type initFlags struct {
 	authorityDirectory string
 	outputDirectory    string
+	isKubernetes       bool
 	isExample          bool
 	isAdding           bool
 	isUpdating         bool
@@ -37,6 +39,8 @@ Both HTTP listeners get TLS under the cluster's CA, unless the topology supplies
 or says plaintext = true. stripe.width defaults to the machines of the smallest region, up to 9.
 A larger fleet gets up to 12, with one spare machine.
 
+If the topology has the table [kubernetes], each directory also gets the manifests of its process.
+
 With --add, write the directories of the nodes that were appended to the topology of a
 running cluster. Those that its map lacks are added to the map, and slots start to move to them.
 Any other difference from the cluster is an error or a warning, and is not applied.
@@ -45,6 +49,7 @@ With --update, make the directories follow the running cluster, after 'coralreel
 an address or a controller. It writes the directory of an added controller, the listen addresses and
 the certificate of a moved process, and the current map for every process. The cluster does not change.`,
 		Example: `  coralreel init --example > topology.toml
+  coralreel init --example --kubernetes > topology.toml
   coralreel init topology.toml --output deployment
   coralreel init topology.toml --output deployment --add
   coralreel init topology.toml --output deployment --update
@@ -54,6 +59,7 @@ the certificate of a moved process, and the current map for every process. The c
 	}
 	command.Flags().StringVarP(&flags.outputDirectory, "output", "o", "deployment", "output `DIR`")
 	command.Flags().BoolVar(&flags.isExample, "example", false, "print an example topology file")
+	command.Flags().BoolVar(&flags.isKubernetes, "kubernetes", false, "with --example, print a topology for Kubernetes")
 	command.Flags().BoolVar(&flags.isAdding, "add", false, "add the topology's new nodes to the running cluster of --output")
 	command.Flags().BoolVar(&flags.isUpdating, "update", false, "make the directories of --output follow the running cluster")
 	command.Flags().StringVar(&flags.authorityDirectory, "authority", "", authorityFlagUsage)
@@ -68,8 +74,15 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 		return newUsageError("expected either TOPOLOGY_FILE or --example, which prints one")
 	}
 	if flags.isExample {
-		_, err := io.WriteString(output, provision.ExampleTopology)
+		example := provision.ExampleTopology
+		if flags.isKubernetes {
+			example = provision.ExampleKubernetesTopology
+		}
+		_, err := io.WriteString(output, example)
 		return err
+	}
+	if flags.isKubernetes {
+		return newUsageError("--kubernetes needs --example: the table [kubernetes] of a topology makes init write manifests")
 	}
 	if flags.authorityDirectory == "" && command.Flags().Changed("authority") {
 		return newUsageError("--authority is empty: name the directory that holds cluster.key")
@@ -95,7 +108,8 @@ func runInit(command *cobra.Command, arguments []string, flags initFlags) error 
 		}{authorityDirectory, deployment})
 	}
 	printIssuedProcesses(output, deployment.Processes)
-	fmt.Fprintf(output, "  coralreel controller --config DIR/%s --initialize\n\n", provision.ConfigFileName)
+	printFirstStart(output, topology, flags.outputDirectory, "node", "controller")
+	fmt.Fprintln(output)
 	printStripeLayout(output, deployment.StripeLayout)
 	fmt.Fprintf(output, "\nBack up %s and keep it private: every video ID depends on its cluster.key.\n"+
 		"The tokens are in its admin.tokens and upload.tokens.\n", authorityDirectory)
@@ -128,13 +142,14 @@ func changeDeployment(command *cobra.Command, topology provision.Topology, flags
 		})
 	case flags.isUpdating:
 		for _, process := range issued {
-			fmt.Fprintf(output, "%s is new or has moved: copy it to its machine.\n", process.Directory)
+			fmt.Fprintf(output, "%s is new or has moved: deploy it.\n", process.Directory)
 		}
 		fmt.Fprintf(output, "Every directory in %s has the current map.\n", flags.outputDirectory)
 	case len(issued) == 0:
 		fmt.Fprintf(output, "Every node of the topology already has a directory in %s.\n", flags.outputDirectory)
 	default:
 		printIssuedProcesses(output, issued)
+		printFirstStart(output, topology, flags.outputDirectory, "node")
 	}
 	return nil
 }
@@ -143,8 +158,21 @@ func printIssuedProcesses(output io.Writer, issued []provision.IssuedProcess) {
 	for _, process := range issued {
 		fmt.Fprintln(output, process.Directory)
 	}
-	fmt.Fprintf(output, "\nCopy each directory to its machine and run there, with --initialize on the first start only:\n"+
-		"  coralreel node --config DIR/%s --initialize\n", provision.ConfigFileName)
+}
+
+// printFirstStart says how to start new processes of roles.
+func printFirstStart(output io.Writer, topology provision.Topology, outputDirectory string, roles ...string) {
+	if topology.Kubernetes != nil {
+		fmt.Fprintf(output, "\nFor each region, permit formatting for an hour, and apply its manifests:\n"+
+			"  kubectl --namespace NAMESPACE create configmap coralreel-format-permit --from-literal=until=%s\n"+
+			"  kubectl apply --server-side -k %s\n",
+			time.Now().Add(time.Hour).UTC().Format(time.RFC3339), quoteShellWord(provision.GetKubernetesDirectory(outputDirectory, "REGION")))
+		return
+	}
+	fmt.Fprintln(output, "\nCopy each directory to its machine and run there, with --initialize on the first start only:")
+	for _, role := range roles {
+		fmt.Fprintf(output, "  coralreel %s --config DIR/%s --initialize\n", role, provision.ConfigFileName)
+	}
 }
 
 func printStripeLayout(output io.Writer, layout provision.StripeLayout) {

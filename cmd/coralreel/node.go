@@ -8,13 +8,13 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "node --config FILE [--initialize | --replace] [--check]",
+		Use:   "node --config FILE [--initialize | --replace | --format-permit FILE] [--check]",
 		Short: "Run a storage node, which is also a gateway for every video",
 		Long: `Run a storage node until SIGINT or SIGTERM, after which it drains and stops.
 SIGHUP reloads its certificates and tokens.
 
-A node formats a directory only with --initialize or --replace, because an empty
-one may be an unmounted disk.`,
+A node formats a directory only with --initialize, --replace or --format-permit,
+because an empty one may be an unmounted disk.`,
 		Example: `  coralreel node --config east-0/coralreel.toml --initialize   # first start
   coralreel node --config east-0/coralreel.toml                # every later start
   coralreel node --config east-0/coralreel.toml --replace      # after the loss of a disk`,
@@ -29,6 +29,7 @@ one may be an unmounted disk.`,
 			return err
 		}
 		defer flags.logOutput.Flush()
+		flags.applyFormatPermit(logger)
 		if flags.isCheck {
 			return flags.reportCheck(node.CheckConfiguration(configuration, node.RunOptions(flags.format), logger))
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,11 +20,12 @@ type processFlags struct {
 	configPath string
 	overrides  []string
 	format     formatOptions
+	permitPath string
 	isCheck    bool
 }
 
-// formatOptions converts to node.RunOptions and to controller.RunOptions.
-type formatOptions struct{ Initialize, Replace, FormatOnly bool }
+// formatOptions converts to node.RunOptions.
+type formatOptions struct{ Initialize, Replace, FormatEmpty, FormatOnly bool }
 
 func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage string) *processFlags {
 	flags := &processFlags{command: command}
@@ -31,7 +33,9 @@ func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage strin
 	command.Flags().StringArrayVar(&flags.overrides, "set", nil, "override a setting, as `KEY=VALUE` (repeatable)")
 	command.Flags().BoolVar(&flags.format.Initialize, "initialize", false, initializeUsage)
 	command.Flags().BoolVar(&flags.format.Replace, "replace", false, replaceUsage)
-	command.Flags().BoolVar(&flags.format.FormatOnly, "format-only", false, "exit after --initialize or --replace has formatted")
+	command.Flags().BoolVar(&flags.format.FormatOnly, "format-only", false, "exit after --initialize, --replace or --format-permit has formatted")
+	command.Flags().StringVar(&flags.permitPath, "format-permit", "",
+		"for every start: until the RFC 3339 time in `FILE`, at most 24h ahead, format empty directories as lost disks")
 	command.Flags().BoolVar(&flags.isCheck, "check", false,
 		"only check the configuration and the files that it names; the process may be running")
 	return flags
@@ -40,7 +44,7 @@ func addProcessFlags(command *cobra.Command, initializeUsage, replaceUsage strin
 // load returns the configuration and a logger that writes structured lines to stderr.
 // The caller ends with logOutput.Flush.
 func (flags *processFlags) load() (config.Config, *slog.Logger, error) {
-	if err := flags.format.validate(); err != nil {
+	if err := flags.validateFormatFlags(); err != nil {
 		return config.Config{}, nil, err
 	}
 	if flags.configPath == "" {
@@ -82,13 +86,29 @@ func detectRole(configuration config.Config) string {
 	return "controller"
 }
 
-// validate rejects the combinations of --initialize, --replace and --format-only that mean nothing.
-func (options formatOptions) validate() error {
+// applyFormatPermit sets format.FormatEmpty if --format-permit names a valid permit.
+func (flags *processFlags) applyFormatPermit(logger *slog.Logger) {
+	if flags.permitPath == "" {
+		return
+	}
+	if err := checkFormatPermit(flags.permitPath, time.Now()); err != nil {
+		logger.Info("an empty directory is not formatted, because --format-permit names no valid permit", "reason", err)
+		return
+	}
+	flags.format.FormatEmpty = true
+}
+
+// validateFormatFlags rejects the combinations that mean nothing.
+func (flags *processFlags) validateFormatFlags() error {
+	options := flags.format
+	hasPermit := flags.permitPath != ""
 	switch {
 	case options.Initialize && options.Replace:
 		return newUsageError("--initialize and --replace exclude each other")
-	case options.FormatOnly && !options.Initialize && !options.Replace:
-		return newUsageError("--format-only needs --initialize or --replace")
+	case hasPermit && (options.Initialize || options.Replace):
+		return newUsageError("--format-permit excludes --initialize and --replace")
+	case options.FormatOnly && !options.Initialize && !options.Replace && !hasPermit:
+		return newUsageError("--format-only needs --initialize or --replace, or --format-permit")
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func checkStorage(configuration config.Config, options RunOptions) error {
 		FastDirectories: configuration.Storage.FastDirectories, CapacityDirectories: configuration.Storage.CapacityDirectories,
 		ClusterID: bootstrapMap.ClusterID, NodeName: configuration.Name,
 	}
-	if err := blobstore.CheckDirectories(storeOptions); err != nil || options.Initialize || options.Replace {
+	if err := blobstore.CheckDirectories(storeOptions); err != nil || options.Initialize || options.Replace || options.FormatEmpty {
 		return err
 	}
 	return blobstore.CheckIdentities(storeOptions)

@@ -42,6 +42,8 @@ type RunOptions struct {
 	Initialize bool
 	// Replace formats the empty directories of a node that has lost disks, which then catches up.
 	Replace bool
+	// FormatEmpty is Replace if a directory is empty, and otherwise has no effect. So it suits every start, also the first.
+	FormatEmpty bool
 	// FormatOnly returns after formatting.
 	FormatOnly bool
 }

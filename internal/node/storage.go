@@ -58,12 +58,18 @@ func (process *process) openStore(options RunOptions) (*blobstore.DiskStore, err
 	if os.Getenv("GOGC") == "" {
 		storeOptions.SetGCPercent = debug.SetGCPercent
 	}
-	if err := formatStore(storeOptions, options); err != nil {
+	if options.FormatEmpty {
+		options.Replace, err = process.formatEmptyDirectories(storeOptions)
+	} else {
+		err = formatStore(storeOptions, options)
+	}
+	if err != nil {
 		return nil, err
 	}
 	store, err := blobstore.Open(storeOptions)
 	if errors.Is(err, blobstore.ErrUnformatted) {
-		return nil, fmt.Errorf("%w\nMount the node's disks. If they are lost, start once with --replace; if the node is new, with --initialize", err)
+		return nil, fmt.Errorf("%w\nMount the node's disks. If they are lost, start once with --replace; "+
+			"if the node is new, with --initialize. With --format-permit, issue a permit instead", err)
 	}
 	if err != nil {
 		return nil, err
@@ -125,6 +131,22 @@ func hasBirthTimes(directories []string, encodedBirthTimes []byte) bool {
 		}
 	}
 	return true
+}
+
+// formatEmptyDirectories reports whether it has formatted one. A dead disk must not keep the node from starting on
+// its others, so a directory that cannot be formatted stays a failed volume.
+func (process *process) formatEmptyDirectories(storeOptions blobstore.Options) (hasFormatted bool, err error) {
+	if err := blobstore.CheckDirectories(storeOptions); err != nil {
+		return false, err
+	}
+	formattedCount, err := blobstore.Format(storeOptions)
+	if err != nil {
+		process.logger.Error("cannot format a directory", "error", err)
+	}
+	if formattedCount > 0 {
+		process.logger.Warn("formatted empty directories, so this node catches up before it counts", "directory_count", formattedCount)
+	}
+	return formattedCount > 0, nil
 }
 
 func formatStore(storeOptions blobstore.Options, options RunOptions) error {

@@ -216,13 +216,14 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 - [A clone of a running controller resumed as the same etcd member](controllers/controller-clone-resumes.md)
 - [One controller's full or stalled disk blocked membership changes](controllers/controller-could-not-install-map.md)
 - [A controller with a damaged database panicked at every start](controllers/damaged-controller-database.md)
+- [etcd's fatal errors were not logged, and two of its failures were permanent](controllers/etcd-failures-were-silent-or-permanent.md)
 - [A replaced controller evicted its replacement](controllers/replaced-controller-returned.md)
 - [A controller in a restart loop blocked mark-downs and removals](controllers/restarting-controller-blocked-repair.md)
 - [A former leader with a stalled disk kept claiming to lead](controllers/stalled-leader-claimed-quorum.md)
 
 ## Status and the dashboard
 
-- [Open: `status` has no finding for a controller that stalls in an election](status/controller-stall-in-election.md)
+- [`status` had no finding for a controller that stalled in an election](status/controller-stall-in-election.md)
 - ["Hottest videos" showed the policy's average](status/current-view-rate.md)
 - [The dashboard showed six misleading states](status/dashboard-misleading-states.md)
 - [The dashboard named wrong causes](status/dashboard-wrong-causes.md)

@@ -75,7 +75,7 @@ func runCommandBlock(directory, script, failingCall string) (calls []string, out
 	}
 	command := exec.Command("bash", "-c", pollLimit+script)
 	command.Dir = directory
-	command.Env = append(strings.Fields("HOST=a NEW_HOSTS=b OLD_HOSTS=c REGION=west ID=id PACKAGE=p.deb BACKUP=backup.gpg"),
+	command.Env = append(strings.Fields("HOST=a NAME=a NEW_HOSTS=b OLD_HOSTS=c REGION=west ID=id PACKAGE=p.deb BACKUP=backup.gpg"),
 		"PATH="+filepath.Join(directory, "bin")+":"+os.Getenv("PATH"), "FAILING_CALL="+failingCall)
 	output, err = command.CombinedOutput()
 	log, _ := os.ReadFile(logPath) // It was written above.
@@ -93,6 +93,20 @@ func TestFunctionsPassAddressesToSSHAndNamesToTheCLI(t *testing.T) {
 			if err != nil || !strings.Contains(strings.Join(calls, ""), expectedText) {
 				t.Errorf("calls=%q lack expectedText=%q: err=%v output=%s", calls, expectedText, err, output)
 			}
+		}
+	}
+}
+
+func TestFunctionsFollowMovedProcess(t *testing.T) {
+	directory := createOperatorDirectory(t)
+	for _, path := range []string{"deployment/nodes/a/host", "deployment/controllers/a-controller/host"} {
+		testcluster.Require(t, os.WriteFile(filepath.Join(directory, path), []byte("new\n"), 0o600))
+	}
+	script := "for_each_host controller copy_configuration && for_each_host node restart_process"
+	calls, output, err := runCommandBlock(directory, readSourceFile(t, "deploy/operator.sh")+script, "")
+	for _, expectedText := range []string{"controllers/a-controller// root@[new]:", "--node a\n", "ssh root@new "} {
+		if err != nil || !strings.Contains(strings.Join(calls, ""), expectedText) {
+			t.Errorf("calls=%q lack expectedText=%q: err=%v output=%s", calls, expectedText, err, output)
 		}
 	}
 }

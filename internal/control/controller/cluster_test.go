@@ -43,6 +43,7 @@ func TestClusterScenarios(t *testing.T) {
 		"leader is replaced":             testLeaderIsReplacedUnderNewName,
 		"controllers move with disks":    testControllersMoveWithTheirDisks,
 		"lost majority moves":            testLostMajorityMovesAfterRecovery,
+		"all formatted by permit":        testEmptyDirectoriesDoNotFoundUsedCluster,
 		"node moves":                     testNodeMovesOnlyIfStoppedOrReachable,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { scenario(t, controltest.Start(t)) }) })

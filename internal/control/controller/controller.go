@@ -52,12 +52,14 @@ const (
 	etcdTimeout = 8 * time.Second
 )
 
-// RunOptions say how to treat an empty data directory. With neither set it is an error.
+// RunOptions say how to treat an empty data directory. By default it is an error.
 type RunOptions struct {
 	// Initialize is for the first start of a controller. The directory must be empty.
 	Initialize bool
 	// Replace is for a lost disk: the controller rejoins the others and catches up.
 	Replace bool
+	// FormatEmpty suits every start. It is Replace, unless the other processes show that the cluster is new.
+	FormatEmpty bool
 	// FormatOnly returns after formatting. The next start, which needs no option, completes the operation.
 	FormatOnly bool
 	// FlushLog, if set, waits until the logger has written its lines. It is called before etcd ends the process.
@@ -183,6 +185,7 @@ func openController(configuration config.Config, options RunOptions, logger *slo
 	owner := identity{Format: c.store.GetMap().FormatVersion, ClusterID: c.store.GetMap().ClusterID, Name: configuration.Name}
 	// Only the first map of a cluster has no etcd yet. A controller that was added later joins the others.
 	owner.IsFounder = options.Initialize && c.store.GetMap().Epoch == clustermap.FirstEpoch
+	owner.IsUnused = options.FormatEmpty
 	if c.directory, err = openDataDirectory(configuration.Controller.DataDirectory, owner, options); err != nil {
 		return nil, err
 	}

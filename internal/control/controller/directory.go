@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -33,12 +34,16 @@ type identity struct {
 	Generation uint64 `json:"generation"`
 	// IsFounder is true from formatting for a new cluster until the first attempt to bootstrap etcd.
 	IsFounder bool `json:"is_founder,omitempty"`
+	// IsUnused is true from formatting with RunOptions.FormatEmpty until the first start of etcd.
+	IsUnused bool `json:"is_unused,omitempty"`
 }
 
 // dataDirectory is safe for concurrent use.
 type dataDirectory struct {
 	path string
 	lock *fileutil.LockedFile // nil before format
+	// isUnused is identity.IsUnused, for polls, which must not wait for mutex during a stalled write.
+	isUnused atomic.Bool
 
 	mutex    sync.Mutex
 	identity identity
@@ -54,8 +59,9 @@ func openDataDirectory(path string, owner identity, options RunOptions) (*dataDi
 	directory := &dataDirectory{path: path}
 	data, err := os.ReadFile(filepath.Join(path, identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		if !options.Initialize && !options.Replace {
-			return nil, fmt.Errorf("controller.data_directory=%q is not formatted: mount its disk, or pass --initialize for a new controller, or --replace if the disk was lost", path)
+		if !options.Initialize && !options.Replace && !options.FormatEmpty {
+			return nil, fmt.Errorf("controller.data_directory=%q is not formatted: mount its disk, or pass --initialize for a new controller, "+
+				"or --replace if the disk was lost; with --format-permit, issue a permit instead", path)
 		}
 		if fileutil.Exist(directory.getEtcdPath()) {
 			return nil, fmt.Errorf("controller.data_directory=%q has no %s but is not empty: remove %q first", path, identityFileName, directory.getEtcdPath())
@@ -114,7 +120,11 @@ func (d *dataDirectory) hasMember(generation uint64) bool {
 
 // recordMember declares that the etcd directory holds a member of generation.
 func (d *dataDirectory) recordMember(generation uint64) error {
-	return d.updateIdentity(func(stored *identity) { stored.HasMember, stored.Generation = true, generation })
+	return d.updateIdentity(func(stored *identity) {
+		stored.HasMember = true
+		stored.Generation = generation
+		stored.IsUnused = false
+	})
 }
 
 // invalidateMember prevents any later resumption from the etcd directory, but keeps its files.
@@ -145,6 +155,7 @@ func (d *dataDirectory) updateIdentity(update func(*identity)) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	update(&d.identity)
+	d.isUnused.Store(d.identity.IsUnused)
 	data, err := json.Marshal(d.identity)
 	if err == nil {
 		err = mapstore.WriteFile(d.path, identityFileName, data)

@@ -107,7 +107,7 @@ func (c *controller) startSession(ctx context.Context) error {
 	if !c.isController(c.configuration.Name) {
 		err = errRemoved
 	} else if !c.directory.hasMember(generation) {
-		err = c.joinSession(ctx, generation, c.pollControllers(ctx, request))
+		err = c.joinOrFoundSession(ctx, generation)
 	} else if err = c.checkOwnAddress(ctx, request); err == nil {
 		err = c.resumeSession(generation, c.pollControllers(ctx, request))
 	}

@@ -44,6 +44,7 @@ type pollReply struct {
 
 	// RequesterIncarnation is what the responder's last poll found at the requester's address, or 0. Release 0.4.0 omits it.
 	RequesterIncarnation *uint64 `json:"requester_incarnation"`
+	IsUnused             bool    `json:"is_unused,omitempty"` // see identity.IsUnused
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
 	IsMember     bool   `json:"is_member,omitempty"`
@@ -112,7 +113,7 @@ func (round *pollRound) updateSettlement(previous *pollRound, current *clusterma
 
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	current := c.store.GetMap()
-	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch}
+	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch, IsUnused: c.directory.isUnused.Load()}
 	reply.RequesterIncarnation = new(c.lastRound.Load().replies[peer].Incarnation)
 	responsive, reports := c.heartbeats.collectReports(current)
 	reply.Responsive, reply.HighestEpoch = responsive, c.getHighestEpoch()

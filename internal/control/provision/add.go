@@ -43,7 +43,10 @@ func AddNodes(
 	}
 	if len(newNodes) == 0 {
 		warnings, err = clusterPlan.compareWithDeployment(outputDirectory)
-		return []IssuedProcess{}, warnings, err
+		if err != nil {
+			return nil, nil, err
+		}
+		return []IssuedProcess{}, warnings, clusterPlan.writeRegionManifests(outputDirectory)
 	}
 	contacts := existingNodes
 	if len(contacts) == 0 { // The operator has kept only the authority.
@@ -60,7 +63,7 @@ func AddNodes(
 		return nil, nil, err
 	}
 	warnings = append(clusterPlan.listUnappliedNodeChanges(clusterMap), clusterPlan.listUnappliedSettings(outputDirectory)...)
-	return listIssued(newProcesses, outputDirectory), warnings, nil
+	return listIssued(newProcesses, outputDirectory), warnings, clusterPlan.writeRegionManifests(outputDirectory)
 }
 
 // openDeployment returns the plan of topology for the existing cluster of outputDirectory, and that cluster's authority.

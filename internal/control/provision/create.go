@@ -25,6 +25,7 @@ const ConfigFileName = "coralreel.toml"
 const (
 	credentialsDirectoryName = "credentials"
 	mapFileName              = "bootstrap.map"
+	hostFileName             = "host"
 	// Writing a directory mostly waits for fsync, which the file system batches.
 	maxConcurrentWrites = 32
 )
@@ -77,7 +78,9 @@ func CreateCluster(topology Topology, outputDirectory, predecessorAuthorityDirec
 		if err != nil {
 			return err
 		}
-		return writeProcesses(authority, clusterPlan.processes, clusterMap.Encode(), stagingDirectory)
+		return errors.Join(
+			writeProcesses(authority, clusterPlan.processes, clusterMap.Encode(), stagingDirectory),
+			clusterPlan.writeRegionManifests(stagingDirectory))
 	})
 	if err != nil {
 		return nil, err
@@ -118,7 +121,13 @@ func writeProcess(authority *secrets.Authority, process processPlan, encodedMap 
 		authority.IssueCredentials(process.name, filepath.Join(directory, credentialsDirectoryName)),
 		process.listener.issueCertificate(authority, directory),
 		writeSettings(config.Merge(process.settings, process.listener.settings), directory),
-		writeFile(directory, mapFileName, encodedMap))
+		writeFile(directory, mapFileName, encodedMap),
+		process.writeDeploymentFiles(directory, encodedMap))
+}
+
+// writeDeploymentFiles writes the files that tell the operator's tools where the process runs.
+func (process processPlan) writeDeploymentFiles(directory string, encodedMap []byte) error {
+	return errors.Join(writeFile(directory, hostFileName, []byte(process.host+"\n")), process.workload.writeManifests(directory, encodedMap))
 }
 
 func writeSettings(settings config.Values, directory string) error {

@@ -32,16 +32,18 @@ type plan struct {
 	processes []processPlan
 
 	isPlaintext bool
+	kubernetes  *Kubernetes // may be nil
 	shared      config.Values
 	owners      map[string]string // of each name, address and directory, to detect a second use
 }
 
 // processPlan is the directory of one process.
 type processPlan struct {
-	name      string
-	directory string        // relative to the output directory
-	settings  config.Values // without those of listener
-	listener  listenerPlan
+	name, host string
+	directory  string        // relative to the output directory
+	settings   config.Values // without those of listener
+	listener   listenerPlan
+	workload   *workload // nil without Kubernetes
 }
 
 func buildPlan(topology Topology) (*plan, error) {
@@ -56,7 +58,7 @@ func buildPlan(topology Topology) (*plan, error) {
 	if err := sharedConfig.Apply(shared, ""); err != nil {
 		return nil, err
 	}
-	result := &plan{isPlaintext: topology.IsPlaintext, shared: shared, owners: map[string]string{}}
+	result := &plan{isPlaintext: topology.IsPlaintext, kubernetes: topology.Kubernetes, shared: shared, owners: map[string]string{}}
 	for regionIndex, region := range topology.Regions {
 		if err := result.addRegion(regionIndex, region); err != nil {
 			return nil, fmt.Errorf("region %q: %w", region.Name, err)
@@ -75,23 +77,26 @@ func (p *plan) addRegion(regionIndex int, region Region) error {
 		return err
 	}
 	p.cluster.Regions[regionIndex] = name
+	if region.NodeSelector != nil && p.kubernetes == nil {
+		return errors.New("node_selector needs the table [kubernetes]")
+	}
 	if len(region.Controllers) == 0 {
 		return errors.New("expected at least one controller")
 	}
 	for index, controller := range region.Controllers {
-		if err := p.addController(regionIndex, controller); err != nil {
+		if err := p.addController(regionIndex, region, controller); err != nil {
 			return fmt.Errorf("controllers[%d] (host %q): %w", index, controller.Host, err)
 		}
 	}
 	for index, node := range region.Nodes {
-		if err := p.addNode(name, node); err != nil {
+		if err := p.addNode(region, node); err != nil {
 			return fmt.Errorf("nodes[%d] (host %q): %w", index, node.Host, err)
 		}
 	}
 	return checkDefaultMachines(region.Nodes)
 }
 
-func (p *plan) addNode(regionName string, node Node) error {
+func (p *plan) addNode(region Region, node Node) error {
 	process, err := completeProcess(node.Process, "", defaultNodePort)
 	if err != nil {
 		return err
@@ -123,7 +128,7 @@ func (p *plan) addNode(regionName string, node Node) error {
 	adminURL, adminErr := p.planListener(added, listenerSpec{"admin", "admin_url", node.AdminURL, process.Host, process.Port + 1})
 	spec := placement.NodeSpec{
 		Name:     process.Name,
-		Region:   regionName,
+		Region:   normalizeName(region.Name),
 		Machine:  node.getMachineName(),
 		Weight:   weight,
 		Endpoint: process.getEndpoint(process.Port + 2),
@@ -136,10 +141,11 @@ func (p *plan) addNode(regionName string, node Node) error {
 		p.claimOnHost(process, effective.HTTP.ListenAddress, effective.Admin.ListenAddress, effective.Network.ListenAddress),
 		p.claimOnHost(process, effective.Storage.FastDirectories...),
 		p.claimOnHost(process, effective.Storage.CapacityDirectories...),
-		publicErr, adminErr)
+		publicErr, adminErr,
+		p.planWorkload("node", process.Host, region, effective))
 }
 
-func (p *plan) addController(regionIndex int, controller Controller) error {
+func (p *plan) addController(regionIndex int, region Region, controller Controller) error {
 	process, err := completeProcess(controller.Process, "-controller", defaultControllerPort)
 	if err != nil {
 		return err
@@ -170,7 +176,8 @@ func (p *plan) addController(regionIndex int, controller Controller) error {
 		p.claimOnHost(process, effective.Network.ListenAddress, effective.Controller.PeerListenAddress,
 			effective.Controller.MetricsListenAddress),
 		p.claimOnHost(process, effective.Controller.DataDirectory),
-		endpointurl.Validate("peer_url", spec.PeerURL))
+		endpointurl.Validate("peer_url", spec.PeerURL),
+		p.planWorkload("controller", process.Host, region, effective))
 }
 
 // addProcess layers the settings of a process and returns the configuration that it will load.
@@ -187,7 +194,7 @@ func (p *plan) addProcess(process Process, directory string, defaults, explicit 
 	}
 	identity := config.Values{"name": process.Name, "credentials_directory": credentialsDirectoryName, "map_file": mapFileName}
 	settings := config.Merge(defaults, p.shared, own, explicit, identity)
-	p.processes = append(p.processes, processPlan{name: process.Name, directory: directory, settings: settings})
+	p.processes = append(p.processes, processPlan{name: process.Name, host: process.Host, directory: directory, settings: settings})
 	effective := config.Default()
 	if err := effective.Apply(settings, directory); err != nil {
 		return config.Config{}, err

@@ -6,8 +6,12 @@
 //	    coralreel.toml         configuration, with paths relative to this directory
 //	    credentials/           see package secrets
 //	    bootstrap.map          a cluster map that contains the process
+//	    host                   its host in the topology, for deploy/operator.sh
+//	    *.yaml                 with the table kubernetes: the objects of the process
+//	OUTPUT/kubernetes/REGION/  with that table: the kustomization of a region
 //
-// Invariants: nothing that exists is overwritten, except by RotateSecrets, EnableTLS and UpdateDirectories,
+// Invariants: nothing that exists is overwritten, except the kustomizations of regions, and by
+// RotateSecrets, EnableTLS and UpdateDirectories,
 // and a directory appears only once it is complete.
 package provision
 
@@ -23,12 +27,18 @@ import (
 //go:embed example.toml
 var ExampleTopology string
 
+// ExampleKubernetesTopology is a commented topology file with the table kubernetes.
+//
+//go:embed example_kubernetes.toml
+var ExampleKubernetesTopology string
+
 // Topology describes every process of a cluster. docs/configuration.md gives the defaults.
 type Topology struct {
 	// IsPlaintext selects plain HTTP for the listeners whose settings name no certificate.
 	IsPlaintext bool           `toml:"plaintext"`
 	Settings    map[string]any `toml:"settings"`
 	Regions     []Region       `toml:"regions"`
+	Kubernetes  *Kubernetes    `toml:"kubernetes"`
 }
 
 // Region lists the processes of one region.
@@ -36,6 +46,8 @@ type Region struct {
 	Name        string       `toml:"name"`
 	Controllers []Controller `toml:"controllers"`
 	Nodes       []Node       `toml:"nodes"`
+	// NodeSelector has the labels of the region's Kubernetes machines.
+	NodeSelector map[string]string `toml:"node_selector"`
 }
 
 // Process holds the fields that nodes and controllers have in common. Only Host is required.

@@ -21,7 +21,7 @@ import (
 // describe that cluster. It is safe to repeat.
 //
 // Every process gets the current map as its bootstrap map, so that it finds the others after the loss of its disks.
-// The result lists the processes that get more: a new directory, or the listeners of a new location.
+// Its host file and its manifests follow topology. The result lists the processes that get more: a new directory, or the listeners of a new location.
 func UpdateDirectories(ctx context.Context, topology Topology, outputDirectory string) (issued []IssuedProcess, warnings []string, err error) {
 	clusterPlan, authority, err := openDeployment(topology, outputDirectory)
 	if err != nil {
@@ -48,7 +48,7 @@ func UpdateDirectories(ctx context.Context, topology Topology, outputDirectory s
 		return nil, nil, fmt.Errorf("update the process directories (safe to repeat): %w", err)
 	}
 	warnings = append(clusterPlan.listUnappliedNodeChanges(clusterMap), clusterPlan.listUnappliedSettings(outputDirectory)...)
-	return listIssued(changedProcesses, outputDirectory), warnings, nil
+	return listIssued(changedProcesses, outputDirectory), warnings, clusterPlan.writeRegionManifests(outputDirectory)
 }
 
 type directoryUpdater struct {
@@ -77,7 +77,7 @@ func (u directoryUpdater) updateProcesses(processes []processPlan) (changedProce
 	return changedProcesses, err
 }
 
-// updateProcess reports whether it has written more than the bootstrap map.
+// updateProcess reports whether it has written more than the bootstrap map and the deployment files.
 func (u directoryUpdater) updateProcess(process processPlan) (hasChanged bool, err error) {
 	directory := filepath.Join(u.outputDirectory, process.directory)
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
@@ -92,6 +92,9 @@ func (u directoryUpdater) updateProcess(process processPlan) (hasChanged bool, e
 		if err := u.rewriteListeners(process, directory); err != nil {
 			return false, err
 		}
+	}
+	if err := process.writeDeploymentFiles(directory, u.encodedMap); err != nil {
+		return false, err
 	}
 	// The map is written last, because it is the record that the directory has followed the move.
 	return hasMoved, writeFile(directory, mapFileName, u.encodedMap)

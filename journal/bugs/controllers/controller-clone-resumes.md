@@ -7,10 +7,14 @@
 **Cause.** Only a join checked which process answers at the controller's address.
 
 **Fix.** Before it resumes, a controller polls its own address in the map. While a process with its certificate and another incarnation answers, it logs that and starts no etcd member.
-A failed call refuses nothing, because NAT or a proxy can keep a controller from reaching its own address. So a clone still resumes if it cannot reach the original at its start.
+A failed call refuses nothing, because NAT or a proxy can keep a controller from reaching its own address.
 
 **Cost.** An attempt to resume takes up to 1.5 s longer if packets to the controller's own address are dropped.
 
 **Test.** `controller.TestCloneOfRunningControllerIsRefused`.
 
-**Open.** In one run of an independent review, the refused clone resumed during a restart of the original, which then panicked. It started again once the clone was stopped. That case has no fix and no test.
+**That was not enough.** In one run of an independent review, the refused clone resumed during a restart of the original, which then panicked.
+
+**Second fix.** The absence of an original proves nothing, so a controller now needs evidence that it is the original. Each reply to its poll says which incarnation
+the responder last found at the requester's address, and it resumes only if a majority, itself included, found its own. The same test now stops the original.
+A restart waits for one more poll of a peer, normally 0.5 s. A controller of release 0.4.0 sends no such evidence and counts as agreeing, so the first check stays.

@@ -24,6 +24,8 @@ type Process struct {
 	ConfigDirectory, DataDirectory string
 	// ExtraArguments are appended to the command line at every start.
 	ExtraArguments []string
+	// Arguments, if set, replace that command line.
+	Arguments []string
 
 	cluster *Cluster
 	role    string
@@ -86,6 +88,9 @@ func (process *Process) formatTopologyEntry() []string {
 
 // GetArguments returns the command line of the process's systemd unit.
 func (process *Process) GetArguments() []string {
+	if process.Arguments != nil {
+		return process.Arguments
+	}
 	return append([]string{process.role, "--config", filepath.Join(process.ConfigDirectory, "coralreel.toml")}, process.ExtraArguments...)
 }
 
