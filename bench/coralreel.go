@@ -21,7 +21,8 @@ import (
 const (
 	smallWriteConcurrency    = 4000
 	demotionCoordinatorCount = 3
-	baselinePortOffset       = 480
+	// The three clusters of a row run at the same time.
+	portsPerCluster = 320
 )
 
 // coralreelServer is a local cluster with default security and verification. Between runs it shares the
@@ -43,10 +44,10 @@ func (c *comparison) startCoralreel(ctx context.Context, r row, current *measure
 			return nil, err
 		}
 	}
-	library, executable, basePort := current.library, c.executable, c.basePort
+	library, executable := current.library, c.executable
+	basePort := c.basePort + portsPerCluster*slices.Index([]string{systemCoralreel, systemBaseline, systemRouted}, current.systemName)
 	if current.systemName == systemBaseline {
 		executable = c.baselineExecutable
-		basePort += baselinePortOffset
 	}
 	// Each build creates its own cluster, because an older one cannot read a newer cluster map.
 	command := exec.CommandContext(ctx, executable, "dev", "up", "--detach", "--dir", directory,

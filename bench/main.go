@@ -82,15 +82,15 @@ func newRootCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&serverCoreList, "server-cores", "", "`LIST` of cores for the measured system; the others generate load (default a third, at most 4)")
 	flags.StringSliceVar(&c.rowNames, "rows", nil,
-		"rows to run: hot-small, hot-small-tls, hot-real, hot-tls, cold-small, upload, mix, mix-real, mix-tls (default all)")
+		"rows to run: hot-small, hot-small-tls, hot-real, hot-tls, cold-small, cold-real, upload, mix, mix-real, mix-tls (default all)")
 	flags.StringSliceVar(&c.systemNames, "systems", nil,
-		"systems to run: coralreel, baseline, sendfile, nginx, seaweedfs, seaweedfs-degraded, minio (default all)")
+		"systems to run: coralreel, coralreel-routed, baseline, sendfile, nginx, seaweedfs, seaweedfs-degraded, minio (default all)")
 	flags.IntVar(&c.repeatCount, "repeats", defaultRepeatCount, "runs of each system in each row")
 	flags.DurationVar(&c.duration, "duration", 5*time.Second, "measured interval of a run")
 	flags.DurationVar(&c.mixDuration, "mix-duration", loadgen.MinSteadyLength,
 		"warm-up, and least measured interval, of Coralreel's mixes; shorter ones are not steady")
 	flags.IntVar(&c.basePort, "base-port", 18000,
-		"first of 1,000 loopback ports; in the cold-small row SeaweedFS also takes this port + 10983 and + 10993")
+		"first of 1,000 loopback ports; in the cold rows SeaweedFS also takes this port + 10983 and + 10993")
 	flags.IntVar(&c.nodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "size of the Coralreel cluster")
 	flags.IntVar(&c.coldVideoCount, "cold-videos", 100_000, "size of the cold library in the mix and cold-small rows")
 	flags.Float64Var(&c.expectedPeakRate, "expected-peak", 0, "reads/s at which the mix row starts Coralreel's search (default: calibrated)")

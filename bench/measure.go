@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coralreel/coralreel/internal/tools/loadgen"
 )
 
@@ -30,6 +32,7 @@ const (
 	warmUpInterval          = time.Second
 	// The last pass takes a cached chunk past the sends that copy it.
 	warmingPassCount     = 5
+	maxWarmingNodeCount  = 6
 	smallReadConcurrency = 64
 	realConcurrency      = 32
 	// The first search for a peak starts from the calibrated rate, and each later one from the last peak.
@@ -123,7 +126,7 @@ func (c *comparison) startServer(ctx context.Context, r row, current *measuredSy
 func (current *measuredSystem) runAtRate(ctx context.Context, rate float64, warmUp, duration time.Duration, shouldFailNode bool) (*loadgen.Result, error) {
 	options := loadgen.Options{
 		Library: current.library, Shard: loadgen.Shard{Count: 1}, Logger: slog.New(slog.DiscardHandler),
-		Workload: loadgen.Workload{Pattern: current.pattern, Rate: rate, WarmUp: warmUp, Duration: duration},
+		Workload: loadgen.Workload{Pattern: current.pattern, Rate: rate, WarmUp: warmUp, Duration: duration, IsRouted: current.systemName == systemRouted},
 	}
 	result, err := current.server.runWorkload(ctx, options, shouldFailNode)
 	if err != nil {
@@ -138,17 +141,24 @@ func warmCaches(ctx context.Context, target loadgen.Target, library *loadgen.Lib
 	if shape := library.GetShape(); shape.HotCount == 0 || shape.ColdCount > 0 {
 		return nil
 	}
-	batch := loadgen.Batch{Target: target, Library: library, Concurrency: getConcurrency(library, smallReadConcurrency), Logger: slog.New(slog.DiscardHandler)}
+	var nodes errgroup.Group
+	nodes.SetLimit(maxWarmingNodeCount)
+	for _, node := range target.Nodes {
+		batch := loadgen.Batch{Target: target, Library: library, Concurrency: getConcurrency(library, smallReadConcurrency), Logger: slog.New(slog.DiscardHandler)}
+		batch.Target.Nodes = []loadgen.Node{node}
+		nodes.Go(func() error { return warmCache(ctx, batch) })
+	}
+	return nodes.Wait()
+}
+
+func warmCache(ctx context.Context, batch loadgen.Batch) error {
 	for range warmingPassCount {
-		for _, node := range target.Nodes {
-			batch.Target.Nodes = []loadgen.Node{node}
-			verification, err := batch.VerifyVideos(ctx, loadgen.Shard{Count: 1})
-			if err == nil && verification.VerifiedCount != len(library.Videos) {
-				err = fmt.Errorf("verification=%+v", verification)
-			}
-			if err != nil {
-				return fmt.Errorf("warm cache: node=%s: %w", node.Name, err)
-			}
+		verification, err := batch.VerifyVideos(ctx, loadgen.Shard{Count: 1})
+		if err == nil && verification.VerifiedCount != len(batch.Library.Videos) {
+			err = fmt.Errorf("verification=%+v", verification)
+		}
+		if err != nil {
+			return fmt.Errorf("warm cache: node=%s: %w", batch.Target.Nodes[0].Name, err)
 		}
 	}
 	return nil

@@ -74,16 +74,17 @@ func formatResults(results []systemResult) string {
 		return ""
 	}
 	var table, notes strings.Builder
-	table.WriteString("| Row | System | Median | Range | Unit | Requests/s | Server cores busy | p50, ms | p99, ms | Cold p99, ms |\n")
-	table.WriteString(strings.Repeat("| --- ", 10) + "|\n")
+	table.WriteString("| Row | System | Median | Range | Unit | Requests/s | Server cores busy | p50, ms | p99, ms | Cold p99, ms | Upload p50, ms |\n")
+	table.WriteString(strings.Repeat("| --- ", 11) + "|\n")
 	for _, result := range results {
-		fmt.Fprintf(&table, "| %s | %s | %s | %s to %s | %s | %s | %.0f%% | %s | %s | %s |\n", result.Row, result.System,
+		fmt.Fprintf(&table, "| %s | %s | %s | %s to %s | %s | %s | %.0f%% | %s | %s | %s | %s |\n", result.Row, result.System,
 			formatValue(result.Median), formatValue(result.Min), formatValue(result.Max), result.Unit,
 			formatValue(getMedian(result.listSorted(func(run runResult) float64 { return run.Rate }))),
 			100*getMedian(result.listSorted(func(run runResult) float64 { return run.Utilization })),
 			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.getMainKind().P50 }),
 			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.getMainKind().P99 }),
-			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.Summary.Kinds[loadgen.KindCold.String()].P99 }))
+			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.Summary.Kinds[loadgen.KindCold.String()].P99 }),
+			result.formatLatency(func(run runResult) loadgen.Milliseconds { return run.Summary.Kinds[loadgen.KindUpload.String()].P50 }))
 		for index, run := range result.Runs {
 			remarks := slices.Concat(run.Summary.Violations, run.Summary.Warnings)
 			if run.Summary.RebuildShare > 0 {

@@ -15,6 +15,8 @@ import (
 // The systems.
 const (
 	systemCoralreel = "coralreel"
+	// systemRouted is Coralreel with clients that send each read to a node that stores its video.
+	systemRouted = "coralreel-routed"
 	// systemBaseline is another build of Coralreel.
 	systemBaseline  = "baseline"
 	systemSendfile  = "sendfile"
@@ -51,7 +53,7 @@ type entry struct {
 }
 
 func (e entry) isCoralreel() bool {
-	return e.systemName == systemCoralreel || e.systemName == systemBaseline
+	return e.systemName == systemCoralreel || e.systemName == systemRouted || e.systemName == systemBaseline
 }
 
 // listRows adds the rows with TLS to listPlainRows, and with hasBaseline repeats each row's first entry.
@@ -90,6 +92,8 @@ func listPlainRows(coldVideoCount int) []row {
 	getReadCost := func(summary loadgen.Summary) float64 { return summary.MicrosecondsPerRead }
 	getByteRate := func(summary loadgen.Summary) float64 { return summary.BytesPerCPUSecond / 1e9 }
 	realShape := loadgen.LibraryShape{HotCount: 24}
+	realColdCount := 1 + coldVideoCount/smallVideosPerRealVideo
+	uncachedSettings := slices.Concat(tieringSettings, []string{"cache.memory_bytes=0"})
 	getRealMixShape := func(coldCount int) loadgen.LibraryShape {
 		return loadgen.LibraryShape{HotCount: realShape.HotCount, ReserveCount: 20, ColdCount: coldCount}
 	}
@@ -104,8 +108,13 @@ func listPlainRows(coldVideoCount int) []row {
 		},
 		{
 			name: "cold-small", unit: "CPU µs per read", initialRate: 300, getValue: getReadCost,
-			settings: slices.Concat(tieringSettings, []string{"cache.memory_bytes=0"}),
+			settings: uncachedSettings,
 			entries: listEntries(loadgen.PatternCold, loadgen.LibraryShape{ColdCount: coldVideoCount},
+				systemCoralreel, systemSeaweedFS, systemSeaweedFSDegraded),
+		},
+		{
+			name: "cold-real", unit: "GB per CPU-second", size: loadgen.SizeReal, ratePerCore: 6, getValue: getByteRate, settings: uncachedSettings,
+			entries: listEntries(loadgen.PatternCold, loadgen.LibraryShape{ColdCount: realColdCount},
 				systemCoralreel, systemSeaweedFS, systemSeaweedFSDegraded),
 		},
 		{
@@ -124,7 +133,7 @@ func listPlainRows(coldVideoCount int) []row {
 			name: "mix-real", unit: "GB per CPU-second", size: loadgen.SizeReal, ratePerCore: 75, getValue: getByteRate,
 			settings: slices.Concat(tieringSettings, []string{"cache.memory_bytes=384MiB"}),
 			// A peer serves every video from the page cache, so the size of its library does not matter.
-			entries: slices.Concat(listEntries(loadgen.PatternMix, getRealMixShape(1+coldVideoCount/smallVideosPerRealVideo), systemCoralreel),
+			entries: slices.Concat(listEntries(loadgen.PatternMix, getRealMixShape(realColdCount), systemCoralreel, systemRouted),
 				listEntries(loadgen.PatternMix, getRealMixShape(60), systemSeaweedFS, systemMinIO)),
 		},
 	}
