@@ -306,7 +306,9 @@ func (node *Node) Upload(ctx context.Context, body io.Reader, mediaType videoid.
 		return videoid.ID{}, err
 	}
 	node.uploadCount.Add(1)
-	return node.uploader.Upload(ctx, node.Gate.PaceUpload(ctx, body), mediaType)
+	pacedBody, finishUpload := node.Gate.PaceUpload(ctx, body)
+	defer finishUpload()
+	return node.uploader.Upload(ctx, pacedBody, mediaType)
 }
 
 // GetUploadCount returns the number of uploads that this node has begun as their gateway.

@@ -80,6 +80,28 @@ func startViewers(t *testing.T, hitsPerSecond int, schedulingDelay time.Duration
 	return gate
 }
 
+func TestSingleUploadIsNotPacedAtAModerateDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := startViewers(t, 100, 4*time.Millisecond)
+		measureUpload := func() time.Duration {
+			startedAt := time.Now()
+			body, finishUpload := gate.PaceUpload(t.Context(), bytes.NewReader(make([]byte, 8<<20)))
+			defer finishUpload()
+			if _, err := io.Copy(io.Discard, body); err != nil {
+				t.Fatal(err)
+			}
+			return time.Since(startedAt)
+		}
+		_, finishOtherUpload := gate.PaceUpload(t.Context(), nil)
+		concurrentDuration := measureUpload()
+		finishOtherUpload()
+		singleDuration := measureUpload()
+		if concurrentDuration < 300*time.Millisecond || singleDuration > 0 {
+			t.Errorf("concurrentDuration=%v singleDuration=%v", concurrentDuration, singleDuration)
+		}
+	})
+}
+
 func TestOnlyLargeUploadsArePacedAndOnlyWhileViewersWait(t *testing.T) {
 	for _, testCase := range []struct {
 		sizeBytes, hitsPerSecond                  int
@@ -93,7 +115,8 @@ func TestOnlyLargeUploadsArePacedAndOnlyWhileViewersWait(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			gate := startViewers(t, testCase.hitsPerSecond, testCase.schedulingDelay)
 			startedAt := time.Now()
-			body := gate.PaceUpload(t.Context(), bytes.NewReader(make([]byte, testCase.sizeBytes)))
+			body, finishUpload := gate.PaceUpload(t.Context(), bytes.NewReader(make([]byte, testCase.sizeBytes)))
+			defer finishUpload()
 			readBytes, err := io.Copy(io.Discard, body)
 			duration := time.Since(startedAt)
 			isInRange := duration >= testCase.minDuration && duration <= testCase.maxDuration

@@ -36,6 +36,7 @@ type coreGate struct {
 	backlog, recentBacklog, refusal expiringFlag // Of large views.
 	getSchedulingDelay              func() time.Duration
 	pacers                          [ClassCount]*Pacer
+	runningUploadCount              atomic.Int64
 
 	controllerMutex sync.Mutex
 	controller      coreController

@@ -112,14 +112,24 @@ type pacedBody struct {
 	unpacedBytes int64
 }
 
-// PaceUpload returns body, slowed while hot reads wait for cores. A video of one chunk never waits.
-func (gate *coreGate) PaceUpload(ctx context.Context, body io.Reader) io.Reader {
-	return &pacedBody{ctx: ctx, gate: gate, body: body}
+// PaceUpload returns body, slowed while hot reads wait for cores. A video of one chunk never waits. The caller calls
+// finishUpload when the upload ends.
+func (gate *coreGate) PaceUpload(ctx context.Context, body io.Reader) (paced io.Reader, finishUpload func()) {
+	gate.runningUploadCount.Add(1)
+	return &pacedBody{ctx: ctx, gate: gate, body: body}, func() { gate.runningUploadCount.Add(-1) }
+}
+
+// shouldPaceUploads exempts a node's only upload until views in progress are slowed too. The slow start and the low
+// target delay of ClassUpload are for many uploads at once. See journal/real-size-reads.md.
+func (gate *coreGate) shouldPaceUploads() bool {
+	return gate.runningUploadCount.Load() > 1 || gate.pacers[ClassStarted].IsActive()
 }
 
 func (paced *pacedBody) Read(buffer []byte) (int, error) {
 	for ; paced.unpacedBytes > videoid.ChunkBytes; paced.unpacedBytes -= videoid.ChunkBytes {
-		paced.gate.paceBytes(paced.ctx, ClassUpload, videoid.ChunkBytes, maxUploadWaitTime)
+		if paced.gate.shouldPaceUploads() {
+			paced.gate.paceBytes(paced.ctx, ClassUpload, videoid.ChunkBytes, maxUploadWaitTime)
+		}
 	}
 	byteCount, err := paced.body.Read(buffer)
 	paced.unpacedBytes += int64(byteCount)
