@@ -170,7 +170,7 @@ func (process *process) run(ctx context.Context) (err error) {
 	}
 	process.followMap(dataPath)
 	background.Go(dataPath.Run)
-	background.Go(func() { limitGarbage(dataPathCtx) })
+	background.Go(func() { process.limitMemory(dataPathCtx, gate, store.EstimateLocatorBytes) })
 	background.Go(func() { requests.Run(dataPathCtx) })
 	background.Go(func() { neighbors.Run(dataPathCtx) })
 	background.Go(func() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/coralreel/coralreel/internal/core/videoid"
@@ -14,7 +15,10 @@ import (
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
 
-var errNoCores = fmt.Errorf("%w: requests wait too long for a core", wire.ErrOverloaded)
+var (
+	errNoCores  = fmt.Errorf("%w: requests wait too long for a core", wire.ErrOverloaded)
+	errNoMemory = fmt.Errorf("%w: the requests in progress use the node's memory allowance", wire.ErrOverloaded)
+)
 
 // encodedRefusal is the response for errNoCores. It is encoded once, so that a refusal costs less than a hit.
 type encodedRefusal struct {
@@ -67,8 +71,18 @@ func (read *videoRead) admitView(part byteRange) bool {
 	return !isLarge || gate.AdmitLargeView(getTransferClass(isCached), part.end)
 }
 
-// refuseIfOverloaded answers with 503 if the read starts a view, and the node lacks the cores for it.
+// isCacheMiss looks only at the first and the last chunk of part.
+func (read *videoRead) isCacheMiss(part byteRange) bool {
+	firstChunk, lastChunk := part.getChunkIndexes()
+	return !read.server.isCached(read.id, firstChunk) || !read.server.isCached(read.id, lastChunk)
+}
+
+// refuseIfOverloaded answers with 503 if the node lacks the memory for a cache miss, or the cores for the start of a view.
 func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
+	if read.server.options.Gate.HasMemoryShortage() && slices.ContainsFunc(ranges, read.isCacheMiss) {
+		read.writeProblem(errNoMemory)
+		return true
+	}
 	if len(ranges) == 0 || ranges[0].start > 0 || read.request.IsAdmitted || read.admitView(ranges[0]) {
 		read.request.IsAdmitted = true
 		return false
@@ -87,6 +101,9 @@ func (read *videoRead) refuseIfOverloaded(ranges []byteRange) (isRefused bool) {
 }
 
 func (server *Server) admitUpload(sizeBytes int64) error {
+	if server.options.Gate.HasMemoryShortage() {
+		return errNoMemory
+	}
 	if !server.options.Gate.AdmitUpload(sizeBytes) {
 		return errNoCores
 	}

@@ -134,3 +134,26 @@ func TestOverloadedNodeServesOnlyHitsAndViewsInProgress(t *testing.T) {
 		expectStatus(t, sendRequest(http.MethodGet, startedPath, "Range: bytes=300000-"), http.StatusPartialContent)
 	})
 }
+
+func TestMemoryShortageRefusesOnlyUploadsAndMisses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := admission.NewGate()
+		videos, sendRequest := startPipeServer(t, gate)
+		cachedPath, _ := videos.addVideo(2 * videoid.ChunkBytes)
+		uncachedPath, _ := videos.addVideo(3 * videoid.ChunkBytes)
+		expectStatus(t, sendRequest(http.MethodGet, cachedPath), http.StatusOK)
+
+		gate.ObserveMemory(admission.MemorySample{LiveHeapBytes: 2 << 30})
+		expectStatus(t, sendRequest(http.MethodGet, cachedPath), http.StatusOK)
+		for _, actual := range []reply{
+			sendRequest(http.MethodGet, uncachedPath),
+			sendRequest(http.MethodGet, uncachedPath, "Range: bytes=300000-"),
+			sendRequest(http.MethodPost, videosPath, uploadAuthorization, "Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0"),
+		} {
+			expectProblem(t, actual, http.StatusServiceUnavailable, "memory allowance")
+		}
+
+		gate.ObserveMemory(admission.MemorySample{})
+		expectStatus(t, sendRequest(http.MethodGet, uncachedPath), http.StatusOK)
+	})
+}

@@ -17,6 +17,7 @@ import (
 // Gate is the admission controller of one node. It is safe for concurrent use, and never blocks.
 type Gate struct {
 	coreGate
+	memoryGate
 	retryBudget
 
 	mutex sync.Mutex

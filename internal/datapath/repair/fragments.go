@@ -68,6 +68,12 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 		ownSlot, _ := view.FindSlot(item.id.GetGroup(), view.Self)
 		item.slots &= repairer.Replicator.SelectPassSlots(replicate.EncodeTask{ID: item.id, Slots: item.slots}, clustermap.SlotSet(0).With(ownSlot))
 	}
+	results := make([]writeResult, len(batch))
+	releaseMemory, err := repairer.Replicator.ReserveFragmentMemory(ctx, countWrittenBytes(view.GetCodec, batch))
+	if err != nil {
+		return results
+	}
+	defer releaseMemory()
 	rebuilt := repairer.computeFragments(ctx, view, batch)
 	ownSlots, neighborSlots := make([]clustermap.SlotSet, len(batch)), make([]clustermap.SlotSet, len(batch))
 	for index, item := range batch {
@@ -90,7 +96,6 @@ func (repairer *Repairer) rebuildFragments(ctx context.Context, view peer.View, 
 	ownStored := putFragments(ctx, ownSlots)
 	defer time.AfterFunc(peer.GetGracePeriod(startedAt), cancel).Stop()
 	neighborWrites.Wait()
-	results := make([]writeResult, len(batch))
 	for index, id := range rebuilt.ids {
 		for slot := range (neighborSlots[index] &^ neighborStored[index]).All() {
 			if neighborCtx.Err() != nil {

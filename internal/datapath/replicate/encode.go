@@ -73,6 +73,11 @@ func (replicator *Replicator) encodeFragments(ctx context.Context, view peer.Vie
 		ids[index], sizeBytes = task.ID, min(sizeBytes+task.ID.GetSizeBytes(), encodingBudgetBytes)
 		offsets[index+1] = offsets[index] + replicator.Network.GetCodec(task.ID.GetGroup()).GetStripeBytes(task.ID, uint64(task.Slots))
 	}
+	releaseMemory, err := replicator.ReserveFragmentMemory(ctx, int64(offsets[len(tasks)]))
+	if err != nil {
+		return encodings
+	}
+	defer releaseMemory()
 	if replicator.encoding.Acquire(ctx, sizeBytes) != nil {
 		return encodings
 	}

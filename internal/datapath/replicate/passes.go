@@ -19,6 +19,19 @@ func (replicator *Replicator) SelectPassSlots(task EncodeTask, required clusterm
 	return selected
 }
 
+// ReserveFragmentMemory waits until this node may compute sizeBytes of fragments. Demotions and repairs share the
+// memory of one pass. Up to MaxBatchBytes need no reservation, because their callers limit the running batches.
+func (replicator *Replicator) ReserveFragmentMemory(ctx context.Context, sizeBytes int64) (release func(), err error) {
+	if sizeBytes <= MaxBatchBytes {
+		return func() {}, nil
+	}
+	sizeBytes = min(sizeBytes, maxPassBytes)
+	if err := replicator.largeFragments.Acquire(ctx, sizeBytes); err != nil {
+		return nil, err
+	}
+	return func() { replicator.largeFragments.Release(sizeBytes) }, nil
+}
+
 // encodeInPasses is encodeFragments, but reads a video again for each part of its fragments that fits into maxPassBytes.
 func (replicator *Replicator) encodeInPasses(ctx context.Context, view peer.View, tasks []EncodeTask,
 	isSufficient func(index int, acknowledged, pending clustermap.SlotSet) bool,

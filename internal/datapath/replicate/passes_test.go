@@ -1,8 +1,10 @@
 package replicate
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/transport/wire"
 )
@@ -30,4 +32,27 @@ func checkEncodingPasses(t *testing.T) {
 			t.Errorf("passSlots=%04b passCount=%d, expected %d", passSlots, passCount, expectedPassCount)
 		}
 	}
+}
+
+func TestOnlyLargeFragmentsWaitForTheSharedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicator, _ := newTestReplicator(t, 1)
+		canReserve := func(sizeBytes int64) bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := replicator.ReserveFragmentMemory(ctx, sizeBytes)
+			return err == nil
+		}
+		release, err := replicator.ReserveFragmentMemory(t.Context(), 2*maxPassBytes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !canReserve(MaxBatchBytes) || canReserve(MaxBatchBytes+1) {
+			t.Error("expected only fragments above MaxBatchBytes to wait")
+		}
+		release()
+		if !canReserve(maxPassBytes) {
+			t.Error("release has not freed maxPassBytes")
+		}
+	})
 }

@@ -28,8 +28,9 @@ const (
 	MaxBatchBytes = 32 << 20
 	// encodingBudgetBytes bounds the videos whose fragments are in memory.
 	encodingBudgetBytes = 2 * MaxBatchBytes
-	// maxPassBytes bounds the fragments of one video that are in memory together. It holds the largest fragment, a third of 1 GiB.
-	maxPassBytes = 352 << 20
+	// maxPassBytes bounds the fragments of one video that are in memory together, unless a single one is larger. It holds
+	// a region's fragments at the default of upload.max_bytes.
+	maxPassBytes = 264 << 20
 	stepTimeout  = time.Minute
 )
 
@@ -57,6 +58,7 @@ type Options struct {
 type Replicator struct {
 	Options
 	encoding                    *semaphore.Weighted
+	largeFragments              *semaphore.Weighted // Of maxPassBytes.
 	maxPassBytes                int
 	buffers                     buffer.Reserve
 	restores                    singleflight.Group
@@ -70,7 +72,7 @@ type Replicator struct {
 func NewReplicator(options Options) *Replicator {
 	replicator := &Replicator{
 		Options: options, encoding: semaphore.NewWeighted(encodingBudgetBytes), buffers: buffer.Reserve{MaxBytes: MaxBatchBytes}, maxPassBytes: maxPassBytes,
-		promotionLimit: newRestoreLimit(), repairLimit: newRestoreLimit(),
+		largeFragments: semaphore.NewWeighted(maxPassBytes), promotionLimit: newRestoreLimit(), repairLimit: newRestoreLimit(),
 		promotionCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "coralreel_promotions_total", Help: "Cold videos that this owner promoted in its region.",
 		}),

@@ -281,7 +281,13 @@ func (store *DiskStore) loadLocators(volume *volume) (err error) {
 // would accumulate up to their size. They hold no pointers, so a collection does not scan them.
 func (store *DiskStore) computeGCPercent() int {
 	const otherHeapBytes, minPercent = 64 << 20, 10
-	var tableBytes int64
+	return max(minPercent, int(100*otherHeapBytes/(otherHeapBytes+store.countLocatorBytes())))
+}
+
+// EstimateLocatorBytes returns the heap that the locator tables of all volumes take, with their spare capacity.
+func (store *DiskStore) EstimateLocatorBytes() int64 { return store.countLocatorBytes() * 5 / 4 }
+
+func (store *DiskStore) countLocatorBytes() (tableBytes int64) {
 	for _, volume := range store.volumes.Load().listHealthy() {
 		if usage := volume.index.getUsage(); !usage.isResident {
 			for kind, recordCount := range usage.RecordCounts {
@@ -291,5 +297,5 @@ func (store *DiskStore) computeGCPercent() int {
 			}
 		}
 	}
-	return max(minPercent, int(100*otherHeapBytes/(otherHeapBytes+tableBytes)))
+	return tableBytes
 }

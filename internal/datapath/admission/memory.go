@@ -1,0 +1,53 @@
+package admission
+
+import "sync/atomic"
+
+// A node keeps its memory within 2 GiB, besides its cache and its locators. Each use has its own budget, so that
+// none waits for another, but together the budgets exceed that allowance. So the node also measures their sum. Above
+// maxUsedMemoryBytes it refuses new uploads and cache misses, and its collector keeps garbage below maxSoftLimitBytes.
+//
+// The 512 MiB between the two are for work that starts regardless, mostly the fragments of large videos.
+// journal/memory-allowance.md has the measurements.
+const (
+	maxUsedMemoryBytes = 1280 << 20
+	maxSoftLimitBytes  = 1792 << 20
+	// minSoftLimitBytes exceeds what the standard mix needs, so only a node with full budgets collects earlier.
+	minSoftLimitBytes = 576 << 20
+	// The limit always leaves room for garbage of 1/minGarbageDivisor of the live heap, so the collector never runs continuously.
+	minGarbageDivisor = 12
+)
+
+// MemorySample describes the memory of the Go runtime, which excludes the cache.
+type MemorySample struct {
+	LiveHeapBytes      int64 // At the latest garbage collection.
+	NonHeapBytes       int64 // Stacks, fragmentation and the runtime's metadata.
+	LocatorBytes       int64 // The part of the heap that grows with the stored fragments.
+	OperatorLimitBytes int64 // GOMEMLIMIT, or 0. It can only raise the allowance.
+}
+
+// GetUsedBytes returns the memory that counts toward the allowance, and that no collection would free.
+func (sample MemorySample) GetUsedBytes() int64 {
+	exemptBytes := max(sample.LocatorBytes, sample.OperatorLimitBytes-maxSoftLimitBytes)
+	return sample.LiveHeapBytes + sample.NonHeapBytes - exemptBytes
+}
+
+// IsNearShortage reports whether one second of new requests could cause a shortage.
+func (sample MemorySample) IsNearShortage() bool { return sample.GetUsedBytes() > maxUsedMemoryBytes/2 }
+
+// ComputeSoftLimit returns the argument of debug.SetMemoryLimit. It allows garbage of half the live heap, if that fits.
+func (sample MemorySample) ComputeSoftLimit() int64 {
+	retainedBytes := sample.LiveHeapBytes + sample.NonHeapBytes
+	limitBytes := min(retainedBytes+sample.LiveHeapBytes/2, maxSoftLimitBytes+sample.LocatorBytes)
+	return max(limitBytes, retainedBytes+sample.LiveHeapBytes/minGarbageDivisor, minSoftLimitBytes)
+}
+
+// memoryGate is the part of a Gate that admits requests by the memory in use.
+type memoryGate struct{ hasShortage atomic.Bool }
+
+// ObserveMemory starts or ends a shortage.
+func (gate *memoryGate) ObserveMemory(sample MemorySample) {
+	gate.hasShortage.Store(sample.GetUsedBytes() > maxUsedMemoryBytes)
+}
+
+// HasMemoryShortage reports whether to refuse the requests that need memory: uploads, and reads that miss the cache.
+func (gate *memoryGate) HasMemoryShortage() bool { return gate.hasShortage.Load() }

@@ -1,0 +1,35 @@
+package admission
+
+import "testing"
+
+func TestSoftLimitAndShortageFollowTheMemoryInUse(t *testing.T) {
+	gate := NewGate()
+	for _, testCase := range []struct {
+		liveHeapMiB, locatorMiB, expectedLimitMiB int64
+		expectsShortage                           bool
+	}{
+		{40, 0, 576, false},
+		{800, 0, 1300, false},
+		{1180, 0, 1792, false},
+		{1181, 0, 1792, true},
+		{1800, 0, 2050, true}, // The limit stays above the live heap.
+		{3180, 2000, 3792, false},
+		{3181, 2000, 3792, true},
+	} {
+		sample := MemorySample{LiveHeapBytes: testCase.liveHeapMiB << 20, NonHeapBytes: 100 << 20, LocatorBytes: testCase.locatorMiB << 20}
+		gate.ObserveMemory(sample)
+		limitMiB := sample.ComputeSoftLimit() >> 20
+		if limitMiB != testCase.expectedLimitMiB || gate.HasMemoryShortage() != testCase.expectsShortage {
+			t.Errorf("testCase=%+v limitMiB=%d hasShortage=%t", testCase, limitMiB, gate.HasMemoryShortage())
+		}
+	}
+}
+
+func TestOperatorLimitOnlyRaisesTheAllowance(t *testing.T) {
+	for operatorLimitMiB, expectedUsedMiB := range map[int64]int64{512: 3000, 1792: 3000, 3792: 1000} {
+		sample := MemorySample{LiveHeapBytes: 3000 << 20, OperatorLimitBytes: operatorLimitMiB << 20}
+		if usedMiB := sample.GetUsedBytes() >> 20; usedMiB != expectedUsedMiB {
+			t.Errorf("operatorLimitMiB=%d usedMiB=%d expectedUsedMiB=%d", operatorLimitMiB, usedMiB, expectedUsedMiB)
+		}
+	}
+}
