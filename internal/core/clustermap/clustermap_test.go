@@ -142,6 +142,38 @@ func TestUploadGroupsFollowWeightsAndPreferTheOwnCell(t *testing.T) {
 	}
 }
 
+func TestFewPairsOfCellsExchangeUploads(t *testing.T) {
+	m := createMap(t, 9, 800).Clone()
+	random := rand.New(rand.NewPCG(1, 2))
+	cellWeights := random.Perm(m.GetCellCount())
+	expectedWeights, totalWeight := make([]float64, len(cellWeights)), 0.0
+	for index := range m.Groups {
+		group := &m.Groups[index]
+		group.UploadWeight = uint32(50 + cellWeights[group.Cell])
+		expectedWeights[group.Cell] += float64(group.UploadWeight)
+		totalWeight += float64(group.UploadWeight)
+	}
+	const sampleCount = 2_400_000
+	uploadCounts := make([]float64, len(cellWeights))
+	isPairUsed := map[[2]int]bool{}
+	for index := range sampleCount {
+		gateway := clustermap.NodeIndex(index % len(m.Nodes))
+		sourceCell, targetCell := m.Nodes[gateway].Cell, m.Groups[m.SampleUploadGroup(gateway, random)].Cell
+		uploadCounts[targetCell]++
+		if sourceCell != targetCell {
+			isPairUsed[[2]int{sourceCell, targetCell}] = true
+		}
+	}
+	if len(isPairUsed) >= len(cellWeights) {
+		t.Errorf("pairCount=%d, expected fewer than cellCount=%d", len(isPairUsed), len(cellWeights))
+	}
+	for cell, uploadCount := range uploadCounts {
+		if expectedCount := sampleCount * expectedWeights[cell] / totalWeight; math.Abs(uploadCount/expectedCount-1) > 0.02 {
+			t.Errorf("cell=%d uploadCount=%.0f expectedCount=%.0f", cell, uploadCount, expectedCount)
+		}
+	}
+}
+
 func TestValidateNamesTheViolation(t *testing.T) {
 	valid := createMap(t, 3, 4)
 	for expectedMessage, modify := range map[string]func(*clustermap.Map){

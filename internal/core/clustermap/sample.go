@@ -26,21 +26,37 @@ func (d *distribution) getTotalWeight() float64 {
 }
 
 func (d *distribution) sampleIndex(random *rand.Rand) uint32 {
-	position, _ := slices.BinarySearch(d.cumulativeWeight, random.Float64()*d.getTotalWeight())
-	return d.indexes[position]
+	return d.findIndex(random.Float64() * d.getTotalWeight())
+}
+
+// findIndex returns the index whose interval contains cumulativeWeight. Rounding may put that beyond the last interval.
+func (d *distribution) findIndex(cumulativeWeight float64) uint32 {
+	position, _ := slices.BinarySearch(d.cumulativeWeight, cumulativeWeight)
+	return d.indexes[min(position, len(d.indexes)-1)]
 }
 
 // uploadTable routes uploads from gateways to groups.
 //
 // Let U be a cell's share of the upload weight, and G the share of the uploads that
-// enter at its nodes. A gateway stays in its cell with probability min(1, U/G), and
-// otherwise draws a cell in proportion to max(0, U-G). Every cell then receives
-// exactly U, with the least possible traffic between cells.
+// enter at its nodes. A gateway stays in its cell with probability min(1, U/G), so
+// a cell has either a surplus G-U or a deficit U-G. The surpluses are consecutive
+// intervals of one axis, and so are the deficits. An upload that leaves its cell
+// draws a point of that cell's surplus, and goes to the cell whose deficit contains it.
+//
+// Every cell then receives exactly U, with the least possible traffic between cells.
+// Fewer pairs of cells exchange uploads than there are cells, so the connections that
+// uploads need do not grow with the cluster.
 type uploadTable struct {
-	cells           distribution
-	groupsByCell    []distribution
-	stayProbability []float64
-	overflowCells   distribution
+	cells         distribution
+	groupsByCell  []distribution
+	gatewayRoutes []gatewayRoute // By cell.
+	deficitCells  distribution
+}
+
+// gatewayRoute describes the uploads that enter at one cell.
+type gatewayRoute struct {
+	stayProbability        float64
+	surplusOffset, surplus float64
 }
 
 func (m *Map) getUploadTable() *uploadTable {
@@ -60,13 +76,16 @@ func (m *Map) getUploadTable() *uploadTable {
 }
 
 func (t *uploadTable) routeGateways(gatewayShares []float64) {
-	t.stayProbability = make([]float64, len(gatewayShares))
+	surplusOffset := 0.0
 	for cell, gatewayShare := range gatewayShares {
 		uploadShare := t.groupsByCell[cell].getTotalWeight() / t.cells.getTotalWeight()
+		route := gatewayRoute{surplusOffset: surplusOffset, surplus: max(0, gatewayShare-uploadShare)}
 		if uploadShare > 0 {
-			t.stayProbability[cell] = uploadShare / max(uploadShare, gatewayShare)
+			route.stayProbability = uploadShare / max(uploadShare, gatewayShare)
 		}
-		t.overflowCells.addIndex(cell, uploadShare-gatewayShare)
+		t.gatewayRoutes = append(t.gatewayRoutes, route)
+		t.deficitCells.addIndex(cell, uploadShare-gatewayShare)
+		surplusOffset += route.surplus
 	}
 }
 
@@ -94,15 +113,19 @@ func (m *Map) GetGatewayShares() []float64 {
 // it ignores cells.
 func (m *Map) SampleUploadGroup(gateway NodeIndex, random *rand.Rand) uint32 {
 	table := m.getUploadTable()
-	cells := &table.cells
+	return table.groupsByCell[m.sampleUploadCell(table, gateway, random)].sampleIndex(random)
+}
+
+func (m *Map) sampleUploadCell(table *uploadTable, gateway NodeIndex, random *rand.Rand) int {
 	if m.hasNode(gateway) {
-		node := &m.Nodes[gateway]
-		if random.Float64() < table.stayProbability[node.Cell] {
-			return table.groupsByCell[node.Cell].sampleIndex(random)
+		ownCell := m.Nodes[gateway].Cell
+		route := table.gatewayRoutes[ownCell]
+		if random.Float64() < route.stayProbability {
+			return ownCell
 		}
-		if overflow := &table.overflowCells; overflow.getTotalWeight() > 0 {
-			cells = overflow
+		if table.deficitCells.getTotalWeight() > 0 {
+			return int(table.deficitCells.findIndex(route.surplusOffset + random.Float64()*route.surplus))
 		}
 	}
-	return table.groupsByCell[cells.sampleIndex(random)].sampleIndex(random)
+	return int(table.cells.sampleIndex(random))
 }

@@ -23,17 +23,11 @@ const (
 	// keepAliveInterval is the time without input after which a persistent connection without calls is pinged. It exceeds
 	// the usual gap between two rounds of repair, whose calls make the ping unnecessary.
 	keepAliveInterval = time.Minute
-	// idleTimeout closes an unused connection that was opened on demand. It is long, because a gateway uploads to each of
-	// hundreds of candidates only now and then, and a handshake costs as much as a dozen calls.
-	idleTimeout = 10 * time.Minute
 	// unusedPeerTimeout ends the probes of a peer that is down and not persistent.
 	unusedPeerTimeout = time.Minute
 )
 
-var (
-	errIdle            = fmt.Errorf("connection was idle for idleTimeout=%v", idleTimeout)
-	errResponseTimeout = fmt.Errorf("no answer for %v", health.DownTimeout)
-)
+var errResponseTimeout = fmt.Errorf("no answer for %v", health.DownTimeout)
 
 // monitor does all timed work of the client side, on one timer: timeouts, pings, health and probes.
 type monitor struct {
@@ -79,9 +73,7 @@ func (monitor *monitor) run(ctx context.Context, transport *Transport) {
 			monitor.crossRegionQueueDelay.Store(monitor.crossRegionQueueDelay.Load() >> halvingCount)
 		}
 		if now/sweepInterval > previous/sweepInterval {
-			for _, known := range transport.listPeers() {
-				known.checkHealth(true)
-			}
+			sweepPeers(transport.listPeers())
 		}
 		monitor.checkActivePeers(now)
 		previous = now
@@ -158,10 +150,6 @@ func (target *outbound) checkLocked(state *inspection, isSweep bool) {
 	if isSweep && target.calls.count == 0 && !target.isAwaitingAnswer {
 		target.calls.clearCalls()
 		isPersistent := target.peer.isPersistent && target.class == ClassInteractive
-		if !target.peer.isKeptLocked(target.class) && state.now-target.usedAt >= idleTimeout {
-			target.removeLocked(errIdle, nil)
-			return
-		}
 		if isPersistent && state.now-target.lastReceivedAt >= keepAliveInterval {
 			pingAt = state.now
 		}

@@ -92,7 +92,7 @@ func makeIdle(client *Transport) {
 		}
 	}
 	known.mutex.Unlock()
-	known.checkHealth(true)
+	sweepPeers(client.listPeers())
 }
 
 func TestIdleConnectionsCloseUnlessPersistentAndRestartIsStillNoticed(t *testing.T) {

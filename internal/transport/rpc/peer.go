@@ -37,6 +37,7 @@ type peer struct {
 	timedOut       *outbound             // the connection that has received nothing since the peer went down, if any
 	isPersistent   bool
 	isPreconnected bool
+	isLoopback     bool // as of the latest Preconnect
 	isActive       bool // the monitor looks at checkAt
 	isCrossRegion  bool // as of the latest dial
 	isClosed       bool

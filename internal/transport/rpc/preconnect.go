@@ -17,10 +17,10 @@ const preconnectInterval = 200 * time.Millisecond
 // Otherwise the first load after a start would open all of them at once. Unlike those of KeepConnected, they are not pinged.
 func (transport *Transport) Preconnect(peerNames []string) {
 	transport.selectPeers(peerNames, func(known *peer, isSelected bool) {
-		// The processes of a local cluster would all pay for their connections on one machine.
 		route, _ := transport.options.Resolve(known.name)
 		address, _ := netip.ParseAddrPort(route.Address)
-		known.isPreconnected = isSelected && !address.Addr().IsLoopback()
+		known.isPreconnected = isSelected
+		known.isLoopback = address.Addr().IsLoopback()
 	})
 	transport.preconnectTrigger.Fire()
 }
@@ -47,7 +47,9 @@ func (peer *peer) preconnect(class Class, hasCalled bool) bool {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	mayBeUp := peer.IsConnected() || class == ClassInteractive && (peer.downErr == nil || hasCalled)
-	if !mayBeUp || !peer.isKeptLocked(class) || peer.connections[class] != nil {
+	// The processes of a local cluster would all pay for their connections on one machine, so they wait for the first call.
+	waitsForCall := peer.isLoopback && !peer.isPersistent
+	if !mayBeUp || waitsForCall || !peer.isKeptLocked(class) || peer.connections[class] != nil {
 		return false
 	}
 	_, err := peer.getConnectionLocked(class, peer.transport.readClock())
