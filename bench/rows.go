@@ -69,6 +69,7 @@ func listRows(coldVideoCount int, hasBaseline bool) (rows []row) {
 			encrypted := plain
 			encrypted.name = name
 			encrypted.usesTLS = true
+			encrypted.ratePerCore = plain.ratePerCore * 2 / 3 // The plain rate saturates slow cores.
 			encrypted.entries = slices.DeleteFunc(slices.Clone(plain.entries), func(e entry) bool {
 				return e.systemName == systemSendfile
 			})
