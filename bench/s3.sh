@@ -8,6 +8,7 @@
 #   SERVER_CORES=0-7     the cores of all servers
 #   GENERATOR_CORES=8-31
 #   SMALL_OBJECTS=10000  REAL_OBJECTS=300  DURATION=8s
+#   ROUND_COUNT=1        repeats the GETs of all real-size objects, during which the nodes' caches go on filling
 #   DEV_FLAGS='...'      further flags of `coralreel dev up`
 #   TLS=1                clients reach both servers over TLS; needs openssl, and omits redirects
 #   POSTGRES=1           keeps the index in a new PostgreSQL server
@@ -116,7 +117,7 @@ for size; do
 		"$binaries/coralreel-s3" bucket redirect real "${REDIRECT:-nodes}" >/dev/null
 		run_both get >/dev/null # The nodes fill their caches for longer than one warm-up.
 		# The hot set of mix.sh fits in the default caches, and the whole library does not.
-		for object_count in 24 "$object_count"; do
+		for object_count in 24 $(seq "${ROUND_COUNT:-1}" | sed "c$object_count"); do
 			run_both get
 			[[ -n ${TLS-} ]] || run_coralreel -read-key "$("$binaries/coralreel-s3" bucket read-key real)" get-read
 		done
