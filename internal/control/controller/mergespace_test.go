@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 	"github.com/coralreel/coralreel/internal/core/clustermap"
@@ -60,5 +61,23 @@ func TestCellMergeNeedsSpace(t *testing.T) {
 		if _, _, err := planChange(current, request, round); !strings.Contains(fmt.Sprint(err), testCase.expectedError) {
 			t.Errorf("%s: err=%v expectedError=%q", name, err, testCase.expectedError)
 		}
+	}
+}
+
+func TestReportedSpaceOutlastsItsPollRound(t *testing.T) {
+	table := heartbeatTable{nodes: map[clustermap.NodeIndex]heartbeatRecord{
+		3: {receivedAt: time.Now().Add(time.Hour), freeBytes: new(int64(5)), storedBytes: 7},
+	}}
+	var reply pollReply
+	reply.FreeBytes, reply.StoredBytes, _ = table.collectUsage()
+	previous := &pollRound{replies: map[string]pollReply{"controller": reply}}
+	previous.updateSpace(&pollRound{}, pollRequest{NeedsFreeBytes: true})
+	for _, needsFreeBytes := range []bool{false, true} {
+		round := &pollRound{}
+		round.updateSpace(previous, pollRequest{NeedsFreeBytes: needsFreeBytes})
+		if round.freeBytes[3] != 5 || round.storedBytes[3] != 7 {
+			t.Errorf("needsFreeBytes=%t: freeBytes=%v storedBytes=%v", needsFreeBytes, round.freeBytes, round.storedBytes)
+		}
+		previous = round
 	}
 }

@@ -111,6 +111,21 @@ func (round *pollRound) updateSettlement(previous *pollRound, current *clusterma
 	round.isSettled = now.Sub(round.stableSince) >= liveness.GracePeriod || !mayBeFailingOver
 }
 
+// updateSpace sets freeBytes and storedBytes. Only some rounds ask for them, and the others keep those of previous.
+func (round *pollRound) updateSpace(previous *pollRound, request pollRequest) {
+	round.freeBytes = previous.freeBytes
+	round.storedBytes = previous.storedBytes
+	if !request.NeedsFreeBytes {
+		return
+	}
+	round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
+	round.storedBytes = maps.Collect(maps.All(previous.storedBytes))
+	for _, reply := range round.replies {
+		maps.Copy(round.freeBytes, reply.FreeBytes)
+		maps.Copy(round.storedBytes, reply.StoredBytes)
+	}
+}
+
 func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 	current := c.store.GetMap()
 	reply := pollReply{Incarnation: c.incarnation, Epoch: current.Epoch, IsUnused: c.directory.isUnused.Load()}
@@ -190,14 +205,7 @@ func (p *poller) runRound(ctx context.Context) {
 	round.responsive, round.incarnations = observation.Responsive, observation.Incarnations
 	round.updateSettlement(previous, current, startedAt)
 	round.updateExclusion(previous, p.configuration.Name)
-	if round.freeBytes = previous.freeBytes; request.NeedsFreeBytes {
-		round.freeBytes = maps.Collect(maps.All(previous.freeBytes))
-		round.storedBytes = maps.Collect(maps.All(previous.storedBytes))
-		for _, reply := range round.replies {
-			maps.Copy(round.freeBytes, reply.FreeBytes)
-			maps.Copy(round.storedBytes, reply.StoredBytes)
-		}
-	}
+	round.updateSpace(previous, request)
 	round.isSampleSufficient = previous.isSampleSufficient || liveness.IsSampleSufficient(current, p.observedNodes)
 	if status.IsLeader {
 		repairDelay := p.settings.GetConfig().Repair.Delay
