@@ -144,6 +144,7 @@ An entry describes the code of its time, and the [manual](../README.md#manual) t
 - [Runs behind the figures: one machine](runs-speed.md)
 - [Costs that must not grow with the library](library-size.md)
 - [Runs on separate machines](runs-machines.md)
+- [The brief's load on 400 cores, and on 2,400 nodes](runs-fleet.md)
 - [Where the slowest hot reads spend their time on separate machines](hot-tail-on-machines.md)
 - [What the fixes cost the standard mix](cost-of-fixes-since-0.3.0.md)
 

@@ -8,6 +8,7 @@ import (
 
 func newDemoCommand() *cobra.Command {
 	var isJSON bool
+	var basePort int
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a temporary cluster through uploads, tiering, a viral video and a lost region",
@@ -19,9 +20,10 @@ minute and 1 GB of disk, and fails if any byte that is read differs from its upl
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, stop := notifyOnHangup(command.Context())
 			defer stop()
-			return demo.Run(ctx, command.OutOrStdout(), isJSON)
+			return demo.Run(ctx, command.OutOrStdout(), isJSON, basePort)
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print each result as a JSON object on its own line")
+	command.Flags().IntVar(&basePort, "base-port", 0, "first port; each process uses 4 (default: a free range)")
 	return command
 }

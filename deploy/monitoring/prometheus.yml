@@ -6,6 +6,12 @@ global:
 rule_files:
   - alerts.yml
 
+# Prometheus only evaluates the rules. Alertmanager sends the notifications.
+alerting:
+  alertmanagers:
+    - static_configs:
+        - targets: [localhost:9093]
+
 scrape_configs:
   # The admin listener of every node, with a region label. /metrics needs no token.
   - job_name: coralreel

@@ -153,6 +153,7 @@ The [known issues](../../docs/known-issues.md) list the bugs that are open today
 
 - [Commit markers and drops take the space of deletes (open)](storage/commit-markers-take-ballast.md)
 - [A drop succeeded although a failed volume kept the record](storage/drop-on-failed-volume.md)
+- [A grown file system stayed full, and a late disk stayed failed](storage/grown-or-late-disk.md)
 - [An intact log counted as truncated](storage/intact-log-counted-as-truncated.md)
 - [A signal could fail a volume, and a start could shrink the ballast](storage/interrupted-system-calls.md)
 - [A new volume had no ballast in its first second](storage/new-volume-lacked-ballast.md)

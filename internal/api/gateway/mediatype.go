@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,9 @@ import (
 
 // detectionBytes is the length of the prefix from which a media type is detected.
 const detectionBytes = 512
+
+// dashManifestStart matches an optional BOM, XML declarations and comments, and the name of the root element.
+var dashManifestStart = regexp.MustCompile(`(?s)^\x{FEFF}?(?:\s|<\?[^>]*>|<!--(?:[^-]|-[^-])*-->)*<MPD[\s>]`)
 
 // chooseMediaType prefers a declared type that is safe to serve to the one detected in body. It then
 // reads nothing, so that the Backend too can refuse the upload before "100 Continue".
@@ -33,6 +37,12 @@ func detectMediaType(prefix []byte) videoid.MediaType {
 	if isTransportStream(prefix, 0, 188) || isTransportStream(prefix, 4, 192) {
 		return videoid.FindMediaType("video/mp2t")
 	}
+	if startsWithBox(prefix, "styp", "sidx", "moof", "emsg", "prft") {
+		return videoid.FindMediaType("video/iso.segment")
+	}
+	if dashManifestStart.Match(prefix) {
+		return videoid.FindMediaType("application/dash+xml")
+	}
 	for detected := mimetype.Detect(prefix); detected != nil; detected = detected.Parent() {
 		contentType, _, _ := strings.Cut(detected.String(), ";")
 		switch contentType { // Players know the other name better.
@@ -49,16 +59,16 @@ func detectMediaType(prefix []byte) videoid.MediaType {
 			return mediaType
 		}
 	}
-	if startsWithQuickTimeBox(prefix) {
+	// Package mimetype detects a movie without an ftyp box only if the first box's content starts with a zero byte.
+	if startsWithBox(prefix, "free", "skip", "mdat", "pnot") {
 		return videoid.FindMediaType("video/quicktime")
 	}
 	return videoid.MediaTypeUnknown
 }
 
-// startsWithQuickTimeBox detects a movie without an ftyp box. Package mimetype does so only if the first box's
-// content starts with a zero byte. A box of under 128 MiB has a size that is not text.
-func startsWithQuickTimeBox(prefix []byte) bool {
-	return len(prefix) >= 8 && prefix[0] < 8 && slices.Contains([]string{"free", "skip", "mdat", "pnot"}, string(prefix[4:8]))
+// startsWithBox detects an ISO media box of one of boxTypes. A box of under 128 MiB has a size that is not text.
+func startsWithBox(prefix []byte, boxTypes ...string) bool {
+	return len(prefix) >= 8 && prefix[0] < 8 && slices.Contains(boxTypes, string(prefix[4:8]))
 }
 
 // isTransportStream detects MPEG-TS and M2TS, which package mimetype lacks, by the sync bytes of three packets.

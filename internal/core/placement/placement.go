@@ -138,8 +138,12 @@ func createMap(spec ClusterSpec) (*clustermap.Map, error) {
 	}
 	for region, nodes := range added {
 		if machineCount := countMachines(m, nodes); machineCount < m.UploadWidth {
-			return nil, fmt.Errorf("region %q has %d machines, but stripe width %d needs at least %d: add machines or lower stripe.width",
-				m.Regions[region], machineCount, m.UploadWidth, m.UploadWidth)
+			advice := "add machines or lower stripe.width"
+			if machineCount < clustermap.MinWidth {
+				advice = fmt.Sprintf("add machines, because the lowest stripe.width is %d", clustermap.MinWidth)
+			}
+			return nil, fmt.Errorf("region %q has %d machines, but stripe width %d needs at least %d: %s",
+				m.Regions[region], machineCount, m.UploadWidth, m.UploadWidth, advice)
 		}
 	}
 	createCells(m, added, 0)

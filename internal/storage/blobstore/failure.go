@@ -28,7 +28,7 @@ func (store *DiskStore) startVolume(volume *volume) {
 		volume.maintenance.start(func() { store.runMaintenance(volume) })
 	} else if volume.lock != nil { // It failed after it was opened.
 		store.startHandlerOnce(volume)
-	} else if isTransient(volume.checkHealthy()) {
+	} else if cause := volume.checkHealthy(); isTransient(cause) || errors.Is(cause, ErrUnformatted) {
 		volumeIndex := slices.Index(store.volumes.Load().volumes, volume)
 		store.failureHandlers.Go(func() { store.recoverVolume(volumeIndex, volume) })
 	}
@@ -68,11 +68,26 @@ func (store *DiskStore) recoverVolume(volumeIndex int, volume *volume) {
 			}
 		})
 	case errors.Is(closeErr, errIndexFatal):
+	case errors.Is(cause, ErrUnformatted):
+		store.failureHandlers.Go(func() { store.joinAfterMount(volumeIndex) })
 	case errors.Is(cause, errStallTimeout):
 		store.joinVolume(store.startOpening(volumeIndex, nil))
 	case errors.Is(cause, errIndexCorrupt) && store.rebuildCount.Add(1) <= maxRebuildCount:
 		store.joinVolume(store.startOpening(volumeIndex, cause))
 	}
+}
+
+// joinAfterMount opens a volume once its directory has an identity file. It writes nothing to the empty mount point.
+func (store *DiskStore) joinAfterMount(volumeIndex int) {
+	for isMounted := false; !isMounted; {
+		select {
+		case <-store.closed:
+			return
+		case <-time.After(idleDelay):
+			isMounted = store.specs[volumeIndex].checkExists(identityFileName) == nil
+		}
+	}
+	store.joinVolume(store.startOpening(volumeIndex, nil))
 }
 
 // CanStoreFragments reports whether the node can hold its slots: a capacity volume is neither failed nor stalled, and
@@ -87,8 +102,8 @@ func (store *DiskStore) CanStoreFragments() bool {
 			continue
 		}
 		isResponsive = isResponsive || volume.checkWritable() == nil
-		isFull = isFull && volume.index.getUsage().liveBytes > volume.space.limitBytes*3/4 &&
-			set.measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes)
+		isFull = isFull && volume.index.getUsage().liveBytes > volume.space.limitBytes.Load()*3/4 &&
+			set.measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes.Load())
 	}
 	if hasFailure && isFull {
 		store.overfullSet.Store(set)

@@ -122,7 +122,7 @@ func (store *DiskStore) runMaintenance(volume *volume) {
 	if timer.tailStartedAt.IsZero() {
 		timer.tailStartedAt = now
 	}
-	isShortOfSpace := store.volumes.Load().measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes)
+	isShortOfSpace := store.volumes.Load().measureFreeSpace(volume).unreservedBytes < getReserveBytes(volume.space.limitBytes.Load())
 	isIdle, tailDelay := now.Sub(timer.lastActivityAt) >= idleDelay, time.Duration(timer.tailDelay.Load())
 	if !isIdle && !isShortOfSpace {
 		tailDelay *= busyTailFactor

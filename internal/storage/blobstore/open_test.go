@@ -68,6 +68,33 @@ func TestStoreServesBeforeLateVolumeJoins(t *testing.T) {
 	}
 }
 
+func TestDiskThatIsMountedAfterTheStartJoins(t *testing.T) {
+	t.Parallel()
+	harness := newMemoryHarness(t, withSecondCapacityVolume)
+	model := memorystore.New(memorystore.Options{})
+	fragments := storetest.NewRecords(0, 40, blobstore.KindFragment, 3000)
+	harness.putSeparately(fragments)
+	storetest.PutRecords(t, model, fragments...)
+	returns := make(chan struct{}, 1)
+	harness.restartWith(func() {
+		harness.options.OnVolumeChange = func() { returns <- struct{}{} }
+		harness.expectSuccess(harness.memory.Rename(secondDirectory, "/unmounted"))
+	})
+	harness.expectFailedVolumeCount(1)
+	tombstones := storetest.NewRecords(0, 20, blobstore.KindTombstone, 0)
+	storetest.PutRecords(t, harness, tombstones...)
+	storetest.PutRecords(t, model, tombstones...)
+
+	harness.expectSuccess(harness.memory.Rename("/unmounted", secondDirectory))
+	select {
+	case <-returns:
+	case <-time.After(2 * time.Minute):
+		t.Fatal("the mounted volume has not joined")
+	}
+	harness.expectFailedVolumeCount(0)
+	expectSameContent(t, harness, model)
+}
+
 func TestMutationsDuringJoinAreReconciled(t *testing.T) {
 	t.Parallel()
 	var isArmed atomic.Bool

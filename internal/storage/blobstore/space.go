@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,8 @@ const (
 
 // spaceBudget is the space accounting of one volume.
 type spaceBudget struct {
-	device       vfs.DeviceID // of the file system
-	limitBytes   int64
+	device       vfs.DeviceID              // of the file system
+	limitBytes   atomic.Int64              // the configured limit or the last measured size, whichever is smaller
 	pendingBytes atomic.Int64              // admitted writes and staged replicas that the index does not count yet
 	cachedUsage  atomic.Pointer[diskUsage] // the last measurement, if it had minCachedFreeBytes available
 	ballast      ballast
@@ -42,7 +43,7 @@ func getReserveBytes(totalBytes int64) int64 { return min(totalBytes/16, maxRese
 
 // getSegmentBytes returns the size at which a segment is sealed: a quarter of the reserve.
 func (budget *spaceBudget) getSegmentBytes() int64 {
-	return min(max(getReserveBytes(budget.limitBytes)/4, minSegmentBytes), maxSegmentBytes)
+	return min(max(getReserveBytes(budget.limitBytes.Load())/4, minSegmentBytes), maxSegmentBytes)
 }
 
 // freeSpace is what a volume can accept before pending writes. A negative value is a deficit.
@@ -84,6 +85,7 @@ func (volume *volume) measureDisk() (totalBytes, availableBytes int64) {
 	if err != nil {
 		return unlimitedBytes, unlimitedBytes
 	}
+	volume.updateLimit(int64(usage.TotalBytes))
 	var cached *diskUsage
 	if usage.AvailBytes >= minCachedFreeBytes {
 		cached = &diskUsage{int64(usage.TotalBytes), int64(usage.AvailBytes), time.Now()}
@@ -96,10 +98,13 @@ func (volume *volume) initializeSpace() {
 	if info, err := volume.fileSystem.Stat(volume.path); err == nil {
 		volume.space.device = info.DeviceID()
 	}
-	volume.space.limitBytes, _ = volume.measureDisk()
-	if volume.limitBytes > 0 {
-		volume.space.limitBytes = min(volume.space.limitBytes, volume.limitBytes)
-	}
+	totalBytes, _ := volume.measureDisk()
+	volume.updateLimit(totalBytes)
+}
+
+// updateLimit takes the size of the file system, which an operator can change while the volume serves.
+func (volume *volume) updateLimit(totalBytes int64) {
+	volume.space.limitBytes.Store(min(totalBytes, cmp.Or(volume.limitBytes, totalBytes)))
 }
 
 // estimateDemotionBytes returns the fragment bytes that the selected volumes would receive if every
@@ -135,7 +140,9 @@ func (set *volumeSet) measureFileSystem(target *volume) freeSpace {
 // measureFreeSpace applies both the limit of target and the free space of its file system.
 func (set *volumeSet) measureFreeSpace(target *volume) freeSpace {
 	demotionBytes := set.estimateDemotionBytes(func(other *volume) bool { return other == target })
-	return divideSpace(target.space.limitBytes, target.space.limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).intersect(set.measureFileSystem(target))
+	fileSystemSpace := set.measureFileSystem(target)
+	limitBytes := target.space.limitBytes.Load()
+	return divideSpace(limitBytes, limitBytes-target.index.getUsage().allocatedBytes, demotionBytes).intersect(fileSystemSpace)
 }
 
 // getFreeBytes returns the bytes up to which records of a kind are admitted.

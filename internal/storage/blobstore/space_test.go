@@ -137,6 +137,18 @@ func TestFileSystemReserve(t *testing.T) {
 	harness.expectSuccess(harness.Drop(storetest.ListKeys(records)))
 }
 
+func TestGrownFileSystemAcceptsRecords(t *testing.T) {
+	const oldBytes, newBytes = 1 << 20, 8 << 20
+	harness := newMemoryHarness(t)
+	harness.restartWith(func() { harness.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: oldBytes, AvailBytes: oldBytes}) })
+	storedCount := len(harness.fillStore(blobstore.KindFragment))
+	harness.memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: newBytes, AvailBytes: newBytes - oldBytes})
+	storetest.PutRecords(t, harness, storetest.NewRecords(storedCount, storedCount, blobstore.KindFragment, 5000)...)
+	if limitBytes := harness.GetUsage().Capacity.LimitBytes; limitBytes != newBytes {
+		t.Errorf("limitBytes=%d, expected %d", limitBytes, newBytes)
+	}
+}
+
 func TestCompactionOnFullDiskKeepsOldSegment(t *testing.T) {
 	var isFull atomic.Bool
 	harness := newMemoryHarness(t, withInjector(func(op errorfs.Op) error {

@@ -36,7 +36,7 @@ func (set *volumeSet) measureClass(volumes []*volume) (class ClassUsage) {
 		free := set.measureFreeSpace(volume)
 		class.MaxReplicaBytes = max(class.MaxReplicaBytes, free.replicaBytes-pendingBytes)
 		counted := countedByDevice[volume.space.device]
-		counted.limitBytes = min(counted.limitBytes+volume.space.limitBytes, totalBytes)
+		counted.limitBytes = min(counted.limitBytes+volume.space.limitBytes.Load(), totalBytes)
 		counted.volumeBytes += max(0, volume.getAvailableBytes(free)-pendingBytes)
 		counted.diskBytes = max(counted.diskBytes, volume.getAvailableBytes(set.measureFileSystem(volume)))
 		countedByDevice[volume.space.device] = counted

@@ -27,6 +27,7 @@ type runner struct {
 	// jsonOutput gets the results instead of output, if it is set.
 	jsonOutput *json.Encoder
 	stepTitle  string
+	basePort   int
 	cluster    *devcluster.Cluster
 	state      devcluster.State // as of the start
 	// One client per node, in the order of state.Nodes.
@@ -39,12 +40,13 @@ type runner struct {
 }
 
 // Run runs the demo, and removes its cluster afterwards. After a failure it keeps the logs.
-func Run(ctx context.Context, output io.Writer, isJSON bool) error {
+// A basePort of 0 picks a free range.
+func Run(ctx context.Context, output io.Writer, isJSON bool, basePort int) error {
 	directory, err := os.MkdirTemp("", "coralreel-demo-")
 	if err != nil {
 		return err
 	}
-	r := &runner{output: output}
+	r := &runner{output: output, basePort: basePort}
 	if isJSON {
 		r.output, r.jsonOutput = io.Discard, json.NewEncoder(output)
 	}
@@ -104,6 +106,7 @@ func (r *runner) startCluster(ctx context.Context, directory string) (err error)
 	startTime := time.Now()
 	r.cluster, err = devcluster.Up(ctx, devcluster.Options{
 		Directory:       directory,
+		BasePort:        r.basePort,
 		RegionRoundTrip: devcluster.DefaultRegionRoundTrip,
 		Settings:        []string{"heat.half_life=" + halfLife.String(), "cache.memory_bytes=16MiB"},
 	})
