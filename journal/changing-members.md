@@ -43,4 +43,12 @@ If every controller loses its address at once, no node can deliver the command. 
 ## Checks
 
 `TestProcessesMoveAndWeightsChange` runs every command on real processes. The scenarios of `TestClusterScenarios` replace the leader, and move controllers with their disks and after a recovery.
+
+Two random runs of about 150 steps in all added, moved, removed and killed controllers, and killed the leader during 40% of the commands. They found two faults:
+
+- A controller was removed while it was stopped, and added again with its old directory after all its peers had changed. No peer in its log could tell etcd of the removal, so it never voted.
+  The leader's poll replies now list the member IDs, and a controller that is missing there rejoins after 10 s without a leader.
+- For up to a second after an addition, other nodes reported only the former controllers, all healthy, so a script stopped one too early. A node now fetches the newer map before it answers.
+
+After both fixes, three such runs of about 230 steps in all found no further fault.
 In a single run, a cluster of release 0.4.0 refused the commands before the upgrade and before its finalization, and its controllers were upgraded, and one rolled back, one at a time.

@@ -44,6 +44,7 @@ func TestClusterScenarios(t *testing.T) {
 		"controllers move with disks":    testControllersMoveWithTheirDisks,
 		"lost majority moves":            testLostMajorityMovesAfterRecovery,
 		"all formatted by permit":        testEmptyDirectoriesDoNotFoundUsedCluster,
+		"removed controller returns":     testRemovedControllerReturnsAfterItsPeersHaveMoved,
 		"node moves":                     testNodeMovesOnlyIfStoppedOrReachable,
 	} {
 		running.Go(func() { t.Run(name, func(t *testing.T) { scenario(t, controltest.Start(t)) }) })

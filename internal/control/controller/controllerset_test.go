@@ -7,6 +7,7 @@ import (
 
 	"github.com/coralreel/coralreel/internal/control/controller"
 	"github.com/coralreel/coralreel/internal/control/controller/controltest"
+	"github.com/coralreel/coralreel/internal/control/membership"
 	"github.com/coralreel/coralreel/internal/control/membership/protocol"
 )
 
@@ -39,6 +40,10 @@ func testLeaderIsReplacedUnderNewName(t *testing.T, cluster *controltest.Cluster
 	if len(plan.Warnings) != 1 || !strings.Contains(plan.Warnings[0], "2 of 4 controllers") {
 		t.Errorf("warnings=%q, expected one for the region with half of the controllers", plan.Warnings)
 	}
+	client, err := membership.Connect(t.Context(), []string{cluster.Nodes["west-0"].AdminURL}, "")
+	if err != nil || len(client.Controllers.Controllers) != 4 {
+		t.Errorf("another node omits the added controller: client=%+v err=%v", client, err)
+	}
 	cluster.UpdateBootstrapMap()
 	cluster.StartController(newName, controller.RunOptions{Initialize: true})
 	cluster.WaitForVoters(4)
@@ -51,7 +56,7 @@ func testLeaderIsReplacedUnderNewName(t *testing.T, cluster *controltest.Cluster
 	checkControllerVotes(t, cluster, newName)
 }
 
-// The two moved controllers commit the last change alone, so each knows the other's new peer URL.
+// The two moved controllers commit the last change alone.
 func testControllersMoveWithTheirDisks(t *testing.T, cluster *controltest.Cluster) {
 	for _, name := range cluster.Controllers[:2] {
 		cluster.ChangeAddresses(name)
@@ -67,6 +72,29 @@ func testControllersMoveWithTheirDisks(t *testing.T, cluster *controltest.Cluste
 		cluster.WaitForVoters(3)
 	}
 	checkControllerVotes(t, cluster, "central-controller")
+}
+
+// No peer in the returning controller's log can tell its etcd that it was removed.
+func testRemovedControllerReturnsAfterItsPeersHaveMoved(t *testing.T, cluster *controltest.Cluster) {
+	const returningName = "west-controller-2"
+	addition := protocol.MemberChange{AddController: describeController(cluster, returningName)}
+	applyMemberChange(t, cluster, addition)
+	cluster.UpdateBootstrapMap()
+	cluster.StartController(returningName, replace)
+	cluster.WaitForVoters(4)
+	cluster.StopController(returningName)
+	applyMemberChange(t, cluster, protocol.MemberChange{RemoveController: returningName})
+	for _, name := range cluster.Controllers {
+		cluster.StopController(name)
+		cluster.WaitForVoters(2)
+		cluster.ChangeAddresses(name)
+		applyMemberChange(t, cluster, protocol.MemberChange{MoveController: describeController(cluster, name)})
+		cluster.StartController(name, restart)
+		cluster.WaitForVoters(3)
+	}
+	applyMemberChange(t, cluster, addition)
+	cluster.StartController(returningName, restart)
+	cluster.WaitForVoters(4)
 }
 
 func testLostMajorityMovesAfterRecovery(t *testing.T, cluster *controltest.Cluster) {

@@ -31,7 +31,6 @@ var (
 // leaderRound is a pollRound that this controller made as the leader.
 type leaderRound struct {
 	*pollRound
-	session   *session
 	startedAt time.Time
 	reports   []moveReport
 }

@@ -75,11 +75,17 @@ func (c *controller) superviseSession(ctx context.Context, active *session) erro
 	if !c.isController(c.configuration.Name) {
 		return errors.Join(c.stopSession(), c.directory.invalidateMember())
 	}
+	// A round that began before the session may predate the admission of its member.
+	round := c.lastRound.Load()
+	isRemoved := round.session == active && round.isMemberRemoved(active.GetID())
 	select {
 	case <-active.NotifyStopped():
+		isRemoved = true
+	default:
+	}
+	if isRemoved {
 		c.logger.Warn("this etcd member was removed from its cluster; rejoining")
 		return errors.Join(c.stopSession(), c.directory.invalidateMember())
-	default:
 	}
 	if generation := c.store.GetMap().Epoch.GetGeneration(); generation != active.generation {
 		c.logger.Warn("the controllers were recovered; joining the new generation", "generation", generation)

@@ -47,10 +47,11 @@ type pollReply struct {
 	IsUnused             bool    `json:"is_unused,omitempty"` // see identity.IsUnused
 
 	// The remaining fields are set only if the responder runs a member of the requester's generation.
-	IsMember     bool   `json:"is_member,omitempty"`
-	IsLeader     bool   `json:"is_leader,omitempty"`
-	HasLeader    bool   `json:"has_leader,omitempty"` // false for a learner
-	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	IsMember     bool     `json:"is_member,omitempty"`
+	IsLeader     bool     `json:"is_leader,omitempty"`
+	HasLeader    bool     `json:"has_leader,omitempty"` // false for a learner
+	AppliedIndex uint64   `json:"applied_index,omitempty"`
+	MemberIDs    []uint64 `json:"member_ids,omitempty"` // only from the leader
 	// RequiredIndex is the index that the requester's log must reach if its disk is current.
 	RequiredIndex uint64 `json:"required_index,omitempty"`
 }
@@ -58,6 +59,7 @@ type pollReply struct {
 // pollRound is the immutable result of one poll of all controllers.
 type pollRound struct {
 	generation         uint64
+	session            *session             // at the start of the round; may be nil
 	replies            map[string]pollReply // of those that answered, this controller included
 	isSampleSufficient bool                 // see liveness.IsSampleSufficient; covers all rounds so far
 	verdict            liveness.Verdict     // empty unless this controller is the leader
@@ -85,6 +87,17 @@ func (round *pollRound) updateExclusion(previous *pollRound, selfName string) {
 }
 
 func (round *pollRound) isExcluded() bool { return round.excludedRoundCount >= exclusionRoundCount }
+
+// isMemberRemoved reports whether the etcd cluster has removed memberID, which is this controller's. etcd itself learns
+// that only from the peers in its log, which may all have moved or left. The exclusion outlasts any deposed leader.
+func (round *pollRound) isMemberRemoved(memberID uint64) bool {
+	for _, reply := range round.replies {
+		if round.isExcluded() && reply.MemberIDs != nil && !slices.Contains(reply.MemberIDs, memberID) {
+			return true
+		}
+	}
+	return false
+}
 
 // findSilentNodes returns the members of current from which no controller has a recent heartbeat.
 func (round *pollRound) findSilentNodes(current *clustermap.Map) map[clustermap.NodeIndex]bool {
@@ -147,6 +160,9 @@ func (c *controller) handlePoll(peer string, request pollRequest) pollReply {
 		status := active.GetStatus()
 		reply.IsMember, reply.IsLeader, reply.AppliedIndex = true, status.IsLeader, status.AppliedIndex
 		reply.HasLeader = status.Leader != "" && !status.IsLearner
+		if status.IsLeader {
+			reply.MemberIDs = active.ListMemberIDs()
+		}
 		reply.RequiredIndex = c.witness.getRequiredIndex(peer, active.generation, status)
 		// The witness's estimate can include entries that were committed just after the peer stopped.
 		// Discarding an intact log for those could cost the quorum, and the leader knows better.
@@ -179,7 +195,7 @@ func (c *controller) runPolling(ctx context.Context) {
 func (p *poller) runRound(ctx context.Context) {
 	startedAt := time.Now()
 	active, status := p.getRaftStatus()
-	round := &pollRound{generation: p.store.GetMap().Epoch.GetGeneration()}
+	round := &pollRound{generation: p.store.GetMap().Epoch.GetGeneration(), session: active}
 	request := pollRequest{IsLeader: status.IsLeader, Generation: round.generation}
 	if startedAt.Sub(p.freeBytesPolledAt) >= protocol.FreeSpaceInterval {
 		request.NeedsFreeBytes, p.freeBytesPolledAt = true, startedAt
@@ -223,7 +239,7 @@ func (p *poller) runRound(ctx context.Context) {
 	}
 	p.lastRound.Store(round)
 	if status.IsLeader {
-		p.offerRound(leaderRound{pollRound: round, session: active, startedAt: startedAt, reports: reports})
+		p.offerRound(leaderRound{pollRound: round, startedAt: startedAt, reports: reports})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,7 +47,7 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 		case "GET /v1/cluster/map":
 			a.serveMap(w, request)
 		case "GET /v1/cluster/controllers":
-			writeJSON(w, a.GetControllerStatus(request.Context()))
+			writeJSON(w, a.fetchControllerStatus(request.Context()))
 		case "GET /v1/cluster/settings":
 			a.serveSettings(w, request)
 		case "POST /v1/cluster/changes":
@@ -71,12 +72,26 @@ func (a *Agent) NewAdminHandler(checkRemoval RemovalCheck) http.Handler {
 
 // fetchControllersMap returns the newest map of the reachable controllers, because the last change may have gone through another node.
 func (a *Agent) fetchControllersMap(ctx context.Context) *clustermap.Map {
-	for _, report := range a.GetControllerStatus(ctx).Controllers {
+	return a.catchUpWithControllers(ctx, a.GetControllerStatus(ctx))
+}
+
+func (a *Agent) catchUpWithControllers(ctx context.Context, status ControllerStatus) *clustermap.Map {
+	for _, report := range status.Controllers {
 		if err := a.CatchUp(ctx, report.Name, report.Epoch); err != nil {
 			a.logger.Warn("cannot update the cluster map", "error", err)
 		}
 	}
 	return a.GetMap()
+}
+
+// fetchControllerStatus includes a controller that was just added through another node, for which an operator may be waiting.
+func (a *Agent) fetchControllerStatus(ctx context.Context) ControllerStatus {
+	knownControllers := a.GetMap().Controllers
+	status := a.GetControllerStatus(ctx)
+	if slices.Equal(a.catchUpWithControllers(ctx, status).Controllers, knownControllers) {
+		return status
+	}
+	return a.GetControllerStatus(ctx)
 }
 
 func (a *Agent) serveMap(w http.ResponseWriter, request *http.Request) {

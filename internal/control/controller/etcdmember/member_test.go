@@ -2,11 +2,13 @@ package etcdmember_test
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/coralreel/coralreel/internal/control/controller/etcdmember"
 	"github.com/coralreel/coralreel/internal/control/membership/membershiptest"
+	"github.com/coralreel/coralreel/internal/core/clustermap"
 	"github.com/coralreel/coralreel/internal/platform/secrets"
 )
 
@@ -44,4 +46,37 @@ func TestPeerListenerAcceptsOnlyCurrentControllers(t *testing.T) {
 			t.Errorf("isController=%t err=%v", isController, err)
 		}
 	}
+}
+
+func TestMembersFollowOnlyTheStoredMap(t *testing.T) {
+	cluster, bootstrap, options := provisionMember(t)
+	member, err := etcdmember.Bootstrap(options, "test", bootstrap.Controllers[:1])
+	requireSuccess(t, err)
+	stopAtEnd(t, member)
+	commitNextEpoch(t, member, bootstrap)
+	leader, learner, observer := bootstrap.Controllers[0], bootstrap.Controllers[1], bootstrap.Controllers[2]
+	_, err = member.Admit(t.Context(), learner)
+	requireSuccess(t, err)
+	expectPeerURLs := func(reconciledMap *clustermap.Map, expectedURLs ...string) {
+		t.Helper()
+		requireSuccess(t, member.ReconcileMembers(t.Context(), reconciledMap))
+		admission, err := member.Admit(t.Context(), observer)
+		slices.Sort(admission.PeerURLs)
+		slices.Sort(expectedURLs)
+		if err != nil || !slices.Equal(admission.PeerURLs, expectedURLs) {
+			t.Errorf("peerURLs=%q expectedURLs=%q err=%v", admission.PeerURLs, expectedURLs, err)
+		}
+	}
+
+	movedURL := "https://" + cluster.GetControllerConfig("moved").Controller.PeerListenAddress
+	afterMove := membershiptest.AdvanceMap(bootstrap)
+	afterMove.Controllers[1].PeerURL = movedURL
+	expectPeerURLs(afterMove, leader.PeerURL, learner.PeerURL)
+	requireSuccess(t, member.SwapMap(t.Context(), bootstrap.Epoch, afterMove))
+	expectPeerURLs(afterMove, leader.PeerURL, movedURL)
+
+	afterRemoval := membershiptest.AdvanceMap(afterMove)
+	afterRemoval.Controllers = []clustermap.Controller{leader, observer}
+	requireSuccess(t, member.SwapMap(t.Context(), afterMove.Epoch, afterRemoval))
+	expectPeerURLs(afterRemoval, leader.PeerURL)
 }

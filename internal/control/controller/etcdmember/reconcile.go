@@ -22,6 +22,17 @@ func (m *Member) ListVoters() (names []string) {
 	return names
 }
 
+// GetID returns this member's ID. A controller gets a new one whenever it joins.
+func (m *Member) GetID() uint64 { return uint64(m.server.MemberID()) }
+
+// ListMemberIDs returns the IDs of the voters and the learners.
+func (m *Member) ListMemberIDs() (ids []uint64) {
+	for _, member := range m.server.Cluster().Members() {
+		ids = append(ids, uint64(member.ID))
+	}
+	return ids
+}
+
 // ReconcileMembers removes the members that are not controllers of current, and gives the others their peer URLs there.
 // It does nothing if the stored map is not current.
 func (m *Member) ReconcileMembers(ctx context.Context, current *clustermap.Map) error {
