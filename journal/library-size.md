@@ -12,9 +12,27 @@
 | `status` | 0.35 s, 0.35 | 0.38, 0.31 | 0.30 |
 | Peak memory of the restarted node | 74 MB, 76 | 168, 176 | 541 |
 
-[Reconciliation](set-reconciliation.md) keeps the catch-up within about twice the small library's. **The deletes among 10 million videos are not explained.**
-A profile of the same deletes in another cluster of that size counted only 15 CPU-seconds in 70 s, without compaction or index lookups among its large items.
-So the rest may be periodic work that fell into the interval, or erasures that came after the profile.
+[Reconciliation](set-reconciliation.md) keeps the catch-up within about twice the small library's.
+
+## Deletes among 10 million videos
+
+The one run above cost five times the small library's, and a profile in another cluster of that size did not reproduce it. The guess was periodic work, or late erasures.
+A profile of every step then found two scans of the whole index, neither of which belongs to a delete:
+
+- **The search for missing start shards.** A new node records in its first seconds that it has none to search for. The script could kill it before that, and the generated store then
+  looked like one of release 0.1.0. The search is paced at 40,000 entries a second, so it lasts over 4 minutes. The generator now writes that record.
+- **The loading of locators** after a start, about 4.5 CPU-seconds per node. The script waits for that.
+
+These runs had `LOST_REGION=west`: six nodes on two cores, with their stores on a disk. Each value is the CPU-seconds of all nodes for 2,000 deletes and the next 65 s.
+
+| State of the nodes | 22,000 videos per node | 10 million |
+| --- | --- | --- |
+| Idle before the deletes, in alternating runs | 18.7, 24.4, 22.8 | 22.6, 28.0, 24.9 |
+| Just started | | 56.4 |
+| Just started, and searching for start shards | | 82.2 |
+
+So a delete costs 1.1 to 1.2 times as much among 10 million videos. The search probably caused the earlier figure, but that run had no profile.
+A quarter of a delete's CPU time goes to replacing the copies of the node's state file, and 5% to compaction.
 
 ## Listing
 

@@ -91,5 +91,20 @@ A listed key takes 25 to 30 µs, of which the index takes 3 to 5. The rest is sp
 
 A scan reads rows in the order of their keys, but they are stored in the order of their insertion. Finding them takes 43% of its CPU time.
 
-[The manual](../docs/s3-index.md#speed) has the runs at 10 million names.
+## Writes at 10 million names
+
+SQLite had reached only 4,955 PUTs a second there, with all processes and the generator on 10 cores. PostgreSQL had no valid run, because the script filled it by a checkpoint and
+a rebuild, and timed out. It now copies rows in SQL and builds the primary key last, which takes 51 s.
+
+The guess was that SQLite's B-tree had become the limit. In a profile on 16 cores, the writer had 13% of the gateway's CPU time, and the S3 protocol most of the rest.
+A batch of about 1,900 writes took 0.32 s, of which SQLite took about 0.12 s, and the round trips between regions the rest. A closed loop splits its connections between two
+batches, so 4,096 connections cannot exceed 4,096 / (2 × 0.32 s) = 6,400 writes a second, whatever the index could take. The script now also runs 8,192 connections, which fill the batches.
+
+| Option, in three alternating runs with 4,096 connections | PUTs a second | Deleted keys a second | Decision |
+| --- | --- | --- | --- |
+| Unchanged | 6,503; 5,649; 6,755 | 20,618; 17,594; 20,969 | Kept |
+| `temp_store = MEMORY`, because the statements' undo log was 11% of the writer's time | 6,553; 5,817; 6,421 | 17,971; 15,157; 17,944 | No gain, and slower deletes |
+| That, and a checkpoint of the WAL every 16,000 pages instead of 1,000 | 6,786; 6,947; 6,385 | 18,119; 20,250; 17,930 | Within the noise |
+
+So the index did not become faster: the figures in [the manual](../docs/s3-index.md#speed) differ from 4,955 by their 16 cores and their machine.
 Tables that exceed the memory, a synchronous standby in another region, and 5,600 writes a second that each store an extent are not measured.

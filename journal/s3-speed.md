@@ -72,6 +72,19 @@ the changes of that step, of which only the named one concerns their workload. T
 Uploads are the worst gap: about 2.8 times MinIO's CPU for small objects, and 7 times at real size. The gateway's share is a quarter of either.
 At real size, MD5 and SHA-256 are 43% of that share, and S3 requires both. The rest are the six encrypted and verified copies, against MinIO's one, so no change of the gateway closes the gap.
 
+A later profile of all processes, in one run each on 4 cores, confirms that:
+
+| Share of the CPU time of PUTs | Small objects | Real size |
+| --- | --- | --- |
+| The gateway | 25% | 22% |
+| The nodes | 75% | 78% |
+| Of the total: the simulated delay between regions, which runs inside the nodes | 13% | Not separated |
+| Of the total: MD5, SHA-256, BLAKE3, CRCs and AES-GCM | About 3% | 29% |
+
+At real size, Coralreel took 27 ms per MB, so its hashes and ciphers alone take 8 ms, where MinIO needs 3.6 to 7.7 ms for everything. A small PUT has no large item: the largest is the
+nodes' `sendto`, at 10%. The one local waste was the nodes' match of every header name against the patterns for declared parts, whose inner loop had 1.2%. It now needs a
+substring first. That gain is below the noise of the benchmark, and was not timed. A shortcut through the router, as for GETs, could save about 2.5%, and was not built.
+
 One large PUT was limited by latency instead. It streamed one extent at a time, and a native upload of 64 MiB takes at least 0.6 s on the same loaded cluster.
 
 | Change | Before | After |
